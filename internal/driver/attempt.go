@@ -95,6 +95,7 @@ func (a *attempt) prepare(recall bool) {
 	if !ok {
 		return
 	}
+	rereading := rereadingOf(tables)
 	tables, ok = persist(a, "skip the loads that it does not read", func(ctx context.Context) ([]ledger.Table, error) {
 		return Narrow(ctx, a.term.Pool, first.Stages, tables)
 	})
@@ -104,7 +105,7 @@ func (a *attempt) prepare(recall bool) {
 	query.Tables = Query(a.record.Spec, tables).Tables
 	a.term.with(func() {
 		a.query, a.config, a.small = query, config, job.LooksSmall(a.term.atlas, first.Stages)
-		a.rereading = rereadingOf(a.record, tables)
+		a.rereading = rereading
 		a.waiting = wait{why: "it is queued behind other jobs", inTurn: true}
 	})
 }
@@ -262,7 +263,7 @@ const relistTries = 4
 
 // relist begins a new attempt, which lists the attached files again and converts those whose splits are lost.
 func (a *attempt) relist(lost string) {
-	if a.record.Try() >= relistTries {
+	if a.record.Try()-a.record.Rereads >= relistTries {
 		a.fail(lost + "; look at that site's disks with `braid doctor`, then `braid retry` the job, which converts the attached files again")
 		return
 	}

@@ -1,69 +1,249 @@
 package driver
 
+// Each part of an output is at two sites, and a job that reads it picks one. That choice is fixed with the pin (rule 1),
+// so to go on from the other copy takes a new attempt. It has the very same input, as outputs never change and the pins of
+// loaded tables are carried over.
+
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/site"
 )
 
-// leastReread is how long a job waits for a dark site before it reads elsewhere. A lead is replaced well within it.
-const leastReread = 10 * time.Second
+const (
+	// leastReread is how long a job waits for a site before it reads elsewhere. A lead is replaced well within it.
+	leastReread = 10 * time.Second
+	// A job that finds no better place looks again after a tenth of its wait, but within these bounds.
+	lookAgainSoonest, lookAgainLatest = 2 * time.Second, time.Minute
+	// goneLooks in a row must find a part nowhere, since a node that has just started may not have listed its files.
+	goneLooks = 3
+	// overviewLimit is how long a lead may take to say which of its nodes are down.
+	overviewLimit = 5 * time.Second
+)
 
-// A rereading moves a job off a dark site whose parts of earlier outputs are all at other sites too. Where each part is
-// read is fixed with the pin (rule 1), so that takes a new attempt. It is only for jobs that read nothing but outputs: those
-// never change, so the new attempt has the very same input, and no loaded table can need the dark site after all.
+// A rereading is what an attempt knows of whether it should read at other sites.
 type rereading struct {
-	// readAt has the sites that the attempt reads at, if it reads only outputs.
-	readAt []piece.Site
-	// movingAt is when it was last seen not to be held up, and began when it was first.
-	began, movingAt time.Duration
-	asking          bool
+	// readAt has the sites at which it reads outputs, and loadedAt those that hold its other rows.
+	readAt, loadedAt []piece.Site
+	// began is when it was first checked, and soundAt when it last had no reason to read elsewhere.
+	began, soundAt time.Duration
+	lookAt         time.Duration
+	looking        bool
+	goneLooks      int
 }
 
-func rereadingOf(j ledger.Job, tables []ledger.Table) (r rereading) {
-	if len(j.Inputs) < len(j.Tables) {
-		return r
-	}
+func rereadingOf(tables []ledger.Table) (r rereading) {
 	for _, table := range tables {
 		for _, h := range table.Holdings() {
-			r.readAt = append(r.readAt, h.Site)
+			if table.Version < 0 {
+				r.readAt = append(r.readAt, h.Site)
+			} else {
+				r.loadedAt = append(r.loadedAt, h.Site)
+			}
 		}
 	}
 	return r
 }
 
-// rereadIfDue waits as long as the attempt had run, so that starting again costs at most twice what foresight would have.
-func (a *attempt) rereadIfDue() {
-	r, now := &a.rereading, a.term.now()
-	if r.began == 0 {
-		r.began = now
+func (t *term) isDark(s piece.Site) bool { return !t.Mesh.Reachable(s) }
+
+func (t *term) isLeaving(s piece.Site) bool { return t.Mesh.SiteStanding(s) != mesh.Serving }
+
+// toAvoid lists the sites that have a flaw, for ledger.Reading. The flaws are given with the worst last.
+func toAvoid(sites []piece.Site, flaws ...func(piece.Site) bool) (avoid []piece.Site) {
+	for _, flawed := range flaws {
+		for _, s := range sites {
+			if flawed(s) {
+				avoid = append(slices.DeleteFunc(avoid, func(listed piece.Site) bool { return listed == s }), s)
+			}
+		}
 	}
-	dark := slices.IndexFunc(r.readAt, func(site piece.Site) bool { return !a.term.Mesh.Reachable(site) })
-	if !a.heldUp || dark < 0 || r.movingAt == 0 {
-		r.movingAt = now
-	} else if !r.asking && now-r.movingAt >= max(leastReread, r.movingAt-r.began) {
-		r.asking = true
-		site := r.readAt[dark]
-		a.term.work.Go(func() {
-			a.reread(site)
-			a.term.with(func() { r.asking = false })
-		})
-	}
+	return avoid
 }
 
-// reread starts the job again, if a new pin would read at no dark site.
-func (a *attempt) reread(dark piece.Site) {
-	tables, missing, err := a.readInput(a.ctx, a.term.Ledger.Local())
-	if err != nil || missing != "" || slices.ContainsFunc(rereadingOf(a.record, tables).readAt, func(site piece.Site) bool { return !a.term.Mesh.Reachable(site) }) {
+// A trouble is a reason to read elsewhere.
+type trouble struct {
+	why     string // as a warning ends
+	missing *order.Missing
+}
+
+func (a *attempt) trouble() trouble {
+	at := a.rereading.readAt
+	if i := slices.IndexFunc(at, a.term.isDark); i >= 0 && a.heldUp {
+		return trouble{why: fmt.Sprintf("at other sites than %s, which was dark", at[i])}
+	}
+	if m := a.driver.MissingPart(); m != nil {
+		return trouble{why: "from other copies, since a site had lost a part of " + m.Table, missing: m}
+	}
+	return trouble{}
+}
+
+// rereadIfDue waits as long as the attempt had run, so that starting again costs at most twice what foresight would have.
+func (a *attempt) rereadIfDue() {
+	r, now, trouble := &a.rereading, a.term.now(), a.trouble()
+	if r.began == 0 {
+		r.began, r.soundAt = now, now
+	}
+	if trouble.why == "" {
+		r.soundAt, r.goneLooks = now, 0
 		return
 	}
-	slog.Info("job starts again, to read other copies of its input", "job", a.record.ID, "dark", dark)
-	warning := fmt.Sprintf("job %s started again, to read its input at other sites than %s, which was dark", a.record.ID, dark)
-	if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning); err != nil && a.ctx.Err() == nil {
-		slog.Warn("start a job again", "job", a.record.ID, "err", err)
+	// A new attempt would need the loaded rows of a dark site again, and this one may not.
+	waited := now - r.soundAt
+	if r.looking || now < r.lookAt || waited < max(leastReread, r.soundAt-r.began) || slices.ContainsFunc(r.loadedAt, a.term.isDark) {
+		return
 	}
+	r.looking = true
+	a.term.work.Go(func() {
+		gone, err := a.reread(trouble)
+		if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
+			slog.Warn("find other copies of a job's input; will try again", "job", a.record.ID, "err", err)
+		}
+		hopeless := false
+		a.term.with(func() {
+			r.looking, r.lookAt = false, a.term.now()+min(max(waited/10, lookAgainSoonest), lookAgainLatest)
+			if r.goneLooks++; !gone {
+				r.goneLooks = 0
+			}
+			hopeless = r.goneLooks >= goneLooks
+		})
+		if m := trouble.missing; hopeless {
+			a.fail(fmt.Sprintf("every copy of part %v of %s is gone, at every site that held it; run the SQL of job %s again, then submit this job again",
+				m.Split, m.Table, a.record.Inputs[m.Table]))
+		}
+	})
+}
+
+// reread starts the job again if every part of the outputs that it reads can be had, and some at other sites
+// than now. It reports whether the part that the job waits for is at no site.
+func (a *attempt) reread(trouble trouble) (gone bool, err error) {
+	book := a.term.Ledger
+	j, err := book.Job(a.ctx, a.record.ID)
+	if err != nil {
+		return false, err
+	}
+	var outputs []ledger.Table
+	whole, differs := true, false
+	for _, pin := range j.Pin {
+		if pin.Reading == nil {
+			continue
+		}
+		maker, err := book.Job(a.ctx, j.Inputs[pin.Table])
+		if err != nil {
+			return false, err
+		}
+		s, err := a.term.takeStock(a.ctx, maker)
+		if err != nil {
+			return false, err
+		}
+		gone = gone || trouble.missing != nil && trouble.missing.Table == pin.Table && s.isGone(trouble.missing.Split)
+		avoid, except, found := s.choose(a.term.isLeaving)
+		next, err := book.OutputTable(a.ctx, pin.Table, maker, avoid, except...)
+		if err != nil {
+			return false, err
+		}
+		now, err := book.Pinned(a.ctx, pin)
+		if err != nil {
+			return false, err
+		}
+		outputs, whole, differs = append(outputs, next), whole && found, differs || !next.ReadsAlike(now[0])
+	}
+	if !whole || !differs {
+		return gone, nil
+	}
+	slog.Info("job starts again, to read other copies of its input", "job", a.record.ID, "where", trouble.why)
+	warning := fmt.Sprintf("job %s started again, to read its input %s", a.record.ID, trouble.why)
+	_, err = book.Reread(a.ctx, a.record.Attempt, a.record.Epoch, outputs, warning)
+	return false, err
+}
+
+// A stock is what the sites of an output have of it just now.
+type stock struct {
+	parts []piece.Part // that have rows
+	sites []piece.Site
+	// has is nil for a site that did not answer.
+	has map[piece.Site]map[piece.Hash][]piece.Node
+	// complete says that a site can have no other copy, as none of its nodes is down or it has been removed.
+	complete map[piece.Site]bool
+}
+
+func (t *term) takeStock(ctx context.Context, output ledger.Job) (stock, error) {
+	m, err := t.Ledger.Manifest(ctx, output)
+	if err != nil {
+		return stock{}, err
+	}
+	s := stock{has: map[piece.Site]map[piece.Hash][]piece.Node{}, complete: map[piece.Site]bool{}}
+	named := map[piece.Site][]piece.Hash{}
+	for _, part := range m.Parts {
+		if part.Rows == 0 {
+			continue
+		}
+		s.parts = append(s.parts, part)
+		for _, at := range part.Sites {
+			if named[at] = append(named[at], part.Hash); len(named[at]) == 1 {
+				s.sites = append(s.sites, at)
+			}
+		}
+	}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for at, hashes := range named {
+		asking.Go(func() {
+			has, complete := t.stockAt(ctx, at, output.Attempt, hashes)
+			mu.Lock()
+			defer mu.Unlock()
+			s.has[at], s.complete[at] = has, complete
+		})
+	}
+	asking.Wait()
+	return s, nil
+}
+
+func (t *term) stockAt(ctx context.Context, at piece.Site, owner piece.Owner, hashes []piece.Hash) (has map[piece.Hash][]piece.Node, complete bool) {
+	if t.isDark(at) {
+		return nil, t.Mesh.SiteStanding(at) == mesh.Removed
+	}
+	has, err := site.LocateOwned(ctx, t.Mesh, at, map[piece.Owner][]piece.Hash{owner: hashes})
+	if err != nil {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, overviewLimit)
+	defer cancel()
+	view, err := site.Overview(ctx, t.Mesh, at)
+	return has, err == nil && len(view.Absent) == 0
+}
+
+// choose says where to read, and reports whether that is, for every part, a site which has it.
+func (s stock) choose(isLeaving func(piece.Site) bool) (avoid []piece.Site, except []ledger.PartAt, found bool) {
+	isShort := func(at piece.Site) bool {
+		return slices.ContainsFunc(s.parts, func(p piece.Part) bool { return slices.Contains(p.Sites, at) && len(s.has[at][p.Hash]) == 0 })
+	}
+	avoid = toAvoid(s.sites, isLeaving, isShort, func(at piece.Site) bool { return s.has[at] == nil })
+	for _, part := range s.parts {
+		holders := slices.DeleteFunc(slices.Clone(part.Sites), func(at piece.Site) bool { return len(s.has[at][part.Hash]) == 0 })
+		if len(holders) == 0 {
+			return avoid, nil, false
+		}
+		if at := ledger.FirstChoice(holders, avoid); at != ledger.FirstChoice(part.Sites, avoid) {
+			except = append(except, ledger.PartAt{Part: part.Hash, Site: at})
+		}
+	}
+	return avoid, except, true
+}
+
+// isGone reports whether no site has a part, or could have it on a node that is down.
+func (s stock) isGone(hash piece.Hash) bool {
+	return !slices.ContainsFunc(s.parts, func(p piece.Part) bool {
+		return p.Hash == hash && slices.ContainsFunc(p.Sites, func(at piece.Site) bool { return !s.complete[at] || len(s.has[at][hash]) > 0 })
+	})
 }

@@ -127,7 +127,7 @@ func New(c Config, now time.Duration) *Driver {
 	d.router = route.New(route.Config{
 		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Unasked: c.Unasked, Patient: c.Patient,
 	}, view)
-	d.watch = watch.New(watch.Config{Atlas: c.Atlas, Deadline: c.Deadline, TakenOver: c.Recall}, view, d.router)
+	d.watch = watch.New(watch.Config{Atlas: c.Atlas, Deadline: c.Deadline, TakenOver: c.Recall, IsOutput: c.isOutput}, view, d.router)
 	d.Job, d.proposer = explain.New(c.Self, view, d.router.Report(), d.watch), d.router
 	if c.NewRouter != nil {
 		d.proposer = c.NewRouter(view)
@@ -280,6 +280,12 @@ func (d *Driver) note(refusal error) {
 
 // Stalled reports whether the job waits for something that no other job's end will bring.
 func (d *Driver) Stalled() bool { return d.watch.Stalled() }
+
+// MissingPart names a part of another job's output that this one waits for, since the site which should read it has none.
+func (d *Driver) MissingPart() *order.Missing { return d.watch.MissingPart() }
+
+// isOutput goes by the version that ledger.OutputTable gives.
+func (c Config) isOutput(table string) bool { return c.Versions[table] < 0 }
 
 // Load returns the traffic that the attempt still plans, if it is enough for other drivers to reckon with.
 func (d *Driver) Load() (order.Load, bool) { return d.router.Load() }

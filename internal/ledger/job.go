@@ -118,6 +118,8 @@ type Job struct {
 	Output Output `cbor:"20,keyasint,omitzero"`
 	// Crashes lists the epochs of this attempt whose drivers crashed in its work.
 	Crashes []int64 `cbor:"50,keyasint,omitempty"`
+	// Rereads counts the attempts that began only to read the same input at other sites.
+	Rereads int `cbor:"51,keyasint,omitempty"`
 
 	revision int64 // of the record that this was read from, while it waits
 }

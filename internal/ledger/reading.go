@@ -19,18 +19,33 @@ type Reading struct {
 	_        struct{} `cbor:",toarray"`
 	Attempt  piece.Owner
 	Manifest Blob
-	// Avoid lists the sites that were dark. A part is read at its first other site.
+	// Avoid lists the sites that were leaving, dark or short of parts, the worst last. A part is
+	// read at its first other site, or else at the least bad.
 	Avoid []piece.Site
+	// Except lists the parts that the site so chosen was found to lack.
+	Except []PartAt
+}
+
+// A PartAt says where one part is read.
+type PartAt struct {
+	_    struct{} `cbor:",toarray"`
+	Part piece.Hash
+	Site piece.Site
+}
+
+// FirstChoice picks, among the sites that hold a part, the one at which it is read unless it is an exception.
+func FirstChoice(holders, avoid []piece.Site) piece.Site {
+	return slices.MinFunc(holders, func(a, b piece.Site) int { return slices.Index(avoid, a) - slices.Index(avoid, b) })
 }
 
 // OutputTable gives a finished job's output as a table of the given name, to be
 // pinned like any other. Its version is negative, and so is no table's.
-func (l *Ledger) OutputTable(ctx context.Context, name string, j Job, avoid []piece.Site) (Table, error) {
+func (l *Ledger) OutputTable(ctx context.Context, name string, j Job, avoid []piece.Site, except ...PartAt) (Table, error) {
 	catalog, j, err := l.catalogOf(ctx, j)
 	if err != nil {
 		return Table{}, err
 	}
-	table, err := l.catalogTable(ctx, Pin{Table: name, Version: -j.Seq, Reading: &Reading{Attempt: j.Attempt, Manifest: j.Output.Manifest, Avoid: avoid}}, catalog)
+	table, err := l.catalogTable(ctx, Pin{Table: name, Version: -j.Seq, Reading: &Reading{Attempt: j.Attempt, Manifest: j.Output.Manifest, Avoid: avoid, Except: except}}, catalog)
 	table.Partial = j.Partial
 	return table, err
 }
@@ -50,11 +65,18 @@ func (l *Ledger) catalogTable(ctx context.Context, pin Pin, catalog catalog) (Ta
 		return Table{}, err
 	}
 	table := Table{Name: pin.Table, Version: pin.Version, Columns: AsStored(m.Columns), reading: r}
+	except := map[piece.Hash]piece.Site{}
+	for _, e := range r.Except {
+		except[e.Part] = e.Site
+	}
 	for _, part := range m.Parts {
 		if part.Rows == 0 {
 			continue
 		}
-		site := part.Sites[max(0, slices.IndexFunc(part.Sites, func(s piece.Site) bool { return !slices.Contains(r.Avoid, s) }))]
+		site := except[part.Hash]
+		if !slices.Contains(part.Sites, site) {
+			site = FirstChoice(part.Sites, r.Avoid)
+		}
 		i := slices.IndexFunc(table.Loads, func(l Load) bool { return l.Site == site })
 		if i < 0 {
 			i, table.Loads = len(table.Loads), append(table.Loads, Load{ID: r.Attempt, Site: site})
@@ -64,6 +86,13 @@ func (l *Ledger) catalogTable(ctx context.Context, pin Pin, catalog catalog) (Ta
 		load.Partitions = addPartition(load.Partitions, Partition{Rows: part.Rows, Bytes: part.Size, Splits: 1})
 	}
 	return table, nil
+}
+
+// ReadsAlike reports whether two readings of one output read each part at the same site.
+func (t Table) ReadsAlike(u Table) bool {
+	return slices.EqualFunc(t.Loads, u.Loads, func(a, b Load) bool {
+		return a.Site == b.Site && slices.EqualFunc(a.parts, b.parts, func(p, q piece.Split) bool { return p.Hash == q.Hash })
+	})
 }
 
 // AsStored gives an output's columns as its readers see them: a float that has
@@ -96,6 +125,34 @@ func (l *Ledger) PinnedBy(ctx context.Context, attempt piece.Owner, pin Pin) (Ta
 		}
 	}
 	return Table{}, fmt.Errorf("%s is %w", attempt, ErrFenced)
+}
+
+// Reread replaces a running attempt by one that reads the same rows, but reads these outputs at other sites. The
+// job stays open and keeps its other pins in the one write, so nothing that it had pinned can be deleted meanwhile.
+// It gives ErrFenced, or ErrChanged if an output's holders have changed since it was read.
+func (l *Ledger) Reread(ctx context.Context, attempt piece.Owner, epoch int64, outputs []Table, warning string) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
+		if err := j.drivenBy(attempt, epoch); err != nil {
+			return j, err
+		}
+		pins := slices.Clone(j.Pin)
+		for _, pin := range pinsOf(outputs) {
+			i := slices.IndexFunc(pins, func(p Pin) bool { return p.Table == pin.Table })
+			if i < 0 || pins[i].Reading == nil || pin.Reading == nil || pins[i].Reading.Attempt != pin.Reading.Attempt {
+				return j, fmt.Errorf("%w: job %s has not pinned that output as %s", ErrInvalid, j.ID, pin.Table)
+			}
+			if err := t.beginReading(pin.Reading); err != nil {
+				return j, err
+			}
+			pins[i] = pin
+		}
+		j.Attempt, j.Epoch, j.Rereads = attemptID(j.ID, j.Try()+1, nonce()), j.Epoch+1, j.Rereads+1
+		j.Pin, j.PinID, j.Crashes = pins, nonce(), nil
+		if !slices.Contains(j.Warnings, warning) {
+			j.Warnings = append(slices.Clip(j.Warnings), warning)
+		}
+		return j, nil
+	})
 }
 
 // beginReading makes a pin fail if the output is dropped or its holders change first,

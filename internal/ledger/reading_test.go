@@ -46,3 +46,29 @@ func TestAnOutputThatWasDroppedMeanwhileCannotBePinned(t *testing.T) {
 	reader := f.reader("2", first)
 	f.is(errOf(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{table})), ledger.ErrChanged)
 }
+
+func TestAJobThatReadsAnOutputElsewhereKeepsItsOtherPins(t *testing.T) {
+	f := setUp(t)
+	first := f.submit("1", "x")
+	m := manifest("part", 2)
+	m.Parts[0].Sites, m.Parts[1].Sites = []piece.Site{"a", "b"}, []piece.Site{"a", "b"}
+	first = ok(f.Publish(f.ctx, first.Attempt, first.Epoch, m, nil))
+	spec := ledger.Spec{RequestID: "2", SQL: "FROM x, y", Tables: []string{"x", "y"}, Inputs: map[string]ledger.JobID{"x": first.ID, "y": first.ID}}
+	reader := ok(f.Submit(f.ctx, spec, "a", nil, true))
+	atA := []ledger.Table{ok(f.OutputTable(f.ctx, "x", first, nil)), ok(f.OutputTable(f.ctx, "y", first, nil))}
+	reader = ok(f.Pin(f.ctx, reader.Attempt, reader.Epoch, atA, ledger.Shortfall{Table: "t", Site: "c"}))
+
+	// Both sites are short of a part, and a is the worse.
+	mixed := ok(f.OutputTable(f.ctx, "x", first, []piece.Site{"b", "a"}, ledger.PartAt{Part: hash("part1"), Site: "a"}))
+	again := ok(f.Reread(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{mixed}, "it started again"))
+	f.same([]any{again.State, again.Try(), *again.Pin[1].Reading, again.Partial}, []any{ledger.Running, 2, *reader.Pin[1].Reading, reader.Partial})
+	readAt := map[piece.Site]piece.Hash{}
+	for _, load := range ok(f.PinnedBy(f.ctx, again.Attempt, ledger.Pin{Table: "x", Version: mixed.Version})).Loads {
+		readAt[load.Site] = ok(f.Splits(f.ctx, load))[0].Hash
+	}
+	f.same(readAt, map[piece.Site]piece.Hash{"b": hash("part0"), "a": hash("part1")})
+
+	f.is(errOf(f.Reread(f.ctx, reader.Attempt, reader.Epoch, atA, "")), ledger.ErrFenced)
+	ok(f.Cancel(f.ctx, again.Attempt, "by ada"))
+	f.is(errOf(f.Reread(f.ctx, again.Attempt, again.Epoch, atA, "")), ledger.ErrFenced)
+}

@@ -25,8 +25,8 @@ const (
 	linkBeat  = time.Second
 	missLimit = 5
 	// A peer may fall far behind while it keeps reading: to break its stream would only have everything sent
-	// again. One that is stallBacklog behind and has taken nothing for stallLimit is stuck.
-	stallBacklog, stallLimit = 2 * MaxMessage, 30 * time.Second
+	// again. One that is stuckBacklog behind and has taken nothing for stuckAfter is stuck.
+	stuckBacklog, stuckAfter = 2 * MaxMessage, 30 * time.Second
 	// mostBacklog bounds what waits in a stream, and so one message. It only guards the process's memory:
 	// senders of bulk hold back long before it, by Backlog.
 	mostBacklog = 4 << 30
@@ -105,7 +105,7 @@ func (s *Stream[Out, In]) Send(message Out) {
 	case s.ended.Err() != nil:
 	case err != nil:
 		s.fail(fmt.Errorf("encode %T: %w", message, err))
-	case s.backlog+int64(len(body)) > mostBacklog, s.backlog > stallBacklog && uptime()-s.movedAt > stallLimit:
+	case s.backlog+int64(len(body)) > mostBacklog, s.backlog > stuckBacklog && uptime()-s.movedAt > stuckAfter:
 		slog.Warn("broke a stream whose peer is too far behind", "peer", s.Peer(), "waiting", s.backlog, "next", len(body))
 		s.fail(errOverfull)
 	default:

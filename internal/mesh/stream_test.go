@@ -13,9 +13,9 @@ func TestAStreamBreaksOnlyIfItsPeerIsFarBehindAndHasStoppedReading(t *testing.T)
 		still   time.Duration
 		breaks  bool
 	}{
-		{2 * stallBacklog, 0, false},
-		{stallBacklog / 2, 2 * stallLimit, false},
-		{2 * stallBacklog, 2 * stallLimit, true},
+		{2 * stuckBacklog, 0, false},
+		{stuckBacklog / 2, 2 * stuckAfter, false},
+		{2 * stuckBacklog, 2 * stuckAfter, true},
 		{mostBacklog, 0, true},
 	} {
 		m := fuzzMesh()

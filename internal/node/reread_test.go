@@ -14,20 +14,12 @@ import (
 	"braid/internal/piece"
 )
 
-func TestAJobReadsAnOutputsOtherCopyWhenItsSiteGoesDark(t *testing.T) {
-	t.Parallel()
-	traps := t.TempDir()
-	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}})
-	c.Load("b", "t", "SELECT range AS n FROM range(100)")
-	c.Do("b", "submit", "--name", "first", "--wait", "SELECT sum(n) AS total FROM t")
-	output, err := c.At("a").Output(c.Context(), "first")
-	c.Must(err)
-	dark, driver := piece.Site(output.Parts[0].Sites[0]), piece.Site(output.Parts[0].Sites[1])
-
-	// The driver's node stops once the job is pinned, and goes on when the site that it chose is dark.
+// submitAsASiteGoesDark submits the job "second", and waits until its status has a word. The driver's node stops as the
+// job is recorded, and goes on when the other site is dark. So it has not noticed that when it pins the job.
+func submitAsASiteGoesDark(t *testing.T, c *labtest.Cluster, traps string, driver, dark piece.Site, sql, until string) {
 	trap, err := crash.JobSubmitted.Arm(traps, syscall.SIGSTOP)
 	c.Must(err)
-	submit := c.Command(c.Context(), driver, "submit", "--name", "second", "SELECT total + 1 AS n FROM first")
+	submit := c.Command(c.Context(), driver, "submit", "--name", "second", sql)
 	c.Must(c.Within(driver, submit.Start))
 	labtest.Eventually(t, func() error {
 		if trap.Armed() {
@@ -40,12 +32,25 @@ func TestAJobReadsAnOutputsOtherCopyWhenItsSiteGoesDark(t *testing.T) {
 	labtest.Eventually(t, func() error { // again and again, since it may not have stopped yet
 		c.Must(syscall.Kill(stopped, syscall.SIGCONT))
 		status, err := c.Braid(c.Context(), driver, "status", "second", "--patience", "2s")
-		if !strings.Contains(status, "finished") {
+		if !strings.Contains(status, until) {
 			return fmt.Errorf("%s%w", status, err)
 		}
 		return nil
 	})
 	c.Must(submit.Wait())
+}
+
+func TestAJobReadsAnOutputsOtherCopyWhenItsSiteGoesDark(t *testing.T) {
+	t.Parallel()
+	traps := t.TempDir()
+	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}})
+	c.Load("b", "t", "SELECT range AS n FROM range(100)")
+	c.Do("b", "submit", "--name", "first", "--wait", "SELECT sum(n) AS total FROM t")
+	output, err := c.At("a").Output(c.Context(), "first")
+	c.Must(err)
+	dark, driver := piece.Site(output.Parts[0].Sites[0]), piece.Site(output.Parts[0].Sites[1])
+
+	submitAsASiteGoesDark(t, c, traps, driver, dark, "SELECT total + 1 AS n FROM first", "finished")
 	status, err := c.At(driver).Status(c.Context(), "second")
 	if c.Must(err); status.Job.State != api.State_FINISHED || !strings.Contains(fmt.Sprint(status.Job.Warnings), "to read its input at other sites than "+string(dark)) {
 		t.Errorf("the job is %v", status.Job)
@@ -53,4 +58,38 @@ func TestAJobReadsAnOutputsOtherCopyWhenItsSiteGoesDark(t *testing.T) {
 	if got := c.Do(driver, "get", "second", "-"); got != "n\n4951\n" {
 		t.Errorf("its output is %q", got)
 	}
+}
+
+// madeAt makes a table of one part, and gives the two sites that hold it, the one at which it is read first.
+func madeAt(c *labtest.Cluster) (first, second piece.Site) {
+	c.Do("a", "sql", "CREATE TABLE made AS SELECT range AS n FROM range(100)")
+	output, err := c.At("a").Output(c.Context(), "made")
+	c.Must(err)
+	return piece.Site(output.Parts[0].Sites[0]), piece.Site(output.Parts[0].Sites[1])
+}
+
+func TestAJoinGoesOnFromAMadeTablesOtherCopyWithTheRowsThatItPinned(t *testing.T) {
+	t.Parallel()
+	traps := t.TempDir()
+	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}})
+	dark, other := madeAt(c)
+	c.Load(other, "t", "SELECT range AS n FROM range(50)")
+	submitAsASiteGoesDark(t, c, traps, other, dark, "SELECT count(*) AS n FROM t JOIN made USING (n)", "running")
+	c.Do(other, "drop", "--table", "t")
+	c.Do(other, "wait", "second")
+	if got := c.Do(other, "get", "second", "-"); got != "n\n50\n" {
+		t.Errorf("its output is %q", got)
+	}
+}
+
+func TestAJobFailsWithTheRightRemedyOnlyWhenNoSiteHasAPart(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	first, second := madeAt(c)
+	for _, site := range []piece.Site{first, second} {
+		if files, err := c.Nodes(string(site))[0].Corrupt(); err != nil || files == 0 {
+			t.Fatalf("corrupted %d files at %s: %v", files, site, err)
+		}
+	}
+	wantFailure(t, c.Wait(c.Submit("a", "SELECT sum(n) FROM made")), "at every site that held it", "run the SQL of job")
 }

@@ -1,7 +1,7 @@
 # D1: A program with a file of a few megabytes stops a site whose nodes have many slots
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,3 +16,16 @@ Cause: lead/work.go:50, site/office.go:209, mesh/stream.go:99. Fix: frame long m
 Saved memos and orders carry the files too: after an outage, 48 such jobs broke streams 70 times on nodes of one slot, though they recovered.
 
 Evidence: 2 of 2 with D1_many_slots_big_program.py. It is right when `MaxMessage` is raised.
+
+## The fix
+
+Streams carry messages of any length ([D2](D2.md)). That alone would have a lead queue the program once for every slot of its site. So a program's files now cross
+to each node once, and later tasks go without them (`site/programs.go`).
+
+## What it cost
+
+Wire version 6. A lead and each node remember up to 64 MiB of programs' files; the lead shares those bytes among its nodes.
+
+## The test
+
+`TestAProgramsFilesCrossToANodeOnceAndReachEveryTask`, those of D2, and the reproduction, which printed BUG before.

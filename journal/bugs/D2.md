@@ -1,7 +1,7 @@
 # D2: A node that has mapped much can never rejoin its lead, even after the job is cancelled and the node restarted
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,3 +16,17 @@ By arithmetic, one node needs 64 maps of 16 MB with keys of 1 KB, 290 with keys 
 Cause: site/inventory.go:48, mesh/stream.go:99. Fix: have a stream cut long messages into frames, or send the first news in pages, and log a refusal. Framing mends D1 too.
 
 Evidence: 2 of 2 with D2_node_cannot_rejoin_after_many_maps.py, which scales the data down. It is right with short keys, and right when `MaxMessage` is raised.
+
+## The fix
+
+A stream cuts a message into frames of 64 KiB, so its length no longer matters, and it is not broken merely because much is waiting. It breaks only if over 128 MiB
+wait and the peer has taken nothing for 30 s, or if 4 GiB wait, and it then logs why (`mesh/stream.go`).
+
+## What it cost
+
+Wire version 6: a frame's length has a bit for "goes on". A slow peer can now hold more of a sender's memory.
+
+## The test
+
+`TestAStreamCarriesAMessageLongerThanACallAndALongQueue` fails with the old limits. `TestAStreamBreaksOnlyIfItsPeerIsFarBehindAndHasStoppedReading` guards the new ones.
+The reproduction's first run after the fix shared three cores with two others. The node rejoined, but the job had done only 344 of 384 groups at the script's limit. With the cores to itself it is right.

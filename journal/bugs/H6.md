@@ -1,7 +1,7 @@
 # H6: A site's drain does not end while jobs overlap that read a table that was made in SQL, or another job's output
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ Cause: a job reads each part at its first holder that is not dark (driver/pin.go
 The keeper would take that site out of the manifest, but `Copies.Drop` is refused while any job reads the output. By reading, a job that pins in the moment before `remove` and also reads a loaded table then waits for ever.
 Fix: put sites that are not `Serving` in `Reading.Avoid`, but prefer them to dark ones.
 Evidence: reproduced with H6_drain_under_readers.py, which passes with that one-line change. An earlier form, with six clients in a loop, held the drain in 1 of 2 runs; in the other it found a lull. The script now leaves none.
+
+## The fix
+
+A pin avoids a site that is leaving, though it prefers one to a dark site (`toAvoid` in `driver/reread.go`).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+The reproduction, which printed BUG before, and `TestEachPartIsReadAtASiteThatHasItAndIfPossibleStays`.

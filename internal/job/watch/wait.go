@@ -17,6 +17,9 @@ import (
 // It reports too whether what is lost was made from an attached file, so that a new attempt may do better.
 func (w *Watch) GiveUp(allowance piece.Allowance, tooLarge string) (reason string, relist bool) {
 	why, lost := w.stall()
+	if w.missingPart = nil; lost != nil && w.config.IsOutput(lost.Table) {
+		w.missingPart, lost = lost, nil // other sites may have it, and the driver's office asks them
+	}
 	if w.stalled = why != ""; w.view.IsPublishing() {
 		return "", false
 	}
@@ -44,6 +47,9 @@ func (w *Watch) Waiting() (why string) {
 
 // Stalled reports whether the job waits for something that no other job's end will bring.
 func (w *Watch) Stalled() bool { return w.stalled }
+
+// MissingPart names a part of another job's output that this one waits for, since the site which should read it has none.
+func (w *Watch) MissingPart() *order.Missing { return w.missingPart }
 
 // stall says what that is. Waiting for other jobs' scratch is not, and fails no job at its deadline.
 func (w *Watch) stall() (why string, lost *order.Missing) {
@@ -82,6 +88,9 @@ func (w *Watch) missingSplit(st *rules.Stage) (why string, lost *order.Missing) 
 		why = fmt.Sprintf("every copy of split %v of table %s at %s is gone", m.Split, m.Table, s.name)
 		if m.ListOf != "" {
 			why = fmt.Sprintf("every copy of the list of the splits of %s of table %s at %s is gone", m.ListOf, m.Table, s.name)
+		}
+		if w.config.IsOutput(m.Table) {
+			return fmt.Sprintf("site %s has no live copy of part %v of %s", s.name, m.Split, m.Table), m
 		}
 		hopeless := since > goneAfter
 		if len(m.Absent) > 0 {

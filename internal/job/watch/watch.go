@@ -41,6 +41,8 @@ type Config struct {
 	Deadline time.Duration
 	// TakenOver says that another driver may have begun the attempt.
 	TakenOver bool
+	// IsOutput reports whether one of the job's tables is another job's output.
+	IsOutput func(table string) bool
 }
 
 // A Watch looks after one attempt.
@@ -52,8 +54,10 @@ type Watch struct {
 	sites  []*site
 	disks  diskWatch
 	// ran is the running time that sites are told. It follows the highest that any has reported, in steps.
-	ran     time.Duration
-	stalled bool // as of the last review
+	ran time.Duration
+	// These are as of the last review.
+	stalled     bool
+	missingPart *order.Missing
 }
 
 // A site is what one has last reported of the job's use of it.
