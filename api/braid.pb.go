@@ -4108,7 +4108,9 @@ type TableLoad struct {
 	ReplacedBy string                 `protobuf:"bytes,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	KeptUntil  *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	// The rows are not in the table, and cannot come back. They are listed only if their load is named.
-	Reverted      bool `protobuf:"varint,12,opt,name=reverted,proto3" json:"reverted,omitempty"`
+	Reverted bool `protobuf:"varint,12,opt,name=reverted,proto3" json:"reverted,omitempty"`
+	// The site that loaded the rows, if it has since handed them to this one.
+	Origin        string `protobuf:"bytes,30,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4225,6 +4227,13 @@ func (x *TableLoad) GetReverted() bool {
 		return x.Reverted
 	}
 	return false
+}
+
+func (x *TableLoad) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 type RevertRequest struct {
@@ -7781,7 +7790,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\"c\n" +
 	"\rLoadsResponse\x12)\n" +
 	"\x05loads\x18\x01 \x03(\v2\x13.braid.v1.TableLoadR\x05loads\x12'\n" +
-	"\areaders\x18\x02 \x03(\v2\r.braid.v1.JobR\areaders\"\xef\x02\n" +
+	"\areaders\x18\x02 \x03(\v2\r.braid.v1.JobR\areaders\"\x87\x03\n" +
 	"\tTableLoad\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -7799,7 +7808,8 @@ const file_braid_proto_rawDesc = "" +
 	"replacedBy\x129\n" +
 	"\n" +
 	"kept_until\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\tkeptUntil\x12\x1a\n" +
-	"\breverted\x18\f \x01(\bR\breverted\"M\n" +
+	"\breverted\x18\f \x01(\bR\breverted\x12\x16\n" +
+	"\x06origin\x18\x1e \x01(\tR\x06origin\"M\n" +
 	"\rRevertRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

@@ -12,20 +12,26 @@ import (
 	"braid/api"
 )
 
-func dropVerb() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "drop JOB | --table TABLE [--partition PARTITION] [--site SITE] [--load LOAD] [--column COLUMN]",
-		Short: "Remove an output, a table, or a table's partition, load or column",
-		Long: `Remove an output, given by its name or its job's id; or a table, or some of it.
+const dropHelp = `Remove an output, given by its name or its job's id; or a table, or some of it.
 A partition is dropped at every site, unless --site names one. "braid loads" lists
 a table's loads. Jobs that have pinned the rows still read them, and the disk space
 is freed when they end. A drop cannot be undone.
+
+--site takes the rows that the site loaded, and leaves those that it holds as
+another's heir. --load takes a load's rows even if they have since been healed or
+handed to an heir, and so have a new id.
 
 A partition's seals go with it. So does its site's seal on each partition that a
 dropped load was in; seal those again once they are complete.
 
 A dropped column's values stay on disk until their rows are dropped, but no job can
-read them again, even if a later load brings a column of that name.`,
+read them again, even if a later load brings a column of that name.`
+
+func dropVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drop JOB | --table TABLE [--partition PARTITION] [--site SITE] [--load LOAD] [--column COLUMN]",
+		Short: "Remove an output, a table, or a table's partition, load or column",
+		Long:  dropHelp,
 		Example: `  braid drop rollup
   braid drop --table scans --partition day=2027-01-04 --site lagos
   braid drop --table scans --column note`,

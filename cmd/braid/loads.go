@@ -61,6 +61,9 @@ func loadRows(load *api.TableLoad) [][]string {
 	case load.ReplacedBy != "":
 		note = fmt.Sprintf("replaced by %s; kept until %s", load.ReplacedBy, load.KeptUntil.AsTime().Local().Format(time.DateTime))
 	}
+	if load.Origin != "" {
+		note = strings.TrimSpace(note + " (loaded by " + load.Origin + ")")
+	}
 	return [][]string{{load.Id, load.Site, load.Began.AsTime().Local().Format(time.DateTime),
 		humanize.Comma(load.Files), humanize.Comma(load.Rows), size(load.Bytes), partitions, note}}
 }

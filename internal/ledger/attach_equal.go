@@ -29,7 +29,7 @@ func newLikeness(site piece.Site, files []*loadedFile) likeness {
 			continue
 		}
 		plain := &loadedFile{Source: f.plainly(), load: f.load}
-		if k.byContent[f.content()], k.byPlace[placeOf(plain.Source)] = f, f; f.load.Site == site {
+		if k.byContent[f.content()], k.byPlace[placeOf(plain.Source)] = f, f; f.load.knownAt(site) {
 			addClues(k.byClue, plain)
 		}
 	}

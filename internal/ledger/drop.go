@@ -15,12 +15,58 @@ import (
 type Selection struct {
 	// Partition selects those that have every column=value of it.
 	Partition string
-	Site      piece.Site
-	Load      piece.Owner
+	// Site selects the rows that a site holds, in a list. A drop takes those that it loaded.
+	Site piece.Site
+	// Load also selects the loads that stand for it since it was moved or healed.
+	Load piece.Owner
 }
 
 func (s Selection) selects(load Load, p Partition) bool {
-	return cmp.Or(s.Site, load.Site) == load.Site && cmp.Or(s.Load, load.ID) == load.ID && selects(s.Partition, p.Name)
+	return cmp.Or(s.Site, load.Site) == load.Site && load.AnswersTo(cmp.Or(s.Load, load.ID)) && selects(s.Partition, p.Name)
+}
+
+// takes is selects for a drop. An heir's operator who drops a day to load it again does not mean the inherited rows, whose
+// files may be gone with their site.
+func (s Selection) takes(load Load, p Partition) bool {
+	if s.Load != "" && s.selects(load, p) {
+		return true
+	}
+	load.Site = load.Origin()
+	return s.selects(load, p)
+}
+
+// checkHandedOver refuses a drop by site where it matters which of the two is meant, the site that loaded rows or the one that holds them.
+func (t Table) checkHandedOver(s Selection) error {
+	if s.Site == "" || s.Load != "" {
+		return nil
+	}
+	var kept, handed, inherited *Load
+	for _, load := range (Selection{Partition: s.Partition}).Select(t.Loads) {
+		switch made, held := load.Origin() == s.Site, load.Site == s.Site; {
+		case made && held:
+			kept = &load
+		case made:
+			handed = &load
+		case held:
+			inherited = &load
+		}
+	}
+	switch {
+	case kept != nil && handed != nil:
+		return fmt.Errorf("%w: %s has handed some of these rows to %s, and holds others; drop them with --load, as `braid loads %s` lists them", ErrInvalid, s.Site, handed.Site, t.Name)
+	case kept == nil && handed == nil && inherited != nil:
+		return fmt.Errorf("%w: %s holds these rows for %s, which loaded them; if they are to go, drop them with --site %[3]s", ErrInvalid, s.Site, inherited.Origin())
+	}
+	return nil
+}
+
+// dropCommand is the command line that drops one partition of one load.
+func dropCommand(table string, unit LoadPartition) string {
+	command := fmt.Sprintf("braid drop --table %s --load %s", table, unit.Load)
+	if unit.Partition != "" {
+		command += " --partition " + unit.Partition
+	}
+	return command
 }
 
 // Select lists the loads that have selected partitions, with only those.
@@ -67,13 +113,16 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		if err := h.refuseAttached(s); err != nil {
 			return err
 		}
+		if err := h.latest().checkHandedOver(s); err != nil && !t.unsure {
+			return err
+		}
 		now := t.drop(h, s, upTo)
 		if s == (Selection{}) && upTo == h.Version {
 			if err := t.releaseInterrupted(h); err != nil {
 				return err
 			}
 		}
-		switch _, known := h.load(s.Load); {
+		switch _, known := h.answering(s.Load); {
 		case len(t.writes) > 0:
 			dropped = now
 		case !t.unsure && (upTo == h.Version || s.Load != "" && !known):
@@ -89,11 +138,11 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	for _, load := range h.loads {
 		t.rewrite(load, func(p Partition) Partition {
 			// Rows that were healed or moved after that version are still the rows that it had.
-			if load.Since == 0 || max(cmp.Or(load.Attached, load.first()), p.Since) > upTo || !s.selects(load, p) {
+			if load.Since == 0 || max(cmp.Or(load.Attached, load.first()), p.Since) > upTo || !s.takes(load, p) {
 				return p
 			}
 			if p.Until == 0 {
-				p.Until, dropped, lost[load.Site] = h.Version+1, dropped.plus(p), append(lost[load.Site], p.Name)
+				p.Until, dropped, lost[load.Origin()] = h.Version+1, dropped.plus(p), append(lost[load.Origin()], p.Name)
 			} else if s.Load == "" { // or else a revert would bring back only some of what was replaced
 				p.Replaced = nil
 			}
@@ -115,8 +164,8 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	}
 	h.head = h.withSetback(Setback{Site: s.Site, At: time.Now().UTC(), Dropped: true, Partitions: lost[s.Site]})
 	h.head = h.withRemoval(slices.Concat(slices.Collect(maps.Values(lost))...))
-	if load, found := h.load(s.Load); found && len(t.writes) > 0 {
-		h.DroppedLoads = append(slices.Clone(h.DroppedLoads[max(0, len(h.DroppedLoads)+1-droppedLoadsKept):]), droppedLoad{load.ID, load.Site, load.Marks})
+	if load, found := h.answering(s.Load); found && len(t.writes) > 0 {
+		h.DroppedLoads = append(slices.Clone(h.DroppedLoads[max(0, len(h.DroppedLoads)+1-droppedLoadsKept):]), droppedLoad{s.Load, load.Origin(), load.Marks})
 	}
 	whole, attached := s == Selection{}, len(h.Attachments)
 	h.head = h.without(func(a Attachment) bool { return whole && a.Since <= upTo })
@@ -127,6 +176,14 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		t.advance(h.head)
 	}
 	return dropped
+}
+
+// answering finds the oldest record that has an id, or had it.
+func (h history) answering(id piece.Owner) (Load, bool) {
+	if i := slices.IndexFunc(h.loads, func(load Load) bool { return load.AnswersTo(id) }); i >= 0 {
+		return h.loads[i], true
+	}
+	return Load{}, false
 }
 
 // A droppedLoad is remembered so that its files do not come back unnoticed. They are not refused:

@@ -7,6 +7,9 @@ package ledger
 // table therefore has each row once, also if the nodes that had them were only down, and a
 // job that pinned the old version still needs the old splits (rule 1). For the same reason
 // a seal need not stop it.
+//
+// A healing load stands for exactly one earlier load, whose time, origin and ids it takes on. Loads are what an
+// operator drops and reverts, so two must never become one.
 
 import (
 	"context"
@@ -92,25 +95,23 @@ func (c *comparison) repairs(lost map[LoadPartition]bool) (repairs []*repair) {
 	return slices.DeleteFunc(repairs, func(r *repair) bool { return r.offered == 0 })
 }
 
-// heal plans to heal the lost partitions whose files are all offered, if there are any. An offer
+// heal plans to heal those lost partitions of one load whose files are all offered, if there are any. An offer
 // that heals is a restored copy, so its other files with loaded bytes are those files too. All else
-// waits for the next load, as do partitions from the other side of a dropped column, and those of a
-// replacement, which must stay apart from others to be reverted.
-func (c *comparison) heal(lost map[LoadPartition]bool, table Table) (begun Loading, heals []LoadPartition, err error) {
+// waits for the next load.
+func (c *comparison) heal(lost map[LoadPartition]bool, h history) (begun Loading, heals []LoadPartition, err error) {
 	repairs, healing := c.repairs(lost), map[LoadPartition]bool{}
 	first := slices.IndexFunc(repairs, func(r *repair) bool { return r.offered == r.files })
 	if first < 0 && len(repairs) > 0 {
 		r := repairs[0]
 		return begun, nil, fmt.Errorf("%w: no live node has all the rows that %s loaded into %s, and only %d of those %d files are here, unchanged.\n"+
 			"  To heal it: bring the site's nodes back, or load all of those files together.\n"+
-			"  If the others are gone for good: load what is left of the partition with --replace --drop-unmatched", ErrInvalid, r.unit.Load, partitionWords(r.unit.Partition), r.offered, r.files)
+			"  If the others are gone for good: %s", ErrInvalid, r.unit.Load, partitionWords(r.unit.Partition), r.offered, r.files, c.howToGiveUp(r))
 	} else if first < 0 {
 		return begun, nil, nil
 	}
-	replacements := table.replacements()
-	hidden, replacement := repairs[first].load.hidden, replacements[repairs[first].load.ID]
+	load := repairs[first].load
 	for _, r := range repairs {
-		if r.offered == r.files && slices.Equal(r.load.hidden, hidden) && replacements[r.load.ID] == replacement {
+		if r.offered == r.files && r.load.ID == load.ID {
 			healing[r.unit], heals = true, append(heals, r.unit)
 		}
 	}
@@ -122,43 +123,44 @@ func (c *comparison) heal(lost map[LoadPartition]bool, table Table) (begun Loadi
 			begun.Later = append(begun.Later, *s)
 		}
 	}
-	begun.Heals, begun.Columns = true, without(table.Columns, hidden)
+	// The types are those that the rows first had. A column that has been widened since would keep digits that they lost.
+	begun.Heals, begun.Columns = true, without(h.columnsAt(load.first()), load.hidden)
 	return begun, heals, nil
 }
 
-// lostLoads gives the partitions that a load heals, or ErrChanged if the table no longer has them.
-func (h history) lostLoads(site piece.Site, heals []LoadPartition) (lost []Load, err error) {
+func (c *comparison) howToGiveUp(r *repair) string {
+	if r.load.Origin() != c.site {
+		return fmt.Sprintf("`%s`, and load what is left of them", dropCommand(c.table, r.unit))
+	}
+	return "load what is left of the partition with --replace --drop-unmatched"
+}
+
+// lostLoad gives the partitions that a load heals, or ErrChanged if the table no longer has them.
+func (h history) lostLoad(site piece.Site, heals []LoadPartition) (Load, error) {
 	wanted := map[LoadPartition]bool{}
 	for _, unit := range heals {
 		wanted[unit] = true
 	}
-	found := 0
 	for _, load := range h.latest().Loads {
-		if load = load.Only(func(p Partition) bool { return wanted[LoadPartition{load.ID, p.Name}] }); load.Site == site && len(load.Partitions) > 0 {
-			lost, found = append(lost, load), found+len(load.Partitions)
+		if load = load.Only(func(p Partition) bool { return wanted[LoadPartition{load.ID, p.Name}] }); load.Site == site && len(load.Partitions) == len(wanted) {
+			return load, nil
 		}
 	}
-	if found != len(wanted) {
-		return nil, fmt.Errorf("the lost rows were healed or dropped meanwhile: table %s %w", h.Name, ErrChanged)
-	}
-	return lost, nil
+	return Load{}, fmt.Errorf("the lost rows were healed or dropped meanwhile: table %s %w", h.Name, ErrChanged)
 }
 
-// healedSources gives the lost loads' own sources, each with the path that it was now read from
+// healedSources gives the lost load's own sources, each with the path that it was now read from
 // as well, so that a repeat from either folder adds nothing.
-func (l *Ledger) healedSources(ctx context.Context, lost []Load, read []Source) (sources []Source, err error) {
-	for _, load := range lost {
-		own, err := l.Sources(ctx, load)
-		if err != nil {
-			return nil, err
-		}
-		sources = append(sources, own...)
+func (l *Ledger) healedSources(ctx context.Context, lost Load, read []Source) ([]Source, error) {
+	sources, err := l.Sources(ctx, lost)
+	if err != nil {
+		return nil, err
 	}
 	files := make([]*loadedFile, len(sources))
 	for i, s := range sources {
-		files[i] = &loadedFile{Source: s, load: &lost[0]}
+		files[i] = &loadedFile{Source: s, load: &lost}
 	}
-	c := compare(Offer{Sources: read, Intent: Intent{Options: lost[0].Options}}, lost[0].Site, files)
+	c := compare(Offer{Sources: read, Intent: Intent{Options: lost.Options}}, lost.Site, files)
 	c.matchMoved(nil)
 	for i, f := range files {
 		if f.offered == nil && !f.Fingerprint.Empty && !f.Fingerprint.Tombstone {
@@ -173,7 +175,7 @@ func (l *Ledger) healedSources(ctx context.Context, lost []Load, read []Source) 
 // swapHealed takes the lost partitions out of the table's next version, and returns the load
 // that stands for them.
 func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, error) {
-	lost, err := h.lostLoads(load.Site, heals)
+	lost, err := h.lostLoad(load.Site, heals)
 	if err != nil {
 		return load, err
 	}
@@ -181,22 +183,14 @@ func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, err
 	for _, p := range load.Partitions {
 		surplus[p.Name] = p.Rows
 	}
-	load.Healed, load.First, load.Began, load.hidden = true, lost[0].first(), lost[0].Began, lost[0].hidden
-	load.StandsFor = h.latest().replacements()[lost[0].ID]
-	load.Loader = lost[0].Loader // an heir that heals rows has not begun to load the table
-	for _, old := range lost {
-		for _, p := range old.Partitions {
-			surplus[p.Name] -= p.Rows
-		}
-		if load.First = min(load.First, old.first()); old.Began.After(load.Began) {
-			load.Began = old.Began
-		}
-		if old.Committed.After(load.Committed) {
-			load.Committed = old.Committed
-		}
-		record, _ := h.load(old.ID)
-		t.dropFrom(h, record, func(p Partition) bool { return old.has(p.Name) })
+	for _, p := range lost.Partitions {
+		surplus[p.Name] -= p.Rows
 	}
+	load.Healed, load.First, load.Was, load.hidden = true, lost.first(), lost.lineOfIDs(), lost.hidden
+	load.Loader, load.Began, load.Committed = lost.Loader, lost.Began, lost.Committed
+	load.StandsFor = h.latest().replacements()[lost.ID]
+	record, _ := h.load(lost.ID)
+	t.dropFrom(h, record, func(p Partition) bool { return lost.has(p.Name) })
 	for _, name := range slices.Sorted(maps.Keys(surplus)) {
 		if surplus[name] != 0 {
 			return load, fmt.Errorf("%w: these files now give a number of rows that differs by %+d from what %s had; if that is right, load them with --replace", ErrInvalid, surplus[name], partitionWords(name))

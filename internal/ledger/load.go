@@ -84,7 +84,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if err := c.refuseAppendToLost(lost); err != nil {
 		return Loading{}, err
 	}
-	begun, heals, err := c.heal(lost, now)
+	begun, heals, err := c.heal(lost, h)
 	if err == nil && !begun.Heals && offer.OnlyHeal != nil {
 		return Loading{}, offer.OnlyHeal
 	} else if err == nil && !begun.Heals {
@@ -134,7 +134,7 @@ func (t Table) foresee(begun *Loading, load Load, c *comparison) (err error) {
 // changedOptions has a sentence if a load is read otherwise than its site's last. That may be meant, or be a forgotten --null.
 func (t Table) changedOptions(site piece.Site, intent Intent) []string {
 	for _, last := range slices.Backward(t.Loads) {
-		if last.Site != site || last.isAttached() {
+		if last.Origin() != site || last.isAttached() {
 			continue
 		}
 		if last.Options == intent.Options || len(intent.Replace) > 0 {
@@ -343,7 +343,7 @@ func givenUp(load piece.Owner) error {
 func (l *Ledger) sourcesToRecord(ctx context.Context, h history, open Load, sources []Source) ([]Source, error) {
 	switch {
 	case len(open.Pending.Heals) > 0:
-		lost, err := h.lostLoads(open.Site, open.Pending.Heals)
+		lost, err := h.lostLoad(open.Site, open.Pending.Heals)
 		if err != nil {
 			return nil, err
 		}
@@ -444,7 +444,7 @@ func (t Table) earlierRows(load Load, version int64) (rows earlierRows) {
 		tops[top] = true
 	}
 	for _, old := range t.Loads {
-		if old.Site == load.Site && old.first() <= version {
+		if old.knownAt(load.Site) && old.first() <= version {
 			rows.All += old.Sum().Rows
 			rows.Beside += old.Only(func(p Partition) bool { return tops.covers(p.Name) }).Sum().Rows
 		}

@@ -55,7 +55,7 @@ func indexRows(files []*loadedFile, site piece.Site) rowIndex {
 	index := rowIndex{}
 	for _, f := range files {
 		for _, row := range f.Fingerprint.rowMarks() {
-			if f.load.Site == site && f.Partition != "" && len(index[row]) < mostCandidates {
+			if f.load.knownAt(site) && f.Partition != "" && len(index[row]) < mostCandidates {
 				index[row] = append(index[row], f)
 			}
 		}

@@ -63,7 +63,7 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 	}
 	// Rows that were replaced here cannot come back once those that replaced them may be elsewhere.
 	for _, load := range h.loads {
-		if load.Site == old.Site {
+		if load.knownAt(old.Site) {
 			t.rewrite(load, func(p Partition) Partition {
 				if p.Replaced = nil; load.ID == old.ID && p.Until == 0 {
 					p.Until = h.Version + 1
@@ -72,7 +72,7 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 			})
 		}
 	}
-	moved.First = old.first()
+	moved.First, moved.Was = old.first(), old.lineOfIDs()
 	moved.ID, moved.Site, moved.Since, moved.Splits, moved.Sources = to, open.Site, h.Version+1, from.Splits, from.Sources
 	t.putCommitted(table, moved)
 	t.advance(h.head)

@@ -14,6 +14,8 @@ package ledger
 //	  file that has gone from its folder
 //	none of these                                           loaded
 //
+// "This site" takes in the rows that it has handed to an heir, and those that it has inherited (but see markNamesakes).
+//
 // Offered files are never compared with each other, so equal files within one load all count.
 
 import (
@@ -78,6 +80,8 @@ type loadedFile struct {
 	load *Load
 	// offered is the offered file that is taken to be this one, if any.
 	offered *Source
+	// hasNamesake says that it is inherited, and that the heir has a file of its own with its name or path.
+	hasNamesake bool
 }
 
 func (f *loadedFile) unit() LoadPartition { return LoadPartition{f.load.ID, f.Partition} }
@@ -111,7 +115,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {
-		here := load.Site == site
+		here := load.knownAt(site)
 		beside := slices.ContainsFunc(load.Partitions, func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) })
 		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
 		related := here && (beside || samePath) || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
@@ -144,7 +148,31 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 			files = append(files, &loadedFile{Source: s, load: &chosen[i]})
 		}
 	}
+	markNamesakes(files, site)
 	return files, nil
+}
+
+// markNamesakes finds the inherited files that share a name or a path with one of the heir's own, in one partition. Sites
+// usually name their files alike, so there a name says nothing of the inherited file, and only its bytes and rows do.
+func markNamesakes(files []*loadedFile, site piece.Site) {
+	isInherited := func(f *loadedFile) bool { return f.load.Site == site && f.load.Origin() != site }
+	if !slices.ContainsFunc(files, isInherited) {
+		return
+	}
+	names := func(f *loadedFile) []uint64 { return append([]uint64{f.Fingerprint.Name}, f.Fingerprint.Paths...) }
+	own := map[clue]bool{}
+	for _, f := range files {
+		for _, name := range names(f) {
+			if f.load.Origin() == site && name != 0 && !f.Fingerprint.Tombstone {
+				own[clue{f.Partition, name}] = true
+			}
+		}
+	}
+	for _, f := range files {
+		for _, name := range names(f) {
+			f.hasNamesake = f.hasNamesake || isInherited(f) && own[clue{f.Partition, name}]
+		}
+	}
 }
 
 // A comparison matches one offer with the files that the table has.
@@ -236,7 +264,7 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 // and would be most of the memory that last night's files take.
 func (c *comparison) index(f *loadedFile, beside bool) {
 	if f.Fingerprint.Tombstone {
-		if f.load.Site == c.site {
+		if f.load.knownAt(c.site) {
 			c.tombstones[f.ID] = f
 		}
 		return
@@ -245,7 +273,7 @@ func (c *comparison) index(f *loadedFile, beside bool) {
 	if f.Fingerprint.Content != (piece.ID{}) {
 		c.byContent[f.content()] = cmp.Or(c.byContent[f.content()], f)
 	}
-	if f.load.Site != c.site {
+	if !f.load.knownAt(c.site) {
 		if beside {
 			addClues(c.elsewhere, f)
 		}
@@ -261,7 +289,9 @@ func (c *comparison) index(f *loadedFile, beside bool) {
 		return // whatever it has become, no row of it can be doubled
 	}
 	for _, path := range f.Fingerprint.Paths {
-		c.byPath[path] = append(c.byPath[path], f)
+		if !f.hasNamesake {
+			c.byPath[path] = append(c.byPath[path], f)
+		}
 	}
 	if beside {
 		addClues(c.byClue, f)
@@ -284,7 +314,7 @@ func (c *comparison) findGone() {
 	}
 	c.gone = map[clue]*loadedFile{}
 	for _, f := range c.loaded {
-		if print := f.Fingerprint; len(present) > 0 && f.load.Site == c.site && f.offered == nil && print.Folder != 0 && !print.Empty &&
+		if print := f.Fingerprint; len(present) > 0 && f.load.Origin() == c.site && f.offered == nil && print.Folder != 0 && !print.Empty &&
 			!slices.ContainsFunc(print.Paths, func(path uint64) bool { return present[path] }) {
 			c.gone[clue{f.Partition, print.Folder}] = f
 		}
@@ -314,7 +344,7 @@ func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
 	for _, wantLost := range []bool{true, false} {
 		unpaired := map[identity][]*loadedFile{}
 		for _, f := range c.loaded {
-			if key := placeOf(f.Source); f.offered == nil && f.load.Site == c.site && c.readAlike(f) && lost[f.unit()] == wantLost && mayHaveMoved(f) {
+			if key := placeOf(f.Source); f.offered == nil && f.load.knownAt(c.site) && c.readAlike(f) && lost[f.unit()] == wantLost && mayHaveMoved(f) {
 				unpaired[key] = append(unpaired[key], f)
 			}
 		}
@@ -394,7 +424,7 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	if f := c.versionElsewhere(s); f != nil {
 		return c.Append, fmt.Sprintf("%s has rows in common with %s.\n"+
 			"  If it is that file, corrected or grown: load it with --replace at site %s, since a site replaces only its own rows.\n"+
-			"  If all its rows are new: load with --append.", s.Path, f.describe(), f.load.Site)
+			"  If all its rows are new: load with --append.", s.Path, f.describe(), f.load.Origin())
 	}
 	return true, ""
 }
@@ -403,7 +433,7 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 // script for a reused name such as today.csv must always give the flag, and would double the file by running twice.
 func (c *comparison) shorterVersion(s *Source) *loadedFile {
 	for _, f := range c.byClue[clue{s.Partition, s.Fingerprint.FirstRow}] {
-		if was := f.Fingerprint; f.offered == nil && s.sharesPath(f.Source) && was.FirstRow == s.Fingerprint.FirstRow && was.hasManyRows() && s.Fingerprint.SharesRows(was) {
+		if was := f.Fingerprint; f.offered == nil && !f.hasNamesake && s.sharesPath(f.Source) && was.FirstRow == s.Fingerprint.FirstRow && was.hasManyRows() && s.Fingerprint.SharesRows(was) {
 			return f
 		}
 	}
@@ -411,6 +441,9 @@ func (c *comparison) shorterVersion(s *Source) *loadedFile {
 }
 
 func (c *comparison) howToReplace(f *loadedFile) string {
+	if f.load.Origin() != c.site {
+		return fmt.Sprintf("`%s` and load those files again, since --replace leaves the rows that %s loaded", dropCommand(c.table, f.unit()), f.load.Origin())
+	}
 	if f.Partition == "" {
 		return fmt.Sprintf("`braid drop --table %s --load %s` and load that load's files again; or load all of this site's files of the table with --replace", c.table, f.load.ID)
 	}
@@ -457,7 +490,7 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 				return f, "has rows in common with"
 			} else if s.Fingerprint.hasOutlineOf(f.Fingerprint) {
 				return f, sameOutline
-			} else if f.offered == nil && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name && (s.Partition != "" || c.movedLoads[f.load]) {
+			} else if f.offered == nil && !f.hasNamesake && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name && (s.Partition != "" || c.movedLoads[f.load]) {
 				return f, "has the name, but not the bytes, of"
 			} else if f.offered != nil && isConversion(s.Path, f.offered.Path) {
 				return f, "lies beside, and may be another format of,"
@@ -484,7 +517,7 @@ func isConversion(a, b string) bool {
 var formatSuffix = regexp.MustCompile(`(?i)\.[a-z]+(\.gz|\.zst)?$`)
 
 func (f *loadedFile) describe() string {
-	return fmt.Sprintf("a file that site %s loaded into %s at %s (%s)", f.load.Site, partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)
+	return fmt.Sprintf("a file that site %s loaded into %s at %s (%s)", f.load.Origin(), partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)
 }
 
 func partitionWords(name string) string { return cmp.Or(name, "the table's top level") }
@@ -501,13 +534,9 @@ func (c *comparison) equalBytes(s *Source, f *loadedFile) string {
 	doubt := fmt.Sprintf("%s has the same bytes as %s.\n"+
 		"  If it is that file, moved or copied: load with --skip-loaded.\n"+
 		"  If its rows are new, and only equal: load with --append.", s.Path, f.describe())
-	if f.load.Site != c.site || f.Partition != s.Partition {
-		drop := fmt.Sprintf("braid drop --table %s --load %s", c.table, f.load.ID)
-		if f.Partition != "" {
-			drop += " --partition " + f.Partition
-		}
+	if !f.load.knownAt(c.site) || f.Partition != s.Partition {
 		doubt += fmt.Sprintf("\n  If that load was the mistake: first `%s`, which drops all the files that it put there; load those again that did belong.\n"+
-			"  If that load is lost: heal it at its own site, from folders that name its own partition.", drop)
+			"  If that load is lost: heal it at its own site, from folders that name its own partition.", dropCommand(c.table, f.unit()))
 	}
 	return doubt
 }

@@ -20,7 +20,7 @@ func (t Table) partitionNames(site piece.Site) (own, others scope) {
 	own, others = scope{}, scope{}
 	for _, load := range t.Loads {
 		for _, p := range load.Partitions {
-			if load.Site == site && p.Rows > 0 {
+			if load.knownAt(site) && p.Rows > 0 {
 				own[p.Name] = true
 			} else if p.Rows > 0 {
 				others[p.Name] = true

@@ -192,7 +192,8 @@ func TestRowsThatMovedToAnHeirAreKnownThereAndKeepTheirColumnDropped(t *testing.
 	f.same(ok(f.Splits(f.ctx, ok(f.Table(f.ctx, "t")).Loads[0]))[0].Hidden, "[note]")
 	f.same(ok(f.offer("b", plainly, at(1, "day=1", "fixed"))).ID, "")
 	f.is(errOf(f.offer("b", plainly, at(2, "day=1", "fixed"))), ledger.ErrInvalid)
-	f.is(errOf(f.offer("a", plainly, at(1, "day=1", "fixed"))), ledger.ErrInvalid)
+	f.same(ok(f.offer("a", plainly, at(1, "day=1", "fixed"))).ID, "")
+	f.is(errOf(f.offer("a", plainly, at(2, "day=1", "fixed"))), ledger.ErrInvalid)
 	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), ledger.ErrNotFound)
 }
 

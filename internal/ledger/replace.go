@@ -5,6 +5,9 @@ package ledger
 // A replacement is one write: the old partitions end with the version in which the new load
 // begins. They are marked as Replaced, and their splits stay for as long as that mark does. A write
 // takes it off after a day, so that what the ledger calls dead depends on no clock (rule 6).
+//
+// A site's rows are those that it loaded (Load.Origin), wherever they lie now. So an heir never replaces the rows that it
+// has inherited, and a site whose drain was undone still replaces those that it has handed over.
 
 import (
 	"cmp"
@@ -29,6 +32,8 @@ type Replacement struct {
 	At time.Time
 	// Named is the partition that the load was to replace: this one, or one above it.
 	Named string
+	// Holders counts the sites that held the rows which the load replaced.
+	Holders int `cbor:",omitempty"`
 }
 
 // A scope is a set of partitions, each with those below it: day=1 covers day=1/hour=5.
@@ -67,10 +72,10 @@ func layout(partition string) string {
 	return strings.Join(terms, "/")
 }
 
-// within lists a site's loads with only their partitions that the scope covers.
+// within lists the loads that a site has made, with only their partitions that the scope covers.
 func (t Table) within(site piece.Site, s scope) (loads []Load) {
 	for _, load := range t.Loads {
-		if load = load.Only(func(p Partition) bool { return s.covers(p.Name) }); load.Site == site && len(load.Partitions) > 0 {
+		if load = load.Only(func(p Partition) bool { return s.covers(p.Name) }); load.Origin() == site && len(load.Partitions) > 0 {
 			loads = append(loads, load)
 		}
 	}
@@ -82,20 +87,33 @@ func (t Table) within(site piece.Site, s scope) (loads []Load) {
 // way back to the rows from before the first run.
 func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 	replaced := scopeOf(offer.Replace)
-	var going, staying []*loadedFile
+	var going, inherited, staying []*loadedFile
 	for _, f := range loaded {
-		if f.load.Site == site && replaced.covers(f.Partition) {
+		switch covered := replaced.covers(f.Partition); {
+		case covered && f.load.Origin() == site:
 			going = append(going, f)
-		} else {
+		case covered && f.load.Site == site:
+			inherited, staying = append(inherited, f), append(staying, f)
+		default:
 			staying = append(staying, f)
 		}
 	}
-	c := compare(offer, site, going)
+	c := compare(offer, site, slices.Concat(going, inherited))
+	going = slices.DeleteFunc(going, func(f *loadedFile) bool { return f.Fingerprint.Tombstone })
 	differs := func(f *loadedFile) bool {
 		return f.offered == nil || f.load.Options != offer.Options || len(f.load.hidden) > 0
 	}
-	if len(c.same) < len(offer.Sources) || slices.ContainsFunc(c.loaded, differs) {
-		going, c = c.loaded, compare(offer, site, staying)
+	if len(c.same) < len(offer.Sources) || slices.ContainsFunc(going, differs) {
+		// An offered file that is one of the site's own must be loaded again, even if an inherited one is just the same.
+		offered, twins := map[identity]bool{}, map[*loadedFile]bool{}
+		for _, f := range going {
+			offered[placeOf(f.Source)] = offered[placeOf(f.Source)] || f.offered != nil
+		}
+		for _, f := range inherited {
+			twins[f], f.offered = f.offered == nil && offered[placeOf(f.Source)], nil
+		}
+		staying = slices.DeleteFunc(staying, func(f *loadedFile) bool { return twins[f] })
+		c = compare(offer, site, staying)
 		c.replacing = going
 		return c
 	}
@@ -207,7 +225,7 @@ func (t Table) checkReplace(load Load, replace []string) error {
 	for _, old := range t.Loads {
 		for _, p := range old.Partitions {
 			switch {
-			case old.Site != load.Site:
+			case old.Origin() != load.Site:
 				continue
 			case old.Attached != 0 && replaced.covers(p.Name):
 				return fmt.Errorf("%w: %s has attached %s of table %s; change the attached files instead", ErrInvalid, old.Site, partitionWords(p.Name), t.Name)
@@ -303,18 +321,27 @@ func (t *txn) swapReplaced(h history, load Load, replace []string) error {
 	if err := now.checkReplace(load, replace); err != nil {
 		return err
 	}
-	at := time.Now().UTC()
-	for _, old := range now.within(load.Site, replaced) {
+	at, going := time.Now().UTC(), now.within(load.Site, replaced)
+	holders := holdersOf(going)
+	for _, old := range going {
 		record, _ := h.load(old.ID)
 		t.rewrite(record, func(p Partition) Partition {
 			names := lineage(p.Name)
 			if i := slices.IndexFunc(names, replaced.has); p.Until == 0 && i >= 0 {
-				p.Until, p.Replaced = h.Version+1, &Replacement{By: load.ID, At: at, Named: names[i]}
+				p.Until, p.Replaced = h.Version+1, &Replacement{By: load.ID, At: at, Named: names[i], Holders: holders}
 			}
 			return p
 		})
 	}
 	return nil
+}
+
+func holdersOf(loads []Load) int {
+	sites := map[piece.Site]bool{}
+	for _, load := range loads {
+		sites[load.Site] = true
+	}
+	return len(sites)
 }
 
 // replacements gives the replacement that each load is or stands for, if it can be reverted.
@@ -456,8 +483,11 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	if len(old) == 0 {
 		return fmt.Errorf("rows of table %s that %s replaced: %w; they are kept for a day, and `braid loads %[1]s` lists them", h.Name, id, ErrNotFound)
 	}
-	if old[0].Site != site {
-		return fmt.Errorf("%w: %s was loaded at %s; revert it there", ErrInvalid, id, old[0].Site)
+	if old[0].Origin() != site {
+		return fmt.Errorf("%w: %s was loaded at %s; revert it there", ErrInvalid, id, old[0].Origin())
+	}
+	if holdersOf(old) < old[0].Partitions[0].Replaced.Holders {
+		return fmt.Errorf("%w: some of the rows that %s replaced were at a site that no longer keeps them; load the old files again with --replace", ErrInvalid, id)
 	}
 	replacing := slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !load.isPartOf(id) })
 	touched, version := scope{}, old[0].Partitions[0].Until
@@ -479,9 +509,9 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	}
 	for _, later := range h.latest().Loads {
 		for _, p := range later.Partitions {
-			if later.Site == site && !later.isPartOf(id) && p.Rows > 0 && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
-				return fmt.Errorf("%w: %s has added to %s since; first revert that load if it was a replacement, or else `braid drop --table %s --load %[2]s`",
-					ErrInvalid, later.ID, partitionWords(p.Name), h.Name)
+			if later.Origin() == site && !later.isPartOf(id) && p.Rows > 0 && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
+				return fmt.Errorf("%w: %s has added to %s since; first revert that load if it was a replacement, or else `%s`",
+					ErrInvalid, later.ID, partitionWords(p.Name), dropCommand(h.Name, LoadPartition{later.ID, p.Name}))
 			}
 		}
 	}

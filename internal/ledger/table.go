@@ -64,7 +64,7 @@ type Seal struct {
 type Load struct {
 	ID         piece.Owner
 	Site       piece.Site
-	Loader     piece.Node // that began it
+	Loader     piece.Node // that first loaded its rows; a move or a heal keeps it
 	Began      time.Time
 	Since      int64 // the table's first version with it; 0 until it is committed
 	Partitions []Partition
@@ -95,6 +95,8 @@ type Load struct {
 	Command
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
 	First int64 `cbor:",omitempty"`
+	// Was has the ids of those earlier loads, the oldest first. Each still selects these rows.
+	Was []piece.Owner `cbor:",omitempty"`
 	// Healed says that it stands for lost splits, and is no new data.
 	Healed bool `cbor:",omitempty"`
 	// StandsFor is the replacement whose rows it healed, if that could be reverted then. It is reverted with it.
@@ -148,6 +150,23 @@ func (l Load) Only(keep func(Partition) bool) Load {
 }
 
 func (l Load) first() int64 { return cmp.Or(l.First, l.Since) }
+
+// Origin is the site that loaded the rows. Site holds them, and differs once they have been handed to an heir.
+func (l Load) Origin() piece.Site {
+	if l.Loader == "" {
+		return l.Site
+	}
+	return l.Loader.Site()
+}
+
+// knownAt reports whether a site may find the load's files in its own folders: it loaded them, or took over from the site that did.
+func (l Load) knownAt(site piece.Site) bool { return l.Site == site || l.Origin() == site }
+
+// AnswersTo reports whether the load has an id, or had it before it was moved or healed.
+func (l Load) AnswersTo(id piece.Owner) bool { return l.ID == id || slices.Contains(l.Was, id) }
+
+// lineOfIDs gives the value of Was for a load that takes this one's place.
+func (l Load) lineOfIDs() []piece.Owner { return append(slices.Clip(l.Was), l.ID) }
 
 // addPartition adds p into a list that is sorted by name.
 func addPartition(sums []Partition, p Partition) []Partition {
@@ -280,12 +299,17 @@ func (h history) at(version int64) Table {
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
 	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.Setbacks, h.Removals, h.sums
+	t.Columns = h.columnsAt(version)
+	return t
+}
+
+func (h head) columnsAt(version int64) (columns []piece.Column) {
 	for _, s := range h.Shapes {
 		if s.Since <= version {
-			t.Columns = s.Columns
+			columns = s.Columns
 		}
 	}
-	return t
+	return columns
 }
 
 func (h history) loadsAt(version int64) Table {

@@ -51,22 +51,48 @@ func namedPartitions(paths []string, sources []*source) []string {
 }
 
 // refuseHalfReplacement stops a replacement that names only some files of a partition's
-// folder, as if it replaced files. The others' rows would go too.
+// folder, or only one of the plain folders in it, as if it replaced files. The others' rows would go too.
 func refuseHalfReplacement(sources []*source) error {
-	named, folders := map[string]bool{}, map[string]bool{}
+	named, folders, partitions := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, s := range sources {
-		if named[s.real] = true; IsPartition(filepath.Base(filepath.Dir(s.path))) {
-			folders[filepath.Dir(s.path)] = true
+		named[s.real], partitions[s.partition] = true, true
+		if folder, found := partitionFolder(s); found {
+			folders[folder] = true
 		}
+	}
+	isLeftOut := func(s *source) bool {
+		for name := s.partition; !named[s.real] && name != "."; name = filepath.Dir(name) {
+			if partitions[name] {
+				return true
+			}
+		}
+		return false
 	}
 	for _, folder := range slices.Sorted(maps.Keys(folders)) {
 		all, err := new(finder).find([]string{folder})
 		if err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(all, func(s *source) bool { return !named[s.real] }); i >= 0 {
+		if i := slices.IndexFunc(all, isLeftOut); i >= 0 {
 			return misfit("--replace swaps whole partitions, and %s is not among these files; name its folder, %s, or, if its rows are to go, move it away and add --drop-unmatched", all[i].path, folder)
 		}
 	}
 	return nil
+}
+
+// partitionFolder finds the folder that holds all the files of a file's partition. That is the innermost of those that give
+// it the partition or, if there are plain folders on the way, as in day=1/north/hour=5, the one around those.
+func partitionFolder(s *source) (folder string, found bool) {
+	if s.partition == "" {
+		return "", false
+	}
+	left, wanted := strings.Count(s.partition, "/")+1, true
+	for dir := filepath.Dir(s.path); left > 0 && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if !IsPartition(filepath.Base(dir)) {
+			wanted = true
+		} else if left--; wanted {
+			folder, wanted = dir, false
+		}
+	}
+	return folder, folder != ""
 }

@@ -64,6 +64,9 @@ func tableLoadOf(load ledger.Load) *api.TableLoad {
 		Id: string(load.ID), Site: string(load.Site), Began: timeOf(load.Began), Options: load.Options, Attached: load.Attached != 0,
 		Files: int64(sum.Files), Rows: sum.Rows, Bytes: sum.Bytes,
 	}
+	if load.Origin() != load.Site {
+		entry.Origin = string(load.Origin())
+	}
 	for _, p := range load.Partitions {
 		if p.Name != "" {
 			entry.Partitions = append(entry.Partitions, p.Name)

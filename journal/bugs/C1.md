@@ -1,7 +1,7 @@
 # C1: At an heir, a repeat of `load --replace` takes out the rows of the retired site
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,17 @@ docs/reloading.md: "Every command is safe to repeat, with its flags", and "Other
 Cause: ledger/move.go:76 forgets where the rows came from, and ledger/replace.go:87 and `Table.within` go by `Site` alone. Fix: record the origin in a moved load. Let a replacement take only rows of the site's own origin, unless a flag names the other. C10 is mended by the same record.
 
 Evidence: reproduced 2 of 2 times with C1_replace_at_heir_wipes_inherited_rows.py.
+
+## The fix
+
+A load's `Loader` already survived a move, so `Load.Origin` now gives the site that loaded the rows, beside `Site`, which holds them. A replacement, its revert and
+`drop --site` go by the origin. The heir still compares its files with the inherited ones, except that a shared name or path proves nothing where it has a file of its own by that name.
+A replacement can now take rows from two holders, so it counts them, and a revert is refused once one of them has let its share go.
+
+## What it cost
+
+An heir corrects inherited rows by a drop and a load, and no longer by `--replace`. The format gains `Replacement.Holders`, and the protocol `TableLoad.origin`.
+
+## The test
+
+`TestAnHeirReplacesOnlyTheRowsThatItLoaded`, `TestAnInheritedFileDoesNotStandInForTheHeirsEqualOne` and `TestADropBySiteTakesTheRowsThatTheSiteLoaded` in `internal/ledger`. Each failed without the fix.

@@ -1,7 +1,7 @@
 # C10: After `drain --undo`, a repeat of the site's load counts its rows twice
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/reloading.md: a file whose path and bytes the table has is "passed over", a
 Cause: ledger/move.go:76 changes the load's site, and ledger/offer.go:248 matches paths only within a site, so :378 lets the file in. Fix: as for C1, record the origin, and match a site's offers against the loads that came from it.
 
 Evidence: reproduced 2 of 2 times with C10_repeat_after_undone_drain_doubles_rows.py.
+
+## The fix
+
+A site's offer is compared with the loads that came from it as well as with those that it holds (`Load.knownAt`; see [C1](C1.md)). Its `--replace` takes its rows out of the heir, too.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestASiteKnowsAndReplacesTheRowsThatItHasHandedOver`, which failed without the fix.

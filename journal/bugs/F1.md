@@ -1,7 +1,7 @@
 # F1: `--replace` at a retired site's heir also takes out the retired site's rows
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/reloading.md says of `--replace` that "other sites and other partitions sta
 A move gives the load the heir's `Site` (ledger/move.go:76), and a replacement selects by `Site` alone (ledger/replace.go:87, and `within`). Leave out loads whose `Loader` is of another site, or refuse until a flag names them.
 
 Reproduced 3 of 3 times with F1_replace_wipes_inherited.py. C1 is the same bug.
+
+## The fix
+
+See [C1](C1.md).
+
+## What it cost
+
+See C1.
+
+## The test
+
+`TestAnHeirReplacesOnlyTheRowsThatItLoaded`, which failed without the fix.

@@ -1,7 +1,7 @@
 # F18: `--replace` of a plain subfolder wipes the rest of its partition
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/reloading.md says that "naming only some files of a partition's folder is r
 `refuseHalfReplacement` looks only at files whose direct parent is a partition's folder (load/offer.go:58). It should climb to the nearest partition folder above each file.
 
 Reproduced 3 of 3 times with F18_replace_of_a_subfolder.py.
+
+## The fix
+
+`refuseHalfReplacement` climbs from each file to the partition's folder around any plain folders, as in `day=1/north` and `day=1/north/hour=5`. It refuses if that folder has a file which is not named, and whose partition would be replaced.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAReplacementMustHaveThePlainFoldersOfItsPartition` in `internal/load`, which failed without the fix.

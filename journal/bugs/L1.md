@@ -1,7 +1,7 @@
 # L1: A heal merges loads, and the drop that braid then advises takes other loads' rows
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/reloading.md says that `--load` drops "one load", and that a heal only puts
 `heal` (ledger/heal.go:114) takes partitions of any loads together. Heal one load in each round, as is done for dropped columns; the loader already loops. Also give the advice at replace.go:483 a `--partition`.
 
 Reproduced 3 of 3 times with L1_heal_merges_loads_and_drop_takes_all.py.
+
+## The fix
+
+A round of healing takes the partitions of one load only, and the new load takes on that one's time, origin and ids. The drop that a refused revert advises names the partition.
+
+## What it cost
+
+A command that heals many loads takes a round, of a second or two, for each.
+
+## The test
+
+`TestHealedLoadsStayApart` and `TestTheDropThatARefusedRevertAdvisesNamesThePartition`. Both failed without the fix.

@@ -1,7 +1,7 @@
 # L2: A load that was healed in part is "dropped", and its healed rows go on counting
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/reloading.md says that `braid drop --table scans --load LOAD` drops that lo
 The healed rows belong to a new load, which does not remember the old one's id (ledger/heal.go:184), and a selection compares only ids (ledger/drop.go:23). Record which load a heal stands for, and select by that too. With L1 fixed there is exactly one.
 
 Reproduced 3 of 3 times with L2_drop_of_a_healed_load_leaves_rows.py.
+
+## The fix
+
+A healed or moved load lists the ids that its rows had before (`Load.Was`), and a selection by id matches any of them.
+
+## What it cost
+
+The format gains `Load.Was`: one id for each move or heal.
+
+## The test
+
+`TestALoadIsDroppedByItsFirstIDAfterHealsAndMoves`, which failed without the fix.

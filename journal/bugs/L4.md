@@ -1,7 +1,7 @@
 # L4: A heal changes values, if their column has been widened since
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ ledger/load.go says that a load which heals "changes no row", and so lets it pas
 The heal converts to the table's present types (`begun.Columns` in ledger/heal.go, and `agree` in load/columns.go). Convert to the types of the version that first had the rows, or say in the documents that values may become more exact.
 
 Reproduced 3 of 3 times with L4_heal_changes_values_of_a_widened_column.py.
+
+## The fix
+
+A heal converts its files to the columns of the version that first had the rows. The table's head keeps every such version's columns.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAHealUsesTheTypesThatItsRowsFirstHad`, which failed without the fix.
