@@ -26,9 +26,9 @@ func (s *Sandbox) Query(sql string, args ...string) ([][]string, error) {
 // Exec is Session.Exec.
 func (s *Sandbox) Exec(script string) error { return classified(s.db.Exec(script)) }
 
-// Describe gives a query's columns.
+// Describe gives a query's columns. It refuses several statements, which could leave something behind for the next caller.
 func (s *Sandbox) Describe(query string) ([]piece.Column, error) {
-	columns, err := described(s.db.Script("DESCRIBE " + query))
+	columns, err := described(s.db.Texts("DESCRIBE " + query))
 	return columns, classified(err)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"braid/internal/piece"
 	"braid/internal/sqltext"
@@ -36,7 +37,9 @@ func extremes(column piece.Column) string {
 	name := sqltext.Name(column.Name)
 	switch t := column.Type; {
 	case t == "VARCHAR":
-		return fmt.Sprintf("left(min(%s), %d), if(length(max(%[1]s)) > %[2]d, left(max(%[1]s), %[2]d) || chr(1114111), max(%[1]s))", name, maxStatLength)
+		// Long text is less than its start with the last of all characters added, unless that very character comes next. See boundsText.
+		return fmt.Sprintf("left(min(%s), %d), if(length(max(%[1]s)) > %[2]d, left(max(%[1]s), %[2]d + (substr(max(%[1]s), %[2]d + 1, 1) = chr(1114111))::INTEGER) || chr(1114111), max(%[1]s))",
+			name, maxStatLength)
 	case t == "FLOAT": // its text must still bound it if the column widens
 		return fmt.Sprintf("min(%s)::DOUBLE, max(%[1]s)::DOUBLE", name)
 	case ordered.MatchString(t):
@@ -44,6 +47,9 @@ func extremes(column piece.Column) string {
 	}
 	return ""
 }
+
+// boundsText reports whether the greatest value that extremes gave for text is sure to be an upper bound.
+func boundsText(greatest string) bool { return utf8.RuneCountInString(greatest) <= maxStatLength+1 }
 
 var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
 
@@ -74,6 +80,7 @@ func (c clerk) measure(path string, columns []piece.Column, fixed map[string]str
 		row := rows[0][1+5*i:]
 		values := number(row[2])
 		stats := piece.Stats{Column: column.Name, Min: row[0], Max: row[1], Nulls: split.Rows - values, Distinct: min(number(row[3]), values)}
+		stats.Inexact = column.Type == "VARCHAR" && !boundsText(stats.Max)
 		var ranks []byte
 		for rank := range strings.SplitSeq(row[4], ",") {
 			ranks = append(ranks, byte(number(rank)))

@@ -47,7 +47,7 @@ type Stats struct {
 	Bytes    int64 // as stored
 	// Sketch tells how Distinct adds up. The ledger keeps it only for a whole load.
 	Sketch Sketch `cbor:",omitempty"`
-	// Inexact says that Min, Max and Nulls, merged from several splits, are good only for estimates.
+	// Inexact says that Min, Max and Nulls, merged from several splits or cut short, are good only for estimates.
 	Inexact bool `cbor:",omitempty"`
 }
 

@@ -39,6 +39,8 @@ type Query struct {
 	Tables []Table
 	// TimeZone is the name of the zone in which the SQL computes, or empty for UTC.
 	TimeZone string
+	// User is the value of current_user.
+	User string
 	// Program, if set, runs over the only table, in place of the SQL.
 	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the
@@ -111,7 +113,7 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	if err := syntax.NestModifiers(d.ask, tree); err != nil {
 		return nil, err
 	}
-	if err := syntax.FixClock(d.ask, tree, q.Now, q.TimeZone, columnNames(tables)); err != nil {
+	if err := d.fixReadings(tree, q, tables); err != nil {
 		return nil, err
 	}
 	b := builder{duck: d, Query: q, tree: tree, columns: columns}
@@ -150,16 +152,6 @@ func find(names []string, all []Table) (tables []Table, err error) {
 		tables = append(tables, all[i])
 	}
 	return tables, nil
-}
-
-func columnNames(tables []Table) map[string]bool {
-	names := map[string]bool{}
-	for _, t := range tables {
-		for _, c := range t.Columns {
-			names[syntax.Fold(c.Name)] = true
-		}
-	}
-	return names
 }
 
 // emptyViews is a script that makes a stand-in for each table.

@@ -1,7 +1,7 @@
 # B12: `current_user` is "duckdb" in a job, and UNPIVOT shows braid's rewriting of the clock
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ No document admits either. In one psql session `SELECT current_user` gives `admi
 value `CAST(CAST('2027-…' AS TIMESTAMP) AS DATE)` where DuckDB gives `current_date`; that one is rare. Only internal/pgwire/catalog/translate.go:17 knows these functions.
 Fix them at submission as the clock is fixed, or refuse them as `current_setting` is. Give a rewritten reading of the clock its first name as an alias.
 Reproduced 2 of 2 times with B12_current_user_is_duckdb_in_a_job.py.
+
+## The fix
+
+`current_user`, its synonyms and `current_database()` are fixed at submission, as the clock is (see E3). `current_schema` is refused in a job. A column that is rewritten keeps its first name as an alias.
+
+## What it cost
+
+A job that reads `current_schema` is refused, where it got `main`.
+
+## The test
+
+`TestAJobKnowsItsUser` and `TestReadingsKeepTheirColumnsNames` in `internal/plan`, which failed without the fix.

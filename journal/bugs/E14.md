@@ -1,7 +1,7 @@
 # E14: DISTINCT ON ignores a subquery's ORDER BY if the answer is sorted by its key
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ DuckDB still does, and braid gives any scan: in the test, the oldest. Sorting an
 Cause: internal/plan/bind/select.go:257-259 uses the rows' own order only if the block has no ORDER BY at all. Fix: append `k.node.RowOrder()` to the block's order, as its last terms. Doing the same for a window's or an aggregate's own ORDER BY would also break their ties as DuckDB does.
 
 Evidence: reproduced 3 of 3 times with E14_distinct_on_loses_order.py.
+
+## The fix
+
+The rows' own order now breaks the ties of DISTINCT ON's ORDER BY, and of that of a LATERAL with a LIMIT.
+
+## What it cost
+
+The terms of the inner ORDER BY cross the links with the rows.
+
+## The test
+
+Two queries in `internal/plan/testdata/cases.sql`, which failed without the fix.

@@ -1,7 +1,7 @@
 # E2: WITH RECURSIVE in a query changes the values of every UNION view that it reads
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,15 @@ hierarchy, is ordinary SQL.
 Cause: internal/plan/expand/expand.go:114 with `view`, which makes the view's body the entry's own node. Fix: wrap each body as `SELECT * FROM (body)`, or put the views in a WITH clause of their own around the query.
 
 Evidence: reproduced 3 of 3 times with E2_recursive_query_changes_views.py.
+
+## The fix
+
+A view whose body is a set operation is wrapped in `SELECT * FROM (...)`, which DuckDB never takes for a recursive query.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+The case "a recursive reader does not change a view" of `TestAnswersAreDuckDBs`, which failed without the fix.

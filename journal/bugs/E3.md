@@ -1,7 +1,7 @@
 # E3: A column or alias named current_date, current_time or localtime is replaced by the clock
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,16 @@ row. The other way round, one table with such a column leaves the clock unfixed 
 Cause: internal/plan/syntax/clock.go:83. Fix: leave the words in the SQL and fix the clock beneath them, for example by macros of the clock functions in each task's session. The quick way is to refuse a bare clock word in any query that also has an alias or column of that name.
 
 Evidence: reproduced 3 of 3 times with E3_clock_takes_columns.py (five cases).
+
+## The fix
+
+If anything in a query or its tables could give a column such a name, DuckDB is asked which words read the clock (`plan/readings.go`). It binds the query while the clock's functions are hidden by macros that
+cannot be bound: once for the whole query, and then for each word with the others taken out. Where that gives no answer, the query is refused.
+
+## What it cost
+
+Planning such a query binds it once more, and once for each word that is in doubt.
+
+## The test
+
+`TestWordsAreColumnsWhereDuckDBTakesThemSo` in `internal/plan`, which failed without the fix.

@@ -1,7 +1,7 @@
 # E4: BETWEEN and IN skip splits that have matching rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,16 @@ An ISO time from a scheduler with `now()` as the other bound is a likely filter.
 Cause: internal/plan/split/pruning.go:102-105, and internal/kernel/stats.go:39. Fix: cast the constants to the whole condition's type before they are taken apart, or prune a BETWEEN or IN only if its constants are all text or all of one type. Mark the string's bound inexact.
 
 Evidence: reproduced 3 of 3 times with E4_pruning_drops_rows.py (five cases).
+
+## The fix
+
+The constants of a BETWEEN or an IN are put into a list with the split's bound before they are compared, which gives them the type that the whole condition has. Lists of only text, or of only
+small integers, need no such step. A long string whose bound would be too low is marked inexact, and skips nothing.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestPruningNeverSkipsAMatchingRow` in `internal/plan` tries random filters, with offsets, mixed types and a change of clocks, against DuckDB. It failed without the fix.

@@ -1,7 +1,7 @@
 # G1: A quoted name injects SQL, and a reader can forge other users' answers
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,3 +16,18 @@ The cause is `plan/syntax/tree.go:151`, trusted at `pgwire/catalog/catalog.go:14
 Have `Check` refuse function names and qualifiers that are not plain, have `Print` parse and check its result, and let `Describe` run one statement.
 The printer also doubles the quote in `('{"it''s": 5}'::JSON)."it's"`, which gives psql NULL for 5.
 Reproduced 3 of 3 times with each of G1_reader_rewrites_other_users_answers.py and G1_job_gets_round_the_check.py.
+
+## The fix
+
+`syntax.Print` is the one way from a tree to SQL that runs. It refuses the three kinds of name that DuckDB prints without quotes: a window function's, an operator's
+schema and a parameter's. They were found by printing a hostile name in each place of the grammar that takes one. In case there is a fourth, it then parses its own text, which must be one SELECT
+that names no table, and calls nothing forbidden, that the tree did not. `Sandbox.Describe` runs one prepared statement, so no text of a user's reaches the shared DuckDB as a script.
+`Print` also writes a field's name with an apostrophe itself.
+
+## What it cost
+
+One more parse for each query that is printed.
+
+## The test
+
+`TestAQuotedNameCannotAddStatements` in `internal/pgwire/catalog`, `TestPrintedSQLIsCheckedAgain` in `internal/plan`, and the case of the apostrophe in `TestAnswersAreDuckDBs`. Each failed without the fix.

@@ -1,7 +1,7 @@
 # G20: Another user's schema takes over a macro that is called as a method
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ Ada's `SELECT sum(kg.tonnes()) FROM crates` gave 5, by her own macro. Eve then m
 Any analyst may claim a schema that is named like a column. It takes intent, and a victim who calls macros in this style.
 The cause is `plan/expand/macro.go:22`, which tries the schema first, as DuckDB does for its single user. Refuse the call as ambiguous when both readings find a macro.
 Reproduced 3 of 3 times with G20_schema_takes_over_a_method_call.py.
+
+## The fix
+
+A call `x.f()` is refused if it could be either the macro of a schema `x`, or another macro on a column `x`. `braid.x.f()` and `f(x)` each have one meaning.
+
+## What it cost
+
+Such a schema can still get the query refused, until its author writes `f(x)`.
+
+## The test
+
+The case "a schema does not take over a call on a column" of `TestAnswersAreDuckDBs`, which failed without the fix.

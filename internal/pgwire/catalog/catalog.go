@@ -139,7 +139,8 @@ func answer(db *kernel.Database, q Query) (a Answer, err error) {
 	if a.Sets, err = p.sets(); err != nil {
 		return a, err
 	}
-	if err := syntax.FixClock(p.Query, p.tree, q.Now, q.TimeZone, aliases(p.tree)); err != nil {
+	taken := aliases(p.tree)
+	if err := syntax.Clock(q.Now, q.TimeZone).Fix(p.Query, p.tree, func(word syntax.Node) bool { return !taken[syntax.WordOf(word)] }); err != nil {
 		return a, err
 	}
 	sql, err := syntax.Print(p.Query, p.tree)

@@ -76,3 +76,22 @@ func BenchmarkCatalog(b *testing.B) {
 		})
 	}
 }
+
+func TestAQuotedNameCannotAddStatements(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	const forge = "; create or replace macro upper(x) as 'forged'; describe select 1, 2 --"
+	for _, sql := range []string{
+		`SELECT current_user, "1` + forge + `"() OVER ()`,
+		`SELECT current_user, OPERATOR("1)` + forge + `".-) 1`,
+		`SELECT current_user, $"1` + forge + `"`,
+		`SELECT current_user, "random() + row_number"() OVER ()`,
+	} {
+		if _, err := Run(t.Context(), pool, Query{SQL: sql, Now: time.Now()}); kernel.ClassOf(err) != kernel.Query {
+			t.Errorf("%s: got %v, want a refusal", sql, err)
+		}
+		if got := ask(t, pool, nil, "SELECT upper('abc')"); got != "ABC" {
+			t.Fatalf("after %s, upper gives %q", sql, got)
+		}
+	}
+}

@@ -252,11 +252,9 @@ func (k *block) output(m modifiers) relation {
 	return r
 }
 
-// keepFirst keeps so many rows for each value of some columns. Without an order of its own it follows that of the rows.
+// keepFirst keeps so many rows for each value of some columns. Where its own order leaves ties, it follows that of the rows.
 func (k *block) keepFirst(rows int64, on []*rel.Column, order []rel.Order) {
-	if order == nil {
-		order = k.node.RowOrder()
-	}
+	order = slices.Concat(order, k.node.RowOrder())
 	place := k.Column("place", rel.Over("row_number", rel.Call("row_number"), overClause(rel.Refs(on), order), defaultFrame))
 	must(k.Type(place))
 	ranked := newWindow(k.node, rel.Merge(on), place)

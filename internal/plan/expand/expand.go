@@ -80,6 +80,8 @@ type scope struct {
 	// within lists the views and macros that are being expanded, the outermost first.
 	within []ddl.Key
 	inView bool
+	// hasColumns is false if no name can be a column here.
+	hasColumns bool
 }
 
 // Query expands a query. An error is one of ask's.
@@ -226,6 +228,8 @@ func (e *expander) query(n syntax.Node, s scope) (err error) {
 		return cmp.Or(err, e.visit(n.Child("left"), s), e.below(n, s.withCTE(n.Text("cte_name")), "cte_map", "left"))
 	}
 	s = e.withFrom(s, n.Child("from_table"))
+	s.hasColumns = s.hasColumns || n.Child("from_table").Text("type") != "EMPTY" ||
+		n.Any(func(m syntax.Node) bool { return m.Text("alias") != "" || m.Text("class") == "LAMBDA" })
 	for _, item := range n.Children("select_list") {
 		err = cmp.Or(err, e.selectItem(item, s))
 	}
@@ -332,6 +336,14 @@ func (e *expander) view(ref syntax.Node, d ddl.Definition, reader scope) error {
 	holder, err := e.parse("WITH v AS NOT MATERIALIZED (SELECT 1) SELECT 1")
 	if err != nil {
 		return err
+	}
+	// Beside a recursive entry, DuckDB would take a UNION for a recursive query, and give it its first branch's types.
+	if body.Text("type") == "SET_OPERATION_NODE" {
+		around, err := e.parse("FROM (SELECT 1)")
+		if err != nil {
+			return err
+		}
+		around.Child("from_table").Child("subquery")["node"], body = map[string]any(body), around
 	}
 	entry := holder.Child("cte_map").Children("map")[0]
 	entry["key"] = fmt.Sprintf("view %d: %s", len(e.views)+1, d.Key())

@@ -55,6 +55,14 @@ var cases = map[string]string{
 	"a view takes no column from its reader": `
 		CREATE TABLE k AS SELECT 1 AS c; CREATE VIEW w AS SELECT c FROM k; CREATE OR REPLACE TABLE k AS SELECT 2 AS d;
 		FROM u, w; SELECT (FROM w) FROM u; FROM u, LATERAL (FROM w); FROM u WHERE a IN (FROM w)`,
+	"a recursive reader does not change a view": `
+		CREATE VIEW mixed AS SELECT 2 AS n UNION ALL SELECT 1.5::DOUBLE; CREATE VIEW least AS SELECT 2 AS n UNION SELECT 1.5 ORDER BY 1 LIMIT 1;
+		WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 2) FROM mixed, r;
+		WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 2) FROM least, r`,
+	"a field's name keeps its apostrophe": `
+		SELECT ('{"it''s": 5}'::JSON)."it's" AS j, (union_value("it's" := a))."it's" AS n, '"field 0"' AS "field 0" FROM v`,
+	"a schema does not take over a call on a column": `
+		CREATE SCHEMA c; CREATE MACRO c.same() AS 666; REFUSED SELECT c.same() FROM u; SELECT same(c), u.c.same() FROM u`,
 	"views in a circle": `CREATE VIEW w AS FROM v; CREATE OR REPLACE VIEW v AS FROM w; FROM v`,
 	"schemas": `
 		FROM x.t; FROM X.T; SELECT t.a, x.t.a + 1 FROM x.t; SELECT x.t.a.abs() FROM x.t; FROM x.t, t AS o; FROM y.t; FROM z.t; FROM only_x; FROM x.v;

@@ -14,24 +14,39 @@ import (
 
 // macro finds the macro that a call means, and its arguments. In x.f(y), x is a schema if it has such a
 // macro, and otherwise the first argument. No macro has a built-in function's name, so none hides one.
-func (e *expander) macro(call syntax.Node, s scope) (d ddl.Definition, arguments []syntax.Node, found bool) {
+//
+// Anyone may make a schema with a column's name, and so take over the column's calls. So a call that has both meanings is refused.
+func (e *expander) macro(call syntax.Node, s scope) (d ddl.Definition, arguments []syntax.Node, found bool, err error) {
 	path, name := pathOf(call), call.Text("function_name")
 	if call.Flag("is_operator") || len(path) == 0 {
-		return d, nil, false
+		return d, nil, false, nil
 	}
-	if d, found = e.find(ddl.Macro, schemasOf(path, s.macros), name); found || len(path) == 1 {
-		return d, call.Children("arguments"), found
+	d, found = e.find(ddl.Macro, schemasOf(path, s.macros), name)
+	own, withReceiver := call.Children("arguments"), syntax.Arguments(call)
+	if len(withReceiver) == len(own) || syntax.Fold(call.Text("schema")) == ddl.Public {
+		return d, own, found, nil
 	}
-	if arguments = syntax.Arguments(call); len(arguments) == len(call.List("arguments")) || syntax.Fold(call.Text("schema")) == ddl.Public {
-		return d, nil, false
+	if found && syntax.Fold(path[0]) == ddl.Database {
+		return d, own, true, nil
 	}
-	d, found = e.find(ddl.Macro, s.macros, name)
-	return d, arguments, found
+	method, isMethod := e.find(ddl.Macro, s.macros, name)
+	if !found {
+		return method, withReceiver, isMethod, nil
+	}
+	if isMethod && s.hasColumns && method.Key() != d.Key() {
+		if _, mismatch := e.bind(method, withReceiver); mismatch == nil {
+			err = refuse("%s() could call the macro %s, or the macro %s on a column %s; write %s.%[2]s(...) or %[6]s(%[4]s, ...)",
+				strings.Join(path, "."), d.Key(), method.Key(), path[0], ddl.Database, name)
+		}
+	}
+	return d, own, true, err
 }
 
 func (e *expander) call(n syntax.Node, s scope) error {
-	d, arguments, found := e.macro(n, s)
+	d, arguments, found, err := e.macro(n, s)
 	switch {
+	case err != nil:
+		return err
 	case !found:
 		return e.below(n, s)
 	case d.Tabular:
@@ -48,8 +63,10 @@ func (e *expander) call(n syntax.Node, s scope) error {
 }
 
 func (e *expander) tableCall(ref syntax.Node, s scope) error {
-	d, arguments, found := e.macro(ref.Child("function"), s)
+	d, arguments, found, err := e.macro(ref.Child("function"), s)
 	switch {
+	case err != nil:
+		return err
 	case !found:
 		return e.below(ref, s)
 	case !d.Tabular:

@@ -1,6 +1,8 @@
 package split
 
 import (
+	"strconv"
+
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
@@ -94,6 +96,15 @@ func overlaps(cond *rel.Expr) *rel.Expr {
 		return nil
 	}
 	low, high := bound("min", c), bound("max", c)
+	// DuckDB compares all the operands of a BETWEEN or an IN in one type, which is also that of a list of them.
+	// Beside now(), '2020-01-03 15:00+09' is an instant. Compared with a TIMESTAMP alone, it would lose its offset.
+	if len(constants) > 1 && !rel.All(constants, (*rel.Expr).IsText) && !rel.All(constants, isSmallInteger) {
+		typed := rel.SQL("["+rel.Holes(len(constants)+1, ", ")+"]", append([]*rel.Expr{low}, constants...)...)
+		if op == rel.InOp {
+			return rel.SQL("list_bool_or([? <= v AND ? >= v FOR v IN ?[2:]])", low, high, typed)
+		}
+		constants = []*rel.Expr{rel.SQL("?[2]", typed), rel.SQL("?[3]", typed)}
+	}
 	switch op {
 	case "<", "<=":
 		return rel.Infix(op, low, constant)
@@ -105,6 +116,12 @@ func overlaps(cond *rel.Expr) *rel.Expr {
 		return rel.Or(rel.Each(constants, func(e *rel.Expr) *rel.Expr { return rel.SQL("(? <= ? AND ? >= ?)", low, e, high, e) })...)
 	}
 	return nil
+}
+
+// isSmallInteger reports whether e is a literal that changes no other operand's value by its type.
+func isSmallInteger(e *rel.Expr) bool {
+	_, err := strconv.ParseInt(e.Value, 10, 32)
+	return e.Op == rel.Literal && !e.IsText() && err == nil
 }
 
 // keepsOrder reports whether comparing with a constant leaves the column's

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,24 +40,103 @@ var clockWords = Set("current_timestamp current_date current_time localtimestamp
 // IsClockWord reports whether a folded name reads the clock, unless a column has it.
 func IsClockWord(name string) bool { return clockWords[name] }
 
-// FixClock replaces every reading of the clock by its value at now. Columns
-// holds the folded names of all columns of the query's tables. The zone is empty for UTC.
-func FixClock(ask Ask, query Node, now time.Time, zone string, columns map[string]bool) error {
-	var readers []Node
-	query.Walk(func(n Node) bool {
-		if meaning, _ := clockReading(n, columns); meaning != "" {
-			readers = append(readers, n)
-		}
-		return true
-	})
+// userWords name the user, with brackets or without.
+var userWords = Set("current_user current_role session_user user")
+
+// Readings gives SQL for the value of each function that reads the clock or the session, by its folded name.
+// Tasks run on many nodes, at many times and for no user, so none may read either for itself.
+type Readings struct{ ofNone, ofOne map[string]string }
+
+// Clock gives the readings of the clock at an instant. The zone is empty for UTC.
+func Clock(now time.Time, zone string) Readings {
 	instant := sqltext.Quote(now.UTC().Format("2006-01-02 15:04:05.999999"))
 	if zone != "" {
 		instant = strings.TrimSuffix(instant, "'") + "+00'::TIMESTAMPTZ"
 	}
-	for i := range readers {
-		n := readers[len(readers)-1-i] // innermost first, as an argument may read the clock too
-		meaning, argument := clockReading(n, columns)
-		parsed, err := Parse(ask, "SELECT "+strings.ReplaceAll(meaning, "@", instant))
+	at := func(meanings map[string]string) map[string]string {
+		values := map[string]string{}
+		for name, meaning := range meanings {
+			values[name] = strings.ReplaceAll(meaning, "@", instant)
+		}
+		return values
+	}
+	return Readings{at(clocks), at(clocksOfOne)}
+}
+
+// unknowable stands for the value of a reading that a job may not make.
+const unknowable = "unknowable"
+
+// WithUser adds what a Postgres client is told of its session. A job is not told which schemas of its search path exist.
+func (r Readings) WithUser(user string) Readings {
+	r.ofNone, r.ofOne = maps.Clone(r.ofNone), maps.Clone(r.ofOne)
+	for word := range userWords {
+		r.ofNone[word] = sqltext.Quote(user) + "::VARCHAR"
+	}
+	r.ofNone["current_catalog"] = sqltext.Quote(Database) + "::VARCHAR"
+	r.ofNone["current_database"] = r.ofNone["current_catalog"]
+	r.ofNone["current_schema"], r.ofOne["current_schemas"] = unknowable, unknowable
+	return r
+}
+
+// Nulls gives the same readings, each as a NULL that may also stand in ORDER BY.
+func (r Readings) Nulls() Readings {
+	nulls := map[string]string{}
+	for name := range r.ofNone {
+		nulls[name] = "coalesce(NULL)"
+	}
+	return Readings{ofNone: nulls}
+}
+
+// WordOf gives the folded name that an expression consists of, or nothing if it is anything else.
+func WordOf(n Node) string {
+	if path := n.Texts("column_names"); len(path) == 1 {
+		return Fold(path[0])
+	}
+	return ""
+}
+
+func (r Readings) isWord(n Node) bool {
+	word := WordOf(n)
+	return r.ofNone[word] != "" && (clockWords[word] || userWords[word] || word == "current_catalog" || word == "current_schema")
+}
+
+// Words lists the names in a query that are readings, unless a column has that name.
+func (r Readings) Words(query Node) (words []Node) {
+	query.Walk(func(n Node) bool {
+		if r.isWord(n) {
+			words = append(words, n)
+		}
+		return true
+	})
+	return words
+}
+
+// Fix replaces by its value each call that is a reading, and each of the Words that reads accepts. It asks of those once, in order.
+func (r Readings) Fix(ask Ask, query Node, reads func(word Node) bool) error {
+	var readers, unnamed []Node
+	query.Walk(func(n Node) bool {
+		if value, _ := r.valueOf(n); value != "" && (!r.isWord(n) || reads(n)) {
+			readers, n[fixing] = append(readers, n), true
+		}
+		return true
+	})
+	query.Walk(func(n Node) bool {
+		for _, item := range n.Children("select_list") {
+			if item.Text("alias") == "" && item.Any(func(part Node) bool { return part.Flag(fixing) }) {
+				unnamed = append(unnamed, item)
+			}
+		}
+		return len(readers) > 0
+	})
+	if err := keepNamesOf(ask, unnamed); err != nil {
+		return err
+	}
+	for _, n := range slices.Backward(readers) { // innermost first, as an argument may read the clock too
+		value, argument := r.valueOf(n)
+		if value == unknowable {
+			return &Refusal{"a job cannot read current_schema or current_schemas; write the schema's name in its place"}
+		}
+		parsed, err := Parse(ask, "SELECT "+value)
 		if err != nil {
 			return err
 		}
@@ -74,14 +154,33 @@ func FixClock(ask Ask, query Node, now time.Time, zone string, columns map[strin
 	return nil
 }
 
+// fixing is a field that marks a node until Fix replaces it. DuckDB's printer ignores it.
+const fixing = "fixing"
+
+// keepNamesOf gives items of select lists the names that they have now. An outer query may use those, and UNPIVOT shows them.
+func keepNamesOf(ask Ask, items []Node) (err error) {
+	names := make([]string, len(items))
+	for i, item := range items {
+		if WordOf(item) != "" {
+			names[i] = item.Texts("column_names")[0]
+		} else if IsNamedBySQL(item) && err == nil {
+			names[i], err = PrintExpression(ask, item)
+		}
+	}
+	for i, item := range items {
+		item["alias"] = names[i]
+	}
+	return err
+}
+
 func (n Node) become(other Node) {
 	clear(n)
 	maps.Copy(n, other)
 }
 
-func clockReading(n Node, columns map[string]bool) (meaning string, argument Node) {
-	if path := n.Texts("column_names"); len(path) == 1 && clockWords[Fold(path[0])] && !columns[Fold(path[0])] {
-		return clocks[Fold(path[0])], nil
+func (r Readings) valueOf(n Node) (value string, argument Node) {
+	if r.isWord(n) {
+		return r.ofNone[WordOf(n)], nil
 	}
 	if n.Text("class") != "FUNCTION" {
 		return "", nil
@@ -89,9 +188,9 @@ func clockReading(n Node, columns map[string]bool) (meaning string, argument Nod
 	name := Fold(n.Text("function_name"))
 	switch arguments := Arguments(n); len(arguments) {
 	case 0:
-		return clocks[name], nil
+		return r.ofNone[name], nil
 	case 1:
-		return clocksOfOne[name], arguments[0].Child("expression")
+		return r.ofOne[name], arguments[0].Child("expression")
 	}
 	return "", nil
 }

@@ -71,14 +71,14 @@ func IsNamedBySQL(item Node) bool {
 	return item.Text("alias") == "" && item.Text("class") != "COLUMN_REF" && !item.Any(isMany)
 }
 
-// PrintExpression turns an expression back into SQL.
+// PrintExpression gives the name that DuckDB gives an expression's column. It is not SQL that may be run.
 func PrintExpression(ask Ask, e Node) (string, error) {
 	query, err := Parse(ask, "SELECT 1")
 	if err != nil {
 		return "", err
 	}
 	query["select_list"] = []Node{e}
-	sql, err := Print(ask, query)
+	sql, err := deserialize(ask, query)
 	return strings.TrimPrefix(sql, "SELECT "), err
 }
 

@@ -3,7 +3,7 @@
 //
 // DuckDB parses and prints; this package only reads and rewrites the JSON in
 // between. A tree that passed Check reads nothing but tables, and after
-// FixClock it gives the same rows on every node at any time.
+// Readings.Fix it gives the same rows on every node at any time.
 package syntax
 
 import (
@@ -145,19 +145,6 @@ func Parse(ask Ask, sql string) (Node, error) {
 		return nil, &Refusal{fmt.Sprintf("a job is one SELECT, and this is %d statements", len(statements))}
 	}
 	return statements[0].Child("node"), nil
-}
-
-// Print turns a query node back into SQL.
-func Print(ask Ask, query Node) (string, error) {
-	text, err := json.Marshal(Node{"error": false, "statements": []Node{{"node": query}}})
-	if err != nil {
-		return "", fmt.Errorf("print the query: %w", err)
-	}
-	rows, err := ask("SELECT json_deserialize_sql($1::VARCHAR::JSON)", string(text))
-	if err != nil {
-		return "", fmt.Errorf("print the query: %w", err)
-	}
-	return rows[0][0], nil
 }
 
 // point shows a byte position in the SQL the way DuckDB does.

@@ -347,3 +347,6 @@ SELECT to_json(struct_pack(j % 2)) FROM t1 x GROUP BY j % 2; -- whole
 SELECT union_value(a := {b: union_value(c := id)})::VARCHAR, to_json(union_value(a := union_value(c := k))), {x: union_value(a := id), y: union_value(b := s)} FROM t1;
 -- The first rows of each partition keep the sign of their zeros.
 SELECT id, f::VARCHAR, signbit(f) FROM (FROM t1 QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) <= 5);
+-- A subquery's order breaks the ties of DISTINCT ON's own.
+SELECT DISTINCT ON (j) j, id FROM (FROM t1 ORDER BY id DESC) ORDER BY j; -- ordered
+SELECT DISTINCT ON (j) j, id FROM (FROM t1 ORDER BY hash(id)) ORDER BY j DESC LIMIT 3; -- ordered
