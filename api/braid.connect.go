@@ -47,6 +47,8 @@ const (
 	BraidWatchProcedure = "/braid.v1.Braid/Watch"
 	// BraidExplainProcedure is the fully-qualified name of the Braid's Explain RPC.
 	BraidExplainProcedure = "/braid.v1.Braid/Explain"
+	// BraidTablesReadProcedure is the fully-qualified name of the Braid's TablesRead RPC.
+	BraidTablesReadProcedure = "/braid.v1.Braid/TablesRead"
 	// BraidCancelProcedure is the fully-qualified name of the Braid's Cancel RPC.
 	BraidCancelProcedure = "/braid.v1.Braid/Cancel"
 	// BraidRetryProcedure is the fully-qualified name of the Braid's Retry RPC.
@@ -141,6 +143,8 @@ type BraidClient interface {
 	Watch(context.Context, *WatchRequest) (*connect.ServerStreamForClient[JobStatus], error)
 	// Explain gives a query's stages and, for a job, where its groups went.
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
+	// TablesRead gives the names that a query reads once its views and macros are written out. They need not exist yet.
+	TablesRead(context.Context, *TablesReadRequest) (*TableNames, error)
 	// Cancel ends a job that has not finished.
 	Cancel(context.Context, *ChangeRequest) (*Change, error)
 	// Retry starts a new attempt at a job that has not finished.
@@ -269,6 +273,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+BraidExplainProcedure,
 			connect.WithSchema(braidMethods.ByName("Explain")),
+			connect.WithClientOptions(opts...),
+		),
+		tablesRead: connect.NewClient[TablesReadRequest, TableNames](
+			httpClient,
+			baseURL+BraidTablesReadProcedure,
+			connect.WithSchema(braidMethods.ByName("TablesRead")),
 			connect.WithClientOptions(opts...),
 		),
 		cancel: connect.NewClient[ChangeRequest, Change](
@@ -516,6 +526,7 @@ type braidClient struct {
 	status       *connect.Client[JobRequest, JobStatus]
 	watch        *connect.Client[WatchRequest, JobStatus]
 	explain      *connect.Client[ExplainRequest, Explanation]
+	tablesRead   *connect.Client[TablesReadRequest, TableNames]
 	cancel       *connect.Client[ChangeRequest, Change]
 	retry        *connect.Client[ChangeRequest, Change]
 	getOutput    *connect.Client[OutputRequest, Output]
@@ -597,6 +608,15 @@ func (c *braidClient) Watch(ctx context.Context, req *WatchRequest) (*connect.Se
 // Explain calls braid.v1.Braid.Explain.
 func (c *braidClient) Explain(ctx context.Context, req *ExplainRequest) (*Explanation, error) {
 	response, err := c.explain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TablesRead calls braid.v1.Braid.TablesRead.
+func (c *braidClient) TablesRead(ctx context.Context, req *TablesReadRequest) (*TableNames, error) {
+	response, err := c.tablesRead.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -956,6 +976,8 @@ type BraidHandler interface {
 	Watch(context.Context, *WatchRequest, *connect.ServerStream[JobStatus]) error
 	// Explain gives a query's stages and, for a job, where its groups went.
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
+	// TablesRead gives the names that a query reads once its views and macros are written out. They need not exist yet.
+	TablesRead(context.Context, *TablesReadRequest) (*TableNames, error)
 	// Cancel ends a job that has not finished.
 	Cancel(context.Context, *ChangeRequest) (*Change, error)
 	// Retry starts a new attempt at a job that has not finished.
@@ -1080,6 +1102,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		BraidExplainProcedure,
 		svc.Explain,
 		connect.WithSchema(braidMethods.ByName("Explain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidTablesReadHandler := connect.NewUnaryHandlerSimple(
+		BraidTablesReadProcedure,
+		svc.TablesRead,
+		connect.WithSchema(braidMethods.ByName("TablesRead")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidCancelHandler := connect.NewUnaryHandlerSimple(
@@ -1330,6 +1358,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidWatchHandler.ServeHTTP(w, r)
 		case BraidExplainProcedure:
 			braidExplainHandler.ServeHTTP(w, r)
+		case BraidTablesReadProcedure:
+			braidTablesReadHandler.ServeHTTP(w, r)
 		case BraidCancelProcedure:
 			braidCancelHandler.ServeHTTP(w, r)
 		case BraidRetryProcedure:
@@ -1439,6 +1469,10 @@ func (UnimplementedBraidHandler) Watch(context.Context, *WatchRequest, *connect.
 
 func (UnimplementedBraidHandler) Explain(context.Context, *ExplainRequest) (*Explanation, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Explain is not implemented"))
+}
+
+func (UnimplementedBraidHandler) TablesRead(context.Context, *TablesReadRequest) (*TableNames, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.TablesRead is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Cancel(context.Context, *ChangeRequest) (*Change, error) {

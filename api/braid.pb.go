@@ -144,7 +144,7 @@ func (x Relation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Relation_Kind.Descriptor instead.
 func (Relation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35, 0}
+	return file_braid_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Done struct {
@@ -218,7 +218,8 @@ type Job struct {
 	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// A table that the job read, and that has changed in any way since. Only a repeated Submit says so.
 	ChangedInput string `protobuf:"bytes,21,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
-	// A table of which the finished job read rows that have been dropped since, or attached files that have changed. Only a repeated Submit says so.
+	// A table of which the finished job read rows that have been dropped since, or attached files that have changed. Or a name that
+	// the job read, and that is gone or means something else now. Only a repeated Submit says so.
 	RemovedInput string `protobuf:"bytes,22,opt,name=removed_input,json=removedInput,proto3" json:"removed_input,omitempty"`
 	// Empty for UTC.
 	TimeZone string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
@@ -531,6 +532,9 @@ type SubmitRequest struct {
 	// The job waits for those jobs, and fails if one of them does. An empty id says
 	// that the other job was refused, and gets this one refused too.
 	Inputs map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The names of all the jobs that are submitted together with this one. It is refused
+	// if it reads one of them that is not in inputs, since that would be an earlier run.
+	SubmittedWith []string `protobuf:"bytes,51,rep,name=submitted_with,json=submittedWith,proto3" json:"submitted_with,omitempty"`
 	// Why the client could not make the request, such as a missing parameter. The cluster
 	// refuses it with these words, and so learns that the name's output is out of date.
 	ClientRefusal string `protobuf:"bytes,21,opt,name=client_refusal,json=clientRefusal,proto3" json:"client_refusal,omitempty"`
@@ -624,6 +628,13 @@ func (x *SubmitRequest) GetPlacement() string {
 func (x *SubmitRequest) GetInputs() map[string]string {
 	if x != nil {
 		return x.Inputs
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetSubmittedWith() []string {
+	if x != nil {
+		return x.SubmittedWith
 	}
 	return nil
 }
@@ -1978,6 +1989,103 @@ func (*ExplainRequest_Job) isExplainRequest_Subject() {}
 
 func (*ExplainRequest_Sql) isExplainRequest_Subject() {}
 
+type TablesReadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sql           string                 `protobuf:"bytes,1,opt,name=sql,proto3" json:"sql,omitempty"`
+	SearchPath    []string               `protobuf:"bytes,2,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TablesReadRequest) Reset() {
+	*x = TablesReadRequest{}
+	mi := &file_braid_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TablesReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TablesReadRequest) ProtoMessage() {}
+
+func (x *TablesReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TablesReadRequest.ProtoReflect.Descriptor instead.
+func (*TablesReadRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TablesReadRequest) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *TablesReadRequest) GetSearchPath() []string {
+	if x != nil {
+		return x.SearchPath
+	}
+	return nil
+}
+
+type TableNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In lower case.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableNames) Reset() {
+	*x = TableNames{}
+	mi := &file_braid_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableNames) ProtoMessage() {}
+
+func (x *TableNames) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
+func (*TableNames) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TableNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type Explanation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The plan as it would be made now. A job that has begun has a run instead.
@@ -1997,7 +2105,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2117,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2130,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{22}
+	return file_braid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Explanation) GetStages() []*Stage {
@@ -2085,7 +2193,7 @@ type ExpectedTraffic struct {
 
 func (x *ExpectedTraffic) Reset() {
 	*x = ExpectedTraffic{}
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2205,7 @@ func (x *ExpectedTraffic) String() string {
 func (*ExpectedTraffic) ProtoMessage() {}
 
 func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2218,7 @@ func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedTraffic.ProtoReflect.Descriptor instead.
 func (*ExpectedTraffic) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{23}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpectedTraffic) GetFrom() string {
@@ -2150,7 +2258,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2270,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2283,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stage) GetId() string {
@@ -2236,7 +2344,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2356,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2369,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Side) GetInput() isSide_Input {
@@ -2337,7 +2445,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2457,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2470,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Column) GetName() string {
@@ -2395,7 +2503,7 @@ type OutputRequest struct {
 
 func (x *OutputRequest) Reset() {
 	*x = OutputRequest{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2515,7 @@ func (x *OutputRequest) String() string {
 func (*OutputRequest) ProtoMessage() {}
 
 func (x *OutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2528,7 @@ func (x *OutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRequest.ProtoReflect.Descriptor instead.
 func (*OutputRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OutputRequest) GetJob() string {
@@ -2458,7 +2566,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2578,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2591,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Output) GetJob() *Job {
@@ -2525,7 +2633,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2645,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2658,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *File) GetHash() []byte {
@@ -2578,7 +2686,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2698,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2711,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Part) GetFile() *File {
@@ -2639,7 +2747,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2759,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2772,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -2697,7 +2805,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2817,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2830,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2748,7 +2856,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2868,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2881,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CatalogRequest) GetSql() string {
@@ -2815,7 +2923,7 @@ type CatalogResponse struct {
 
 func (x *CatalogResponse) Reset() {
 	*x = CatalogResponse{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2935,7 @@ func (x *CatalogResponse) String() string {
 func (*CatalogResponse) ProtoMessage() {}
 
 func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2948,7 @@ func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogResponse.ProtoReflect.Descriptor instead.
 func (*CatalogResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CatalogResponse) GetRelations() []*Relation {
@@ -2880,7 +2988,7 @@ type Relation struct {
 
 func (x *Relation) Reset() {
 	*x = Relation{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3000,7 @@ func (x *Relation) String() string {
 func (*Relation) ProtoMessage() {}
 
 func (x *Relation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3013,7 @@ func (x *Relation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relation.ProtoReflect.Descriptor instead.
 func (*Relation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Relation) GetSchema() string {
@@ -2986,7 +3094,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3106,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3119,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 type TablesResponse struct {
@@ -3023,7 +3131,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3143,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3156,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -3080,7 +3188,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3200,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3213,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Table) GetName() string {
@@ -3195,7 +3303,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3315,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3328,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TableSite) GetSite() string {
@@ -3293,7 +3401,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3413,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3426,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AttachRequest) GetTable() string {
@@ -3394,7 +3502,7 @@ type TextOptions struct {
 
 func (x *TextOptions) Reset() {
 	*x = TextOptions{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3514,7 @@ func (x *TextOptions) String() string {
 func (*TextOptions) ProtoMessage() {}
 
 func (x *TextOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3527,7 @@ func (x *TextOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextOptions.ProtoReflect.Descriptor instead.
 func (*TextOptions) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TextOptions) GetDelimiter() string {
@@ -3495,7 +3603,7 @@ type AttachResponse struct {
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3615,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3628,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AttachResponse) GetTicket() int64 {
@@ -3577,7 +3685,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3697,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3710,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DetachRequest) GetTable() string {
@@ -3640,7 +3748,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3760,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3773,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -3709,7 +3817,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3829,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3842,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RetainRequest) GetTable() string {
@@ -3773,7 +3881,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3893,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3906,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -3853,7 +3961,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3973,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3986,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -3974,7 +4082,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4094,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4107,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -4049,7 +4157,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4169,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4182,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -4117,7 +4225,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4237,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4250,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TableLoad) GetId() string {
@@ -4249,7 +4357,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4369,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4382,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -4310,7 +4418,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4430,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4443,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -4368,7 +4476,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4488,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4501,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Source) GetId() []byte {
@@ -4449,7 +4557,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4569,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4582,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -4555,7 +4663,7 @@ type AnnounceLoadRequest struct {
 
 func (x *AnnounceLoadRequest) Reset() {
 	*x = AnnounceLoadRequest{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4675,7 @@ func (x *AnnounceLoadRequest) String() string {
 func (*AnnounceLoadRequest) ProtoMessage() {}
 
 func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4688,7 @@ func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceLoadRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AnnounceLoadRequest) GetTable() string {
@@ -4635,7 +4743,7 @@ type SettleLoadRequest struct {
 
 func (x *SettleLoadRequest) Reset() {
 	*x = SettleLoadRequest{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4755,7 @@ func (x *SettleLoadRequest) String() string {
 func (*SettleLoadRequest) ProtoMessage() {}
 
 func (x *SettleLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4768,7 @@ func (x *SettleLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleLoadRequest.ProtoReflect.Descriptor instead.
 func (*SettleLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SettleLoadRequest) GetTable() string {
@@ -4717,7 +4825,7 @@ type ForgoRequest struct {
 
 func (x *ForgoRequest) Reset() {
 	*x = ForgoRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4837,7 @@ func (x *ForgoRequest) String() string {
 func (*ForgoRequest) ProtoMessage() {}
 
 func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4850,7 @@ func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgoRequest.ProtoReflect.Descriptor instead.
 func (*ForgoRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ForgoRequest) GetTable() string {
@@ -4794,7 +4902,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4914,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +4927,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -4935,7 +5043,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4947,7 +5055,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4960,7 +5068,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -5083,7 +5191,7 @@ type Lookalike struct {
 
 func (x *Lookalike) Reset() {
 	*x = Lookalike{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5203,7 @@ func (x *Lookalike) String() string {
 func (*Lookalike) ProtoMessage() {}
 
 func (x *Lookalike) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5216,7 @@ func (x *Lookalike) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookalike.ProtoReflect.Descriptor instead.
 func (*Lookalike) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Lookalike) GetId() []byte {
@@ -5152,7 +5260,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5164,7 +5272,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5177,7 +5285,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Load) GetId() string {
@@ -5222,7 +5330,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5342,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5355,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -5290,7 +5398,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5410,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5423,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -5345,7 +5453,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5465,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5478,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -5408,7 +5516,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5420,7 +5528,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5433,7 +5541,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -5475,7 +5583,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5487,7 +5595,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5500,7 +5608,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -5530,7 +5638,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5650,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5663,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -5589,7 +5697,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5709,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5722,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -5633,7 +5741,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5645,7 +5753,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5766,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -5681,7 +5789,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +5801,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +5814,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -5747,7 +5855,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5759,7 +5867,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5772,7 +5880,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -5826,7 +5934,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5838,7 +5946,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5851,7 +5959,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -5906,7 +6014,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5918,7 +6026,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +6039,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -5984,7 +6092,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5996,7 +6104,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6009,7 +6117,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -6054,7 +6162,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6174,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6187,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -6117,7 +6225,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6129,7 +6237,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6142,7 +6250,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Split) GetFile() *File {
@@ -6196,7 +6304,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6208,7 +6316,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6221,7 +6329,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -6288,7 +6396,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6300,7 +6408,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6313,7 +6421,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *User) GetName() string {
@@ -6355,7 +6463,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6367,7 +6475,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6380,7 +6488,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -6407,7 +6515,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6419,7 +6527,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6432,7 +6540,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -6457,7 +6565,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6469,7 +6577,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6482,7 +6590,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 type UsersResponse struct {
@@ -6494,7 +6602,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6506,7 +6614,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6519,7 +6627,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -6540,7 +6648,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6552,7 +6660,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6565,7 +6673,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -6591,7 +6699,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6603,7 +6711,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6616,7 +6724,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -6644,7 +6752,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6656,7 +6764,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6669,7 +6777,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Node) GetName() string {
@@ -6729,7 +6837,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6741,7 +6849,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6754,7 +6862,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 type NodesResponse struct {
@@ -6768,7 +6876,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6780,7 +6888,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6793,7 +6901,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -6818,7 +6926,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6830,7 +6938,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6843,7 +6951,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 type DoctorResponse struct {
@@ -6856,7 +6964,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6868,7 +6976,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6881,7 +6989,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -6906,7 +7014,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +7026,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +7039,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Finding) GetCheck() string {
@@ -6973,7 +7081,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6985,7 +7093,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6998,7 +7106,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -7027,7 +7135,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7039,7 +7147,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7052,7 +7160,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Invitation) GetToken() string {
@@ -7090,7 +7198,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7102,7 +7210,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7115,7 +7223,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -7149,7 +7257,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7161,7 +7269,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7174,7 +7282,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -7193,7 +7301,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7205,7 +7313,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7218,7 +7326,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{95}
+	return file_braid_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -7240,7 +7348,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7252,7 +7360,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7265,7 +7373,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{96}
+	return file_braid_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -7310,7 +7418,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7322,7 +7430,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7335,7 +7443,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{97}
+	return file_braid_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -7416,7 +7524,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7428,7 +7536,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7441,7 +7549,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{98}
+	return file_braid_proto_rawDescGZIP(), []int{100}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -7484,7 +7592,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\x9e\x04\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xc5\x04\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -7494,6 +7602,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\tR\tplacement\x12;\n" +
 	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x12%\n" +
+	"\x0esubmitted_with\x183 \x03(\tR\rsubmittedWith\x12%\n" +
 	"\x0eclient_refusal\x18\x15 \x01(\tR\rclientRefusal\x12+\n" +
 	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x12#\n" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12(\n" +
@@ -7612,7 +7721,14 @@ const file_braid_proto_rawDesc = "" +
 	"\vsearch_path\x18\x03 \x03(\tR\n" +
 	"searchPath\x12\x1b\n" +
 	"\ttime_zone\x18\x04 \x01(\tR\btimeZoneB\t\n" +
-	"\asubject\"\xb2\x02\n" +
+	"\asubject\"F\n" +
+	"\x11TablesReadRequest\x12\x10\n" +
+	"\x03sql\x18\x01 \x01(\tR\x03sql\x12\x1f\n" +
+	"\vsearch_path\x18\x02 \x03(\tR\n" +
+	"searchPath\"\"\n" +
+	"\n" +
+	"TableNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xb2\x02\n" +
 	"\vExplanation\x12'\n" +
 	"\x06stages\x18\x01 \x03(\v2\x0f.braid.v1.StageR\x06stages\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x1a\n" +
@@ -8062,14 +8178,16 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\x84\x14\n" +
+	"\tCANCELLED\x10\x052\xc5\x14\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
 	"\x06GetJob\x12\x14.braid.v1.JobRequest\x1a\r.braid.v1.Job\x123\n" +
 	"\x06Status\x12\x14.braid.v1.JobRequest\x1a\x13.braid.v1.JobStatus\x126\n" +
 	"\x05Watch\x12\x16.braid.v1.WatchRequest\x1a\x13.braid.v1.JobStatus0\x01\x12:\n" +
-	"\aExplain\x12\x18.braid.v1.ExplainRequest\x1a\x15.braid.v1.Explanation\x123\n" +
+	"\aExplain\x12\x18.braid.v1.ExplainRequest\x1a\x15.braid.v1.Explanation\x12?\n" +
+	"\n" +
+	"TablesRead\x12\x1b.braid.v1.TablesReadRequest\x1a\x14.braid.v1.TableNames\x123\n" +
 	"\x06Cancel\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x122\n" +
 	"\x05Retry\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x126\n" +
 	"\tGetOutput\x12\x17.braid.v1.OutputRequest\x1a\x10.braid.v1.Output\x128\n" +
@@ -8127,7 +8245,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -8153,110 +8271,112 @@ var file_braid_proto_goTypes = []any{
 	(*Group)(nil),                 // 21: braid.v1.Group
 	(*Move)(nil),                  // 22: braid.v1.Move
 	(*ExplainRequest)(nil),        // 23: braid.v1.ExplainRequest
-	(*Explanation)(nil),           // 24: braid.v1.Explanation
-	(*ExpectedTraffic)(nil),       // 25: braid.v1.ExpectedTraffic
-	(*Stage)(nil),                 // 26: braid.v1.Stage
-	(*Side)(nil),                  // 27: braid.v1.Side
-	(*Column)(nil),                // 28: braid.v1.Column
-	(*OutputRequest)(nil),         // 29: braid.v1.OutputRequest
-	(*Output)(nil),                // 30: braid.v1.Output
-	(*File)(nil),                  // 31: braid.v1.File
-	(*Part)(nil),                  // 32: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 33: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 34: braid.v1.Chunk
-	(*CatalogRequest)(nil),        // 35: braid.v1.CatalogRequest
-	(*CatalogResponse)(nil),       // 36: braid.v1.CatalogResponse
-	(*Relation)(nil),              // 37: braid.v1.Relation
-	(*TablesRequest)(nil),         // 38: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 39: braid.v1.TablesResponse
-	(*Table)(nil),                 // 40: braid.v1.Table
-	(*TableSite)(nil),             // 41: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 42: braid.v1.AttachRequest
-	(*TextOptions)(nil),           // 43: braid.v1.TextOptions
-	(*AttachResponse)(nil),        // 44: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 45: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 46: braid.v1.DeclareRequest
-	(*RetainRequest)(nil),         // 47: braid.v1.RetainRequest
-	(*SealRequest)(nil),           // 48: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 49: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 50: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 51: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 52: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 53: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 54: braid.v1.RevertResponse
-	(*Source)(nil),                // 55: braid.v1.Source
-	(*Fingerprint)(nil),           // 56: braid.v1.Fingerprint
-	(*AnnounceLoadRequest)(nil),   // 57: braid.v1.AnnounceLoadRequest
-	(*SettleLoadRequest)(nil),     // 58: braid.v1.SettleLoadRequest
-	(*ForgoRequest)(nil),          // 59: braid.v1.ForgoRequest
-	(*BeginLoadRequest)(nil),      // 60: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 61: braid.v1.BeginLoadResponse
-	(*Lookalike)(nil),             // 62: braid.v1.Lookalike
-	(*Load)(nil),                  // 63: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 64: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 65: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 66: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 67: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 68: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 69: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 70: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 71: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 72: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 73: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 74: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 75: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 76: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 77: braid.v1.FileDescription
-	(*Split)(nil),                 // 78: braid.v1.Split
-	(*ColumnStats)(nil),           // 79: braid.v1.ColumnStats
-	(*User)(nil),                  // 80: braid.v1.User
-	(*CapPriorityRequest)(nil),    // 81: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 82: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 83: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 84: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 85: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 86: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 87: braid.v1.Node
-	(*NodesRequest)(nil),          // 88: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 89: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 90: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 91: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 92: braid.v1.Finding
-	(*InviteRequest)(nil),         // 93: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 94: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 95: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 96: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 97: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 98: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 99: braid.v1.Policy
-	(*BackupRequest)(nil),         // 100: braid.v1.BackupRequest
-	nil,                           // 101: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 102: braid.v1.Program.FilesEntry
-	nil,                           // 103: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 104: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 105: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 106: google.protobuf.Duration
+	(*TablesReadRequest)(nil),     // 24: braid.v1.TablesReadRequest
+	(*TableNames)(nil),            // 25: braid.v1.TableNames
+	(*Explanation)(nil),           // 26: braid.v1.Explanation
+	(*ExpectedTraffic)(nil),       // 27: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                 // 28: braid.v1.Stage
+	(*Side)(nil),                  // 29: braid.v1.Side
+	(*Column)(nil),                // 30: braid.v1.Column
+	(*OutputRequest)(nil),         // 31: braid.v1.OutputRequest
+	(*Output)(nil),                // 32: braid.v1.Output
+	(*File)(nil),                  // 33: braid.v1.File
+	(*Part)(nil),                  // 34: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 35: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 36: braid.v1.Chunk
+	(*CatalogRequest)(nil),        // 37: braid.v1.CatalogRequest
+	(*CatalogResponse)(nil),       // 38: braid.v1.CatalogResponse
+	(*Relation)(nil),              // 39: braid.v1.Relation
+	(*TablesRequest)(nil),         // 40: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 41: braid.v1.TablesResponse
+	(*Table)(nil),                 // 42: braid.v1.Table
+	(*TableSite)(nil),             // 43: braid.v1.TableSite
+	(*AttachRequest)(nil),         // 44: braid.v1.AttachRequest
+	(*TextOptions)(nil),           // 45: braid.v1.TextOptions
+	(*AttachResponse)(nil),        // 46: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 47: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 48: braid.v1.DeclareRequest
+	(*RetainRequest)(nil),         // 49: braid.v1.RetainRequest
+	(*SealRequest)(nil),           // 50: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 51: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 52: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 53: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 54: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 55: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 56: braid.v1.RevertResponse
+	(*Source)(nil),                // 57: braid.v1.Source
+	(*Fingerprint)(nil),           // 58: braid.v1.Fingerprint
+	(*AnnounceLoadRequest)(nil),   // 59: braid.v1.AnnounceLoadRequest
+	(*SettleLoadRequest)(nil),     // 60: braid.v1.SettleLoadRequest
+	(*ForgoRequest)(nil),          // 61: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),      // 62: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 63: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),             // 64: braid.v1.Lookalike
+	(*Load)(nil),                  // 65: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 66: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 67: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 68: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 69: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 70: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),    // 71: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 72: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 73: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 74: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 75: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 76: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 77: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 78: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 79: braid.v1.FileDescription
+	(*Split)(nil),                 // 80: braid.v1.Split
+	(*ColumnStats)(nil),           // 81: braid.v1.ColumnStats
+	(*User)(nil),                  // 82: braid.v1.User
+	(*CapPriorityRequest)(nil),    // 83: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 84: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 85: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 86: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 87: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 88: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 89: braid.v1.Node
+	(*NodesRequest)(nil),          // 90: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 91: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 92: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 93: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 94: braid.v1.Finding
+	(*InviteRequest)(nil),         // 95: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 96: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 97: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 98: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 99: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 100: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 101: braid.v1.Policy
+	(*BackupRequest)(nil),         // 102: braid.v1.BackupRequest
+	nil,                           // 103: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 104: braid.v1.Program.FilesEntry
+	nil,                           // 105: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 106: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 107: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 108: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	105, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	105, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	105, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	107, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	107, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	107, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	106, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	101, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	108, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	103, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	106, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	102, // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	106, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	108, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	104, // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	108, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	106, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	108, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	106, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	108, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	105, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	107, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -8264,75 +8384,75 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	106, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	108, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	28,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	30,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	106, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	27,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	108, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	29,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
-	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
-	32,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
-	31,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
-	37,  // 37: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
+	30,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
+	34,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
+	33,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
+	39,  // 37: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
 	1,   // 38: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
-	28,  // 39: braid.v1.Relation.columns:type_name -> braid.v1.Column
-	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
-	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	103, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	104, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	52,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	30,  // 39: braid.v1.Relation.columns:type_name -> braid.v1.Column
+	42,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	30,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
+	43,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	105, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	106, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	45,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	54,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	105, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	105, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	107, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	107, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
-	56,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	106, // 52: braid.v1.SettleLoadRequest.took:type_name -> google.protobuf.Duration
-	55,  // 53: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	63,  // 54: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	55,  // 55: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	28,  // 56: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	55,  // 57: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	62,  // 58: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	63,  // 59: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	31,  // 60: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	63,  // 61: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	28,  // 62: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	78,  // 63: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	63,  // 64: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	28,  // 65: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	31,  // 66: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	78,  // 67: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	63,  // 68: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	63,  // 69: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	31,  // 70: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	73,  // 71: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	43,  // 72: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	75,  // 73: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	63,  // 74: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	28,  // 75: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	77,  // 76: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	78,  // 77: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	56,  // 78: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	31,  // 79: braid.v1.Split.file:type_name -> braid.v1.File
-	79,  // 80: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	80,  // 81: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	80,  // 82: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	87,  // 83: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	92,  // 84: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	106, // 85: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	105, // 86: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	106, // 87: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	106, // 88: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	106, // 89: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	106, // 90: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	106, // 91: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	106, // 92: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	106, // 93: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	106, // 94: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	58,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	108, // 52: braid.v1.SettleLoadRequest.took:type_name -> google.protobuf.Duration
+	57,  // 53: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	65,  // 54: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	57,  // 55: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	30,  // 56: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	57,  // 57: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	64,  // 58: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	65,  // 59: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	33,  // 60: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	65,  // 61: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	30,  // 62: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	80,  // 63: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	65,  // 64: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	30,  // 65: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	33,  // 66: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	80,  // 67: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	65,  // 68: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	65,  // 69: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	33,  // 70: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	75,  // 71: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	45,  // 72: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	77,  // 73: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	65,  // 74: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	30,  // 75: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	79,  // 76: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	80,  // 77: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	58,  // 78: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	33,  // 79: braid.v1.Split.file:type_name -> braid.v1.File
+	81,  // 80: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	82,  // 81: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	82,  // 82: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	89,  // 83: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	94,  // 84: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	108, // 85: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	107, // 86: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	108, // 87: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	108, // 88: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	108, // 89: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	108, // 90: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	108, // 91: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	108, // 92: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	108, // 93: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	108, // 94: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
 	6,   // 95: braid.v1.Policy.limits:type_name -> braid.v1.Limits
 	5,   // 96: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
 	9,   // 97: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
@@ -8340,92 +8460,94 @@ var file_braid_proto_depIdxs = []int32{
 	8,   // 99: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
 	10,  // 100: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
 	23,  // 101: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	11,  // 102: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	11,  // 103: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	29,  // 104: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	33,  // 105: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	38,  // 106: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	35,  // 107: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	46,  // 108: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	47,  // 109: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	48,  // 110: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	49,  // 111: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	50,  // 112: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	53,  // 113: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	42,  // 114: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	45,  // 115: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	57,  // 116: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	58,  // 117: braid.v1.Braid.SettleLoad:input_type -> braid.v1.SettleLoadRequest
-	59,  // 118: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	60,  // 119: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	64,  // 120: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	69,  // 121: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	71,  // 122: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	74,  // 123: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	66,  // 124: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	67,  // 125: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	63,  // 126: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	68,  // 127: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	99,  // 128: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	100, // 129: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	83,  // 130: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	85,  // 131: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	86,  // 132: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	81,  // 133: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	82,  // 134: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	88,  // 135: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	90,  // 136: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	93,  // 137: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	95,  // 138: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	98,  // 139: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	97,  // 140: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	3,   // 141: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 142: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 143: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 144: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 145: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 146: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 147: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 148: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 149: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 150: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 151: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 152: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 153: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 154: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	2,   // 155: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 156: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	51,  // 157: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	54,  // 158: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 159: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 160: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	63,  // 161: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	2,   // 162: braid.v1.Braid.SettleLoad:output_type -> braid.v1.Done
-	2,   // 163: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	61,  // 164: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	65,  // 165: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	70,  // 166: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	72,  // 167: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	76,  // 168: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	31,  // 169: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 170: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 171: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 172: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	99,  // 173: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 174: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	84,  // 175: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 176: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 177: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	2,   // 178: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	2,   // 179: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	89,  // 180: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	91,  // 181: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	94,  // 182: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	96,  // 183: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 184: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	2,   // 185: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	141, // [141:186] is the sub-list for method output_type
-	96,  // [96:141] is the sub-list for method input_type
+	24,  // 102: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	11,  // 103: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	11,  // 104: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	31,  // 105: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	35,  // 106: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	40,  // 107: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	37,  // 108: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	48,  // 109: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	49,  // 110: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	50,  // 111: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	51,  // 112: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	52,  // 113: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	55,  // 114: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	44,  // 115: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	47,  // 116: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	59,  // 117: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	60,  // 118: braid.v1.Braid.SettleLoad:input_type -> braid.v1.SettleLoadRequest
+	61,  // 119: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	62,  // 120: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	66,  // 121: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	71,  // 122: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	73,  // 123: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	76,  // 124: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	68,  // 125: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	69,  // 126: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	65,  // 127: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	70,  // 128: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	101, // 129: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	102, // 130: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	85,  // 131: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	87,  // 132: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	88,  // 133: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	83,  // 134: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	84,  // 135: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	90,  // 136: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	92,  // 137: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	95,  // 138: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	97,  // 139: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	100, // 140: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	99,  // 141: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	3,   // 142: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 143: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 144: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 145: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 146: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	26,  // 147: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	25,  // 148: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	12,  // 149: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 150: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	32,  // 151: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	36,  // 152: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	41,  // 153: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	38,  // 154: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 155: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 156: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	2,   // 157: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 158: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	53,  // 159: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	56,  // 160: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	46,  // 161: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 162: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	65,  // 163: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	2,   // 164: braid.v1.Braid.SettleLoad:output_type -> braid.v1.Done
+	2,   // 165: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	63,  // 166: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	67,  // 167: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	72,  // 168: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	74,  // 169: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	78,  // 170: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	33,  // 171: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 172: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 173: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 174: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	101, // 175: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	36,  // 176: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	86,  // 177: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 178: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 179: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	2,   // 180: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	2,   // 181: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	91,  // 182: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	93,  // 183: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	96,  // 184: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	98,  // 185: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 186: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	2,   // 187: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	142, // [142:188] is the sub-list for method output_type
+	96,  // [96:142] is the sub-list for method input_type
 	96,  // [96:96] is the sub-list for extension type_name
 	96,  // [96:96] is the sub-list for extension extendee
 	0,   // [0:96] is the sub-list for field type_name
@@ -8441,23 +8563,23 @@ func file_braid_proto_init() {
 		(*ExplainRequest_Job)(nil),
 		(*ExplainRequest_Sql)(nil),
 	}
-	file_braid_proto_msgTypes[25].OneofWrappers = []any{
+	file_braid_proto_msgTypes[27].OneofWrappers = []any{
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[47].OneofWrappers = []any{
+	file_braid_proto_msgTypes[49].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[78].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[79].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[80].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[81].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   103,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

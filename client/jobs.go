@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,7 +22,25 @@ func (c *Client) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job, 
 		req = proto.CloneOf(req)
 		req.RequestId = rand.Text()
 	}
-	return ask(ctx, c, api.BraidClient.Submit, req)
+	job, err := ask(ctx, c, api.BraidClient.Submit, req)
+	if err != nil && req.Name != "" && isUnreadable(req, err) {
+		// The cluster must still learn that the name's output is out of date. It can only repeat the error.
+		_, _ = ask(ctx, c, api.BraidClient.Submit, &api.SubmitRequest{RequestId: strings.ToValidUTF8(req.RequestId, "?"), Name: req.Name,
+			ClientRefusal: fmt.Sprintf("%.1000s", strings.ToValidUTF8(err.Error(), "?"))})
+	}
+	return job, err
+}
+
+// isUnreadable reports whether a submission failed before any node had read it: it is too large, or has text that is not UTF-8.
+func isUnreadable(req *api.SubmitRequest, err error) bool {
+	_, malformed := proto.Marshal(req)
+	return malformed != nil || connect.CodeOf(err) == connect.CodeResourceExhausted
+}
+
+// TablesRead gives the names that a query reads, directly or through views and macros.
+func (c *Client) TablesRead(ctx context.Context, sql string, searchPath []string) ([]string, error) {
+	read, err := ask(ctx, c, api.BraidClient.TablesRead, &api.TablesReadRequest{Sql: sql, SearchPath: searchPath})
+	return read.GetNames(), err
 }
 
 // Status gives a job and its progress. Here and below, a job is named by its
@@ -110,6 +129,7 @@ func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(
 	ended, err := c.Wait(ctx, job.Id, progress)
 	switch {
 	case err == nil:
+		ended.ReplacedInput, ended.RemovedInput = job.ReplacedInput, job.RemovedInput // only the submission is told these
 		return ended, nil
 	case job.State == api.State_FINISHED:
 		return job, nil

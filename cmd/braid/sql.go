@@ -99,6 +99,9 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
+	if q.requestID != "" && job.ReplacedInput+job.RemovedInput != "" {
+		return checkFound(job, req, true)
+	}
 	defer warnIfPartial(job) // last, so that it does not scroll away
 	if job.Statement != "" {
 		return q.reportStatement(job)

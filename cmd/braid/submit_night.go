@@ -11,10 +11,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"braid/api"
-	"braid/internal/kernel"
-	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 )
 
@@ -39,6 +38,8 @@ type night struct {
 type entry struct {
 	req   *api.SubmitRequest
 	reads []*entry
+	// unlinked is set if no node could say what the job reads.
+	unlinked error
 	// submitted is closed once id is set, or never will be.
 	submitted chan struct{}
 	id        string
@@ -130,27 +131,36 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 	return entries, nil
 }
 
-// link finds which jobs read which, so that each reads this night's run of the
-// other and not whichever is newest.
+// link finds which jobs read which, so that each reads this night's run of the other and not
+// whichever is newest. Only the cluster can tell, since a job may read another through a view or a macro.
+//
+// A query that the cluster refuses is left without links. Its submission will be refused too: for
+// the same reason or, if a view has changed in between, because it reads one of SubmittedWith.
 func (n *night) link(ctx context.Context) error {
 	byName := map[string]*entry{}
+	var all []string
 	for _, e := range n.entries {
-		byName[syntax.Fold(e.req.Name)] = e
-	}
-	pool := kernel.NewPool(kernel.Config{})
-	defer pool.Close()
-	for _, e := range n.entries {
-		names, err := plan.Tables(ctx, pool, e.req.Sql)
-		if err != nil && !errors.As(err, new(*plan.Refusal)) { // the cluster will say that
-			return err
+		if byName[syntax.Fold(e.req.Name)] = e; utf8.ValidString(e.req.Name) {
+			all = append(all, e.req.Name)
 		}
-		for _, name := range names {
-			if other := byName[name]; other != nil && other != e { // its own name means its last run
-				e.reads = append(e.reads, other)
+	}
+	var asking sync.WaitGroup
+	for _, e := range n.entries {
+		e.req.SubmittedWith = all
+		asking.Go(func() {
+			names, err := n.TablesRead(ctx, e.req.Sql, e.req.SearchPath)
+			if err != nil && exitCode(err) == exitUnavailable {
+				e.unlinked = err
 			}
-		}
+			for _, name := range names {
+				if other := byName[name]; other != nil && other != e { // its own name means its last run
+					e.reads = append(e.reads, other)
+				}
+			}
+		})
 	}
-	return refuseCircles(n.entries, nil, map[*entry]bool{})
+	asking.Wait()
+	return cmp.Or(ctx.Err(), refuseCircles(n.entries, nil, map[*entry]bool{}))
 }
 
 func refuseCircles(entries []*entry, path []string, clear map[*entry]bool) error {
@@ -198,6 +208,9 @@ func (n *night) run(ctx context.Context, e *entry) {
 
 func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
 	defer close(e.submitted)
+	if e.unlinked != nil {
+		return nil, e.unlinked
+	}
 	e.req.Inputs = map[string]string{}
 	for _, other := range e.reads {
 		// After a refusal the cluster is left to refuse this job too, and so learns that its name's output is out of date.
@@ -207,7 +220,7 @@ func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
 		e.req.Inputs[other.req.Name] = other.id
 	}
 	job, err := n.submit(ctx, e.req, n.retry, n.wait)
-	e.id, e.refused = job.GetId(), err != nil && exitCode(err) == exitRefused
+	e.id, e.refused = job.GetId(), err != nil && exitCode(err) != exitUnavailable
 	return job, err
 }
 

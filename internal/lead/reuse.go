@@ -50,15 +50,22 @@ func (w need) recipe() piece.ID {
 	return piece.Name(t.Side, sql, side.Scan.Table, side.Scan.Columns, t.Hidden, side.Key, side.Folds, side.Columns, side.Wholes, files, spec.TimeZone)
 }
 
-// noteTerms keeps, for each side, the terms that each of its splits meets.
+// noteTerms keeps, for each side, the terms that each of its splits meets. A file that is there twice
+// may be read in two ways, as from before and after a column was dropped, and meets only what both do.
 func (st *Stage) noteTerms(bySide [][]piece.Split) {
 	st.meets = make([]map[piece.Hash]uint64, len(bySide))
 	for s, splits := range bySide {
-		st.meets[s] = map[piece.Hash]uint64{}
+		meets := map[piece.Hash]uint64{}
 		for _, split := range splits {
 			if split.Meets != 0 {
-				st.meets[s][split.Hash] = split.Meets
+				meets[split.Hash] = split.Meets
 			}
 		}
+		for _, split := range splits {
+			if _, some := meets[split.Hash]; some {
+				meets[split.Hash] &= split.Meets
+			}
+		}
+		st.meets[s] = meets
 	}
 }

@@ -76,6 +76,10 @@ func definitionKey(k ddl.Key) string {
 	return schemaPrefix(k.Schema) + "name/" + k.Name
 }
 
+// undefinedKey's revision is that of the last statement that dropped or renamed a table. Without it, a name that is absent
+// looks the same before and after. It stays as long as its schema, since a failed job may be retried at any time.
+func undefinedKey(k ddl.Key) string { return undefinedPrefix + k.Schema + "/" + k.Name }
+
 func decodeDefinition(kv *mvccpb.KeyValue) (d Definition, err error) {
 	if kv == nil {
 		return d, nil
@@ -171,6 +175,8 @@ type Change struct {
 	Delete *ddl.Key
 	// Cascade lets a schema be deleted with all that is in it.
 	Cascade bool
+	// Absent lists tables that the statement would have dropped or renamed, had they been made yet.
+	Absent []ddl.Key
 }
 
 // Apply makes a change, and records its statement as a finished job. It gives ErrChanged if a definition that
@@ -206,11 +212,17 @@ func (c Change) write(t *txn) error {
 		d.Seq = 0
 		t.put(definitionKey(d.Key()), d)
 	}
+	for _, key := range c.Absent {
+		t.put(undefinedKey(key), true)
+	}
 	if c.Delete == nil {
 		return nil
 	}
 	if c.Delete.Name != "" {
 		t.delete(definitionKey(*c.Delete))
+		if !c.Delete.Macro {
+			t.put(undefinedKey(*c.Delete), true)
+		}
 		return nil
 	}
 	prefix := schemaPrefix(c.Delete.Schema)
@@ -224,6 +236,7 @@ func (c Change) write(t *txn) error {
 		t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", t.revision+1).WithPrefix())
 	}
 	t.delete(prefix, clientv3.WithPrefix())
+	t.delete(undefinedKey(*c.Delete), clientv3.WithPrefix())
 	return nil
 }
 
@@ -239,11 +252,17 @@ func (j Job) obstacle(t *txn) (reason string, err error) {
 	if err != nil {
 		return "", err
 	}
+	undefined, err := t.peek(undefinedKey(key))
+	if err != nil {
+		return "", err
+	}
+	dropped := undefined[0].GetModRevision()
+	t.guard(undefinedKey(key), dropped)
 	readsIt := slices.ContainsFunc(j.Uses, func(use Use) bool { return use.Key == key && use.Revision != 0 })
 	switch now := found[0]; {
 	case found[1].revision != target.In.Revision:
 		return fmt.Sprintf("schema %s was dropped after the statement began", key.Schema), nil
-	case now.revision == target.Found.Revision:
+	case now.revision == target.Found.Revision && dropped < j.Seq:
 	case !now.Exists():
 		return fmt.Sprintf("table %s was dropped or renamed after the statement began", key), nil
 	case now.Kind != ddl.Table || now.Seq > j.Seq || !target.Replace || readsIt:

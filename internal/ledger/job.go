@@ -72,6 +72,8 @@ type Spec struct {
 	// Consulted also has the names that were found to have no definition. The write that records
 	// the job checks them all, so a query sees every statement that ended before it began.
 	Consulted []Use `cbor:"-"`
+	// SubmittedWith has the folded names of the jobs of the same folder. The query may read those only as Inputs.
+	SubmittedWith []string `cbor:"-"`
 }
 
 // Query is the SELECT that the job runs.
@@ -110,6 +112,8 @@ type Job struct {
 	Ended   time.Time `cbor:"19,keyasint,omitzero"`
 	// Refused marks the record of a submission that was never accepted.
 	Refused bool `cbor:"21,keyasint,omitempty"`
+	// Repeats is set if the refused submission had the request id of this earlier job.
+	Repeats JobID `cbor:"85,keyasint,omitempty"`
 	// Awaited is set while the attempt waits for loads.
 	Awaited []AwaitedLoad `cbor:"61,keyasint,omitempty"`
 	// Partial is set with the pin, if the job runs without some of its input.

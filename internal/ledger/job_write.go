@@ -58,12 +58,12 @@ func (l *Ledger) enterWindow(ctx context.Context) (leave func(), err error) {
 
 // RecordRefusal records a submission that was refused, as a job that has failed and
 // cannot be retried. The job has a request id of its own, so that the submitter's
-// stays free for the corrected query.
-func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, reason string) error {
+// stays free for the corrected query. Repeats is the job that the submitter's already belongs to, if any.
+func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, repeats JobID, reason string) error {
 	spec = Spec{RequestID: "refused-" + nonce(), User: spec.User, Name: spec.Name, SQL: spec.SQL[:min(len(spec.SQL), maxReason)], Now: spec.Now}
 	spec.SQL = strings.ToValidUTF8(spec.SQL, "")
 	job := NewJob(spec, at, nonce())
-	job.State, job.Refused, job.Ended = Failed, true, spec.Now
+	job.State, job.Refused, job.Repeats, job.Ended = Failed, true, repeats, spec.Now
 	job.Reason = strings.ToValidUTF8("it was refused: "+reason[:min(len(reason), maxReason)], "")
 	_, _, err := l.create(ctx, job, nil)
 	return err

@@ -20,6 +20,7 @@ import (
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     the manifest that the latest pin of a job's output took
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
+//	undefined/<schema>/<name>      written by each statement that drops or renames a table of that name; see definition.go
 //	version/<table>                written by every change to a table; its revision is the table's version
 //	table/<table>                  a table's head; written by every change but those that commute
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
@@ -56,6 +57,7 @@ const (
 	shelfPrefix   = "shelf/"
 
 	interruptedPrefix = "interrupted/"
+	undefinedPrefix   = "undefined/"
 )
 
 // tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.

@@ -19,7 +19,7 @@ import (
 // The list of procedures comes from the protocol, so a new one cannot be missed.
 func TestEveryProcedureNeedsItsRole(t *testing.T) {
 	c := start(t, "a/0")
-	reading := []string{"Jobs", "GetJob", "Status", "Watch", "Explain", "GetOutput", "ReadPart", "Tables", "Catalog", "Loads", "Keep", "Nodes", "Doctor"}
+	reading := []string{"Jobs", "GetJob", "Status", "Watch", "Explain", "TablesRead", "GetOutput", "ReadPart", "Tables", "Catalog", "Loads", "Keep", "Nodes", "Doctor"}
 	allowed := map[string][]string{"": nil}
 	for role, procedures := range map[string][]string{
 		"read":   reading,

@@ -69,5 +69,8 @@ func (s *Service) Detach(ctx context.Context, req *api.DetachRequest) (_ *api.Do
 	if !attached || at.Since > req.Version {
 		return new(api.Done), nil
 	}
+	if err := reserveForLoads(ctx, s.Ledger, req.Table); err != nil {
+		return nil, err
+	}
 	return new(api.Done), s.Ledger.Detach(ctx, req.Table, at.Since)
 }

@@ -62,7 +62,7 @@ func (d *definer) run(ctx context.Context) (j ledger.Job, err error) {
 	case err != nil:
 		return j, err
 	case !old.Exists() && d.Lenient:
-		return d.apply(ctx, ledger.Change{})
+		return d.overtake(ctx)
 	case !old.Exists():
 		return j, refuse("Catalog Error: %s with name %s does not exist!", strings.ToUpper(string(d.Kind[:1]))+string(d.Kind[1:]), cmp.Or(d.Name, d.Schema))
 	case old.Kind != d.Kind && (d.Verb != ddl.Alter || d.Kind != ddl.Table): // ALTER TABLE may rename a view, as in Postgres
@@ -75,6 +75,24 @@ func (d *definer) run(ctx context.Context) (j ledger.Job, err error) {
 		return d.apply(ctx, ledger.Change{Delete: new(old.Key()), Cascade: d.Cascade})
 	}
 	return d.rename(ctx, old)
+}
+
+// overtake carries out IF EXISTS on something that does not. An earlier statement may still be making a
+// table of that name, and must then fail. But only a user who could drop the table can make it fail.
+func (d *definer) overtake(ctx context.Context) (j ledger.Job, err error) {
+	var change ledger.Change
+	for _, schema := range d.schemas(ddl.SearchPath(d.spec.SearchPath)) {
+		key := ddl.KeyOf(d.Kind, schema, d.Name)
+		if d.Kind != ddl.Table || slices.Contains(change.Absent, key) || checkNewName(d.Kind, d.Name) != nil || checkNewName(ddl.Schema, schema) != nil {
+			continue
+		}
+		if may, err := d.service.mayUseName(ctx, claimOf(key)); err != nil {
+			return j, err
+		} else if may {
+			change.Absent = append(change.Absent, key)
+		}
+	}
+	return d.apply(ctx, change)
 }
 
 // claimOf gives the name that a user must own in order to change something. All that is in a schema

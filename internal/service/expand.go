@@ -5,8 +5,12 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
+	"braid/api"
+	"braid/internal/auth"
 	"braid/internal/ddl"
+	"braid/internal/fair"
 	"braid/internal/ledger"
 	"braid/internal/plan"
 	"braid/internal/plan/expand"
@@ -75,6 +79,27 @@ func (p *preparer) adopt(ctx context.Context, spec *ledger.Spec, res expand.Resu
 	spec.Expanded, spec.Inputs = cmp.Or(res.SQL, spec.Expanded), maps.Collect(maps.All(spec.Inputs))
 	for _, key := range res.Tables {
 		spec.Inputs[key.String()] = found[key].Job
+	}
+	return nil
+}
+
+// TablesRead goes by the ledger's leader, as the submission that follows it will.
+func (s *Service) TablesRead(ctx context.Context, req *api.TablesReadRequest) (*api.TableNames, error) {
+	if err := cmp.Or(checkLength(req.Sql), checkSearchPath(req.SearchPath)); err != nil {
+		return nil, err
+	}
+	ctx = fair.For(ctx, auth.From(ctx).Name, 0)
+	spec := ledger.Spec{SQL: req.Sql, SearchPath: req.SearchPath}
+	if err := (&preparer{Service: s, from: s.Ledger}).expand(ctx, &spec, nil); err != nil {
+		return nil, err
+	}
+	names, err := plan.Names(ctx, s.Pool, spec.Query())
+	return &api.TableNames{Names: names}, err
+}
+
+func checkSearchPath(path []string) error {
+	if len(strings.Join(path, ",")) > maxSearchPath {
+		return invalid("a search path may have %d bytes", maxSearchPath)
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (s *Service) checkTableName(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	} else if !found {
-		return mayLoadAs(ctx, s.Ledger, name)
+		return claimForLoads(ctx, s.Ledger, name)
 	}
 	remedy := "cancel"
 	if j.State == ledger.Finished {

@@ -3,10 +3,12 @@ package service
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"braid/api"
+	"braid/internal/ddl"
 	"braid/internal/driver"
 	"braid/internal/ledger"
 	"braid/internal/plan"
@@ -21,8 +23,8 @@ const remarkPatience = 2 * time.Second
 const relistPatience = 5 * time.Second
 
 // describeRepeat gives the job that a request id has found, with what has changed since.
-// Its submitter would otherwise take it for a fresh run that holds its name.
-func (s *Service) describeRepeat(ctx context.Context, j ledger.Job) (_ *api.Job, err error) {
+// Its submitter would otherwise take it for a fresh run that holds its name. Given has the inputs that the request names.
+func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, given map[string]ledger.JobID) (_ *api.Job, err error) {
 	job := jobOf(j)
 	searching, cancel := context.WithTimeout(ctx, surveyFor)
 	defer cancel()
@@ -32,6 +34,11 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job) (_ *api.Job,
 	if job.RemovedInput, err = findInput(searching, s.Ledger, j, s.wasRemoved); err != nil {
 		return nil, err
 	}
+	if job.ReplacedInput+job.RemovedInput == "" {
+		if job.RemovedInput, err = s.findRedefined(searching, j, given); err != nil {
+			return nil, err
+		}
+	}
 	if job.ChangedInput, err = findInput(searching, s.Ledger, j, hasChanged); err != nil || j.Name == "" {
 		return job, err
 	}
@@ -39,8 +46,8 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job) (_ *api.Job,
 	later := slices.DeleteFunc(jobs, func(other ledger.Job) bool { return other.Seq <= j.Seq })
 	switch {
 	case err != nil || len(later) == 0:
-	case len(later) == 1 && later[0].Refused && later[0].User == j.User:
-		// The mistake that was refused has been undone, and the user asks for this job again.
+	case len(later) == 1 && later[0].Repeats == j.ID && job.ReplacedInput+job.RemovedInput == "":
+		// A mistaken repeat of this very request has been put right. Any other refusal may be a later night's.
 		err = s.Ledger.Forget(searching, later[0].Attempt)
 	default:
 		job.NameTakenBy = string(later[len(later)-1].ID)
@@ -66,9 +73,9 @@ func (s *Service) remarkOnInput(ctx context.Context, j ledger.Job, job *api.Job)
 // An inputTest compares the version of a table that a job pinned with the table as it is now.
 type inputTest func(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error)
 
-// findInput names a table that passes the test, among those that the job read itself or through
-// other jobs' outputs. Tables and jobs that have been dropped are passed over. A created table
-// passes any test once it has been replaced, unless by the very job that read it.
+// findInput names a table that passes the test, among those that the job read itself or through other
+// jobs' outputs. The test gets a table without a name for one that is gone. Jobs that have been forgotten are
+// passed over. A created table passes any test once it has been replaced, unless by the very job that read it.
 func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest) (name string, err error) {
 	jobs := []ledger.Job{j}
 	for i := 0; i < len(jobs); i++ {
@@ -77,15 +84,19 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 			var passes bool
 			if !isOutput {
 				var table ledger.Table
-				if table, err = from.Table(ctx, pin.Table); err == nil {
+				if table, err = from.Table(ctx, pin.Table); errors.Is(err, ledger.ErrNotFound) {
+					table, err = ledger.Table{}, nil
+				}
+				if err == nil {
 					passes, err = test(ctx, jobs[i], pin, table)
 				}
-			} else if !slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) && jobOf(jobs[i]).Table != pin.Table {
-				var input ledger.Job
-				if input, err = from.Job(ctx, id); err == nil && input.Creates != nil && jobs[i].State == ledger.Finished {
-					passes, err = tableWasReplaced(ctx, from, input)
+			} else if jobOf(jobs[i]).Table != pin.Table {
+				passes, err = tableWasReplaced(ctx, from, jobs[i], syntax.Fold(pin.Table))
+				if !passes && err == nil && !slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) {
+					var input ledger.Job
+					input, err = from.Job(ctx, id)
+					jobs = append(jobs, input)
 				}
-				jobs = append(jobs, input)
 			}
 			if passes {
 				return pin.Table, nil
@@ -97,10 +108,91 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 	return "", nil
 }
 
-// tableWasReplaced reports whether a later job has made the table that this one made.
-func tableWasReplaced(ctx context.Context, from *ledger.Ledger, j ledger.Job) (bool, error) {
-	now, err := from.Definitions().Find(ctx, j.Creates.Found.Key)
-	return err == nil && now[0].Job != "" && now[0].Job != j.ID, err
+// givesRows reports whether a job has an output, or is on its way to one.
+func givesRows(j ledger.Job) bool { return j.State == ledger.Finished || !j.State.Ended() }
+
+// tableWasReplaced reports whether a name that a job read is a created table's, which another job has made since.
+func tableWasReplaced(ctx context.Context, from *ledger.Ledger, reader ledger.Job, name string) (bool, error) {
+	i := slices.IndexFunc(reader.Uses, func(use ledger.Use) bool { return !use.Key.Macro && use.Key.String() == name })
+	if i < 0 || !givesRows(reader) || makes(reader, reader.Uses[i].Key) {
+		return false, nil
+	}
+	now, err := from.Definitions().Find(ctx, reader.Uses[i].Key)
+	return err == nil && now[0].Job != "" && now[0].Job != reader.Inputs[name], err
+}
+
+func makes(j ledger.Job, table ddl.Key) bool { return j.Creates != nil && j.Creates.Found.Key == table }
+
+// findRedefined names something that a job's SQL would not find as it did: a view or macro that has changed, a created
+// table that is gone, or a name that a later job has taken. Changes to the views of the jobs whose outputs it read count too.
+func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[string]ledger.JobID) (name string, err error) {
+	if !givesRows(j) || j.Statement != "" && j.Creates == nil {
+		return "", nil
+	}
+	for _, name := range jobsReadBy(j) {
+		if _, isGiven := given[name]; isGiven || name == syntax.Fold(j.Name) {
+			continue
+		}
+		newest, found, err := newestNamed(ctx, s.Ledger, name, func(ledger.Job) bool { return true })
+		if err != nil {
+			return "", err
+		} else if found && newest.ID != j.Inputs[name] {
+			return name, nil
+		}
+	}
+	jobs := []ledger.Job{j}
+	for i := 0; i < len(jobs); i++ {
+		if name, err := s.findChangedDefinition(ctx, jobs[i]); name != "" || err != nil {
+			return name, err
+		}
+		for _, name := range jobsReadBy(jobs[i]) {
+			id := jobs[i].Inputs[name]
+			if name == syntax.Fold(jobs[i].Name) || slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) {
+				continue
+			}
+			if input, err := s.Ledger.Job(ctx, id); err == nil {
+				jobs = append(jobs, input)
+			} else if !errors.Is(err, ledger.ErrNotFound) {
+				return "", err
+			}
+		}
+	}
+	return "", nil
+}
+
+// jobsReadBy lists the names by which a job reads other jobs' outputs, without those of created tables.
+func jobsReadBy(j ledger.Job) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(j.Inputs)), func(name string) bool {
+		return slices.ContainsFunc(j.Uses, func(use ledger.Use) bool { return !use.Key.Macro && use.Key.String() == name })
+	})
+}
+
+// findChangedDefinition expands a job's SQL again, and compares. So a view that was created again
+// just as it was is no change, and a new one that comes earlier on the search path is.
+func (s *Service) findChangedDefinition(ctx context.Context, j ledger.Job) (name string, err error) {
+	if len(j.Uses)+len(j.SearchPath) == 0 { // it reads only loaded tables and jobs
+		return "", nil
+	}
+	now := ledger.Spec{SQL: j.SQL, SearchPath: j.SearchPath}
+	if statement, _ := ddl.Parse(j.SQL); statement != nil {
+		now.Expanded = statement.Query
+	}
+	err = (&preparer{Service: s, from: s.Ledger}).expand(ctx, &now, nil)
+	if err != nil && !isRefusal(err) {
+		return "", err
+	}
+	rewritten := err != nil || now.Query() != j.Query()
+	for _, use := range slices.Concat(j.Uses, now.Uses) {
+		if makes(j, use.Key) || slices.Contains(j.Uses, use) && slices.Contains(now.Uses, use) {
+			continue
+		}
+		table := use.Key.String()
+		isKnown := func(other ledger.Use) bool { return other.Key == use.Key }
+		if rewritten || !slices.ContainsFunc(j.Uses, isKnown) || !slices.ContainsFunc(now.Uses, isKnown) || !use.Key.Macro && now.Inputs[table] != j.Inputs[table] {
+			return table, nil
+		}
+	}
+	return "", nil
 }
 
 // hasChanged also counts changes to partitions that the job did not read.
@@ -112,6 +204,8 @@ func hasChanged(_ context.Context, j ledger.Job, pin ledger.Pin, now ledger.Tabl
 func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (_ bool, err error) {
 	if j.State != ledger.Finished {
 		return false, nil
+	} else if now.Name == "" {
+		return true, nil
 	}
 	if len(now.Attachments) > 0 {
 		listing, cancel := context.WithTimeout(ctx, relistPatience)
@@ -127,7 +221,7 @@ func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, 
 
 // wasReplaced knows of replaced rows for as long as they can be brought back.
 func (s *Service) wasReplaced(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
-	if j.State != ledger.Finished && j.State != ledger.Running {
+	if j.State != ledger.Finished && j.State != ledger.Running || now.Name == "" {
 		return false, nil
 	}
 	replaced := slices.DeleteFunc(slices.Clone(now.Replaced), func(load ledger.Load) bool { return len(load.SeenBy(pin)) == 0 })

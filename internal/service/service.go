@@ -115,6 +115,7 @@ var roles = map[string]auth.Role{
 	api.BraidStatusProcedure:       auth.Read,
 	api.BraidWatchProcedure:        auth.Read,
 	api.BraidExplainProcedure:      auth.Read,
+	api.BraidTablesReadProcedure:   auth.Read,
 	api.BraidGetOutputProcedure:    auth.Read,
 	api.BraidReadPartProcedure:     auth.Read,
 	api.BraidTablesProcedure:       auth.Read,

@@ -8,17 +8,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/api"
 	"braid/internal/auth"
+	"braid/internal/ddl"
 	"braid/internal/ledger"
-	"braid/internal/plan/syntax"
 )
 
 // owners has, for each name that a job has had, the user who first used it or was given it. A record outlives
 // the name's jobs and outputs, because whoever reads the name tomorrow cannot tell who made those rows.
 func owners(l *ledger.Ledger) ledger.Shelf[string] { return ledger.NewShelf[string](l, "claim") }
+
+// ownerKey ignores the case of all letters, as the ledger does for a loaded table. SQL ignores only that of A to Z.
+func ownerKey(name string) string { return strings.ToLower(name) }
 
 // claimName refuses a name that is another user's, and makes a new one the caller's. An
 // administrator may use any, on the record, and it stays its owner's.
@@ -28,20 +32,45 @@ func (s *Service) claimName(ctx context.Context, name string) error {
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	user, key := auth.From(ctx), syntax.Fold(name) // as SQL ignores case
-	owner, err := owners(s.Ledger.Local()).Get(ctx, key)
-	if owner != user.Name { // so a name that is used every night costs no round trip
-		err = owners(s.Ledger).Update(ctx, key, func(first *string) (*string, error) {
-			if owner = user.Name; first != nil {
-				owner = *first
-			}
-			return &owner, nil
-		})
+	user := auth.From(ctx)
+	// `braid get` takes a.b for a table of the schema a, so a job of that name could pass for one.
+	if outer := enclosingName(name); outer != "" {
+		owner, err := owners(s.Ledger).Get(ctx, ownerKey(outer))
+		if err == nil && owner != user.Name {
+			err = useAnothers(ctx, outer, owner)
+		}
+		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			return err
+		}
 	}
+	owner, err := claim(ctx, s.Ledger, ownerKey(name), user.Name)
 	if err != nil || owner == user.Name {
 		return err
 	}
 	return useAnothers(ctx, name, owner)
+}
+
+// enclosingName gives the key in owners of the table that a name with a dot would mean, or nothing if it would mean none.
+func enclosingName(name string) string {
+	schema, table, _ := strings.Cut(name, ".")
+	if table == "" {
+		return ""
+	}
+	return claimOf(ddl.KeyOf(ddl.Table, schema, table))
+}
+
+// claim gives a key's owner, who is the claimant if it had none.
+func claim(ctx context.Context, l *ledger.Ledger, key, claimant string) (owner string, err error) {
+	if owner, err = owners(l.Local()).Get(ctx, key); owner == claimant { // so a name that is used every night costs no round trip
+		return owner, err
+	}
+	err = owners(l).Update(ctx, key, func(first *string) (*string, error) {
+		if owner = claimant; first != nil {
+			owner = *first
+		}
+		return &owner, nil
+	})
+	return owner, err
 }
 
 // useAnothers lets only an administrator through, and records either outcome.
@@ -64,22 +93,20 @@ func nameToOwn(spec ledger.Spec) string {
 // loadedTable stands in owners for all who may load. No user has such a name.
 const loadedTable = "a loaded table"
 
-// reserveForLoads comes before a loaded table is dropped. It keeps the name from users' jobs
-// and statements, whose rows the table's readers would get until it is loaded again.
+// reserveForLoads comes before a loaded table is dropped or detached. It keeps the name from users' jobs and statements, whose
+// rows the table's readers would get until it is loaded again. Only a name that was a user's before the table was first loaded needs that.
 func reserveForLoads(ctx context.Context, l *ledger.Ledger, table string) error {
 	if exists, err := l.HasTable(ctx, table); !exists || err != nil {
 		return err
 	}
-	return owners(l).Put(ctx, syntax.Fold(table), loadedTable)
+	return owners(l).Put(ctx, ownerKey(table), loadedTable)
 }
 
-// mayLoadAs refuses a new loaded table whose name is another user's.
-func mayLoadAs(ctx context.Context, l *ledger.Ledger, name string) error {
-	owner, err := owners(l).Get(ctx, syntax.Fold(name))
-	switch user := auth.From(ctx); {
-	case errors.Is(err, ledger.ErrNotFound), owner == loadedTable, owner == user.Name:
-		return nil
-	case err != nil:
+// claimForLoads refuses a new loaded table whose name is another user's. It reserves
+// one that is nobody's, so that the name is kept in whichever way the table ends.
+func claimForLoads(ctx context.Context, l *ledger.Ledger, name string) error {
+	owner, err := claim(ctx, l, ownerKey(name), loadedTable)
+	if err != nil || owner == loadedTable || owner == auth.From(ctx).Name {
 		return err
 	}
 	return useAnothers(ctx, name, owner)
@@ -89,7 +116,7 @@ func mayLoadAs(ctx context.Context, l *ledger.Ledger, name string) error {
 func (s *Service) mayUseName(ctx context.Context, name string) (bool, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	owner, err := owners(s.Ledger).Get(ctx, syntax.Fold(name))
+	owner, err := owners(s.Ledger).Get(ctx, ownerKey(name))
 	if errors.Is(err, ledger.ErrNotFound) {
 		err = nil
 	}
@@ -107,7 +134,7 @@ func (s *Service) GiveName(ctx context.Context, req *api.GiveNameRequest) (_ *ap
 	if err := s.checkUser(ctx, req.User); err != nil {
 		return nil, err
 	}
-	return new(api.Done), owners(s.Ledger).Put(ctx, syntax.Fold(req.Name), req.User)
+	return new(api.Done), owners(s.Ledger).Put(ctx, ownerKey(req.Name), req.User)
 }
 
 func (s *Service) checkUser(ctx context.Context, name string) error {

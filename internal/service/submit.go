@@ -7,7 +7,6 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,18 +36,16 @@ var zoneName = regexp.MustCompile(`^[A-Za-z][\w/+-]{0,63}$`)
 // Submit costs one round of consensus: it plans against the nearest voter's
 // tables, and the write that records the job proves that they were current.
 func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
-	spec, err := specOf(req, auth.From(ctx).Name)
-	if err != nil {
-		return nil, err
-	}
-	program, err := s.programOf(req, &spec)
-	if err != nil {
-		return nil, err
-	}
+	var program *piece.Program
 	var j ledger.Job
-	if req.ClientRefusal != "" {
+	spec, err := specOf(req, auth.From(ctx).Name)
+	if err == nil {
+		program, err = s.programOf(req, &spec)
+	}
+	malformed := err
+	if err == nil && req.ClientRefusal != "" {
 		err = invalid("%s", req.ClientRefusal)
-	} else {
+	} else if err == nil {
 		j, err = s.submit(ctx, spec, program)
 	}
 	if isFinal(err) {
@@ -60,7 +57,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		}
 	}
 	if err == nil {
-		err = checkRepeat(j, spec, program)
+		err = cmp.Or(malformed, checkRepeat(j, spec, program))
 	}
 	if isFinal(err) {
 		if err := s.recordRefusal(ctx, spec, j, err); err != nil {
@@ -68,7 +65,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		}
 	}
 	if err == nil && !j.Now.Equal(spec.Now) {
-		return s.describeRepeat(ctx, j)
+		return s.describeRepeat(ctx, j, spec.Inputs)
 	}
 	return jobOf(j), err
 }
@@ -117,13 +114,13 @@ func timeAllowed(j ledger.Job) time.Duration {
 
 // recordRefusal keeps a name from giving last night's rows after tonight's job was
 // refused. Whoever fetches the output may never see the submitter's exit code, so the
-// refusal becomes the name's newest job, and has failed. A name whose newest job has
-// ended without an output gives no rows as it is, and so costs no write.
+// refusal becomes the name's newest job, and has failed. That is so even after a job
+// that has failed, which could be retried. Only a refusal that nothing can take back saves the write.
 //
 // First is the job that the request id was first used for, if any. If a later job has taken
 // its name, this is an old night that is being run again, and says nothing of tonight's.
 func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first ledger.Job, refusal error) error {
-	if spec.Name == "" {
+	if isJobID(spec.Name) || checkName("job", spec.Name) != nil {
 		return nil
 	}
 	newest, err := s.newestOfName(ctx, spec.Name)
@@ -131,7 +128,7 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first led
 		return nil
 	}
 	oldNight := first.Name == spec.Name && first.ID != newest.ID
-	if err != nil || newest.Life(newest.Attempt) == ledger.Dead || oldNight {
+	if err != nil || newest.Refused && newest.Repeats == "" || oldNight {
 		return err
 	}
 	if may, err := s.mayUseName(ctx, spec.Name); !may || err != nil {
@@ -142,7 +139,7 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first led
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	return s.Ledger.RecordRefusal(ctx, spec, s.site, refusal.Error())
+	return s.Ledger.RecordRefusal(ctx, spec, s.site, first.ID, refusal.Error())
 }
 
 // mostTries ends a submission whose tables or views are replaced, again and again, between its reading them and its write.
@@ -188,6 +185,9 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	if err != nil {
 		return j, err
 	}
+	if err := checkLinked(spec, query); err != nil {
+		return j, err
+	}
 	if program != nil && spec.Expanded != "" {
 		return j, invalid("a program reads only a table in the schema public; copy its input there with CREATE TABLE ... AS")
 	}
@@ -226,6 +226,16 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	return j, cmp.Or(err, naming.Wait())
 }
 
+// checkLinked refuses a job of a folder that would read an earlier run of one of the folder's other jobs.
+func checkLinked(spec ledger.Spec, query prepared) error {
+	for _, name := range query.names {
+		if query.inputs[name] != spec.Inputs[name] && name != syntax.Fold(spec.Name) && slices.Contains(spec.SubmittedWith, name) {
+			return refuse("it would read an earlier run of %s, and not the one that is submitted with it, as when a view has just changed; submit them again", name)
+		}
+	}
+	return nil
+}
+
 // checkLimits refuses limits above the policy's, which would otherwise apply in their
 // place without a word. Only a job that sets some pays for the round trip.
 func (s *Service) checkLimits(ctx context.Context, own piece.Limits) error {
@@ -248,6 +258,7 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
 		Priority: int(req.Priority), Placement: req.Placement, Now: time.Now().UTC(), Inputs: map[string]ledger.JobID{}}
 	spec.AllowPartial, spec.TimeZone, spec.SearchPath = req.AllowPartial, req.TimeZone, req.SearchPath
+	spec.SubmittedWith = each(req.SubmittedWith, syntax.Fold)
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())
 	}
@@ -256,6 +267,9 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	}
 	for name, id := range req.Inputs {
 		spec.Inputs[syntax.Fold(name)] = ledger.JobID(id)
+	}
+	if err := checkSearchPath(req.SearchPath); err != nil {
+		return spec, err
 	}
 	if err := new(job.Options).Place(req.Placement); err != nil {
 		return spec, invalid("%v", err)
@@ -269,8 +283,6 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 		return spec, invalid("the deadline must be in the future")
 	case req.TimeZone != "" && (req.Program != nil || !zoneName.MatchString(req.TimeZone)):
 		return spec, invalid("only SQL can have a time zone, which is a name such as Europe/Berlin")
-	case len(strings.Join(req.SearchPath, ",")) > maxSearchPath:
-		return spec, invalid("a search path may have %d bytes", maxSearchPath)
 	case isJobID(req.Name):
 		return spec, invalid("the name %s would be taken for a job's id; choose another", req.Name)
 	case req.Name != "":

@@ -1,7 +1,7 @@
 # B9: A repeated request passes off old rows after its view was corrected, or its table was dropped, renamed or remade as another kind
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,16 @@ anew, or after it was replaced and then renamed. Each time the command exits wit
 The cause is that `findInput` (internal/service/outdated.go:72) looks only at pins, passes over `ErrNotFound`, and `tableWasReplaced` (:101) is true only if the key now has another job.
 Keep in the job's record the definitions that it looked up, as its submission already compares them, and refuse a repeat if any differs or is gone. Then restore the promise's wording.
 Reproduced 2 of 2 times with B9_repeated_request_passes_off_old_rows.py.
+
+## The fix
+
+A repeat expands its job's SQL again, and is refused if the result or any created table differs, or if something is gone. Comparing meanings and not versions lets a script create the same views again before it reruns its night.
+The same goes for the jobs whose outputs it read, for a loaded table that is gone, and for a name that a later job has taken. `braid sql --request-id` now refuses these too. Promise 16 has its first wording again.
+
+## What it cost
+
+A repeat that uses definitions is expanded once more. Some repeats that used to exit with 0 now need a new request id.
+
+## The test
+
+`cmd/braid/testdata/repeats.txtar`, which failed without the fix.

@@ -1,7 +1,7 @@
 # C2: A dropped table comes back, made by a statement from before the DROP
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/sql.md: "A `CREATE OR REPLACE TABLE` fails, and changes nothing, if a later
 Cause: ledger/definition.go:246 compares revisions, and an absent name has revision 0 both before and after. Fix: keep a tombstone with the statement's Seq for each dropped or renamed name, also for `IF EXISTS`, and compare that. Or have those statements fail the open jobs that create the name, in the same write.
 
 Evidence: reproduced 2 of 2 times with C2_dropped_table_comes_back.py.
+
+## The fix
+
+Each statement that drops or renames a table or view writes the key `undefined/<schema>/<name>`, and a job cannot publish that table, or be retried, if the key was written after the job was submitted.
+`IF EXISTS` writes it too, but only for a user who may use the name, so that nobody else can make a statement fail.
+
+## What it cost
+
+One small key for each name that has ever been dropped or renamed. It goes with its schema.
+
+## The test
+
+`TestASlowCreateCannotUndoALaterDrop` in `internal/service`, which failed without the fix.

@@ -1,7 +1,7 @@
 # D6: After a column was dropped, one query's filtered map is given to another query
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,15 @@ This is rare: it needs a dropped column, and then a file with the same rows, loa
 Cause: lead/reuse.go:40 and 60. Fix: keep `Meets` in the batch, as the AND over its own splits, and not in a map by hash.
 
 Evidence: 2 of 2 with D6_shared_map_ignores_dropped_column.py.
+
+## The fix
+
+A file that is in a share more than once meets only the terms that all its copies meet.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAFileThatIsThereTwiceMeetsOnlyWhatBothCopiesDo` in `internal/lead`, which failed without the fix.

@@ -1,7 +1,7 @@
 # E1: A folder's job reads last night's output if it uses a view, a macro or a schema
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,3 +16,16 @@ Cause: cmd/braid/submit_night.go:143 calls `plan.Tables` on SQL that has not bee
 never submit a file whose names are unknown. As a guard, send all the folder's names with each job, so that the cluster refuses one that binds to an older job of such a name.
 
 Evidence: reproduced 6 of 6 times with E1_night_reads_last_nights_job.py. It is a race, which three or four of its four readers lost each time. F6 has the case of the view.
+
+## The fix
+
+The client asks the cluster which names each file reads once it is expanded (`TablesRead`), and does not submit a file for which no node could answer. Each submission also lists the folder's names,
+and the cluster refuses one that would bind to an earlier run of any of them. That covers a view that changes in between, and a query whose names could not be found.
+
+## What it cost
+
+A folder takes one more round trip to the ledger's leader, for all its files at once. The API has a new call and a new field.
+
+## The test
+
+`cmd/braid/testdata/night.txtar`, and `TestAJobOfAFolderMayNotReadAnEarlierRunOfAnother` in `internal/service`, which failed without the fix.

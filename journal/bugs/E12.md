@@ -1,7 +1,7 @@
 # E12: An overtaken CREATE OR REPLACE TABLE brings back a table that was dropped or renamed
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ still publishes, and the table is back with the overtaken rows. A first run that
 Cause: internal/ledger/definition.go:246 compares revisions, and an absent table has revision 0 both before and after. Fix: leave a tombstone with the statement's sequence number on DROP and RENAME, for as long as any older job is open.
 
 Evidence: reproduced 3 of 3 times with E12_dropped_table_comes_back.py.
+
+## The fix
+
+See [C2](C2.md).
+
+## What it cost
+
+See C2.
+
+## The test
+
+See C2.

@@ -1,7 +1,7 @@
 # G5: After `braid detach`, any analyst can pass their rows off as the table
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ An analyst then ran `CREATE VIEW scans AS SELECT 'eve'`. Every reader of `scans`
 docs/analysts.md tells operators "to change a flag, detach first", so the gap opens in ordinary work, and the name can be taken by accident too.
 The cause is `service/attach.go:72`, which lacks the `reserveForLoads` of `service/drop.go:28`. Reserve a name when a table is first loaded or attached, so that no way of ending it matters.
 Reproduced 3 of 3 times with G5_detached_table_can_be_impersonated.py.
+
+## The fix
+
+A name that is nobody's is reserved for loaders when its table is first loaded, attached or declared, so no way of ending the table matters. `detach` also takes over a name that was a user's before, as `drop` does.
+
+## What it cost
+
+One more write at a table's first load. A first load that fails keeps the name from analysts until an administrator gives it to one.
+
+## The test
+
+`TestALoadedTablesNameIsKeptHoweverItEnds` in `internal/service`, which failed without the fix.

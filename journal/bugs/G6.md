@@ -1,7 +1,7 @@
 # G6: A job's name can take a name inside another user's schema
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ dbt drops and remakes it, that command gives Eve's rows. A job named `public.rol
 The cause is `service/sharing.go:57` with `service/output.go:94`. For a name with a dot, also check the owner of what comes before it, and treat `public.` and `main.` as that name itself.
 A sibling: `ledger/keys.go:62` folds Unicode case and claims do not, so a loader's table `Kpi` with the Kelvin sign blocked Ada's job `kpi`.
 Reproduced 3 of 3 times with G6_job_takes_a_name_in_another_users_schema.py.
+
+## The fix
+
+A job's name with a dot also needs the right to the table that it could mean: its schema, or the name after `public.` or `main.`. Owners are kept by a name's lower case in all alphabets, as loaded tables are.
+
+## What it cost
+
+A job whose name has a dot costs one more read of the ledger.
+
+## The test
+
+`TestAnotherSpellingDoesNotTakeAUsersName` in `internal/service`, which failed without the fix.

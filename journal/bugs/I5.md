@@ -1,7 +1,7 @@
 # I5: Running an old night again erases tonight's refusal, and the name then gives the old rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,15 @@ Cause: `describeRepeat` (internal/service/outdated.go:42) forgets any single lat
 Likewise no refusal is recorded at all while the name's newest job has failed or was cancelled (internal/service/submit.go:134), and `--retry` of that old night then gives the name its rows.
 Fix: keep that id in the refusal's record, and forget it only for a repeat of the same id. Skip the write only if the newest job is itself a refusal.
 Evidence: reproduced 2 of 2 times with I5_old_night_erases_tonights_refusal.py.
+
+## The fix
+
+A refusal's record says which job's request id it had, if any (`Job.Repeats`). Only a sound repeat of that job takes it back. A refusal is also recorded after a job that failed or was cancelled, and after a refusal that could be taken back.
+
+## What it cost
+
+A new field in a job's record, and a write for some refusals that had none.
+
+## The test
+
+`cmd/braid/testdata/repeats.txtar`, and `TestEveryRefusalBecomesItsNamesNewestJob` in `internal/service`, which failed without the fix.

@@ -1,7 +1,7 @@
 # I8: Some refusals are not recorded, so the name goes on giving last night's rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ A script that computes `--deadline` as the time left until the morning meets thi
 Cause: `Submit` returns the errors of `specOf` and `programOf` before it reaches `recordRefusal` (internal/service/submit.go:40, 44). A request that is too large never reaches the handler.
 Fix: send both through `recordRefusal` if the name is valid; and have the client follow any refusal of a named job with a `ClientRefusal`, which also covers size and text that is not UTF-8.
 Evidence: reproduced 2 of 2 times with I8_some_refusals_leave_the_old_rows.py.
+
+## The fix
+
+`Submit` has one way out for all refusals, and it records each that has a valid name. A request that no node can read, because it is too large or is not UTF-8, is followed by a short one that says so, in `client.Submit`.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestEveryRefusalBecomesItsNamesNewestJob` in `internal/service`, which failed without the fix.
