@@ -41,6 +41,8 @@ type Query struct {
 	TimeZone string
 	// User is the value of current_user.
 	User string
+	// MakesTable is set if the output is to be a created table, which must answer as DuckDB's would.
+	MakesTable bool
 	// Program, if set, runs over the only table, in place of the SQL.
 	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the
@@ -102,7 +104,7 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	columns, err := describe(d, sql, tables)
+	columns, err := describe(d, sql, tables, q.MakesTable)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +117,11 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	}
 	if err := d.fixReadings(tree, q, tables); err != nil {
 		return nil, err
+	}
+	if q.MakesTable {
+		if err := d.refuseCollated(tree, tables); err != nil {
+			return nil, err
+		}
 	}
 	b := builder{duck: d, Query: q, tree: tree, columns: columns}
 	b.Tables = tables // only those that the query names
@@ -163,11 +170,34 @@ func emptyViews(tables []Table) string {
 	return script.String()
 }
 
+// refuseCollated refuses a table that DuckDB would give a collated column. Parquet has no
+// collations, so braid's would compare its text otherwise. Only a table's definition shows one.
+func (d *duck) refuseCollated(tree syntax.Node, tables []Table) error {
+	if !tree.Any(func(n syntax.Node) bool { return n.Text("class") == "COLLATE" }) {
+		return nil
+	}
+	sql, err := syntax.Print(d.ask, tree)
+	if err != nil {
+		return err
+	}
+	made, err := d.askAfter(emptyViews(tables)+"CREATE OR REPLACE TEMP TABLE braid_made AS FROM ("+sql+"\n) LIMIT 0",
+		"SELECT sql FROM duckdb_tables() WHERE temporary AND table_name = 'braid_made'")
+	if err != nil {
+		return err
+	}
+	for _, word := range sqltext.Words(made[0][0]) {
+		if word == "COLLATE" {
+			return &Refusal{Reason: "a created table cannot keep a column's collation; create a view, or leave COLLATE out of the select list and write it where the table is read"}
+		}
+	}
+	return nil
+}
+
 var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)
 
 // describe has DuckDB bind the query as the user wrote it, over empty tables.
 // That gives the output's names and types, or DuckDB's own complaint.
-func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err error) {
+func describe(d *duck, sql string, tables []Table, makesTable bool) (columns []piece.Column, err error) {
 	rows, err := d.askAfter(emptyViews(tables), "DESCRIBE\n"+sql)
 	if err != nil {
 		return nil, &Refusal{Reason: lineLabel.ReplaceAllStringFunc(err.Error(), func(label string) string {
@@ -186,7 +216,11 @@ func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err 
 			return nil, &Refusal{Reason: fmt.Sprintf("an output cannot hold a UNION within a UNION, which DuckDB writes to Parquet "+
 				"but cannot read back; cast column %q to VARCHAR or JSON", name)}
 		}
-		columns = append(columns, piece.Column{Name: name, Type: storable(row[1])})
+		column := piece.Column{Name: name, Type: storable(row[1])}
+		if makesTable && column.Type != row[1] {
+			column.Declared = row[1]
+		}
+		columns = append(columns, column)
 	}
 	return columns, nil
 }

@@ -1,7 +1,7 @@
 # E5: A created table loses its columns' collations, and a column of NULLs becomes INTEGER
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ for 2, and `count(DISTINCT name)` is 3 for 2. A dbt model changes its answers wh
 Cause: internal/plan/plan.go:178 takes types from DESCRIBE, which does not show a collation, and internal/plan/build.go:75 changes the NULL type. Fix: refuse a created table with a collated column, and say why. Keep `"NULL"` as the column's type, as loaded tables do, and cast it only in the Parquet file.
 
 Evidence: reproduced 3 of 3 times with E5_created_table_loses_types.py.
+
+## The fix
+
+A column of bare NULLs is INTEGER only in the Parquet file: its own type is kept beside that (`Column.Declared`), and readers get it. A table that DuckDB would give a collated column is refused, with the remedy.
+
+## What it cost
+
+A new field in the columns of a manifest. A table with a collated column cannot be created.
+
+## The test
+
+The last part of `cmd/braid/testdata/define.txtar`, which failed without the fix.
