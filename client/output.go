@@ -9,33 +9,17 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"braid/api"
 )
 
-// confirmLimit outlasts an election and the replacing of a voter, but not
-// the command line's usual patience.
-const confirmLimit = 50 * time.Second
-
 // Output describes a finished job's output. A name means its newest job, and is
-// refused unless that has finished.
-//
-// If the ledger stays silent, an id gets its output unconfirmed, since an id never
-// has another. A name goes on waiting: it might give last night's.
+// refused unless that has finished. It needs most of the ledger's voters, since
+// only they know whether the output has been dropped.
 func (c *Client) Output(ctx context.Context, job string) (*api.Output, error) {
-	began := time.Now()
-	return ask(ctx, c, func(node api.BraidClient, ctx context.Context, req *api.OutputRequest) (*api.Output, error) {
-		out, err := node.GetOutput(ctx, req)
-		if IsUnavailable(err) && time.Since(began) > confirmLimit {
-			if out, err := node.GetOutput(ctx, &api.OutputRequest{Job: job, Unconfirmed: true}); err == nil && out.Job.Id == job {
-				return out, nil
-			}
-		}
-		return out, err
-	}, &api.OutputRequest{Job: job})
+	return c.FindOutput(ctx, &api.OutputRequest{Job: job})
 }
 
 // FindOutput is Output with the request's options: for when most of the ledger is

@@ -23,3 +23,5 @@ falls back as before, as finished is final. No option was timed: on a healthy cl
 
 Two tests are new: one for two sites, and one that cuts a holder off, drops the output elsewhere, and asks the holder for it. The second fails on the old rule.
 The check's clients give up after 4 s and try again, so they never reach the fallback; only `keep`'s test does.
+
+**Since then** the fallback has been taken out, with two sites too: see [B10](bugs/B10.md).

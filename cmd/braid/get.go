@@ -44,8 +44,7 @@ In JSON lines, floats that are not finite are the strings "NaN", "Infinity" and
 
 The ledger confirms that the output is still kept, which takes most of its
 voters. While they are out of reach, --unconfirmed fetches the output all the
-same: whole and right, but perhaps dropped or replaced since. After 50 to 65 s an
-id is fetched so unasked, with a warning. A name never is.
+same: whole and right, but perhaps dropped or replaced since.
 
 In an S3-compatible store, a prefix is whole once it has the object _SUCCESS.
 The store and your keys are taken from $AWS_ENDPOINT_URL, $AWS_REGION, and
@@ -92,14 +91,9 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 }
 
 func (s *session) findOutput(ctx context.Context, req *api.OutputRequest) (*api.Output, error) {
-	if req.Unconfirmed || req.LastFinished {
-		return s.FindOutput(ctx, req)
-	}
-	out, err := s.Output(ctx, req.Job)
-	if client.IsUnavailable(err) {
+	out, err := s.FindOutput(ctx, req)
+	if client.IsUnavailable(err) && !req.Unconfirmed {
 		err = fmt.Errorf("%w; `braid get --unconfirmed` does without the ledger's majority", err)
-	} else if out.GetUnconfirmed() {
-		fmt.Fprintln(os.Stderr, "warning: most of the ledger is out of reach, so this output may have been dropped since")
 	}
 	return out, err
 }

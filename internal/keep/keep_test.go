@@ -70,8 +70,7 @@ func TestAnOutputOutlivesBothItsFirstSites(t *testing.T) {
 		return nil
 	})
 	c.Fault("kill: " + string(second))
-	_, err := c.At(third).Get(c.Context(), job.Id, filepath.Join(t.TempDir(), "out"))
-	c.Must(err)
+	c.Do(third, "get", job.Id, filepath.Join(t.TempDir(), "out"), "--unconfirmed")
 }
 
 func awaitHolders(t *testing.T, c *labtest.Cluster, at piece.Site, job *api.Job, want ...piece.Site) {

@@ -197,6 +197,7 @@ func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, chang
 		if err := checkUses(t, spec.Consulted); err != nil {
 			return err
 		}
+		job.Unsettled = t.voters.Lopsided()
 		t.putJob(Job{}, job)
 		return change.write(t)
 	})

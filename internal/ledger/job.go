@@ -120,6 +120,9 @@ type Job struct {
 	Partial []Shortfall `cbor:"62,keyasint,omitempty"`
 	// Output is set once the job has finished.
 	Output Output `cbor:"20,keyasint,omitzero"`
+	// Unsettled marks a job that has finished, but may not be Reported so yet; see second_site.go.
+	Unsettled   bool  `cbor:"95,keyasint,omitempty"`
+	unsettledAt int64 // the revision that a second site must reach
 	// Crashes lists the epochs of this attempt whose drivers crashed in its work.
 	Crashes []int64 `cbor:"50,keyasint,omitempty"`
 	// Rereads counts the attempts that began only to read the same input at other sites.

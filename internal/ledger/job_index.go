@@ -59,12 +59,18 @@ func (t *txn) putJob(before, after Job) {
 			t.put(is, true)
 		}
 	}
+	if after.Unsettled {
+		t.put(unsettledPrefix+string(after.ID), true)
+	} else if before.Unsettled {
+		t.delete(unsettledPrefix + string(after.ID))
+	}
 	t.put(after.key(), after)
 }
 
 func (t *txn) deleteJob(j Job) {
 	t.delete(j.key())
 	t.delete(j.namedKey())
+	t.delete(unsettledPrefix + string(j.ID))
 	t.delete(j.endedKey())
 }
 

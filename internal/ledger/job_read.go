@@ -46,6 +46,9 @@ func decodeJob(kv *mvccpb.KeyValue) (j Job, err error) {
 	if j.State == Waiting {
 		j.revision = kv.ModRevision
 	}
+	if j.Unsettled {
+		j.unsettledAt = kv.ModRevision
+	}
 	if j.Seq == 0 {
 		j.Seq = kv.CreateRevision
 	}
@@ -108,7 +111,10 @@ func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
 			local := *t
 			local.fresh = false
 			if j, err := local.job(id); err == nil && j.State == Finished {
-				return j, nil
+				if j.Unsettled && l.awaitSecondSite(t.ctx, j.unsettledAt) != nil {
+					return j, nil
+				}
+				return j.settled(), nil // the site that would take the mark off may be lost
 			}
 		}
 		return t.job(id)
@@ -119,13 +125,8 @@ func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
 // what is done often uses OpenJobs, KeptJobs, RecentJobs or FindJobs.
 func (l *Ledger) Jobs(ctx context.Context) ([]Job, error) { return l.FindJobs(ctx, JobSearch{}) }
 
-// JobToRead reads a job in order to give out its output, and so must know of any
-// drop. But one of two sites may take the majority with it, and output has to
-// outlive a site: there it is as lenient as Job.
+// JobToRead reads a job in order to give out its output, and so must know of any drop.
 func (l *Ledger) JobToRead(ctx context.Context, id JobID) (Job, error) {
-	if l.sites() <= 2 {
-		return l.Job(ctx, id)
-	}
 	return view(ctx, l, func(t *txn) (Job, error) { return t.job(id) })
 }
 
@@ -161,7 +162,7 @@ func (l *Ledger) Story(ctx context.Context, j Job, inDetail bool) (story []byte,
 	return story, err
 }
 
-// WaitJob returns a job once it has ended. It costs no wide-area round trip at a
+// WaitJob returns a job once it has ended and is Settled. It costs no wide-area round trip at a
 // site with a voter.
 func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 	for {
@@ -174,8 +175,11 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 		if err == nil && j.State.Ended() && j.State != Finished {
 			j, err = l.Job(ctx, id) // this voter may not have heard of a retry yet
 		}
-		if err != nil || j.State.Ended() {
+		if err != nil {
 			return j, err
+		}
+		if j.State.Ended() {
+			return l.Settled(ctx, j)
 		}
 		// The end that wakes it may be an earlier attempt's, so the job is read again.
 		l.watch(ctx, openPrefix+string(id), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.DELETE })

@@ -209,6 +209,9 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 			}
 			finished.publishTable(t, m.Columns)
 		}
+		if j.State == Running && err == nil {
+			finished.Unsettled = l.voters.Lopsided()
+		}
 		t.writes = append(t.writes, last[:]...)
 		t.deleteProgram(j)
 		if j.Name != "" {

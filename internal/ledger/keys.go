@@ -17,6 +17,7 @@ import (
 //	job/kept/<job>                 a job that has an output
 //	job/over/<job>                 a job that has ended, and has none
 //	named/..., ended/...           indexes of jobs; see job_index.go
+//	unsettled/<job>                a finished job whose record may be at one site; see second_site.go
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     the manifest that the latest pin of a job's output took
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
@@ -56,6 +57,7 @@ const (
 	gonePrefix    = "gone/"
 	shelfPrefix   = "shelf/"
 
+	unsettledPrefix   = "unsettled/"
 	interruptedPrefix = "interrupted/"
 	undefinedPrefix   = "undefined/"
 )

@@ -70,6 +70,10 @@ type Voters interface {
 	// Urge says that someone is waiting on the ledger just now, so that a voter
 	// at another site is better than none.
 	Urge()
+	// Lopsided reports whether one site has most of the votes, though the cluster has others.
+	Lopsided() bool
+	// AwaitSecondSite returns once a member at one of those others has a revision, or the ledger is no longer lopsided.
+	AwaitSecondSite(ctx context.Context, revision int64) error
 }
 
 // A Ledger is one node's handle on the ledger. Its reads see every write that

@@ -166,6 +166,19 @@ func (m *Mesh) Sites() []piece.Site {
 	return m.view.sites()
 }
 
+// AddSitesOf makes the sites of some nodes known, even if none of their nodes has been heard from.
+func (m *Mesh) AddSitesOf(nodes []piece.Node) {
+	v := m.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, node := range nodes {
+		if site := node.Site(); pki.CheckName(node) == nil && !v.removed(piece.Node(site)) && !slices.Contains(v.sites(), site) {
+			v.seeds[site] = nil
+			v.signal()
+		}
+	}
+}
+
 // Lead is the last lead heard of at a site. It stays while the site is dark.
 func (m *Mesh) Lead(site piece.Site) (piece.Node, bool) {
 	m.view.mu.Lock()

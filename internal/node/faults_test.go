@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -120,9 +121,56 @@ func TestOutputOutlivesEitherOfTwoSites(t *testing.T) {
 			c.Must(err)
 		}
 		back := c.Fault("kill: " + lost)
-		c.Check(job)
+		c.CheckUnconfirmed(job)
 		back()
 	}
+}
+
+func TestOneOfTwoSitesConfirmsNothingAlone(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 1)) // a has the only vote
+	loadRows(c, "t", "a")
+	job := c.Submit("a", rollup)
+	c.Wait(job)
+	back := c.Fault("kill: b")
+	c.Check(job) // what was confirmed stays so
+
+	rows := filepath.Join(t.TempDir(), "rows.csv")
+	c.Must(os.WriteFile(rows, []byte("n\n1\n"), 0o600))
+	commands := [][]string{{"load", "u", rows}, {"sql", "CREATE VIEW v AS SELECT 1 AS n"}}
+	var all sync.WaitGroup
+	for _, command := range commands {
+		all.Go(func() {
+			if _, err := c.Braid(c.Context(), "a", append(command, "--patience", "1s")...); err == nil || !strings.Contains(err.Error(), "only one site has the record") {
+				t.Errorf("%v gave %v while the other site was down", command, err)
+			}
+		})
+	}
+	all.Wait()
+	if listed := c.Do("a", "jobs"); strings.Count(listed, "finished") != 1 {
+		t.Errorf("only the first job may be shown as finished:\n%s", listed)
+	}
+
+	back()
+	c.Do("a", commands[0]...)
+	labtest.Eventually(t, func() error {
+		if listed := c.Do("a", "jobs"); strings.Count(listed, "finished") != 2 {
+			return fmt.Errorf("the statement has not finished:\n%s", listed)
+		}
+		return nil
+	})
+}
+
+func TestWithoutTheMajorityOfTwoSitesAnOutputIsServedOnlyUnconfirmed(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 1)) // a has the only vote
+	job := c.Submit("a", "SELECT 42 AS n")
+	c.Wait(job)
+	c.Fault("kill: a")
+	if printed, err := c.Braid(c.Context(), "b", "get", job.Id, "-", "--patience", "1s"); err == nil || !strings.Contains(err.Error(), "--unconfirmed") {
+		t.Errorf("get printed %q and gave %v, want it to fail and name --unconfirmed", printed, err)
+	}
+	c.CheckUnconfirmed(job)
 }
 
 func TestASiteThatMissedADropServesTheOutputOnlyUnconfirmed(t *testing.T) {

@@ -104,7 +104,7 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() error { return desk.Run(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, postgres.Serve, func(ctx context.Context) {
-		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, mirror.Run, desk.Lead)
+		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, book.SettleJobs, mirror.Run, desk.Lead)
 	})
 	return running.Wait()
 }

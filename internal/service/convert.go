@@ -34,6 +34,7 @@ func timeOf(t time.Time) *timestamppb.Timestamp {
 }
 
 func jobOf(j ledger.Job) *api.Job {
+	j = j.Reported()
 	var table string
 	if j.Creates != nil {
 		table = j.Creates.Found.Key.String()
@@ -55,7 +56,9 @@ func shortfallOf(s ledger.Shortfall) *api.Shortfall {
 
 func statusOf(j ledger.Job, status job.Status, withGroups bool) *api.JobStatus {
 	out := &api.JobStatus{Job: jobOf(j)}
-	if !j.State.Ended() {
+	if j.Unsettled {
+		out.Waiting = j.Reported().Reason
+	} else if !j.State.Ended() {
 		out.Waiting, out.Left = legible(status.Waiting), durationpb.New(status.Left)
 		out.Pace, out.Remedy = legible(status.Pace), legible(status.Remedy)
 		if late := j.Late(time.Now(), status.Left); late > 0 {

@@ -125,7 +125,8 @@ func (s *Service) change(ctx context.Context, act string, req *api.ChangeRequest
 	after, err := write(ctx, before)
 	crash.JobChanged.Reach()
 	if errors.Is(err, ledger.ErrFinished) {
-		return &api.Change{Job: jobOf(after)}, nil
+		after, err = s.Ledger.Settled(ctx, after)
+		return &api.Change{Job: jobOf(after)}, err
 	}
 	return &api.Change{Job: jobOf(after), Changed: after.State != before.State || after.Attempt != before.Attempt}, err
 }

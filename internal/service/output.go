@@ -36,6 +36,11 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 		from = from.Local()
 	}
 	j, err := findOutput(ctx, from, req.Job, req.LastFinished)
+	if req.Unconfirmed {
+		j.Unsettled = false
+	} else if err == nil {
+		j, err = s.Ledger.Settled(ctx, j)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +113,7 @@ func findTable(ctx context.Context, from *ledger.Ledger, ref string) (_ ledger.J
 	case found[0].Kind == ddl.View:
 		return ledger.Job{}, false, noOutput("%s is a view, which keeps no rows; read it with `braid sql`", ref)
 	}
-	j, err := from.Job(ctx, found[0].Job)
+	j, err := from.JobToRead(ctx, found[0].Job)
 	return j, true, err
 }
 

@@ -102,7 +102,7 @@ func Register(config Config) {
 		case procedure == api.BraidSubmitProcedure && config.Programs:
 			limit += maxProgram
 		}
-		_, handler := api.NewBraidHandler(s, connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}),
+		_, handler := api.NewBraidHandler(s, connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}, s.atTwoSites()),
 			connect.WithCompression("gzip", nil, nil)) // parts are compressed already
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))
 	}

@@ -64,6 +64,11 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 			return nil, err
 		}
 	}
+	if err == nil && j.Unsettled { // a statement, which its client expects to have ended
+		ctx, cancel := patiently(ctx)
+		defer cancel()
+		j, err = s.Ledger.Settled(ctx, j)
+	}
 	if err == nil && !j.Now.Equal(spec.Now) {
 		return s.describeRepeat(ctx, j, spec.Inputs)
 	}

@@ -76,13 +76,16 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest, stream *conn
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(&api.JobStatus{Job: jobOf(j)}); err != nil || j.State.Ended() {
+	if err := stream.Send(&api.JobStatus{Job: jobOf(j)}); err != nil || j.Reported().State.Ended() {
 		return err
 	}
 	waiting, stop := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
+		if j.Unsettled { // it has no driver to ask
+			return
+		}
 		if req.Progress {
 			s.report(waiting, j, stream)
 		} else if req.LateSites {

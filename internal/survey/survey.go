@@ -243,7 +243,7 @@ func (p *Picture) addLinks(reports []report) {
 func (p *Picture) addJobs(past history, reports []report) {
 	records := slices.SortedFunc(maps.Values(past.jobs), func(a, b ledger.Job) int { return cmp.Compare(a.Seq, b.Seq) })
 	for _, r := range records {
-		if r.State.Ended() && p.Now.Sub(r.Ended) > night {
+		if r = r.Reported(); r.State.Ended() && p.Now.Sub(r.Ended) > night {
 			continue
 		}
 		j := Job{ID: r.ID, Name: r.Name, User: r.User, State: r.State, Driver: r.Driver, Submitted: r.Now, Deadline: r.Deadline, Ended: r.Ended, Note: r.Reason}

@@ -1,7 +1,7 @@
 # B10: A dropped output is served with exit code 0
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ The rows are whole and right, so none of the brief's four promises is broken, bu
 The causes are client/output.go:32 and internal/ledger/job_read.go:114. A lone site cannot know of a drop, but it need not guess. Remove the fallback, and have the error name `--unconfirmed`, which exists;
 `TestAnOutputOutlivesBothItsFirstSites` would pass that flag. With two sites, at least mark the reply as unconfirmed.
 Reproduced 3 of 3 times with B10_dropped_output_is_served.py.
+
+## The fix
+
+A plain `get` reads only what most voters confirm, however long they are silent and however few the sites are. Its error names `--unconfirmed`.
+
+## What it cost
+
+Without the ledger's majority, a script must pass `--unconfirmed` to fetch an output.
+
+## The test
+
+`TestWithoutTheMajorityOfTwoSitesAnOutputIsServedOnlyUnconfirmed`, which failed without the fix. The reproduction covers the long wait with three sites.

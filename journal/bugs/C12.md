@@ -1,7 +1,7 @@
 # C12: A site that is dark for a minute gives another most of the votes, and that one's loss then ends the ledger
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/ledger.md: three sites go on without "any one site", even with 3 voters. Si
 Cause: ledger/voter/seating.go:88 prefers any live member to a lost one. Fix: with three or more sites, never promote a member if its site would then have half of the votes.
 
 Evidence: reproduced 2 of 2 times with C12_one_site_gets_most_votes.py.
+
+## The fix
+
+If the members that can vote are at three sites or more, the voters are chosen so that no site has half of the votes (`chooseVoters`). A dark site then keeps its vote.
+Etcd changes one member at a time, so a site can still have half for the moment between two steps, as from three voters to five.
+
+## What it cost
+
+While one of three sites is dark, a ledger of three voters stops if a second voter dies, until that one is back. Before, a spare member took the vote after a minute.
+
+## The test
+
+Two cases in `TestSeating`, which failed without the fix.

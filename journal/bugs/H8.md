@@ -1,7 +1,7 @@
 # H8: In a cluster of two sites, a finished output is lost with the site that has the ledger's majority
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,21 @@ the parts are at the second site but no manifest names them. There the job is "s
 Cause: `Ledger.Publish` (ledger/job_write.go:181) trusts etcd's commit, and `perSite` (ledger/voter/roll.go:94) gives one site most votes.
 Fix: while one site has the majority, show a job as finished only once a member at another site has applied that revision. Loads and SQL tables need the same.
 Evidence: reproduced with H8_two_sites_lose_one.py, which only cuts the link and wipes the site (3 of 199 outputs in the first run).
+
+## The fix
+
+While one site has most of the votes, the write that finishes a job or a statement marks its record as unsettled. Users see such a job as running, and a plain `get`
+waits. Once a member at another site has applied the write, the mark is taken off, by whoever waits for the job or else by a site's lead (`ledger/second_site.go`).
+The mark is in the record so that a site which has restarted, and whose partner is gone, still knows what it may report. `load`, `attach`, `seal`, `revert`,
+`declare` and `retain` wait for the second site before they answer (`service/second_site.go`). Changes of users and policies, drops and cancellations do not
+wait: an operator needs them while a site is dark, and they hold no rows.
+
+## What it cost
+
+In a cluster of two sites, a round trip and one more write for each job, and a round trip for each of those commands. While the site with few votes is dark,
+statements and those commands are no longer confirmed; jobs waited for it already. A new field in the job's record, a new key prefix and a new call between members.
+Nothing with three sites or more.
+
+## The test
+
+`TestAJobIsReportedFinishedOnlyOnceASecondSiteHasItsRecord`, `TestAWriteWaitsForTheSiteThatHasFewVotes` and `TestOneOfTwoSitesConfirmsNothingAlone`. Each failed without the fix.

@@ -1,7 +1,7 @@
 # I10: A lead that missed another site's joining finishes jobs with their output at one site
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,16 @@ It is rare: it needs one site to have the ledger's majority, as in every cluster
 Cause: the number of sites in `Manifest.Check` (internal/ledger/job_write.go:182) is `len(m.Sites())` (internal/ledger/voter/voter.go:91), which is a hint. Nodes pass on notices, but not the sites that they remember from before a restart.
 Fix: count the sites by the ledger's own records of members, in the write that publishes; and have followers tell their lead of the sites that they remember.
 Evidence: reproduced 2 of 2 times with I10_lead_forgets_the_other_site.py.
+
+## The fix
+
+Each node adds the sites of the ledger's members to those that it knows, whenever it learns of the members, which it does before it can use the ledger. So the
+driver waits for a second site, and the write that publishes demands one, whatever the node's `peers.json` says.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestANodeThatHasForgottenASiteLearnsOfItFromTheLedger`, which failed without the fix.

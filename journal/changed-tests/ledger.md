@@ -2,3 +2,5 @@
 
 - `TestASignedLoadCannotBeCopied` and `TestAForgedHeadLeadsNoLoadIntoAnotherTable` copied a record's bytes to another key. The checksum now covers the key, so
   that would be stopped before the signature was looked at. They now compute the checksum anew, as a forger would, and expect just what they did.
+- `TestAnOutputOutlivesBothItsFirstSites` and `TestOutputOutlivesEitherOfTwoSites` fetched an output with a plain `get` while the ledger had no majority. That is
+  the fault in [B10](../bugs/B10.md). They now ask with `--unconfirmed`, and demand the same output from the same survivor.

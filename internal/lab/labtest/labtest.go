@@ -203,13 +203,27 @@ func (c *Cluster) Wait(job *api.Job) (ended *api.Job) {
 // single-machine DuckDB finds in Data, in any order.
 func (c *Cluster) Check(job *api.Job) {
 	c.t.Helper()
+	c.check(job, false)
+}
+
+// CheckUnconfirmed is Check for when most of the ledger's voters are gone.
+func (c *Cluster) CheckUnconfirmed(job *api.Job) {
+	c.t.Helper()
+	c.check(job, true)
+}
+
+func (c *Cluster) check(job *api.Job, unconfirmed bool) {
+	c.t.Helper()
 	if job = c.Wait(job); job.State != api.State_FINISHED {
 		c.t.Fatalf("%s\nis %s: %s", job.Sql, job.State.Word(), job.Reason)
 	}
 	dir := filepath.Join(c.t.TempDir(), "output")
 	c.anywhere(func(ctx context.Context, own *client.Client) error {
-		_, err := own.Get(ctx, job.Id, dir)
-		return err
+		out, err := own.FindOutput(ctx, &api.OutputRequest{Job: job.Id, Unconfirmed: unconfirmed})
+		if err != nil {
+			return err
+		}
+		return own.Save(ctx, out, dir)
 	})
 	if err := oracle.Check(c.Data, job.Sql, dir, oracle.AnyOrder); err != nil {
 		c.t.Fatalf("%s\n%v", job.Sql, err)

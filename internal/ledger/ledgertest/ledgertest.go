@@ -48,3 +48,5 @@ type one struct{ client *clientv3.Client }
 
 func (o one) Pick(context.Context) (*clientv3.Client, error) { return o.client, nil }
 func (one) Urge()                                            {}
+func (one) Lopsided() bool                                   { return false }
+func (one) AwaitSecondSite(context.Context, int64) error     { return nil }

@@ -44,6 +44,8 @@ const (
 	// about a thousand, of 2 KB each, and each member holds them in memory.
 	keptEntries   = 10_000
 	changeTimeout = 10 * time.Second
+	// reachPoll is small beside a round trip between sites.
+	reachPoll = 5 * time.Millisecond
 )
 
 // childOrders is what a child is told at its start.
@@ -199,6 +201,8 @@ type Report struct {
 	Roll        Roll
 	Ready       bool
 	Led, Leader bool
+	// Revision is the latest that it has applied.
+	Revision int64
 }
 
 // Report waits until etcd has made or read its log.
@@ -210,6 +214,7 @@ func (c *Control) Report(_ struct{}, r *Report) error {
 	default:
 	}
 	r.Led, r.Leader = c.server.Leader() != 0, c.server.Leader() == c.server.MemberID()
+	r.Revision = c.server.KV().Rev()
 	// Read first, so that the members are never older than the index.
 	index := c.server.AppliedIndex()
 	var members []Member
@@ -236,7 +241,16 @@ func (c *Control) Await(last Report, r *Report) error {
 	}
 }
 
-// differs leaves out the roll's index, which every write raises.
+// Reach is Report, but first waits up to reportEvery for the member to apply a revision.
+func (c *Control) Reach(revision int64, r *Report) error {
+	<-c.started
+	for began := time.Now(); c.server.KV().Rev() < revision && time.Since(began) < reportEvery; {
+		time.Sleep(reachPoll)
+	}
+	return c.Report(struct{}{}, r)
+}
+
+// differs leaves out the revision and the roll's index, which every write raises.
 func (r Report) differs(o Report) bool {
 	return r.Ready != o.Ready || r.Led != o.Led || r.Leader != o.Leader || !slices.Equal(r.Roll.Members, o.Roll.Members)
 }

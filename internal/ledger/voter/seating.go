@@ -12,7 +12,7 @@ const (
 	// A member that is silent for deadAfter is replaced from its own site. One
 	// that comes back before its successor has caught up keeps its seat.
 	deadAfter = 5 * time.Second
-	// After lostAfter, a learner at another site takes its vote.
+	// After lostAfter, a learner at another site takes its vote, unless that site would then have half of them.
 	lostAfter = time.Minute
 	// A member that is catching up is given up when it has made no progress for so long.
 	stuckAfter = 15 * time.Minute
@@ -87,7 +87,7 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 	able = prefer(able, func(h health) []bool {
 		return []bool{h.Leader, !h.lost(), slices.Contains(firsts, h), !h.Learner, !h.gone()}
 	})
-	voters := able[:votersAmong(len(able))]
+	voters := chooseVoters(able)
 	if short = shortSites(sites, staying); len(voters) == 0 {
 		return step, short
 	}
@@ -109,6 +109,25 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 		return h.Learner && (surplus || h.Phase == Vacant || h.Phase == Unfit)
 	})
 	return step, short
+}
+
+// chooseVoters takes the first members, but gives no site half of the votes if three sites have any. A dark
+// site then keeps its vote. It nearly always returns with its disk, and a site that had taken the vote over
+// would end the ledger if it were lost.
+func chooseVoters(able []health) []health {
+	for n := votersAmong(len(able)); n >= 3; n -= 2 {
+		var balanced []health
+		votes := map[piece.Site]int{}
+		for _, h := range able {
+			if votes[h.Node.Site()]++; votes[h.Node.Site()] <= n/2 {
+				balanced = append(balanced, h)
+			}
+		}
+		if len(balanced) >= n {
+			return balanced[:n]
+		}
+	}
+	return able[:votersAmong(len(able))]
 }
 
 // shortSites lists the sites without a live member. If the cluster has too few,

@@ -61,6 +61,8 @@ func TestSeating(t *testing.T) {
 		"a/0> a/1?~ b/0* c/0":         "[a b c]",
 		"a/0* b/0 b/1? c/0- c/0?":     "remove c/0 [a c]",
 		"a/0* b/0 b/1 c/0- c/0":       "remove c/0 [a c]",
+		"a/0* a/1? b/0! c/0":          "[b c]",
+		"a/0 a/1? b/0! c/0*":          "[b c]",
 		"a/0*>":                       "[a]",
 	} {
 		step, short := seating(parse(members))

@@ -53,6 +53,7 @@ type tenure struct {
 	marks  marks // its own is the one on disk
 	led    time.Time
 	leader bool
+	child  *process // nil while none runs
 }
 
 // sit begins a tenure. A seat that was just made has no past to check.
@@ -216,7 +217,8 @@ func (t *tenure) run(ctx context.Context) error {
 		return err
 	}
 	defer child.stop()
-	t.set(func() { t.phase = Learning })
+	t.set(func() { t.phase, t.child = Learning, child })
+	defer t.set(func() { t.child = nil })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return t.follow(ctx, child, proxy) })
 	group.Go(func() error { return t.keepMarks(ctx, child) })

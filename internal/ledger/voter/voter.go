@@ -88,12 +88,14 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	v := &Voter{config: config, mesh: m, roll: roll, learned: make(chan struct{}, 1)}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
+	m.AddSitesOf(roll.nodes())
 	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
 	if seat != 0 {
 		v.sit(seat, false)
 	}
 	mesh.Serve(m, greetMethod, v.answer)
 	mesh.Serve(m, joinMethod, v.join)
+	mesh.Serve(m, reachMethod, v.reach)
 	return v, nil
 }
 
@@ -130,6 +132,8 @@ func (v *Voter) learn(roll Roll) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if roll.edition() > v.roll.edition() {
+		// A node that was down when a site joined must not take its own for the only one.
+		v.mesh.AddSitesOf(roll.nodes())
 		v.roll = roll
 		select {
 		case v.learned <- struct{}{}:

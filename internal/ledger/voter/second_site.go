@@ -1,0 +1,83 @@
+package voter
+
+// This file tells the ledger when a commit may be at one site only, and when another has it too.
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+const reachMethod = "ledger.reach"
+
+// majority names the site that has more than half of the votes, if one has.
+func (r Roll) majority() (piece.Site, bool) {
+	voters, votes := r.voters(), map[piece.Site]int{}
+	for _, m := range voters {
+		if votes[m.Node.Site()]++; votes[m.Node.Site()] > len(voters)/2 {
+			return m.Node.Site(), true
+		}
+	}
+	return "", false
+}
+
+// Lopsided leaves out a site that is being drained, since its member is taken away.
+func (v *Voter) Lopsided() bool {
+	roll, _ := v.known()
+	major, found := roll.majority()
+	return found && slices.ContainsFunc(v.mesh.Sites(), func(site piece.Site) bool {
+		return site != major && v.mesh.SiteStanding(site) == mesh.Serving
+	})
+}
+
+// A milestone is a revision of the ledger of one era.
+type milestone struct {
+	Era      uint64
+	Revision int64
+}
+
+var errReached = errors.New("a second site has the revision")
+
+// AwaitSecondSite asks the members outside the site that has most votes, whether or not they vote.
+func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
+	for ; v.Lopsided(); sleep(ctx, hurry) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		roll, _ := v.known()
+		major, _ := roll.majority()
+		round, cancel := context.WithTimeout(ctx, 2*greetTimeout)
+		asking, round := errgroup.WithContext(round)
+		for _, node := range slices.DeleteFunc(roll.nodes(), func(n piece.Node) bool { return n.Site() == major }) {
+			asking.Go(func() error {
+				if has, err := mesh.Call[milestone, bool](round, v.mesh, node, reachMethod, &milestone{roll.Era, revision}); err == nil && *has {
+					return errReached // which ends the other calls
+				}
+				return nil
+			})
+		}
+		reached := asking.Wait() != nil
+		if cancel(); reached {
+			break
+		}
+	}
+	return nil
+}
+
+// reach says whether this node's member has applied a revision, which it does only once that is in its log on disk.
+func (v *Voter) reach(ctx context.Context, m *milestone) (*bool, error) {
+	var child *process
+	if _, t := v.known(); t != nil {
+		t.set(func() { child = t.child })
+	}
+	if child == nil {
+		return new(false), nil
+	}
+	report, err := child.call(ctx, "Reach", m.Revision)
+	return new(err == nil && report.Roll.Era == m.Era && report.Revision >= m.Revision), nil
+}
