@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/api"
+	"braid/internal/durable"
 )
 
 // Output describes a finished job's output. A name means its newest job, and is
@@ -45,7 +46,7 @@ func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	if err := checkFolder(dir); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(dir), 0o777); err != nil {
+	if err := durable.MakeFolder(filepath.Dir(dir), 0o777); err != nil {
 		return err
 	}
 	d, err := c.Download(ctx, out, filepath.Dir(dir), filepath.Base(dir))
@@ -55,7 +56,7 @@ func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	parts, err := d.Folder()
 	if err == nil {
 		_ = syscall.Rmdir(dir) // never a file; if something stays, Rename says so
-		err = os.Rename(parts, dir)
+		err = durable.Rename(parts, dir)
 	}
 	return d.Close(err)
 }

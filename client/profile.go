@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"sigs.k8s.io/yaml"
+
+	"braid/internal/pki"
 )
 
 // A Profile is all that a client needs to reach a cluster. It holds a secret.
@@ -57,16 +59,13 @@ func ReadProfile(path string) (Profile, error) {
 	return p, nil
 }
 
-// Write saves the profile as YAML that only its owner can read.
+// Write saves the profile as YAML that only its owner can read. It survives a power cut, since its token may be the only one.
 func (p Profile) Write(path string) error {
 	text, err := yaml.Marshal(p)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return os.WriteFile(path, text, 0o600)
+	return pki.WriteSecret(path, text)
 }
 
 // NewToken draws a user's secret.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"braid/api"
+	"braid/internal/durable"
 )
 
 // Policy changes the times that are set, if any, and returns the policy in force.
@@ -38,7 +39,7 @@ func (c *Client) Backup(ctx context.Context, path string) (*api.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return saved, os.Rename(file.Name(), path)
+	return saved, durable.Rename(file.Name(), path)
 }
 
 func saveBackup(ctx context.Context, node api.BraidClient, file io.WriterAt) (*api.File, error) {

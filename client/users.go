@@ -16,8 +16,13 @@ func (c *Client) Users(ctx context.Context) ([]*api.User, error) {
 // token, of which the cluster sees only the hash.
 func (c *Client) SetUser(ctx context.Context, user *api.User) (token string, err error) {
 	token = NewToken()
-	_, err = ask(ctx, c, api.BraidClient.SetUser, &api.SetUserRequest{User: user, TokenHash: HashToken(token)})
-	return token, err
+	return token, c.SetUserWithToken(ctx, user, token)
+}
+
+// SetUserWithToken is SetUser for a caller who has saved a NewToken first, since the old one stops working.
+func (c *Client) SetUserWithToken(ctx context.Context, user *api.User, token string) error {
+	_, err := ask(ctx, c, api.BraidClient.SetUser, &api.SetUserRequest{User: user, TokenHash: HashToken(token)})
+	return err
 }
 
 // RevokeUser makes a user's token worthless. The user's jobs go on.

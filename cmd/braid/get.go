@@ -14,6 +14,7 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/durable"
 	"braid/internal/kernel"
 	"braid/internal/origin"
 	"braid/internal/piece"
@@ -172,7 +173,7 @@ func (d *download) export(ctx context.Context, format kernel.Format, to string) 
 		if err := client.SyncFile(whole); err != nil {
 			return err
 		}
-		return os.Rename(whole, to)
+		return durable.Rename(whole, to)
 	}
 	file, err := os.Open(whole)
 	if err != nil {

@@ -7,7 +7,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"braid/api"
@@ -44,22 +46,52 @@ Roles:
 		if err != nil {
 			return err
 		}
-		// Find out that it cannot be written before the old token is lost.
-		file, err := os.OpenFile(*out, os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return fmt.Errorf("%w; give --out the name of a new file", err)
-		}
-		file.Close()
 		user := &api.User{Name: args[0], Roles: *roles, Site: profile.Site}
-		if profile.Token, err = s.SetUser(ctx, user); err != nil {
-			os.Remove(*out)
+		if err := addUser(ctx, s, user, profile, *out); err != nil {
 			return err
-		}
-		if err := profile.Write(*out); err != nil {
-			return fmt.Errorf("%s has a new token, but it is lost; add the user again: %w", user.Name, err)
 		}
 		return s.say(user, "%s may %s; their profile is %s", user.Name, rolesOf(user), *out)
 	})
+}
+
+// addUser saves the new token before the old one is revoked, and deletes it only if it is certain not to work.
+func addUser(ctx context.Context, s *session, user *api.User, profile client.Profile, path string) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("%w; give --out the name of a new file", err)
+	}
+	file.Close()
+	profile.Token = client.NewToken()
+	if err := profile.Write(path); err != nil {
+		os.Remove(path)
+		return err
+	}
+	err = s.SetUserWithToken(ctx, user, profile.Token)
+	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		// If users renew their own token and the answer is lost, the repeat comes with a token that has been revoked.
+		err = tryToken(ctx, s.profile, profile.Token)
+	}
+	switch {
+	case client.IsUnavailable(err) || err != nil && ctx.Err() != nil:
+		return fmt.Errorf("%w; %s may have a new token all the same, so keep %s until you have tried it", err, user.Name, path)
+	case err != nil:
+		os.Remove(path)
+	}
+	return err
+}
+
+// tryToken gives no error if a token is some user's.
+func tryToken(ctx context.Context, profile client.Profile, token string) error {
+	profile.Token = token
+	c, err := client.New(profile, client.Options{Patience: time.Minute})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if _, err = c.Users(ctx); connect.CodeOf(err) == connect.CodePermissionDenied {
+		return nil
+	}
+	return err
 }
 
 // profileFor is the session's profile, with the live nodes of a site if one is named.

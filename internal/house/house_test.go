@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"mesh", "client", "render"},
 	{"order", "replica", "splitlist", "permit", "await", "gauge", "place", "sample"},
 	{"pki", "api"},
-	{"piece", "period", "fair", "crash", "sqltext", "ddl", "textfile"},
+	{"piece", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

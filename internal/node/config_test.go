@@ -1,11 +1,16 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 func TestConfigErrorsNameTheFieldAndTheFix(t *testing.T) {
@@ -120,5 +125,44 @@ func TestAnInitThatFailedCanBeRunAgain(t *testing.T) {
 	c.Data = filepath.Join(dir, "data")
 	if _, err := Init(path, c, profile); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestSettingUpANodeOverwritesNoKey(t *testing.T) {
+	dir, elsewhere := t.TempDir(), t.TempDir()
+	node := func(name piece.Node) Config {
+		return Config{Peer: Peer{Name: name, Address: "127.0.0.1:1"}, Data: t.TempDir()}
+	}
+	own, err := Init(filepath.Join(dir, "node.yaml"), node("a/0"), filepath.Join(dir, "admin.yaml"))
+	foreign, also := Init(filepath.Join(elsewhere, "node.yaml"), node("a/0"), filepath.Join(elsewhere, "admin.yaml"))
+	if err != nil || also != nil {
+		t.Fatal(err, also)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	second := filepath.Join(dir, "second.yaml")
+	_, err = Init(second, node("t/0"), filepath.Join(dir, "trial.yaml"))
+	for i, err := range []error{err, Join(ctx, second, node("a/1"), "127.0.0.1:1", own), Join(ctx, second, node("a/0"), "127.0.0.1:1", foreign)} {
+		if err == nil || !strings.Contains(err.Error(), ownFolder) {
+			t.Errorf("try %d gave %v", i, err)
+		}
+	}
+	if identity, err := pki.LoadIdentity(dir); err != nil || identity.Node() != "a/0" {
+		t.Errorf("the first node's keys are gone: %v", err)
+	}
+}
+
+func TestAFolderWithOtherThingsInItIsNotTakenOver(t *testing.T) {
+	dir := t.TempDir()
+	c := Config{Peer: Peer{Name: "a/0", Address: "127.0.0.1:1"}, Data: t.TempDir()}
+	if err := os.MkdirAll(filepath.Join(c.TempDir(), "thesis"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	_, atInit := Init(filepath.Join(dir, "node.yaml"), c, filepath.Join(dir, "admin.yaml"))
+	_, atStart := c.claimData()
+	for _, err := range []error{atInit, atStart} {
+		if err == nil || !strings.Contains(err.Error(), "name another folder") {
+			t.Errorf("got %v", err)
+		}
 	}
 }

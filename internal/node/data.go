@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 	"sigs.k8s.io/yaml"
 
+	"braid/internal/durable"
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -30,7 +31,7 @@ type dataLabel struct {
 // claimData makes sure that the data folder is this node's, in a format that
 // it knows, and locks it until the result is closed.
 func (c Config) claimData() (io.Closer, error) {
-	if err := os.MkdirAll(c.Data, 0o700); err != nil {
+	if err := durable.MakeFolder(c.Data, 0o700); err != nil {
 		return nil, fmt.Errorf("data: %w", err)
 	}
 	folder, err := os.Open(c.Data)
@@ -67,6 +68,12 @@ func (c Config) checkLabel() error {
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	// A node makes its store before it uses tmp, which it empties at each start.
+	if _, noStore := os.Stat(c.StoreDir()); err != nil && noStore != nil {
+		if others, _ := os.ReadDir(c.TempDir()); len(others) > 0 {
+			return fmt.Errorf("%s is not a node's folder, and the node would delete what is in %s: name another folder, or empty this one", c.Data, c.TempDir())
+		}
 	}
 	var label dataLabel
 	switch {

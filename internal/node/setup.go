@@ -21,6 +21,9 @@ import (
 // firstInvitation is how long the token that Init makes is valid.
 const firstInvitation = 24 * time.Hour
 
+// ownFolder is the remedy for a second node on one machine. A node's keys have fixed names beside its configuration.
+const ownFolder = "name a file in a new folder with --config"
+
 // Init makes a cluster of one node, whose configuration it writes to the path,
 // with its certificates beside it. It returns a token for more nodes to join
 // with, and writes the first administrator's profile. After a failure it can be run again.
@@ -28,6 +31,11 @@ func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
 	dir, err := c.checkNew(path)
 	if err != nil {
 		return pki.Token{}, err
+	}
+	for _, file := range pki.IdentityFiles(dir) {
+		if _, err := os.Lstat(file); err == nil {
+			return pki.Token{}, fmt.Errorf("%s exists, and may be another cluster's only copy: %s", file, ownFolder)
+		}
 	}
 	if _, err := os.Lstat(profilePath); err == nil {
 		return pki.Token{}, fmt.Errorf("%s exists, and may be the only key to another cluster: name a new file with --profile", profilePath)
@@ -37,8 +45,10 @@ func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
 		return pki.Token{}, err
 	}
 	defer func() {
-		if err != nil { // neither was there before, and either would stop the next try
-			os.Remove(profilePath)
+		if err != nil { // none was there before, and each would stop the next try
+			for _, file := range append(pki.IdentityFiles(dir), profilePath) {
+				os.Remove(file)
+			}
 			os.RemoveAll(c.LedgerDir())
 		}
 	}()
@@ -59,6 +69,9 @@ func Join(ctx context.Context, path string, c Config, address string, token pki.
 	dir, err := c.checkNew(path)
 	if err != nil {
 		return err
+	}
+	if err := pki.CheckJoin(dir, c.Name, token); err != nil {
+		return fmt.Errorf("%w: %s", err, ownFolder)
 	}
 	key, err := pki.EnsureKey(dir)
 	if err != nil {
@@ -96,15 +109,30 @@ func peerOf(m mesh.Member, site piece.Site) Peer {
 // checkNew checks a configuration that is about to be written, and returns its folder.
 func (c Config) checkNew(path string) (dir string, err error) {
 	if _, err := os.Stat(path); err == nil {
-		return "", fmt.Errorf("%s exists, so this machine is set up already: start it with `braid node`, or name a new file with --config", path)
-	}
-	if entries, err := os.ReadDir(c.LedgerDir()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", fmt.Errorf("data: %w", err)
-	} else if len(entries) > 0 {
-		return "", fmt.Errorf("data: %s has been used: name another folder, or empty this one", c.Data)
+		return "", fmt.Errorf("%s exists, so this machine is set up already: start it with `braid node`, or %s", path, ownFolder)
 	}
 	c.Identity = filepath.Dir(path)
-	return c.Identity, errors.Join(c.Check(), checkOwner(c.Identity))
+	if err := errors.Join(c.Check(), checkOwner(c.Identity)); err != nil {
+		return "", err
+	}
+	return c.Identity, c.checkUnused()
+}
+
+// checkUnused refuses a data folder that has anything in it, since the node deletes what it does not expect there.
+func (c Config) checkUnused() error {
+	entries, err := os.ReadDir(c.Data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("data: %w", err)
+	}
+	identity, _ := filepath.Abs(c.Identity) // both fail only if the working folder has gone
+	for _, entry := range entries {
+		path, _ := filepath.Abs(filepath.Join(c.Data, entry.Name()))
+		// A new file system has the first. The rest is what a join that failed has left.
+		if entry.Name() != "lost+found" && path != identity && !slices.Contains(pki.IdentityFiles(identity), path) {
+			return fmt.Errorf("data: %s has been used, and has %s in it: name another folder, or empty this one", c.Data, entry.Name())
+		}
+	}
+	return nil
 }
 
 // writeIdentity gives a node its certificate and, if it is a founder, the

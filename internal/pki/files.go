@@ -2,12 +2,16 @@ package pki
 
 import (
 	"crypto/ecdsa"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"braid/internal/durable"
+	"braid/internal/piece"
 )
 
 // The files of an identity folder. Only the nodes that can admit others have AuthorityKeyFile.
@@ -21,6 +25,25 @@ const (
 // PEM is a certificate as text.
 func PEM(cert *x509.Certificate) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})
+}
+
+// IdentityFiles lists the paths of the keys and certificates that a folder may have.
+func IdentityFiles(dir string) (paths []string) {
+	for _, name := range []string{AuthorityKeyFile, AuthorityFile, keyFile, certificateFile} {
+		paths = append(paths, filepath.Join(dir, name))
+	}
+	return paths
+}
+
+// CheckJoin refuses a folder whose certificates a join would replace with those of another node or cluster.
+func CheckJoin(dir string, node piece.Node, token Token) error {
+	if authority, err := readPEM(dir, AuthorityFile, x509.ParseCertificate); err == nil && sha256.Sum256(authority.Raw) != token.pin {
+		return fmt.Errorf("%s has the certificates of another cluster", dir)
+	}
+	if cert, err := readPEM(dir, certificateFile, x509.ParseCertificate); err == nil && NodeOf(cert) != node {
+		return fmt.Errorf("%s has the key of %s", dir, NodeOf(cert))
+	}
+	return nil
 }
 
 // Save writes the identity into a folder.
@@ -115,7 +138,7 @@ func writeKey(path string, key *ecdsa.PrivateKey) error {
 // cut leaves the old contents or the new.
 func WriteSecret(path string, contents []byte) error {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeFolder(dir, 0o700); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(dir, ".new-*")
@@ -127,12 +150,5 @@ func WriteSecret(path string, contents []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.Rename(file.Name(), path)
 }

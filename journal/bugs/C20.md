@@ -1,7 +1,7 @@
 # C20: A second `init`, as its own error advises, overwrites the cluster's authority key and the node's keys
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ On a machine that is set up, `braid init` says: "name a new file with --config".
 Cause: node/setup.go:97 looks only for the file and the ledger's folder, but the keys have fixed names beside the file; node/node.go:118. Fix: refuse a folder whose certificate another configuration uses, and an unlabelled data folder that is not empty.
 
 Evidence: reproduced 2 of 2 times with C20_second_init_overwrites_the_keys.py.
+
+## The fix
+
+`init` refuses a folder that has any key or certificate, and takes away its own if it fails. `join` refuses one that has another node's or another cluster's. Both
+refuse a data folder that is not empty, and the advice now names a new *folder*. A node refuses to start in a folder that is not braid's and has files in `tmp`.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestSettingUpANodeOverwritesNoKey` and `TestAFolderWithOtherThingsInItIsNotTakenOver`. Both failed without the fix.

@@ -1,7 +1,7 @@
 # K2: A power cut after `init`, or after the administrator renews their token, locks them out
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,16 @@ It is rare, as the cut must come within seconds.
 Cause: `Profile.Write` (client/profile.go:69) is a plain `os.WriteFile`, used by internal/node/setup.go:46 and cmd/braid/user.go:58.
 Fix: write profiles as `pki.WriteSecret` does. For a renewal, best draw the token and sync its profile before the old one is revoked.
 Evidence: reproduced 3 of 3 times with K2_power_cut_locks_the_administrator_out.py; its control, with `sync`, passes.
+
+## The fix
+
+A profile is written under another name, synced and renamed, and its folder is synced, as is each folder that was made for it. `user add` saves the new profile before
+it asks the cluster, and keeps it unless the cluster has refused. If the answer to a renewal of one's own token is lost, it tries the new token.
+
+## What it cost
+
+A few syncs in `init` and `user add`.
+
+## The test
+
+`TestANewTokenIsKeptIfTheOldOneMayHaveBeenRevoked`, which failed without the fix. Only the reproduction can cut the power, and it failed too.

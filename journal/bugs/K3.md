@@ -1,7 +1,7 @@
 # K3: A backup or a fetched output that was reported as "saved" is missing after a power cut
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,15 @@ goes on to drop the output, or to do something risky, once the copy is confirmed
 Cause: the last rename is not followed by a sync of its folder, in client/upkeep.go:41, cmd/braid/get.go:181 and client/output.go:74.
 Fix: one helper for all three, which renames and then calls `client.SyncFile` on the parent folder.
 Evidence: reproduced 3 of 3 times with K3_saved_backup_is_lost_in_a_power_cut.py; its control, with `sync`, passes.
+
+## The fix
+
+The last rename of a backup or a download is followed by a sync of its folder, and folders that were made for it are synced too (`internal/durable`).
+
+## What it cost
+
+One sync for each.
+
+## The test
+
+The reproduction, which cuts the power of a loop device, and failed without the fix.

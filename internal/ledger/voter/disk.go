@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"braid/internal/durable"
 	"braid/internal/piece"
 )
 
@@ -70,7 +71,7 @@ func readSeat(dir string, self piece.Node) (Seat, Roll, error) {
 func writeSeat(dir string, seat Seat, roll Roll) error {
 	text, err := json.Marshal(seated{diskVersion, seat, roll})
 	if err == nil {
-		err = os.MkdirAll(dir, 0o700)
+		err = durable.MakeFolder(dir, 0o700)
 	}
 	if err == nil {
 		err = replace(filepath.Join(dir, seatFile), text)
