@@ -4,3 +4,5 @@
   that would be stopped before the signature was looked at. They now compute the checksum anew, as a forger would, and expect just what they did.
 - `TestAnOutputOutlivesBothItsFirstSites` and `TestOutputOutlivesEitherOfTwoSites` fetched an output with a plain `get` while the ledger had no majority. That is
   the fault in [B10](../bugs/B10.md). They now ask with `--unconfirmed`, and demand the same output from the same survivor.
+- `H8_two_sites_lose_one.py` broke in its set-up on a busy machine, where fewer than the 30 jobs that it wants finished in 12 s. It now lets the same load run on until
+  they have, and then cuts the link as before. Its verdict and its control are unchanged.
