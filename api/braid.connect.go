@@ -79,8 +79,6 @@ const (
 	BraidDetachProcedure = "/braid.v1.Braid/Detach"
 	// BraidAnnounceLoadProcedure is the fully-qualified name of the Braid's AnnounceLoad RPC.
 	BraidAnnounceLoadProcedure = "/braid.v1.Braid/AnnounceLoad"
-	// BraidSettleLoadProcedure is the fully-qualified name of the Braid's SettleLoad RPC.
-	BraidSettleLoadProcedure = "/braid.v1.Braid/SettleLoad"
 	// BraidForgoProcedure is the fully-qualified name of the Braid's Forgo RPC.
 	BraidForgoProcedure = "/braid.v1.Braid/Forgo"
 	// BraidBeginLoadProcedure is the fully-qualified name of the Braid's BeginLoad RPC.
@@ -174,11 +172,9 @@ type BraidClient interface {
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
-	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
-	// over: with keep_splits if it has failed. The id is empty if no job would wait.
+	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
+	// until they are loaded. Without an id it only gives one. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
-	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs no longer wait for that.
-	SettleLoad(context.Context, *SettleLoadRequest) (*Done, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
@@ -371,12 +367,6 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
 			connect.WithClientOptions(opts...),
 		),
-		settleLoad: connect.NewClient[SettleLoadRequest, Done](
-			httpClient,
-			baseURL+BraidSettleLoadProcedure,
-			connect.WithSchema(braidMethods.ByName("SettleLoad")),
-			connect.WithClientOptions(opts...),
-		),
 		forgo: connect.NewClient[ForgoRequest, Done](
 			httpClient,
 			baseURL+BraidForgoProcedure,
@@ -542,7 +532,6 @@ type braidClient struct {
 	attach       *connect.Client[AttachRequest, AttachResponse]
 	detach       *connect.Client[DetachRequest, Done]
 	announceLoad *connect.Client[AnnounceLoadRequest, Load]
-	settleLoad   *connect.Client[SettleLoadRequest, Done]
 	forgo        *connect.Client[ForgoRequest, Done]
 	beginLoad    *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit     *connect.Client[PutSplitRequest, PutSplitResponse]
@@ -748,15 +737,6 @@ func (c *braidClient) Detach(ctx context.Context, req *DetachRequest) (*Done, er
 // AnnounceLoad calls braid.v1.Braid.AnnounceLoad.
 func (c *braidClient) AnnounceLoad(ctx context.Context, req *AnnounceLoadRequest) (*Load, error) {
 	response, err := c.announceLoad.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// SettleLoad calls braid.v1.Braid.SettleLoad.
-func (c *braidClient) SettleLoad(ctx context.Context, req *SettleLoadRequest) (*Done, error) {
-	response, err := c.settleLoad.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1007,11 +987,9 @@ type BraidHandler interface {
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
-	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
-	// over: with keep_splits if it has failed. The id is empty if no job would wait.
+	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
+	// until they are loaded. Without an id it only gives one. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
-	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs no longer wait for that.
-	SettleLoad(context.Context, *SettleLoadRequest) (*Done, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
@@ -1200,12 +1178,6 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
 		connect.WithHandlerOptions(opts...),
 	)
-	braidSettleLoadHandler := connect.NewUnaryHandlerSimple(
-		BraidSettleLoadProcedure,
-		svc.SettleLoad,
-		connect.WithSchema(braidMethods.ByName("SettleLoad")),
-		connect.WithHandlerOptions(opts...),
-	)
 	braidForgoHandler := connect.NewUnaryHandlerSimple(
 		BraidForgoProcedure,
 		svc.Forgo,
@@ -1390,8 +1362,6 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidDetachHandler.ServeHTTP(w, r)
 		case BraidAnnounceLoadProcedure:
 			braidAnnounceLoadHandler.ServeHTTP(w, r)
-		case BraidSettleLoadProcedure:
-			braidSettleLoadHandler.ServeHTTP(w, r)
 		case BraidForgoProcedure:
 			braidForgoHandler.ServeHTTP(w, r)
 		case BraidBeginLoadProcedure:
@@ -1533,10 +1503,6 @@ func (UnimplementedBraidHandler) Detach(context.Context, *DetachRequest) (*Done,
 
 func (UnimplementedBraidHandler) AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.AnnounceLoad is not implemented"))
-}
-
-func (UnimplementedBraidHandler) SettleLoad(context.Context, *SettleLoadRequest) (*Done, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.SettleLoad is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Forgo(context.Context, *ForgoRequest) (*Done, error) {

@@ -84,6 +84,58 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_braid_proto_rawDescGZIP(), []int{0}
 }
 
+type LoadStage int32
+
+const (
+	LoadStage_SEARCHING LoadStage = 0
+	LoadStage_FOUND     LoadStage = 1
+	LoadStage_GAVE_UP   LoadStage = 2
+	LoadStage_LOADED    LoadStage = 3
+)
+
+// Enum value maps for LoadStage.
+var (
+	LoadStage_name = map[int32]string{
+		0: "SEARCHING",
+		1: "FOUND",
+		2: "GAVE_UP",
+		3: "LOADED",
+	}
+	LoadStage_value = map[string]int32{
+		"SEARCHING": 0,
+		"FOUND":     1,
+		"GAVE_UP":   2,
+		"LOADED":    3,
+	}
+)
+
+func (x LoadStage) Enum() *LoadStage {
+	p := new(LoadStage)
+	*p = x
+	return p
+}
+
+func (x LoadStage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LoadStage) Descriptor() protoreflect.EnumDescriptor {
+	return file_braid_proto_enumTypes[1].Descriptor()
+}
+
+func (LoadStage) Type() protoreflect.EnumType {
+	return &file_braid_proto_enumTypes[1]
+}
+
+func (x LoadStage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LoadStage.Descriptor instead.
+func (LoadStage) EnumDescriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{1}
+}
+
 type Relation_Kind int32
 
 const (
@@ -131,11 +183,11 @@ func (x Relation_Kind) String() string {
 }
 
 func (Relation_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_braid_proto_enumTypes[1].Descriptor()
+	return file_braid_proto_enumTypes[2].Descriptor()
 }
 
 func (Relation_Kind) Type() protoreflect.EnumType {
-	return &file_braid_proto_enumTypes[1]
+	return &file_braid_proto_enumTypes[2]
 }
 
 func (x Relation_Kind) Number() protoreflect.EnumNumber {
@@ -4649,14 +4701,17 @@ func (x *Fingerprint) GetOutline() uint64 {
 }
 
 type AnnounceLoadRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Table      string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Site       string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Partitions []string               `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	// As in BeginLoadRequest.
-	Roots []uint32 `protobuf:"fixed32,4,rep,packed,name=roots,proto3" json:"roots,omitempty"`
-	// As in SettleLoadRequest.
-	Names         []uint32 `protobuf:"fixed32,5,rep,packed,name=names,proto3" json:"names,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Table   string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site    string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Command *LoadCommand           `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
+	Stage   LoadStage              `protobuf:"varint,7,opt,name=stage,proto3,enum=braid.v1.LoadStage" json:"stage,omitempty"`
+	// While it is SEARCHING, these are what its arguments name.
+	Found []*FoundPartition `protobuf:"bytes,8,rep,name=found,proto3" json:"found,omitempty"`
+	// Once it has LOADED, hashes of every file and folder of which it has loaded all.
+	Searched []uint32 `protobuf:"fixed32,9,rep,packed,name=searched,proto3" json:"searched,omitempty"`
+	// How long ago it began.
+	Took          *durationpb.Duration `protobuf:"bytes,10,opt,name=took,proto3" json:"took,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4705,56 +4760,68 @@ func (x *AnnounceLoadRequest) GetSite() string {
 	return ""
 }
 
-func (x *AnnounceLoadRequest) GetPartitions() []string {
+func (x *AnnounceLoadRequest) GetCommand() *LoadCommand {
 	if x != nil {
-		return x.Partitions
+		return x.Command
 	}
 	return nil
 }
 
-func (x *AnnounceLoadRequest) GetRoots() []uint32 {
+func (x *AnnounceLoadRequest) GetStage() LoadStage {
 	if x != nil {
-		return x.Roots
+		return x.Stage
+	}
+	return LoadStage_SEARCHING
+}
+
+func (x *AnnounceLoadRequest) GetFound() []*FoundPartition {
+	if x != nil {
+		return x.Found
 	}
 	return nil
 }
 
-func (x *AnnounceLoadRequest) GetNames() []uint32 {
+func (x *AnnounceLoadRequest) GetSearched() []uint32 {
 	if x != nil {
-		return x.Names
+		return x.Searched
 	}
 	return nil
 }
 
-type SettleLoadRequest struct {
+func (x *AnnounceLoadRequest) GetTook() *durationpb.Duration {
+	if x != nil {
+		return x.Took
+	}
+	return nil
+}
+
+// A LoadCommand is one run of a loader.
+type LoadCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	// Hashes of every folder that the loader searched and every path that it was given, and of each file's Fingerprint name with its partition.
-	Paths []uint32 `protobuf:"fixed32,3,rep,packed,name=paths,proto3" json:"paths,omitempty"`
-	Names []uint32 `protobuf:"fixed32,4,rep,packed,name=names,proto3" json:"names,omitempty"`
-	// How long ago the search began.
-	Took *durationpb.Duration `protobuf:"bytes,5,opt,name=took,proto3" json:"took,omitempty"`
-	// Those of the files.
-	Partitions    []string `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// From AnnounceLoad.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Hashes of the paths that it was given or, if those are over 32, of folders above them.
+	Roots []uint32 `protobuf:"fixed32,2,rep,packed,name=roots,proto3" json:"roots,omitempty"`
+	// One hash of all the paths that it was given.
+	Arguments     uint32 `protobuf:"fixed32,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettleLoadRequest) Reset() {
-	*x = SettleLoadRequest{}
+func (x *LoadCommand) Reset() {
+	*x = LoadCommand{}
 	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettleLoadRequest) String() string {
+func (x *LoadCommand) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettleLoadRequest) ProtoMessage() {}
+func (*LoadCommand) ProtoMessage() {}
 
-func (x *SettleLoadRequest) ProtoReflect() protoreflect.Message {
+func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -4766,51 +4833,112 @@ func (x *SettleLoadRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettleLoadRequest.ProtoReflect.Descriptor instead.
-func (*SettleLoadRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
+func (*LoadCommand) Descriptor() ([]byte, []int) {
 	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
-func (x *SettleLoadRequest) GetTable() string {
+func (x *LoadCommand) GetId() string {
 	if x != nil {
-		return x.Table
+		return x.Id
 	}
 	return ""
 }
 
-func (x *SettleLoadRequest) GetSite() string {
+func (x *LoadCommand) GetRoots() []uint32 {
 	if x != nil {
-		return x.Site
+		return x.Roots
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetArguments() uint32 {
+	if x != nil {
+		return x.Arguments
+	}
+	return 0
+}
+
+// A FoundPartition is what a loader knows of a partition before it has read any file.
+type FoundPartition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may lack columns that are not known, and is empty if none is.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A hash of each file's name.
+	Files []uint32 `protobuf:"fixed32,2,rep,packed,name=files,proto3" json:"files,omitempty"`
+	// When the newest of them was written.
+	Written *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=written,proto3" json:"written,omitempty"`
+	// Something in it has not been searched, or cannot be loaded.
+	Unsure bool `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// The lowest folder that holds them all.
+	Folder        string `protobuf:"bytes,5,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundPartition) Reset() {
+	*x = FoundPartition{}
+	mi := &file_braid_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundPartition) ProtoMessage() {}
+
+func (x *FoundPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundPartition.ProtoReflect.Descriptor instead.
+func (*FoundPartition) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *FoundPartition) GetName() string {
+	if x != nil {
+		return x.Name
 	}
 	return ""
 }
 
-func (x *SettleLoadRequest) GetPaths() []uint32 {
+func (x *FoundPartition) GetFiles() []uint32 {
 	if x != nil {
-		return x.Paths
+		return x.Files
 	}
 	return nil
 }
 
-func (x *SettleLoadRequest) GetNames() []uint32 {
+func (x *FoundPartition) GetWritten() *timestamppb.Timestamp {
 	if x != nil {
-		return x.Names
+		return x.Written
 	}
 	return nil
 }
 
-func (x *SettleLoadRequest) GetTook() *durationpb.Duration {
+func (x *FoundPartition) GetUnsure() bool {
 	if x != nil {
-		return x.Took
+		return x.Unsure
 	}
-	return nil
+	return false
 }
 
-func (x *SettleLoadRequest) GetPartitions() []string {
+func (x *FoundPartition) GetFolder() string {
 	if x != nil {
-		return x.Partitions
+		return x.Folder
 	}
-	return nil
+	return ""
 }
 
 type ForgoRequest struct {
@@ -4825,7 +4953,7 @@ type ForgoRequest struct {
 
 func (x *ForgoRequest) Reset() {
 	*x = ForgoRequest{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4965,7 @@ func (x *ForgoRequest) String() string {
 func (*ForgoRequest) ProtoMessage() {}
 
 func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +4978,7 @@ func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgoRequest.ProtoReflect.Descriptor instead.
 func (*ForgoRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ForgoRequest) GetTable() string {
@@ -4892,8 +5020,8 @@ type BeginLoadRequest struct {
 	Present []uint64 `protobuf:"fixed64,14,rep,packed,name=present,proto3" json:"present,omitempty"`
 	// If the loader goes away, keep the splits for ReuseSplits, for as long as the policy says.
 	Resumable bool `protobuf:"varint,15,opt,name=resumable,proto3" json:"resumable,omitempty"`
-	// Hashes of the paths that the loader was given.
-	Roots []uint32 `protobuf:"fixed32,16,rep,packed,name=roots,proto3" json:"roots,omitempty"`
+	// The command that this load is a part of, if it was announced.
+	Command *LoadCommand `protobuf:"bytes,25,opt,name=command,proto3" json:"command,omitempty"`
 	// Replaced files may go although only others beside them have a new version among the sources.
 	DropUnmatched bool `protobuf:"varint,17,opt,name=drop_unmatched,json=dropUnmatched,proto3" json:"drop_unmatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4902,7 +5030,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4914,7 +5042,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4927,7 +5055,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -4993,9 +5121,9 @@ func (x *BeginLoadRequest) GetResumable() bool {
 	return false
 }
 
-func (x *BeginLoadRequest) GetRoots() []uint32 {
+func (x *BeginLoadRequest) GetCommand() *LoadCommand {
 	if x != nil {
-		return x.Roots
+		return x.Command
 	}
 	return nil
 }
@@ -5043,7 +5171,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5183,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5196,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -5191,7 +5319,7 @@ type Lookalike struct {
 
 func (x *Lookalike) Reset() {
 	*x = Lookalike{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5331,7 @@ func (x *Lookalike) String() string {
 func (*Lookalike) ProtoMessage() {}
 
 func (x *Lookalike) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5344,7 @@ func (x *Lookalike) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookalike.ProtoReflect.Descriptor instead.
 func (*Lookalike) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Lookalike) GetId() []byte {
@@ -5260,7 +5388,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5272,7 +5400,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5285,7 +5413,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Load) GetId() string {
@@ -5330,7 +5458,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5470,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5483,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -5398,7 +5526,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5538,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5551,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -5453,7 +5581,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5465,7 +5593,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5478,7 +5606,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -5516,7 +5644,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5528,7 +5656,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5541,7 +5669,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -5583,7 +5711,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5723,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5736,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -5638,7 +5766,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5650,7 +5778,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5663,7 +5791,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -5697,7 +5825,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5709,7 +5837,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5722,7 +5850,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -5741,7 +5869,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5753,7 +5881,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5766,7 +5894,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -5789,7 +5917,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5801,7 +5929,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5814,7 +5942,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -5855,7 +5983,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5867,7 +5995,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5880,7 +6008,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -5934,7 +6062,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5946,7 +6074,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5959,7 +6087,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -6014,7 +6142,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6026,7 +6154,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6039,7 +6167,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -6092,7 +6220,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6104,7 +6232,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6245,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -6162,7 +6290,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6174,7 +6302,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6187,7 +6315,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -6225,7 +6353,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6237,7 +6365,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6250,7 +6378,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Split) GetFile() *File {
@@ -6304,7 +6432,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6316,7 +6444,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6329,7 +6457,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -6396,7 +6524,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6408,7 +6536,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6421,7 +6549,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *User) GetName() string {
@@ -6463,7 +6591,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6475,7 +6603,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6488,7 +6616,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -6515,7 +6643,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6527,7 +6655,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6540,7 +6668,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -6565,7 +6693,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6705,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6718,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 type UsersResponse struct {
@@ -6602,7 +6730,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6614,7 +6742,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6627,7 +6755,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -6648,7 +6776,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6660,7 +6788,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6673,7 +6801,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -6699,7 +6827,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6711,7 +6839,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6724,7 +6852,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -6752,7 +6880,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6764,7 +6892,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6777,7 +6905,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Node) GetName() string {
@@ -6837,7 +6965,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6849,7 +6977,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6862,7 +6990,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 type NodesResponse struct {
@@ -6876,7 +7004,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6888,7 +7016,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6901,7 +7029,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -6926,7 +7054,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6938,7 +7066,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6951,7 +7079,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 type DoctorResponse struct {
@@ -6964,7 +7092,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6976,7 +7104,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6989,7 +7117,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -7014,7 +7142,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7026,7 +7154,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7039,7 +7167,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Finding) GetCheck() string {
@@ -7081,7 +7209,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7093,7 +7221,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7106,7 +7234,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -7135,7 +7263,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7147,7 +7275,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7160,7 +7288,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Invitation) GetToken() string {
@@ -7198,7 +7326,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7210,7 +7338,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7223,7 +7351,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{95}
+	return file_braid_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -7257,7 +7385,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7269,7 +7397,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7282,7 +7410,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{96}
+	return file_braid_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -7301,7 +7429,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7313,7 +7441,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7326,7 +7454,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{97}
+	return file_braid_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -7348,7 +7476,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7360,7 +7488,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7373,7 +7501,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{98}
+	return file_braid_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -7418,7 +7546,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7430,7 +7558,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7443,7 +7571,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{99}
+	return file_braid_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -7524,7 +7652,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7536,7 +7664,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7549,7 +7677,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{100}
+	return file_braid_proto_rawDescGZIP(), []int{101}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -7948,30 +8076,32 @@ const file_braid_proto_rawDesc = "" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
 	"\bnarrower\x18\b \x03(\x06R\bnarrower\x12\x18\n" +
-	"\aoutline\x18\t \x01(\x06R\aoutline\"\x8b\x01\n" +
+	"\aoutline\x18\t \x01(\x06R\aoutline\"\xa8\x02\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
-	"\n" +
-	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\x12\x14\n" +
-	"\x05roots\x18\x04 \x03(\aR\x05roots\x12\x14\n" +
-	"\x05names\x18\x05 \x03(\aR\x05names\"\xb8\x01\n" +
-	"\x11SettleLoadRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
-	"\x05paths\x18\x03 \x03(\aR\x05paths\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\aR\x05names\x12-\n" +
-	"\x04took\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04took\x12\x1e\n" +
-	"\n" +
-	"partitions\x18\x06 \x03(\tR\n" +
-	"partitions\"X\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12/\n" +
+	"\acommand\x18\x06 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12)\n" +
+	"\x05stage\x18\a \x01(\x0e2\x13.braid.v1.LoadStageR\x05stage\x12.\n" +
+	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x1a\n" +
+	"\bsearched\x18\t \x03(\aR\bsearched\x12-\n" +
+	"\x04took\x18\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x04tookJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"Q\n" +
+	"\vLoadCommand\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
+	"\targuments\x18\x03 \x01(\aR\targuments\"\xa0\x01\n" +
+	"\x0eFoundPartition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +
+	"\awritten\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\awritten\x12\x16\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\x12\x16\n" +
+	"\x06folder\x18\x05 \x01(\tR\x06folder\"X\n" +
 	"\fForgoRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\"\xca\x02\n" +
+	"partitions\"\xeb\x02\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -7983,9 +8113,9 @@ const file_braid_proto_rawDesc = "" +
 	"skipLoaded\x12\x18\n" +
 	"\areplace\x18\r \x03(\tR\areplace\x12\x18\n" +
 	"\apresent\x18\x0e \x03(\x06R\apresent\x12\x1c\n" +
-	"\tresumable\x18\x0f \x01(\bR\tresumable\x12\x14\n" +
-	"\x05roots\x18\x10 \x03(\aR\x05roots\x12%\n" +
-	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\"\x9b\x04\n" +
+	"\tresumable\x18\x0f \x01(\bR\tresumable\x12/\n" +
+	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
+	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatchedJ\x04\b\x10\x10\x11\"\x9b\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -8178,7 +8308,13 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xc5\x14\n" +
+	"\tCANCELLED\x10\x05*>\n" +
+	"\tLoadStage\x12\r\n" +
+	"\tSEARCHING\x10\x00\x12\t\n" +
+	"\x05FOUND\x10\x01\x12\v\n" +
+	"\aGAVE_UP\x10\x02\x12\n" +
+	"\n" +
+	"\x06LOADED\x10\x032\x8a\x14\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -8202,9 +8338,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Revert\x12\x17.braid.v1.RevertRequest\x1a\x18.braid.v1.RevertResponse\x12;\n" +
 	"\x06Attach\x12\x17.braid.v1.AttachRequest\x1a\x18.braid.v1.AttachResponse\x121\n" +
 	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12=\n" +
-	"\fAnnounceLoad\x12\x1d.braid.v1.AnnounceLoadRequest\x1a\x0e.braid.v1.Load\x129\n" +
-	"\n" +
-	"SettleLoad\x12\x1b.braid.v1.SettleLoadRequest\x1a\x0e.braid.v1.Done\x12/\n" +
+	"\fAnnounceLoad\x12\x1d.braid.v1.AnnounceLoadRequest\x1a\x0e.braid.v1.Load\x12/\n" +
 	"\x05Forgo\x12\x16.braid.v1.ForgoRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x12J\n" +
@@ -8244,313 +8378,318 @@ func file_braid_proto_rawDescGZIP() []byte {
 	return file_braid_proto_rawDescData
 }
 
-var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
-	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
-	(*Done)(nil),                  // 2: braid.v1.Done
-	(*Job)(nil),                   // 3: braid.v1.Job
-	(*Shortfall)(nil),             // 4: braid.v1.Shortfall
-	(*SubmitRequest)(nil),         // 5: braid.v1.SubmitRequest
-	(*Limits)(nil),                // 6: braid.v1.Limits
-	(*Program)(nil),               // 7: braid.v1.Program
-	(*JobRequest)(nil),            // 8: braid.v1.JobRequest
-	(*JobsRequest)(nil),           // 9: braid.v1.JobsRequest
-	(*WatchRequest)(nil),          // 10: braid.v1.WatchRequest
-	(*ChangeRequest)(nil),         // 11: braid.v1.ChangeRequest
-	(*Change)(nil),                // 12: braid.v1.Change
-	(*JobStatus)(nil),             // 13: braid.v1.JobStatus
-	(*LastLoad)(nil),              // 14: braid.v1.LastLoad
-	(*StageStatus)(nil),           // 15: braid.v1.StageStatus
-	(*Market)(nil),                // 16: braid.v1.Market
-	(*Bid)(nil),                   // 17: braid.v1.Bid
-	(*Seats)(nil),                 // 18: braid.v1.Seats
-	(*Prices)(nil),                // 19: braid.v1.Prices
-	(*SiteProgress)(nil),          // 20: braid.v1.SiteProgress
-	(*Group)(nil),                 // 21: braid.v1.Group
-	(*Move)(nil),                  // 22: braid.v1.Move
-	(*ExplainRequest)(nil),        // 23: braid.v1.ExplainRequest
-	(*TablesReadRequest)(nil),     // 24: braid.v1.TablesReadRequest
-	(*TableNames)(nil),            // 25: braid.v1.TableNames
-	(*Explanation)(nil),           // 26: braid.v1.Explanation
-	(*ExpectedTraffic)(nil),       // 27: braid.v1.ExpectedTraffic
-	(*Stage)(nil),                 // 28: braid.v1.Stage
-	(*Side)(nil),                  // 29: braid.v1.Side
-	(*Column)(nil),                // 30: braid.v1.Column
-	(*OutputRequest)(nil),         // 31: braid.v1.OutputRequest
-	(*Output)(nil),                // 32: braid.v1.Output
-	(*File)(nil),                  // 33: braid.v1.File
-	(*Part)(nil),                  // 34: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 35: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 36: braid.v1.Chunk
-	(*CatalogRequest)(nil),        // 37: braid.v1.CatalogRequest
-	(*CatalogResponse)(nil),       // 38: braid.v1.CatalogResponse
-	(*Relation)(nil),              // 39: braid.v1.Relation
-	(*TablesRequest)(nil),         // 40: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 41: braid.v1.TablesResponse
-	(*Table)(nil),                 // 42: braid.v1.Table
-	(*TableSite)(nil),             // 43: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 44: braid.v1.AttachRequest
-	(*TextOptions)(nil),           // 45: braid.v1.TextOptions
-	(*AttachResponse)(nil),        // 46: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 47: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 48: braid.v1.DeclareRequest
-	(*RetainRequest)(nil),         // 49: braid.v1.RetainRequest
-	(*SealRequest)(nil),           // 50: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 51: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 52: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 53: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 54: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 55: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 56: braid.v1.RevertResponse
-	(*Source)(nil),                // 57: braid.v1.Source
-	(*Fingerprint)(nil),           // 58: braid.v1.Fingerprint
-	(*AnnounceLoadRequest)(nil),   // 59: braid.v1.AnnounceLoadRequest
-	(*SettleLoadRequest)(nil),     // 60: braid.v1.SettleLoadRequest
-	(*ForgoRequest)(nil),          // 61: braid.v1.ForgoRequest
-	(*BeginLoadRequest)(nil),      // 62: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 63: braid.v1.BeginLoadResponse
-	(*Lookalike)(nil),             // 64: braid.v1.Lookalike
-	(*Load)(nil),                  // 65: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 66: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 67: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 68: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 69: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 70: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 71: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 72: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 73: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 74: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 75: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 76: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 77: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 78: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 79: braid.v1.FileDescription
-	(*Split)(nil),                 // 80: braid.v1.Split
-	(*ColumnStats)(nil),           // 81: braid.v1.ColumnStats
-	(*User)(nil),                  // 82: braid.v1.User
-	(*CapPriorityRequest)(nil),    // 83: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 84: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 85: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 86: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 87: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 88: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 89: braid.v1.Node
-	(*NodesRequest)(nil),          // 90: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 91: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 92: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 93: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 94: braid.v1.Finding
-	(*InviteRequest)(nil),         // 95: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 96: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 97: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 98: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 99: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 100: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 101: braid.v1.Policy
-	(*BackupRequest)(nil),         // 102: braid.v1.BackupRequest
-	nil,                           // 103: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 104: braid.v1.Program.FilesEntry
-	nil,                           // 105: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 106: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 107: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 108: google.protobuf.Duration
+	(LoadStage)(0),                // 1: braid.v1.LoadStage
+	(Relation_Kind)(0),            // 2: braid.v1.Relation.Kind
+	(*Done)(nil),                  // 3: braid.v1.Done
+	(*Job)(nil),                   // 4: braid.v1.Job
+	(*Shortfall)(nil),             // 5: braid.v1.Shortfall
+	(*SubmitRequest)(nil),         // 6: braid.v1.SubmitRequest
+	(*Limits)(nil),                // 7: braid.v1.Limits
+	(*Program)(nil),               // 8: braid.v1.Program
+	(*JobRequest)(nil),            // 9: braid.v1.JobRequest
+	(*JobsRequest)(nil),           // 10: braid.v1.JobsRequest
+	(*WatchRequest)(nil),          // 11: braid.v1.WatchRequest
+	(*ChangeRequest)(nil),         // 12: braid.v1.ChangeRequest
+	(*Change)(nil),                // 13: braid.v1.Change
+	(*JobStatus)(nil),             // 14: braid.v1.JobStatus
+	(*LastLoad)(nil),              // 15: braid.v1.LastLoad
+	(*StageStatus)(nil),           // 16: braid.v1.StageStatus
+	(*Market)(nil),                // 17: braid.v1.Market
+	(*Bid)(nil),                   // 18: braid.v1.Bid
+	(*Seats)(nil),                 // 19: braid.v1.Seats
+	(*Prices)(nil),                // 20: braid.v1.Prices
+	(*SiteProgress)(nil),          // 21: braid.v1.SiteProgress
+	(*Group)(nil),                 // 22: braid.v1.Group
+	(*Move)(nil),                  // 23: braid.v1.Move
+	(*ExplainRequest)(nil),        // 24: braid.v1.ExplainRequest
+	(*TablesReadRequest)(nil),     // 25: braid.v1.TablesReadRequest
+	(*TableNames)(nil),            // 26: braid.v1.TableNames
+	(*Explanation)(nil),           // 27: braid.v1.Explanation
+	(*ExpectedTraffic)(nil),       // 28: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                 // 29: braid.v1.Stage
+	(*Side)(nil),                  // 30: braid.v1.Side
+	(*Column)(nil),                // 31: braid.v1.Column
+	(*OutputRequest)(nil),         // 32: braid.v1.OutputRequest
+	(*Output)(nil),                // 33: braid.v1.Output
+	(*File)(nil),                  // 34: braid.v1.File
+	(*Part)(nil),                  // 35: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 36: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 37: braid.v1.Chunk
+	(*CatalogRequest)(nil),        // 38: braid.v1.CatalogRequest
+	(*CatalogResponse)(nil),       // 39: braid.v1.CatalogResponse
+	(*Relation)(nil),              // 40: braid.v1.Relation
+	(*TablesRequest)(nil),         // 41: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 42: braid.v1.TablesResponse
+	(*Table)(nil),                 // 43: braid.v1.Table
+	(*TableSite)(nil),             // 44: braid.v1.TableSite
+	(*AttachRequest)(nil),         // 45: braid.v1.AttachRequest
+	(*TextOptions)(nil),           // 46: braid.v1.TextOptions
+	(*AttachResponse)(nil),        // 47: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 48: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 49: braid.v1.DeclareRequest
+	(*RetainRequest)(nil),         // 50: braid.v1.RetainRequest
+	(*SealRequest)(nil),           // 51: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 52: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 53: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 54: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 55: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 56: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 57: braid.v1.RevertResponse
+	(*Source)(nil),                // 58: braid.v1.Source
+	(*Fingerprint)(nil),           // 59: braid.v1.Fingerprint
+	(*AnnounceLoadRequest)(nil),   // 60: braid.v1.AnnounceLoadRequest
+	(*LoadCommand)(nil),           // 61: braid.v1.LoadCommand
+	(*FoundPartition)(nil),        // 62: braid.v1.FoundPartition
+	(*ForgoRequest)(nil),          // 63: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),      // 64: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 65: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),             // 66: braid.v1.Lookalike
+	(*Load)(nil),                  // 67: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 68: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 69: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 70: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 71: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 72: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),    // 73: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 74: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 75: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 76: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 77: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 78: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 79: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 80: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 81: braid.v1.FileDescription
+	(*Split)(nil),                 // 82: braid.v1.Split
+	(*ColumnStats)(nil),           // 83: braid.v1.ColumnStats
+	(*User)(nil),                  // 84: braid.v1.User
+	(*CapPriorityRequest)(nil),    // 85: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 86: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 87: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 88: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 89: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 90: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 91: braid.v1.Node
+	(*NodesRequest)(nil),          // 92: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 93: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 94: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 95: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 96: braid.v1.Finding
+	(*InviteRequest)(nil),         // 97: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 98: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 99: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 100: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 101: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 102: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 103: braid.v1.Policy
+	(*BackupRequest)(nil),         // 104: braid.v1.BackupRequest
+	nil,                           // 105: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 106: braid.v1.Program.FilesEntry
+	nil,                           // 107: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 108: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 109: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 110: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	107, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	107, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	107, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	108, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	103, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
-	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	108, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	104, // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	108, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
-	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
-	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	108, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	108, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
-	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	107, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
-	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	17,  // 22: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	108, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	28,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	30,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	27,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	108, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	29,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
-	30,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
-	34,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
-	33,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
-	39,  // 37: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
-	1,   // 38: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
-	30,  // 39: braid.v1.Relation.columns:type_name -> braid.v1.Column
-	42,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	30,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
-	43,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	105, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	106, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	45,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	54,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
-	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	107, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	107, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
-	58,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	108, // 52: braid.v1.SettleLoadRequest.took:type_name -> google.protobuf.Duration
-	57,  // 53: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	65,  // 54: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	57,  // 55: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	30,  // 56: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	57,  // 57: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	64,  // 58: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	65,  // 59: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	33,  // 60: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	65,  // 61: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	30,  // 62: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	80,  // 63: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	65,  // 64: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	30,  // 65: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	33,  // 66: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	80,  // 67: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	65,  // 68: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	65,  // 69: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	33,  // 70: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	75,  // 71: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	45,  // 72: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	77,  // 73: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	65,  // 74: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	30,  // 75: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	79,  // 76: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	80,  // 77: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	58,  // 78: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	33,  // 79: braid.v1.Split.file:type_name -> braid.v1.File
-	81,  // 80: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	82,  // 81: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	82,  // 82: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	89,  // 83: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	94,  // 84: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	108, // 85: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	107, // 86: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	108, // 87: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	108, // 88: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	108, // 89: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	108, // 90: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	108, // 91: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	108, // 92: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	108, // 93: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	108, // 94: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	6,   // 95: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	5,   // 96: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	9,   // 97: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	8,   // 98: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	8,   // 99: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	10,  // 100: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	23,  // 101: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	24,  // 102: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	11,  // 103: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	11,  // 104: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	31,  // 105: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	35,  // 106: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	40,  // 107: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	37,  // 108: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	48,  // 109: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	49,  // 110: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	50,  // 111: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	51,  // 112: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	52,  // 113: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	55,  // 114: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	44,  // 115: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	47,  // 116: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	59,  // 117: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	60,  // 118: braid.v1.Braid.SettleLoad:input_type -> braid.v1.SettleLoadRequest
-	61,  // 119: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	62,  // 120: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	66,  // 121: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	71,  // 122: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	73,  // 123: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	76,  // 124: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	68,  // 125: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	69,  // 126: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	65,  // 127: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	70,  // 128: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	101, // 129: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	102, // 130: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	85,  // 131: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	87,  // 132: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	88,  // 133: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	83,  // 134: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	84,  // 135: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	90,  // 136: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	92,  // 137: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	95,  // 138: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	97,  // 139: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	100, // 140: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	99,  // 141: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	3,   // 142: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 143: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 144: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 145: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 146: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	26,  // 147: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	25,  // 148: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	12,  // 149: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 150: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	32,  // 151: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	36,  // 152: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	41,  // 153: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	38,  // 154: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 155: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 156: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	2,   // 157: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 158: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	53,  // 159: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	56,  // 160: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	46,  // 161: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 162: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	65,  // 163: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	2,   // 164: braid.v1.Braid.SettleLoad:output_type -> braid.v1.Done
-	2,   // 165: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	63,  // 166: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	67,  // 167: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	72,  // 168: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	74,  // 169: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	78,  // 170: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	33,  // 171: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 172: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 173: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 174: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	101, // 175: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	36,  // 176: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	86,  // 177: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 178: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 179: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	2,   // 180: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	2,   // 181: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	91,  // 182: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	93,  // 183: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	96,  // 184: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	98,  // 185: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 186: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	2,   // 187: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	142, // [142:188] is the sub-list for method output_type
-	96,  // [96:142] is the sub-list for method input_type
-	96,  // [96:96] is the sub-list for extension type_name
-	96,  // [96:96] is the sub-list for extension extendee
-	0,   // [0:96] is the sub-list for field type_name
+	109, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	109, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	109, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	5,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
+	110, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	105, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	8,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
+	7,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
+	110, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	106, // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	110, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	4,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
+	4,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	110, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	16,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	110, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	15,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
+	109, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	21,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	22,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	17,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	18,  // 22: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	19,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	20,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	23,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
+	110, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	29,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	31,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	14,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	28,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	110, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	30,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	4,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
+	31,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
+	35,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
+	34,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
+	40,  // 37: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
+	2,   // 38: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
+	31,  // 39: braid.v1.Relation.columns:type_name -> braid.v1.Column
+	43,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	31,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
+	44,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	107, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	108, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	46,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	55,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	4,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	109, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	109, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	4,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
+	59,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	61,  // 52: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
+	1,   // 53: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
+	62,  // 54: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
+	110, // 55: braid.v1.AnnounceLoadRequest.took:type_name -> google.protobuf.Duration
+	109, // 56: braid.v1.FoundPartition.written:type_name -> google.protobuf.Timestamp
+	58,  // 57: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	61,  // 58: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
+	67,  // 59: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	58,  // 60: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	31,  // 61: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	58,  // 62: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	66,  // 63: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	67,  // 64: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	34,  // 65: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	67,  // 66: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	31,  // 67: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	82,  // 68: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	67,  // 69: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	31,  // 70: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	34,  // 71: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	82,  // 72: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	67,  // 73: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	67,  // 74: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	34,  // 75: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	77,  // 76: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	46,  // 77: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	79,  // 78: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	67,  // 79: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	31,  // 80: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	81,  // 81: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	82,  // 82: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	59,  // 83: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	34,  // 84: braid.v1.Split.file:type_name -> braid.v1.File
+	83,  // 85: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	84,  // 86: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	84,  // 87: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	91,  // 88: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	96,  // 89: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	110, // 90: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	109, // 91: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	110, // 92: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	110, // 93: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	110, // 94: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	110, // 95: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	110, // 96: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	110, // 97: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	110, // 98: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	110, // 99: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	7,   // 100: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	6,   // 101: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	10,  // 102: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	9,   // 103: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	9,   // 104: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	11,  // 105: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	24,  // 106: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	25,  // 107: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	12,  // 108: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	12,  // 109: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	32,  // 110: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	36,  // 111: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	41,  // 112: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	38,  // 113: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	49,  // 114: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	50,  // 115: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	51,  // 116: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	52,  // 117: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	53,  // 118: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	56,  // 119: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	45,  // 120: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	48,  // 121: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	60,  // 122: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	63,  // 123: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	64,  // 124: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	68,  // 125: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	73,  // 126: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	75,  // 127: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	78,  // 128: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	70,  // 129: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	71,  // 130: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	67,  // 131: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	72,  // 132: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	103, // 133: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	104, // 134: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	87,  // 135: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	89,  // 136: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	90,  // 137: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	85,  // 138: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	86,  // 139: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	92,  // 140: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	94,  // 141: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	97,  // 142: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	99,  // 143: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	102, // 144: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	101, // 145: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 146: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 147: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 148: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	14,  // 149: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	14,  // 150: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	27,  // 151: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	26,  // 152: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	13,  // 153: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	13,  // 154: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	33,  // 155: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	37,  // 156: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	42,  // 157: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	39,  // 158: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	3,   // 159: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	3,   // 160: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 161: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 162: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	54,  // 163: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	57,  // 164: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	47,  // 165: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 166: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	67,  // 167: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 168: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	65,  // 169: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	69,  // 170: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	74,  // 171: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	76,  // 172: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	80,  // 173: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	34,  // 174: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 175: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 176: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 177: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	103, // 178: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	37,  // 179: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	88,  // 180: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 181: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 182: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 183: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 184: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	93,  // 185: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	95,  // 186: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	98,  // 187: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	100, // 188: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 189: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 190: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	146, // [146:191] is the sub-list for method output_type
+	101, // [101:146] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -8571,15 +8710,15 @@ func file_braid_proto_init() {
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[80].OneofWrappers = []any{}
 	file_braid_proto_msgTypes[81].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   105,
+			NumEnums:      3,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

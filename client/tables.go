@@ -175,20 +175,18 @@ func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.
 // Abort frees the splits of a load that was not committed.
 func (l *Load) Abort(ctx context.Context) error { return l.client.AbortLoad(ctx, l.Load.Id) }
 
-// AnnounceLoad makes jobs wait for a load into some partitions, while its files are read for BeginLoad. Hold the result until
-// that load is over, and then Abort it, or Interrupt it if the load has failed. It is nil if no job would wait.
-func (c *Client) AnnounceLoad(ctx context.Context, table string, partitions []string, roots, names []uint32) (*Load, error) {
-	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, &api.AnnounceLoadRequest{Table: table, Site: c.site, Partitions: partitions, Roots: roots, Names: names})
-	if err != nil || load.Id == "" {
+// AnnounceLoad says how far a command that began at some time has come, and fills in the request's site. Without
+// the command's id, it only gives one. Hold the result until the command has loaded its files or has given up.
+func (c *Client) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest, began time.Time) (*Load, error) {
+	req.Site = c.site
+	load, err := ask(ctx, c, func(node api.BraidClient, ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
+		req.Took = durationpb.New(time.Since(began)) // anew for each try
+		return node.AnnounceLoad(ctx, req)
+	}, req)
+	if err != nil {
 		return nil, err
 	}
 	return &Load{&api.BeginLoadResponse{Load: load}, c}, nil
-}
-
-// SettleLoad says that all the files which were found in some paths are loaded.
-func (c *Client) SettleLoad(ctx context.Context, table string, partitions []string, paths, names []uint32, began time.Time) error {
-	_, err := ask(ctx, c, api.BraidClient.SettleLoad, &api.SettleLoadRequest{Table: table, Site: c.site, Partitions: partitions, Paths: paths, Names: names, Took: durationpb.New(time.Since(began))})
-	return err
 }
 
 // Forgo says that the client's site will do without the files of its failed loads into some partitions, or into all if none is given.

@@ -41,6 +41,7 @@ type attempt struct {
 	query     plan.Query
 	small     bool // by its first plan
 	rereading rereading
+	inquiry   *inquiry
 
 	// These are set once it is admitted.
 	driver    *job.Driver
@@ -80,6 +81,7 @@ func (a *attempt) prepare(recall bool) {
 	if !ok {
 		return
 	}
+	inquiry := a.inquire(tables)
 	program, ok := persist(a, "read its program", func(ctx context.Context) (*piece.Program, error) { return a.term.Ledger.Program(ctx, a.record) })
 	if !ok {
 		return
@@ -103,7 +105,11 @@ func (a *attempt) prepare(recall bool) {
 		return
 	}
 	query.Tables = Query(a.record.Spec, tables).Tables
+	if !recall {
+		inquiry.insistOn(tables)
+	}
 	a.term.with(func() {
+		a.inquiry = inquiry
 		a.query, a.config, a.small = query, config, job.LooksSmall(a.term.atlas, first.Stages)
 		a.rereading = rereading
 		a.waiting = wait{why: "it is queued behind other jobs", inTurn: true}
@@ -227,6 +233,10 @@ func (a *attempt) tell(what func(*job.Driver)) {
 func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status) {
 	ctx, cancel := context.WithTimeout(a.ctx, publishWithin+time.Duration(len(manifest.Parts))*10*time.Millisecond)
 	defer cancel()
+	if !a.inquiry.await(ctx) {
+		a.tell((*job.Driver).Unpublished)
+		return
+	}
 	slog.Debug("job confirmed", "job", a.record.ID, "parts", len(manifest.Parts))
 	story, err := cbor.Marshal(status)
 	if err == nil {

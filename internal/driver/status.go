@@ -68,6 +68,9 @@ func (o *Office) answer(_ context.Context, q *question) (*job.Status, error) {
 	if e := t.cases[q.Job]; e != nil && e.attempt != nil {
 		status.Waiting, status.Remedy = e.attempt.waiting.why, e.attempt.waiting.remedy
 		e.attempt.use(func(d *job.Driver) { status = d.Status(q.WithGroups) })
+		if e.attempt.inquiry != nil && status.Waiting == "" {
+			status.Waiting = e.attempt.inquiry.holdUp()
+		}
 	}
 	return &status, nil
 }

@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"service"},
 	{"survey", "membership"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
-	{"plan", "job", "lead"},
+	{"plan", "job", "lead", "outbox"},
 	{"ledger", "store", "kernel", "origin", "lake"},
 	{"mesh", "client", "render"},
 	{"order", "replica", "splitlist", "permit", "await", "gauge", "place", "sample"},

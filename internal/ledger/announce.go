@@ -1,40 +1,306 @@
 package ledger
 
+// This file records a loader's command from before it has looked for any file.
+//
+// The record is an announcement: an open load that will never have rows. Jobs and seals wait for it as for any open load, and if
+// it is given up, by the loader or for the loader's silence, it leaves a setback. So nothing depends on a failure being reported.
+// It begins with the partitions that the command's arguments name, and is narrowed to those in which the search has found a file
+// that the table lacks. Only success ends it without a setback, or a real load or a refusal that knows better which files are new.
+//
+// A notice may come late, twice or out of order, since a site that is cut off keeps them on several disks (package outbox). So
+// an announcement only moves forward through the stages, and one that has ended leaves a proof.
+
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
-	"braid/internal/period"
 	"braid/internal/piece"
 )
 
-// mostAnnounced bounds an announcement's record, which every job reads. A loader may be given a folder of years.
-const mostAnnounced = 100
+// A Stage is how far a loader's command has come.
+type Stage int
 
-// Announce opens a load that will never have rows. A loader must read all its files before it can say which are new
-// and begin the real load, and that can take many minutes. Jobs and seals wait for the announcement meanwhile.
-// End it with AbandonLoad once the real load is over, or with InterruptLoad if that has failed.
-//
-// It keeps the newest dates of the partitions. It gives no id if they have none, for then no job would wait.
-func (l *Ledger) Announce(ctx context.Context, table string, loader piece.Node, partitions []string, roots, names []uint32) (piece.Owner, error) {
-	var dates []period.Period
-	for _, name := range partitions {
-		if p, dated := period.Parse(name); dated {
-			dates = append(dates, p)
+const (
+	// Searching has not found its files yet.
+	Searching Stage = iota
+	// Found has found them, and is reading or loading them.
+	Found
+	// GaveUp has failed, or was refused.
+	GaveUp
+	// Loaded has loaded all that it found.
+	Loaded
+)
+
+// A Notice is what a loader says of its command.
+type Notice struct {
+	Run
+	Table  string
+	Loader piece.Node
+	Stage  Stage
+	Began  time.Time
+	Found  []Finding
+	// Searched has, once it has Loaded, a hash of every file and folder of which it has loaded all.
+	Searched []uint32
+	// Delayed says that the ledger could not be told at once.
+	Delayed bool
+}
+
+// A Finding is what a loader knows of a partition before it has read any file.
+type Finding struct {
+	// Partition may lack columns that are not known, and is empty if none is.
+	Partition string
+	// Folder is the lowest that holds all its files.
+	Folder string
+	// Files has the OwedName of each, and Written is when the newest was written.
+	Files   []uint32
+	Written time.Time
+	// Unsure says that something there has not been searched, or cannot be loaded.
+	Unsure bool
+}
+
+// NewRun gives an id for a command's announcement, and writes nothing. It needs no voter,
+// since the table's version only decides how long the proof of the announcement's end is kept.
+func (l *Ledger) NewRun(ctx context.Context, table string) piece.Owner {
+	h, _ := view(ctx, l.Local(), func(t *txn) (history, error) { return t.peekHistory(tableID(table)) })
+	return loadID(tableID(table), h.Version)
+}
+
+// IsRunOf reports whether an id has the form that NewRun gives for a table.
+func IsRunOf(id piece.Owner, table string) bool {
+	own, ok := parseLoad(id)
+	isOdd := func(r rune) bool { return r != '-' && (r < '0' || r > '9') && (r < 'a' || r > 'z') }
+	return ok && own == tableID(table) && len(id) == len(loadID(own, 0)) && !slices.ContainsFunc([]rune(id), isOdd)
+}
+
+// Announce records a notice. It is bounded, however much the notice holds.
+func (l *Ledger) Announce(ctx context.Context, n Notice) error {
+	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.peekHistory(tableID(n.Table)) })
+	if err != nil {
+		return err
+	}
+	if n.Stage == Loaded {
+		return l.settle(ctx, h.latest(), n)
+	}
+	owed, names, err := l.lacking(ctx, h.latest(), n)
+	if err != nil {
+		return err
+	}
+	load := Load{ID: n.Announcement, Site: n.Loader.Site(), Loader: n.Loader, Began: n.Began, Announces: true, Searched: n.Stage != Searching}
+	load.Files = piece.Name(load.ID) // no other load brings those
+	load.Command = Command{Run: n.Run, ByName: setOf(names), Folders: n.foldersOf(owed)}
+	for _, name := range brief(partitionNames(partitionsOf(owed, nil))) {
+		load.Partitions = addPartition(load.Partitions, Partition{Name: name})
+	}
+	return l.update(ctx, func(t *txn) error { return t.announce(n, load) })
+}
+
+func (t *txn) announce(n Notice, load Load) error {
+	h, open, ended, err := t.announcement(n)
+	if err != nil || ended || n.Stage < GaveUp && open.Announces && (open.Searched || !load.Searched) {
+		return err
+	}
+	if load.DelayedUntil = open.DelayedUntil; n.Delayed {
+		load.DelayedUntil = h.Version + 1
+		t.guard(versionPrefix+h.id, h.Version)
+	}
+	named := h.Name != ""
+	if !named {
+		h.Name = n.Table
+	}
+	if n.Stage == GaveUp {
+		t.guard(versionPrefix+h.id, h.Version)
+		if t.bury(h, load.ID); !h.hasBegun(n.Run) {
+			h.head = h.withSetback(load.setback())
+		}
+		t.extend(h.head)
+		return nil
+	}
+	if !named {
+		t.put(tablePrefix+h.id, h.head)
+	}
+	t.put(loadKey(h.id, load.ID), load)
+	t.put(h.begunKey(load.Site), true)
+	return t.commute(h, h.sealedKey(load.Site), loadKey(h.id, load.ID))
+}
+
+// announcement reads a notice's table, and its announcement if that is open. It guards only the proof of its end.
+func (t *txn) announcement(n Notice) (h history, open Load, ended bool, err error) {
+	if h, err = t.peekHistory(tableID(n.Table)); err != nil || n.Announcement == "" {
+		return h, open, true, err
+	}
+	open, found := h.load(n.Announcement)
+	if found && (!open.Announces || open.Site != n.Loader.Site()) {
+		return h, open, true, fmt.Errorf("%w: %s is the id of another load; ask AnnounceLoad for a new one", ErrInvalid, open.ID)
+	}
+	ended, err = t.get(gonePrefix+string(n.Announcement), new(bool))
+	return h, open, ended, err
+}
+
+// hasBegun reports whether a command has got as far as a real load or a refusal, which say exactly what the table lacks.
+func (h history) hasBegun(run Run) bool {
+	return slices.ContainsFunc(h.Setbacks, func(s Setback) bool { return s.isOf(run) }) ||
+		slices.ContainsFunc(h.latest().Loading, func(l Load) bool { return l.isOf(run) && !l.Announces && !l.Healed })
+}
+
+// lacking has a stand-in for each partition in which a notice may have files that the table lacks, and the names of those. No bytes
+// have been read, so it goes by the names. If a partition's files were written after its last load, it cannot tell which, and counts them all.
+func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Source, names []uint32, err error) {
+	lastLoaded := map[string]time.Time{}
+	for _, f := range n.Found {
+		lastLoaded[f.Partition] = time.Time{}
+	}
+	var beside []Load
+	for _, load := range table.Loads {
+		if n.Stage == Searching || load.Site != n.Loader.Site() || load.isAttached() {
+			continue
+		}
+		load = load.Only(func(p Partition) bool { _, found := lastLoaded[p.Name]; return found })
+		for _, p := range load.Partitions {
+			if !load.Healed && load.Began.After(lastLoaded[p.Name]) {
+				lastLoaded[p.Name] = load.Began
+			}
+		}
+		if len(load.Partitions) > 0 {
+			beside = append(beside, load)
 		}
 	}
-	slices.SortStableFunc(dates, func(a, b period.Period) int { return b.Start.Compare(a.Start) })
-	dates = slices.CompactFunc(dates, func(a, b period.Period) bool { return a.Name == b.Name })
-	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.history(tableID(table)) })
-	if err != nil || len(dates) == 0 {
-		return "", err
+	has, _, err := l.filesOf(ctx, beside)
+	byPartition := map[string][]uint32{}
+	for _, f := range n.Found {
+		lacked := slices.DeleteFunc(slices.Clone(f.Files), func(name uint32) bool { return has[name] })
+		if len(lacked) == 0 && (f.Unsure || f.Written.After(lastLoaded[f.Partition])) {
+			lacked = f.Files
+		}
+		if len(lacked) > 0 {
+			owed, byPartition[f.Partition] = append(owed, Source{Partition: f.Partition, Path: f.Folder + "/"}), lacked
+		}
 	}
-	load := Load{ID: loadID(h.id, h.Version), Site: loader.Site(), Loader: loader, Began: time.Now().UTC(), Announces: true}
-	load.Files = piece.Name(load.ID) // no other load brings those
-	load.Command = Command{Roots: lowest(roots), Names: lowest(names), Count: len(names)}
-	for _, p := range dates[:min(len(dates), mostAnnounced)] {
-		load.Partitions = addPartition(load.Partitions, Partition{Name: p.Name})
+	owed, _ = table.passOverExpired(owed, time.Now())
+	for _, s := range owed {
+		names = append(names, byPartition[s.Partition]...)
 	}
-	return load.ID, l.begin(ctx, table, load, func(history, Load) error { return nil })
+	return owed, names, err
+}
+
+// filesOf gives the OwedName and the contentMark of each file of some loads. A list that cannot be had proves nothing, and is passed over.
+func (l *Ledger) filesOf(ctx context.Context, loads []Load) (names, contents map[uint32]bool, err error) {
+	lists, err := inParallel(ctx, loads, func(ctx context.Context, load Load) ([]Source, error) {
+		sources, _ := l.Sources(ctx, load)
+		return sources, ctx.Err()
+	})
+	names, contents = map[uint32]bool{}, map[uint32]bool{}
+	for _, s := range slices.Concat(lists...) {
+		if !s.Fingerprint.Tombstone {
+			names[s.owedName()], contents[s.contentMark()] = true, true
+		}
+	}
+	return names, contents, err
+}
+
+// settle ends the announcement of a command that has loaded all that it found, and whatever that makes good: the setbacks
+// of earlier commands that it repeats, and their announcements, since they may have been killed.
+func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
+	arrived, err := l.arrived(ctx, table, n.Loader.Site())
+	if err != nil {
+		return err
+	}
+	done := repeatOf(n)
+	return l.update(ctx, func(t *txn) error {
+		h, _, ended, err := t.announcement(n)
+		if err != nil {
+			return err
+		}
+		now := h.latest()
+		for _, open := range now.Loading {
+			if left := done.leaves(open.setback()); !open.Announces || open.ID == n.Announcement || len(left) == len(open.Partitions) {
+				continue
+			} else if t.guard(open.key, open.written); len(left) == 0 {
+				t.bury(h, open.ID)
+			} else {
+				t.put(open.key, open.Only(func(p Partition) bool { return slices.Contains(left, p.Name) }))
+			}
+		}
+		if !ended {
+			t.bury(h, n.Announcement)
+		}
+		var left []Setback
+		for _, s := range now.OpenSetbacks() {
+			if s.Partitions = done.leaves(s); len(s.Partitions) > 0 && !slices.ContainsFunc(arrived, s.isSame) {
+				left = append(left, s)
+			}
+		}
+		if !slices.EqualFunc(left, h.Setbacks, func(a, b Setback) bool { return len(a.Partitions) == len(b.Partitions) }) {
+			h.Setbacks = left
+			t.guard(versionPrefix+h.id, h.Version)
+			t.extend(h.head)
+		} else if len(t.writes) > 0 {
+			return t.commute(h)
+		}
+		return nil
+	})
+}
+
+// arrived lists the setbacks whose files a site has loaded since, in any number of loads and with any others beside them.
+func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arrived []Setback, err error) {
+	for _, s := range table.OpenSetbacks() {
+		if !s.ByContent.isListed() && (s.Site != site || !s.ByName.isListed()) {
+			continue
+		}
+		later := slices.DeleteFunc(slices.Clone(table.Loads), func(load Load) bool {
+			return load.Site != site || load.Healed || load.isAttached() || !load.Committed.After(s.At)
+		})
+		names, contents, err := l.filesOf(ctx, later[max(0, len(later)-loadsSearched):])
+		if err != nil {
+			return nil, err
+		}
+		if s.ByContent.isAmong(contents) || s.Site == site && s.ByName.isAmong(names) {
+			arrived = append(arrived, s)
+		}
+	}
+	return arrived, nil
+}
+
+// loadsSearched keeps a failure that nobody attends to from making every later load read more lists.
+const loadsSearched = 8
+
+// noteRefusal ends a refused command's announcement, and records in its place the files that the table lacks.
+// If that fails, the announcement stands, and so it is the refusal that the loader is told of.
+func (l *Ledger) noteRefusal(ctx context.Context, table Table, loader piece.Node, c *comparison) {
+	attachment, attached := table.Attachment(c.site)
+	var lacking []Source
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		isNew, _ := c.judge(s)
+		known := c.same[s] != nil || c.byContent[s.content()] != nil || c.tombstones[tombstoneID(*s)] != nil
+		if !s.Fingerprint.Empty && (isNew || !known) && !(attached && attachment.holds(s.Path)) {
+			lacking = append(lacking, *s)
+		}
+	}
+	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Began: time.Now().UTC(), Searched: c.Run.Roots}
+	if len(lacking) == 0 { // then an earlier try that lost a race for these files has left nothing undone
+		for _, p := range partitionsOf(c.Sources, nil) {
+			n.Found = append(n.Found, Finding{Partition: p.Name})
+		}
+		_ = l.settle(ctx, table, n)
+		return
+	}
+	setback := Setback{Site: c.site, At: n.Began, Partitions: partitionNames(partitionsOf(lacking, nil)), Command: c.command(lacking)}
+	_ = l.update(ctx, func(t *txn) error {
+		h, _, ended, err := t.announcement(n)
+		if err != nil || h.Name == "" {
+			return err
+		}
+		if t.guard(versionPrefix+h.id, h.Version); !ended {
+			t.bury(h, n.Announcement)
+		}
+		t.extend(h.withSetback(setback))
+		return nil
+	})
+}
+
+func (a Attachment) holds(path string) bool {
+	return strings.HasPrefix(path, strings.TrimSuffix(a.Location, "/")+"/")
 }

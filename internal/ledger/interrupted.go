@@ -67,11 +67,7 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 			return err
 		}
 		t.bury(h, id)
-		// An announcement that is withdrawn has served. If its real load failed, that has left a setback which says more.
-		served := load.Announces && (!keep || slices.ContainsFunc(h.Setbacks, func(s Setback) bool {
-			return s.Site == load.Site && s.At.After(load.Began) && load.setback().hasPathsIn(s.Command, s.Partitions)
-		}))
-		if served || h.wasRerun(load) { // then no job need wait for this one
+		if load.Announces && h.hasBegun(load.Run) || h.wasRerun(load) { // then no job need wait for this one
 			t.extend(h.head)
 			return nil
 		}

@@ -60,7 +60,7 @@ type pending struct {
 
 // BeginLoad begins a load at the loader's site. End it with CommitLoad or AbandonLoad.
 // It gives ErrInvalid, with the flag for each meaning, if it cannot tell whether a file is new.
-func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node, offer Offer) (Loading, error) {
+func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node, offer Offer) (_ Loading, err error) {
 	id, site := tableID(table), loader.Site()
 	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(id) })
 	if err != nil {
@@ -76,6 +76,11 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if err != nil {
 		return Loading{}, err
 	}
+	defer func() {
+		if errors.Is(err, ErrInvalid) || err != nil && errors.Is(err, offer.OnlyHeal) {
+			l.noteRefusal(ctx, now, loader, c)
+		}
+	}()
 	lost, err := c.findLost(ctx)
 	if err != nil {
 		return Loading{}, err
@@ -91,9 +96,6 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		begun.Columns, begun.PartitionedBy = now.Columns, PartitionedBy(now.Loads)
 		if begun.Sources, begun.Appended, err = c.fresh(); err == nil {
 			err = l.apartFromAttached(ctx, now, c, &begun)
-		}
-		if errors.Is(err, ErrInvalid) {
-			l.noteRefusal(ctx, table, c)
 		}
 	}
 	if begun.Table, begun.Site = table, site; err != nil || len(begun.Sources) == 0 {
@@ -112,7 +114,6 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 			return Loading{}, err
 		}
 		if err := now.foresee(&begun, load, c); err != nil {
-			l.noteRefusal(ctx, table, c)
 			return Loading{}, err
 		}
 	}
@@ -361,7 +362,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 	draft := draftSources(open.ID, sources)
 	load = Load{
 		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
-		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Command: Command{Names: lowest(namesOf(sources))},
+		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)), Command: digestsOf(sources),
 	}
 	load.RowMarks = rowMarksOf(sources, load.Marks)
 	if draft.SourceList != open.Sources {

@@ -97,9 +97,14 @@ func TestOnlyARerunWithAllItsPathsSupersedesAKilledLoad(t *testing.T) {
 func TestASiteThatMayOnlyHealOpensNoOtherLoad(t *testing.T) {
 	f := setUp(t)
 	f.add("a", plainly, at(1, "day=1", "x"))
-	before, leaving := ok(f.Table(f.ctx, "t")).Version, errors.New("the site is leaving")
+	leaving := errors.New("the site is leaving")
 	f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{at(2, "day=2", "y")}, OnlyHeal: leaving})), leaving)
-	f.same(ok(f.Table(f.ctx, "t")).Version, before)
+	table := ok(f.Table(f.ctx, "t"))
+	f.same([]int{len(table.Loads), len(table.Loading)}, []int{1, 0})
+	f.same(f.owed("a"), []string{"day=2"})
+
+	f.add("b", plainly, at(2, "day=2", "y"))
+	f.same(f.owed("a"), []string{})
 }
 
 func TestAReplacementSparesALoadThatEndedWhileItRan(t *testing.T) {

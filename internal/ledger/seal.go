@@ -71,7 +71,7 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 			if open, found := now.stillLoading(seal); found {
 				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", ErrLoading, seal.Partition, table, open.ID)
 			}
-			covers := sealedBy(h.Declaration, []Seal{seal}, seal.Site)
+			covers := now.shutOutBy(seal)
 			if !despiteFailure && slices.ContainsFunc(now.Failures(seal.Site), func(s Setback) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
 				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", ErrInvalid, seal.Partition, seal.Site)
 			}
@@ -83,10 +83,16 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 	})
 }
 
+// shutOutBy gives the test of whether files that are owed to a partition, which may be known only in part, could fall under a seal.
+func (t Table) shutOutBy(seal Seal) func(partition string) bool {
+	sealed := sealedBy(t.Declaration, []Seal{seal}, seal.Site)
+	return func(partition string) bool { return sealed(partition) || Overlap(seal.Partition, partition) }
+}
+
 // stillLoading finds an open load that a seal would shut out, so that jobs took the partition for complete without it.
 // One whose files a later try has committed is only waiting to be given up.
 func (t Table) stillLoading(seal Seal) (Load, bool) {
-	covers := sealedBy(t.Declaration, []Seal{seal}, seal.Site)
+	covers := t.shutOutBy(seal)
 	for _, open := range t.Loading {
 		retried := func(load Load) bool { return load.Site == open.Site && load.Brings(open.Files) }
 		if open.Site == seal.Site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return covers(p.Name) }) && !slices.ContainsFunc(t.Loads, retried) {

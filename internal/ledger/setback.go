@@ -1,12 +1,19 @@
 package ledger
 
 // This file remembers the loads that failed. The table is valid without their files, but it is not what its site meant it
-// to be, so a job that needs one of their dates waits. A mark must therefore go only when the files have come or someone
+// to be, so a job that may read their partitions waits. A mark must therefore go only when the files have come or someone
 // has said that they will not, and it must go then without more ado.
+//
+// Every job reads these records, so each is bounded. Whatever is left out for that makes a mark hold
+// more jobs, or harder to make good, and never the reverse.
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -18,40 +25,129 @@ import (
 )
 
 const (
-	// setbackPartitions is how many partitions a setback names one by one. With more, it names their dates.
+	// LongestPartition is in bytes.
+	LongestPartition = 1 << 10
+	// MostRoots is how many paths a Run may have.
+	MostRoots = 32
+	// setbackFiles is how many files a setback knows one by one.
+	setbackFiles = 32
+	// setbackPartitions is how many partitions it names one by one. With more, it names their dates.
 	setbackPartitions = 16
-	// setbacksKept is more than a day of hourly loads that all fail. Beyond it, a site's oldest failures become one.
-	setbacksKept = 32
+	// setbackBytes, of those names, is some 250 days. With more, it names only the folders above them.
+	setbackBytes = 4 << 10
+	// setbacksKept is more than a day of hourly loads that all fail. Beyond it, or beyond
+	// setbacksBytes of partitions' names, a site's oldest failures become one.
+	setbacksKept, setbacksBytes = 32, 4 * setbackBytes
 )
 
 // A Setback says that a site had rows for some partitions which the table lacks: its load
 // failed, or its rows were dropped there alone. A drop may be meant, and only warns jobs.
 type Setback struct {
-	Site       piece.Site
-	At         time.Time
-	Dropped    bool `cbor:",omitempty"` // or else a load failed
+	Site    piece.Site
+	At      time.Time
+	Dropped bool `cbor:",omitempty"` // or else a load failed
+	// Partitions may each lack some columns, which may then have any value. So "" stands for every partition.
 	Partitions []string
 	// Command is that of the failed load. At is when that began.
 	Command
 }
 
-// A Command has hashes by which a later try at a failed load is known. A record has only the lowest few of each kind.
-type Command struct {
-	// Roots are of the paths that the loader was given.
+// A Run is one run of a loader's command.
+type Run struct {
+	// Announcement is its id.
+	Announcement piece.Owner `cbor:",omitempty"`
+	// Roots has hashes of the paths that it was given or, if those are too many, of folders above them.
 	Roots []uint32 `cbor:",omitempty"`
-	// Names has the NameMark of the files, and Count says how many there were.
-	Names []uint32 `cbor:",omitempty"`
-	Count int      `cbor:",omitempty"`
-	// Contents are of their bytes, if those were read and no flag said that equal bytes are new rows.
-	Contents []uint32 `cbor:",omitempty"`
+	// Arguments is one hash of all the paths.
+	Arguments uint32 `cbor:",omitempty"`
 }
 
-// NameMark stands for a file's Fingerprint.Name in its partition. Tomorrow's file of that name makes up for nothing.
-func NameMark(partition string, name uint64) uint32 {
+func (r Run) isOf(other Run) bool {
+	return r.Announcement != "" && r.Announcement == other.Announcement
+}
+
+// A Command has hashes by which a later try at a failed load is known.
+type Command struct {
+	Run
+	// ByName has the OwedName of its files. ByContent has their bytes, if those were read and no flag said that equal bytes are new rows.
+	ByName    fileSet `cbor:",omitzero"`
+	ByContent fileSet `cbor:",omitzero"`
+	// Folders has, by partition, a hash of the folder that held its files, if the command searched all of that.
+	Folders map[string]uint32 `cbor:",omitempty"`
+	// DelayedUntil is the table's first version that had it, if its site kept it from the ledger for a while.
+	DelayedUntil int64 `cbor:",omitempty"`
+}
+
+// A fileSet stands for some files. It never has a sample of them, which the good files alone would be likely to match.
+type fileSet struct {
+	// Digest is equal for the same files.
+	Digest uint64 `cbor:",omitempty"`
+	// Hashes has all of them, or none if they are too many.
+	Hashes []uint32 `cbor:",omitempty"`
+}
+
+func setOf(hashes []uint32) (set fileSet) {
+	hashes = slices.Compact(slices.Sorted(slices.Values(hashes)))
+	var all []byte
+	for _, hash := range hashes {
+		all = binary.BigEndian.AppendUint32(all, hash)
+	}
+	if len(hashes) > 0 {
+		set.Digest = xxh3.Hash(all)
+	}
+	if len(hashes) <= setbackFiles {
+		set.Hashes = slices.Clone(hashes)
+	}
+	return set
+}
+
+func (s fileSet) isListed() bool { return len(s.Hashes) > 0 }
+
+func (s fileSet) equals(other fileSet) bool { return s.Digest != 0 && s.Digest == other.Digest }
+
+func (s fileSet) isAmong(all map[uint32]bool) bool { return isSubset(s.Hashes, all) }
+
+func (s fileSet) plus(other fileSet) fileSet {
+	if !s.isListed() || !other.isListed() {
+		return fileSet{}
+	}
+	return setOf(slices.Concat(s.Hashes, other.Hashes))
+}
+
+// isSubset is false for no hashes, which say that nothing is known.
+func isSubset(some []uint32, all map[uint32]bool) bool {
+	return len(some) > 0 && !slices.ContainsFunc(some, func(hash uint32) bool { return !all[hash] })
+}
+
+func indexOf(hashes []uint32) map[uint32]bool {
+	index := make(map[uint32]bool, len(hashes))
+	for _, hash := range hashes {
+		index[hash] = true
+	}
+	return index
+}
+
+// OwedName stands for a file, given its Fingerprint's Name and path. Tomorrow's file of that name makes up for nothing,
+// so the partition counts too, or the whole path if there is none.
+func OwedName(partition string, name, path uint64) uint32 {
+	if partition == "" {
+		return uint32(path)
+	}
+	return nameMark(partition, name)
+}
+
+func (s Source) owedName() uint32 {
+	if s.Fingerprint.Name == 0 || len(s.Fingerprint.Paths) == 0 {
+		return s.contentMark()
+	}
+	return OwedName(s.Partition, s.Fingerprint.Name, s.Fingerprint.Paths[0])
+}
+
+func nameMark(partition string, name uint64) uint32 {
 	return uint32(xxh3.HashStringSeed(partition, name))
 }
 
-// lowest bounds one of a Command's lists.
+// lowest bounds Load.Names.
 func lowest(hashes []uint32) []uint32 {
 	const most = 8
 	hashes = slices.Compact(slices.Sorted(slices.Values(hashes)))
@@ -63,7 +159,7 @@ func namesOf(sources []Source) (names []uint32) {
 		if s.Fingerprint.Name == 0 {
 			names = append(names, s.contentMark())
 		} else {
-			names = append(names, NameMark(s.Partition, s.Fingerprint.Name))
+			names = append(names, nameMark(s.Partition, s.Fingerprint.Name))
 		}
 	}
 	return names
@@ -71,13 +167,59 @@ func namesOf(sources []Source) (names []uint32) {
 
 // command describes a try at loading some of an offer's files.
 func (o Offer) command(sources []Source) Command {
-	var contents []uint32
+	var names, contents []uint32
 	for _, s := range sources {
-		if !o.Append && !s.Fingerprint.Empty {
+		if s.Fingerprint.Tombstone {
+			continue
+		}
+		if names = append(names, s.owedName()); !o.Append && !s.Fingerprint.Empty {
 			contents = append(contents, s.contentMark())
 		}
 	}
-	return Command{Roots: lowest(o.Roots), Names: lowest(namesOf(sources)), Count: len(sources), Contents: lowest(contents)}
+	return Command{Run: o.Run, ByName: setOf(names), ByContent: setOf(contents), Folders: o.Run.foldersOf(sources)}
+}
+
+// foldersOf gives Command.Folders for files, of which it needs the partitions and the paths. It names partitions as brief does.
+func (r Run) foldersOf(sources []Source) map[string]uint32 {
+	byPartition := map[string]string{}
+	for _, s := range sources {
+		byPartition[s.Partition] = CommonFolder(byPartition[s.Partition], s.Path)
+	}
+	if len(byPartition) > setbackPartitions {
+		byDate := map[string]string{}
+		for name, folder := range byPartition {
+			byDate[dateOf(name)] = CommonFolder(byDate[dateOf(name)], folder+"/")
+		}
+		byPartition = byDate
+	}
+	folders, size := map[string]uint32{}, 0
+	for name, folder := range byPartition {
+		for above := folder; above != path.Dir(above); above = path.Dir(above) {
+			if slices.Contains(r.Roots, uint32(xxh3.HashString(above))) {
+				folders[name] = uint32(xxh3.HashString(folder))
+			}
+		}
+		size += len(name) + 1
+	}
+	if size > setbackBytes {
+		return nil
+	}
+	return folders
+}
+
+// CommonFolder gives the lowest folder that holds a file and, unless that is empty, another folder.
+func CommonFolder(folder, file string) string {
+	folder = cmp.Or(folder, path.Dir(file))
+	for folder != path.Dir(folder) && !strings.HasPrefix(file, folder+"/") {
+		folder = path.Dir(folder)
+	}
+	return folder
+}
+
+// digestsOf is as much of a Command as a committed load keeps.
+func digestsOf(sources []Source) Command {
+	all := Offer{}.command(sources)
+	return Command{ByName: fileSet{Digest: all.ByName.Digest}, ByContent: fileSet{Digest: all.ByContent.Digest}}
 }
 
 func partitionNames(partitions []Partition) (names []string) {
@@ -92,8 +234,8 @@ func (l Load) setback() Setback {
 	return Setback{Site: l.Site, At: l.Began, Partitions: partitionNames(l.Partitions), Command: l.Command}
 }
 
-func isSubset(some, all []uint32) bool {
-	return len(some) > 0 && !slices.ContainsFunc(some, func(hash uint32) bool { return !slices.Contains(all, hash) })
+func (s Setback) isSame(other Setback) bool {
+	return s.Site == other.Site && s.At.Equal(other.At) && s.ByName.Digest == other.ByName.Digest
 }
 
 // dateOf reduces a partition to its date, if it has one.
@@ -104,76 +246,69 @@ func dateOf(partition string) string {
 	return partition
 }
 
-// Touches reports whether a setback has a partition's date.
+// Overlap reports whether a row could be in both of two partitions, each of which may lack some columns.
+func Overlap(a, b string) bool {
+	for own := range strings.SplitSeq(a, "/") {
+		column, value, _ := strings.Cut(own, "=")
+		for other := range strings.SplitSeq(b, "/") {
+			if c, v, _ := strings.Cut(other, "="); strings.EqualFold(c, column) && v != value {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Touches reports whether a setback may have rows of a partition.
 func (s Setback) Touches(partition string) bool {
-	date := dateOf(partition)
-	return slices.ContainsFunc(s.Partitions, func(own string) bool { return selects(date, own) && dateOf(own) == date })
+	return slices.ContainsFunc(s.Partitions, func(own string) bool { return Overlap(own, partition) })
 }
 
-// hasPathsIn reports whether a later command has searched the same paths. It must have found files of one of the
-// same dates there, for a folder that is emptied every night is searched again too.
-func (s Setback) hasPathsIn(later Command, partitions []string) bool {
-	return (isSubset(s.Roots, later.Roots) || len(s.Roots)+len(s.Names) == 0) && slices.ContainsFunc(partitions, s.Touches)
+// A repeat is a command that may stand for earlier ones.
+type repeat struct {
+	Run
+	site     piece.Site
+	began    time.Time
+	searched map[uint32]bool
+	// found has the partitions of its files.
+	found []string
 }
 
-// isRepeatedBy reports whether a later command has searched the same paths, or has loaded files of all the
-// same names. Loading only the good files is neither: the names are a sample, but there would be too few.
-func (s Setback) isRepeatedBy(later Command, partitions []string) bool {
-	return s.hasPathsIn(later, partitions) || isSubset(s.Names, later.Names) && later.Count >= s.Count
+func repeatOf(n Notice) repeat {
+	r := repeat{Run: n.Run, site: n.Loader.Site(), began: n.Began, searched: indexOf(n.Searched)}
+	for _, f := range n.Found {
+		r.found = append(r.found, f.Partition)
+	}
+	return r
+}
+
+// covers reports whether it has searched wherever a failed command had files of a partition. It must
+// have begun later, or the other may have met files that it has not.
+func (r repeat) covers(s Setback, partition string) bool {
+	folder, known := s.Folders[partition]
+	samePaths := s.Arguments == r.Arguments && r.Arguments != 0 || isSubset(s.Roots, r.searched) || known && r.searched[folder]
+	return s.Site == r.site && !s.Dropped && samePaths && s.At.Before(r.began)
+}
+
+// leaves lists the partitions of a setback that a successful command has not made good. It must have found
+// files in each, since a folder that has been rotated away, or is emptied every night, is searched again too.
+func (r repeat) leaves(s Setback) []string {
+	if s.isOf(r.Run) && s.Site == r.site {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.Partitions), func(own string) bool {
+		return r.covers(s, own) && slices.ContainsFunc(r.found, func(found string) bool { return selects(own, found) })
+	})
 }
 
 // isMadeGoodBy reports whether a load has a failed one's files: by their names, or by their
 // bytes wherever they went, since they may have failed for being at the wrong site or in the wrong date.
 func (s Setback) isMadeGoodBy(l Load) bool {
-	return l.Committed.After(s.At) && (l.Site == s.Site && isSubset(s.Names, l.Names) || isSubset(s.Contents, l.Marks)) && l.Sum().Files >= s.Count
-}
-
-// noteRefusal records a setback for the partitions in which a refused load had files that the table lacks.
-// If the table has them all, an earlier try that lost a race for them has left nothing undone.
-func (l *Ledger) noteRefusal(ctx context.Context, table string, c *comparison) {
-	if !slices.ContainsFunc(c.Sources, func(s Source) bool { return c.byContent[s.content()] == nil }) {
-		done := Command{Roots: c.Roots, Names: namesOf(c.Sources), Count: len(c.Sources)}
-		_ = l.Settle(ctx, table, c.site, done, partitionNames(partitionsOf(c.Sources, nil)), time.Now()) // the refusal is the error to tell
-		return
+	if l.Healed || !l.Committed.After(s.At) {
+		return false
 	}
-	lacking := slices.DeleteFunc(slices.Clone(c.Sources), func(s Source) bool {
-		_, dated := period.Parse(s.Partition)
-		return !dated || s.Fingerprint.Empty || c.byContent[s.content()] != nil || c.tombstones[tombstoneID(s)] != nil
-	})
-	if len(lacking) == 0 {
-		return
-	}
-	setback := Setback{Site: c.site, At: time.Now().UTC(), Partitions: partitionNames(partitionsOf(lacking, nil)), Command: c.command(lacking)}
-	_ = l.update(ctx, func(t *txn) error { // the refusal is the error to tell
-		h, err := t.history(tableID(table))
-		if err == nil && h.latest().exists() {
-			t.extend(h.withSetback(setback))
-		}
-		return err
-	})
-}
-
-// Settle is told of a command that has loaded all the files that it found, with every path that it searched and the files' partitions.
-// It ends the setbacks of the commands that it repeats, and the announcements of those that began earlier, which may have been killed.
-func (l *Ledger) Settle(ctx context.Context, table string, site piece.Site, done Command, partitions []string, began time.Time) error {
-	return l.updateIfDue(ctx, func(t *txn) error {
-		h, err := t.history(tableID(table))
-		if err != nil {
-			return err
-		}
-		now := h.latest()
-		for _, open := range now.Loading {
-			if open.Site == site && open.Announces && open.Began.Before(began) && open.setback().isRepeatedBy(done, partitions) {
-				t.bury(h, open.ID)
-			}
-		}
-		left := slices.DeleteFunc(now.OpenSetbacks(), func(s Setback) bool { return s.Site == site && !s.Dropped && s.isRepeatedBy(done, partitions) })
-		if len(t.writes) > 0 || len(left) < len(h.Setbacks) {
-			h.Setbacks = left
-			t.extend(h.head)
-		}
-		return nil
-	})
+	return l.Site == s.Site && s.ByName.equals(l.ByName) || s.ByContent.equals(l.ByContent) ||
+		s.ByContent.isListed() && !slices.ContainsFunc(s.ByContent.Hashes, func(hash uint32) bool { return !slices.Contains(l.Marks, hash) })
 }
 
 // Forgo says that a site will do without the files of its failed loads, in some partitions or, if none is given, in all.
@@ -183,15 +318,14 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, parti
 		if err != nil {
 			return err
 		}
-		now := h.latest()
-		if !now.exists() {
+		if h.Name == "" {
 			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, ErrNotFound)
 		}
 		named := func(own string) bool {
 			return len(partitions) == 0 || slices.ContainsFunc(partitions, func(name string) bool { return selects(name, own) })
 		}
 		var others []string
-		found, open := false, now.OpenSetbacks()
+		found, open := false, h.latest().OpenSetbacks()
 		for i, s := range open {
 			if s.Site == site && !s.Dropped {
 				found = found || slices.ContainsFunc(s.Partitions, named)
@@ -203,67 +337,91 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, parti
 			h.Setbacks = open
 			t.extend(h.head)
 		} else if len(others) > 0 && !t.unsure {
-			return fmt.Errorf("%w: no load into %s has failed at %s, but one has failed in %s; check the spelling", ErrInvalid, strings.Join(partitions, " or "), site, others[0])
+			return fmt.Errorf("%w: no load into %s has failed at %s, but one has failed in %s; check the spelling, or name no partition to do without them all",
+				ErrInvalid, strings.Join(partitions, " or "), site, cmp.Or(others[0], "partitions that are not known"))
 		}
 		return nil
 	})
 }
 
-// withSetback adds a setback to those that are open. It takes over from the site's last drop, or from earlier tries at its paths.
+// withSetback adds a setback to those that are open. It takes over from the site's last drop, from
+// what its own command left earlier, and, in the partitions that it has too, from earlier tries at its paths.
 func (h history) withSetback(s Setback) head {
 	if len(s.Partitions) == 0 {
 		return h.head
 	}
+	s.Partitions = brief(s.Partitions)
+	again := repeat{Run: s.Run, site: s.Site, began: s.At, searched: indexOf(s.Roots)}
 	var own, others []Setback
 	for _, old := range h.latest().OpenSetbacks() {
+		old.Partitions = slices.DeleteFunc(old.Partitions, func(name string) bool {
+			return slices.Contains(s.Partitions, name) && (again.covers(old, name) || old.Site == s.Site && old.ByName.equals(s.ByName))
+		})
 		switch {
 		case old.Site != s.Site || old.Dropped != s.Dropped:
 			others = append(others, old)
 		case s.Dropped:
-		case old.hasPathsIn(s.Command, s.Partitions):
-			if s.Partitions = slices.Concat(old.Partitions, s.Partitions); old.At.After(s.At) { // a killed try is given up late
-				s.At, s.Command = old.At, old.Command
-			}
+		case len(old.Partitions) == 0 || old.isOf(s.Run):
+			s.DelayedUntil = max(s.DelayedUntil, old.DelayedUntil)
 		default:
 			own = append(own, old)
 		}
 	}
-	if len(own) == setbacksKept {
+	for len(own) >= setbacksKept || len(own) > 1 && namesBytes(own) > setbacksBytes {
 		own = append([]Setback{joined(own[0], own[1])}, own[2:]...)
 	}
-	s.Partitions = brief(s.Partitions)
 	h.Setbacks = slices.Concat(others, own, []Setback{s})
 	return h.head
 }
 
-// joined is a failure that only one command for the files of both makes good.
-func joined(a, b Setback) Setback {
-	b.Partitions = brief(slices.Concat(a.Partitions, b.Partitions))
-	b.Command = Command{Roots: lowest(slices.Concat(a.Roots, b.Roots)), Names: lowest(slices.Concat(a.Names, b.Names)), Count: a.Count + b.Count}
-	return b
+func namesBytes(setbacks []Setback) (size int) {
+	for _, s := range setbacks {
+		size += len(strings.Join(slices.AppendSeq(slices.Clone(s.Partitions), maps.Keys(s.Folders)), "/"))
+	}
+	return size
 }
 
-// brief keeps a table's head, which every job reads, small. It forgets no date, and only seals ask about other partitions.
+// joined is a failure that only one command for the files of both makes good.
+func joined(a, b Setback) Setback {
+	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent), DelayedUntil: max(a.DelayedUntil, b.DelayedUntil)}
+	both.Roots = fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
+	if a.Arguments == b.Arguments {
+		both.Arguments = a.Arguments
+	}
+	at := slices.MaxFunc([]time.Time{a.At, b.At}, time.Time.Compare)
+	return Setback{Site: a.Site, At: at, Partitions: brief(slices.Concat(a.Partitions, b.Partitions)), Command: both}
+}
+
+// brief bounds a list of partitions by leaving columns out of their names. It forgets no partition.
 func brief(partitions []string) []string {
-	if partitions = slices.Compact(slices.Sorted(slices.Values(partitions))); len(partitions) <= setbackPartitions {
-		return partitions
-	}
-	var dates, others []string
-	for _, name := range partitions {
-		if p, dated := period.Parse(name); dated {
-			dates = append(dates, p.Name)
-		} else {
-			others = append(others, name)
+	shortened := func(shorten func(string) string) {
+		for i, name := range partitions {
+			partitions[i] = shorten(name)
 		}
+		partitions = slices.Compact(slices.Sorted(slices.Values(partitions)))
 	}
-	return append(slices.Compact(slices.Sorted(slices.Values(dates))), others[max(0, len(others)-setbackPartitions):]...)
+	if partitions = slices.Compact(slices.Sorted(slices.Values(partitions))); len(partitions) > setbackPartitions {
+		shortened(dateOf)
+	}
+	for len(strings.Join(partitions, "/")) > setbackBytes {
+		deepest := 0
+		for _, name := range partitions {
+			deepest = max(deepest, strings.Count(name, "/"))
+		}
+		shortened(func(name string) string {
+			terms := strings.Split(name, "/")
+			return strings.Join(terms[:min(len(terms), deepest)], "/")
+		})
+	}
+	return partitions
 }
 
 // OpenSetbacks gives the setbacks with only the partitions that have not been made good since, and have not expired. Dropped
 // rows are made good by any load. A failed load is by a seal, or by its files: the next hour's say nothing of those that failed.
+// A site that the table's declaration leaves out owes nothing.
 func (t Table) OpenSetbacks() (open []Setback) {
 	for _, s := range t.Setbacks {
-		if !s.Dropped && slices.ContainsFunc(t.Loads, s.isMadeGoodBy) {
+		if !s.Dropped && (len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site) || slices.ContainsFunc(t.Loads, s.isMadeGoodBy)) {
 			continue
 		}
 		sealed := t.SealedAt(s.Site)

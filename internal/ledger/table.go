@@ -91,7 +91,9 @@ type Load struct {
 	RowMarks []uint32 `cbor:",omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
 	Replacing bool `cbor:",omitempty"`
-	// Command has only Names once it is committed.
+	// Names has the lowest few hashes of its files' names, once it is committed.
+	Names []uint32 `cbor:",omitempty"`
+	// Command has only its files' digests by then.
 	Command
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
 	First int64 `cbor:",omitempty"`
@@ -103,8 +105,9 @@ type Load struct {
 	StandsFor piece.Owner `cbor:",omitempty"`
 	// Supersedes has the Files of loads that were open or interrupted when it was committed, and whose files it had too.
 	Supersedes []piece.ID `cbor:",omitempty"`
-	// Announces says that it only tells of a load to come (see Announce).
+	// Announces says that it only tells of a load to come (see announce.go), and Searched that the loader has found its files.
 	Announces bool `cbor:",omitempty"`
+	Searched  bool `cbor:",omitempty"`
 	// Pending is set until it is committed.
 	Pending *pending `cbor:",omitempty"`
 
@@ -357,3 +360,6 @@ func pinsOf(tables []Table) (pins []Pin) {
 	}
 	return pins
 }
+
+// IsOutput reports whether the table is a job's output, into which nothing can be loaded.
+func (t Table) IsOutput() bool { return t.reading != nil }

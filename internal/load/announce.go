@@ -1,104 +1,236 @@
 package load
 
-// This file tells the site how a command is going, so that no job takes a date for complete
-// while its files are still being read, or after they have failed to load.
+// This file tells the site how a command is going. Its files are owed from before it looks for them, so a command
+// that fails in any way, or is killed, holds the jobs that may read them without having to say anything more.
+// What it says later only narrows that: to the partitions that it has found, and to nothing once it has loaded them.
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
-	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"braid/api"
 	"braid/client"
+	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/origin"
+	"braid/internal/period"
 )
 
-// announcedFrom, in bytes of input, is what takes about a quarter of a second to fingerprint. An
-// announcement takes two writes to the ledger, and so would not reach it much sooner than a smaller load itself.
-const announcedFrom = 32 << 20
-
-// fileCost is what it costs to open a file on a file server, in bytes that could be read meanwhile.
-const fileCost = 64 << 10
+// lastWordLimit gives a node time to find the ledger out of reach, and to keep the outcome on the site's disks instead.
+const lastWordLimit = 20 * time.Second
 
 // A notice speaks for one command.
 type notice struct {
 	client  *client.Client
 	table   string
+	paths   []string // absolute, and sorted
 	found   *finder
 	began   time.Time
-	open    *client.Load // its announcement, if it has one
+	command *api.LoadCommand
 	release context.CancelFunc
-	// known says that the site itself knows of any failure.
-	known bool
 }
 
-// announceIfLarge makes jobs wait until end is called.
-func (n *notice) announceIfLarge(ctx context.Context) (err error) {
-	var size int64
-	for _, s := range n.found.sources {
-		size += s.weight() + fileCost
+// announce makes jobs wait until end is called.
+func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (*notice, error) {
+	n := &notice{client: c, table: spec.Table, found: found, began: time.Now()}
+	for _, path := range spec.Paths {
+		path, err := filepath.Abs(path)
+		if err != nil {
+			return nil, err
+		}
+		n.paths = append(n.paths, path)
 	}
-	if size >= announcedFrom {
-		err = n.announce(ctx)
+	n.paths = slices.Compact(slices.Sorted(slices.Values(n.paths)))
+	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table}, n.began)
+	if err == nil {
+		n.command = &api.LoadCommand{Id: open.Load.Id, Roots: hashPaths(rootsOf(n.paths)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
+		err = n.tell(ctx, api.LoadStage_SEARCHING)
 	}
-	if n.open != nil {
-		ctx, n.release = context.WithCancel(ctx)
-		go n.open.Hold(ctx)
+	if client.IsUnavailable(err) {
+		return nil, fmt.Errorf("%w\nthis failure could not be recorded, so it may hold no job and stop no seal; repeat the command when the site's nodes are in reach", err)
+	} else if err != nil {
+		return nil, err
 	}
+	ctx, n.release = context.WithCancel(ctx)
+	go open.Hold(ctx)
+	return n, nil
+}
+
+func (n *notice) tell(ctx context.Context, stage api.LoadStage) error {
+	req := &api.AnnounceLoadRequest{Table: n.table, Command: n.command, Stage: stage}
+	found := findings{}
+	if stage == api.LoadStage_SEARCHING {
+		for _, path := range n.paths {
+			found.addUnsure(path, partitionsOf(path, partitionsAbove(path)))
+		}
+	} else {
+		found.addSearch(n.found)
+	}
+	if stage == api.LoadStage_LOADED {
+		req.Searched = hashPaths(slices.Concat(n.found.searched, filledBy(n.paths)))
+	}
+	for _, name := range slices.Sorted(maps.Keys(found)) {
+		req.Found = append(req.Found, found[name])
+	}
+	_, err := n.client.AnnounceLoad(ctx, req, n.began)
 	return err
 }
 
-func (n *notice) announce(ctx context.Context) (err error) {
-	if partitions, names := n.files(); len(partitions) > 0 {
-		n.open, err = n.client.AnnounceLoad(ctx, n.table, partitions, n.found.roots, names)
-	}
-	return err
-}
-
-// files describes all that was found, as far as that can be done without reading it.
-func (n *notice) files() (partitions []string, names []uint32) {
-	for _, s := range slices.Concat(n.found.sources, n.found.unreadable) {
-		partitions, names = append(partitions, s.partition), append(names, ledger.NameMark(s.partition, s.nameInPartition()))
-	}
-	return slices.Compact(slices.Sorted(slices.Values(partitions))), names
-}
-
-// announceFailure tells the site of a failure that it has not heard of. Nothing else would, so this has as much patience with a
-// site that is cut off as the load would have had. A command that was interrupted, or has used its patience up, tries only briefly.
-func (n *notice) announceFailure(ctx context.Context, failure error) error {
-	if ctx.Err() != nil || client.IsUnavailable(failure) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
-		defer cancel()
-	}
-	if err := n.announce(ctx); err != nil && (ctx.Err() != nil || client.IsUnavailable(err)) {
-		return fmt.Errorf("%w\nthis failure could not be recorded, so it will hold no job and stop no seal; repeat the command when the site is in reach", failure)
-	}
-	return failure
-}
-
-// end returns the command's outcome. If an announcement cannot be ended, the site gives it up, and jobs ask for the command to be repeated.
+// end returns the command's outcome. If the site cannot be told, it gives the command up once that is no longer renewed.
 func (n *notice) end(ctx context.Context, failure error) error {
-	if n.release != nil {
-		n.release()
-	}
-	if failure != nil && n.open == nil && !n.known {
-		failure = n.announceFailure(ctx, failure)
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
+	defer n.release()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWordLimit)
 	defer cancel()
-	if failure == nil {
-		partitions, names := n.files()
-		_ = n.client.SettleLoad(ctx, n.table, partitions, slices.Concat(n.found.roots, n.found.folders), names, n.began)
+	if failure == nil || errors.As(failure, new(noFiles)) {
+		_ = n.tell(ctx, api.LoadStage_LOADED) // the rows are in, and at worst a job asks for the command to be repeated
+		return failure
 	}
-	switch {
-	case n.open == nil:
-	case failure == nil, n.known && connect.CodeOf(failure) == connect.CodeInvalidArgument: // the site has noted what it lacks, if anything
-		_ = n.open.Abort(ctx)
-	default:
-		_ = n.open.Interrupt(ctx)
+	_ = n.tell(ctx, api.LoadStage_GAVE_UP) // the failure is the error to tell
+	return fmt.Errorf("%w\nIf table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` here.", failure, n.table)
+}
+
+// findings are by partition.
+type findings map[string]*api.FoundPartition
+
+func (f findings) add(s *source) *api.FoundPartition {
+	name := s.partition
+	if !validPartition(name) { // the site would refuse the notice, as it will the load
+		name = ""
 	}
-	return failure
+	if f[name] == nil {
+		f[name] = &api.FoundPartition{Name: name}
+	}
+	f[name].Folder = ledger.CommonFolder(f[name].Folder, strings.ToValidUTF8(s.path, "?"))
+	f[name].Files = append(f[name].Files, ledger.OwedName(s.partition, s.nameInPartition(), PathHash(s.real)))
+	return f[name]
+}
+
+// addUnsure stands for rows that no file accounts for, so that loading just the good files beside them makes up for nothing.
+func (f findings) addUnsure(path string, partitions []string) {
+	f.add(&source{path: path, real: path, partition: strings.Join(partitions, "/")}).Unsure = true
+}
+
+func (f findings) addSearch(found *finder) {
+	for _, s := range found.sources {
+		if p := f.add(s); p.Written == nil || s.info.ModTime().After(p.Written.AsTime()) {
+			p.Written = timestamppb.New(s.info.ModTime())
+		}
+	}
+	newest := map[string][]string{} // by folder, since one may have any number of strays
+	for _, t := range found.troubles {
+		switch info, err := os.Stat(t.path); {
+		case filepath.Base(t.path) == origin.Attempts:
+			for _, below := range attemptedIn(t.path) {
+				f.addUnsure(t.path, slices.Concat(t.partitions, below))
+			}
+		case err == nil && !info.IsDir(), err != nil && kernel.Loadable(t.path):
+			folder := filepath.Dir(t.path)
+			if _, known := newest[folder]; !known {
+				newest[folder] = newestBelow(folder, t.partitions, found.sources)
+			}
+			f.addUnsure(t.path, newest[folder])
+		default:
+			f.addUnsure(t.path, partitionsOf(t.path, t.partitions))
+		}
+	}
+}
+
+// validPartition is false for a name that no request can carry.
+func validPartition(name string) bool {
+	return len(name) <= ledger.LongestPartition && strings.ToValidUTF8(name, "") == name
+}
+
+// partitionsOf adds a path's own name to the partitions above it, unless it is known to be a file.
+func partitionsOf(path string, above []string) []string {
+	if info, err := os.Stat(path); IsPartition(filepath.Base(path)) && (err != nil || info.IsDir()) {
+		return append(slices.Clip(above), filepath.Base(path))
+	}
+	return above
+}
+
+// attemptedIn lists the partitions, below the folder of its output, that an unfinished job was writing.
+func attemptedIn(attempts string) (all [][]string) {
+	_ = fs.WalkDir(os.DirFS(attempts), ".", func(below string, entry fs.DirEntry, err error) error { // it is given no error to return
+		if err != nil || !entry.IsDir() && !IsHidden(entry.Name()) {
+			all = append(all, slices.DeleteFunc(strings.Split(filepath.Dir(below), "/"), func(name string) bool { return !IsPartition(name) }))
+		}
+		return nil
+	})
+	if len(all) == 0 {
+		return [][]string{nil}
+	}
+	return all
+}
+
+// newestBelow gives the partitions of a stray file, such as a README, in a folder that has some partitions above it. If
+// the folder has folders of dates, the file is in none of them, and is counted with the newest and not with all of history.
+func newestBelow(folder string, above []string, sources []*source) []string {
+	own := strings.Join(above, "/")
+	if _, dated := period.Parse(own); dated {
+		return above
+	}
+	newest, start := above, time.Time{}
+	for _, s := range sources {
+		if !strings.HasPrefix(s.path, folder+"/") {
+			continue
+		} else if s.partition == own {
+			return above
+		}
+		if p, dated := period.Parse(s.partition); dated && p.Start.After(start) {
+			newest, start = strings.Split(s.partition, "/"), p.Start
+		}
+	}
+	return newest
+}
+
+// rootsOf gives sorted paths or, if a record cannot hold them all, as after a shell's day=*/*.csv, folders above them.
+func rootsOf(paths []string) []string {
+	for len(paths) > ledger.MostRoots {
+		above := make([]string, len(paths))
+		for i, path := range paths {
+			above[i] = filepath.Dir(path)
+		}
+		paths = slices.Compact(slices.Sorted(slices.Values(above)))
+	}
+	return paths
+}
+
+// filledBy lists the folders that hold nothing but the paths and other such folders. To load the paths is to load those.
+func filledBy(paths []string) (folders []string) {
+	filled := map[string]bool{}
+	for len(paths) > 0 {
+		above := map[string]bool{}
+		for _, path := range paths {
+			filled[path], above[filepath.Dir(path)] = true, true
+		}
+		paths = nil
+		for folder := range above {
+			leftOut := func(entry fs.DirEntry) bool {
+				path := filepath.Join(folder, entry.Name())
+				return !filled[path] && (!IsHidden(entry.Name()) || origin.CheckFinished(path) != nil)
+			}
+			if entries, err := os.ReadDir(folder); err == nil && !filled[folder] && !slices.ContainsFunc(entries, leftOut) {
+				paths = append(paths, folder)
+			}
+		}
+		folders = append(folders, paths...)
+	}
+	return folders
+}
+
+func hashPaths(paths []string) (hashes []uint32) {
+	for _, path := range paths {
+		hashes = append(hashes, uint32(PathHash(path)))
+	}
+	return hashes
 }

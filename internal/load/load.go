@@ -94,7 +94,10 @@ type Progress struct {
 // convert, it does, as many at once as the pool has slots. What it has healed is in the result even with an error.
 func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (_ Progress, err error) {
 	var found finder
-	notice := &notice{client: c, table: spec.Table, found: &found, began: time.Now()}
+	notice, err := announce(ctx, c, spec, &found)
+	if err != nil {
+		return Progress{}, err
+	}
 	defer func() { err = notice.end(ctx, err) }()
 	sources, err := found.find(spec.Paths)
 	if err != nil {
@@ -105,10 +108,10 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 			return Progress{}, err
 		}
 	}
-	if err := notice.announceIfLarge(ctx); err != nil {
+	if err := notice.tell(ctx, api.LoadStage_FOUND); err != nil {
 		return Progress{}, err
 	}
-	cmd := &command{Spec: spec, roots: found.roots, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
+	cmd := &command{Spec: spec, announced: notice.command, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
 	if slices.ContainsFunc(cmd.receipts.read(), func(r receipt) bool { return r.Whole }) {
 		cmd.extent = textfile.Whole
 	}
@@ -122,7 +125,6 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 		return Progress{}, err
 	}
 	done, err := cmd.load(ctx, sources, Progress{Skipped: len(sources), Notes: found.notes()})
-	notice.known = cmd.heard
 	if err == nil {
 		cmd.receipts.settle(ctx, c)
 	}
@@ -133,14 +135,12 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 // A command is one call of Files, which may take several loads.
 type command struct {
 	Spec
-	client   *client.Client
-	pool     *kernel.Pool
-	crew     *crew
-	receipts *receiptBook
-	extent   textfile.Extent
-	roots    []uint32
-	// heard says that the site has begun or refused a load of the files, and so knows of any failure.
-	heard bool
+	client    *client.Client
+	pool      *kernel.Pool
+	crew      *crew
+	receipts  *receiptBook
+	extent    textfile.Extent
+	announced *api.LoadCommand
 }
 
 func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
@@ -211,14 +211,12 @@ type loader struct {
 
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
-	offer.Resumable, offer.Roots = l.receipts.resumable(), l.roots
+	offer.Resumable, offer.Command = l.receipts.resumable(), l.announced
 	if offer.Present, err = presentBeside(all); err != nil {
 		return err
 	}
 	l.open, err = l.client.BeginLoad(ctx, offer)
-	code := connect.CodeOf(err)
-	l.heard = l.heard || err == nil || code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition // a site that is leaving owes no rows
-	if code == connect.CodeInvalidArgument {
+	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)
 	} else if err != nil || l.open == nil {
 		return err

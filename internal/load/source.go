@@ -48,12 +48,21 @@ type finder struct {
 	tables  origin.TableGuard
 	hidden  []string // what was passed over, and may hold rows
 	sources []*source
-	// roots has a hash of each path that was given, and folders of each that was searched.
-	roots, folders []uint32
-	// The search goes on after a file of no known format, to find which partitions the load would have had.
-	unloadable error
-	unreadable []*source
+	// searched has the paths of the files and folders that were looked at.
+	searched []string
+	// The search goes on after an error, to find which partitions the load would have had. Err is the first.
+	err      error
+	troubles []trouble
 }
+
+// A trouble is a file or folder that could not be loaded or searched, and may hold rows.
+type trouble struct {
+	path       string
+	partitions []string
+}
+
+// noFiles is the error of a search that met with no trouble, and found nothing.
+type noFiles struct{ error }
 
 // A route is the first path that led to a file or a folder, and the partitions on it.
 type route struct {
@@ -69,22 +78,26 @@ func (f *finder) find(paths []string) ([]*source, error) {
 		if err != nil {
 			return nil, err
 		}
-		if f.roots = append(f.roots, uint32(PathHash(path))); hidesArgument(path, len(paths) == 1) {
-			err = f.passOver(path)
+		if hidesArgument(path, len(paths) == 1) {
+			f.visit(path, partitionsAbove(path), f.passOver(path))
 		} else {
-			err = f.add(path, partitionsAbove(path))
-		}
-		if err != nil {
-			return nil, cmp.Or(f.unloadable, err)
+			f.visit(path, partitionsAbove(path), f.add(path, partitionsAbove(path)))
 		}
 	}
-	if f.unloadable != nil {
-		return nil, f.unloadable
+	if f.err != nil {
+		return nil, f.err
 	}
 	if len(f.sources) == 0 {
-		return nil, errors.New(strings.Join(append([]string{"there are no files in " + strings.Join(paths, ", ")}, f.notes()...), "; "))
+		return nil, noFiles{errors.New(strings.Join(append([]string{"there are no files in " + strings.Join(paths, ", ")}, f.notes()...), "; "))}
 	}
 	return f.sources, nil
+}
+
+// visit notes how the search of a path went, given the partitions above it.
+func (f *finder) visit(path string, partitions []string, err error) {
+	if f.searched = append(f.searched, path); err != nil {
+		f.err, f.troubles = cmp.Or(f.err, err), append(f.troubles, trouble{path, partitions})
+	}
 }
 
 // hidesArgument treats a path of the command line as a search would, since a shell makes dir/* into all that begins with _
@@ -155,8 +168,7 @@ func (f *finder) add(path string, partitions []string) error {
 		return f.addFolder(path, partitions)
 	}
 	if !kernel.Loadable(path) {
-		f.unloadable, f.unreadable = cmp.Or(f.unloadable, Unloadable(path)), append(f.unreadable, &source{path: path, partition: strings.Join(partitions, "/")})
-		return nil
+		return Unloadable(path)
 	}
 	if !info.Mode().IsRegular() { // opening a pipe could hang, and a file is read more than once
 		return fmt.Errorf("%s is a pipe or a device; write its rows to a plain file, or move it away", path)
@@ -179,18 +191,15 @@ func (f *finder) refuseTables(isFolder bool, paths ...string) error {
 }
 
 func (f *finder) addFolder(path string, partitions []string) error {
-	f.folders = append(f.folders, uint32(PathHash(path)))
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if !IsHidden(entry.Name()) {
-			if err := f.add(filepath.Join(path, entry.Name()), partitions); err != nil {
-				return err
-			}
-		} else if err := f.passOver(filepath.Join(path, entry.Name())); err != nil {
-			return err
+		if below := filepath.Join(path, entry.Name()); IsHidden(entry.Name()) {
+			f.visit(below, partitions, f.passOver(below))
+		} else {
+			f.visit(below, partitions, f.add(below, partitions))
 		}
 	}
 	return nil

@@ -57,6 +57,8 @@ func TestAFullLedgerRefusesOnlyNewWorkAndRecovers(t *testing.T) {
 	c.Do("b", "policy", "--history", "1s")
 
 	labtest.Eventually(t, says(`ledger +ok`, "doctor"))
+	c.Must(says("but one has failed", "forgo", "t", "day=1")()) // the refused load is owed
+	c.Do("b", "forgo", "t")
 	c.Check(c.Submit("b", "SELECT sum(k) FROM t"))
 	labtest.Eventually(t, func() error {
 		for _, n := range c.Nodes("") {

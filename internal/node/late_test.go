@@ -76,30 +76,54 @@ func TestAJobWaitsForASiteThatIsDarkWhileOthersLoad(t *testing.T) {
 	}
 }
 
-func TestALoadThatFailsWhileItsSiteIsDarkIsRecordedOrSaysThatItIsNot(t *testing.T) {
+// failInTheDark has a load into a day give up at c, while c cannot reach the ledger. It returns what brings the other sites back.
+func failInTheDark(t *testing.T, c *labtest.Cluster, day string) (back func()) {
+	dir := filepath.Join(t.TempDir(), "t")
+	c.Must(os.MkdirAll(filepath.Join(dir, day), 0o700))
+	c.Must(os.WriteFile(filepath.Join(dir, day, "more.csv.gz"), []byte("not compressed"), 0o600))
+	backA, backB := c.Fault("pause: a"), c.Fault("pause: b")
+	if _, err := c.Braid(c.Context(), "c", "load", "t", dir, "--patience", "10s"); err == nil || strings.Contains(err.Error(), "could not be recorded") {
+		t.Fatalf("the load said: %v", err)
+	}
+	return func() { backA(); backB() }
+}
+
+func TestALoadThatFailsWhileItsSiteIsCutOffHoldsJobsAndSealsEvenAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))
 	c.Load("c", "t/"+today, thousandRows("c", today))
-	dir := filepath.Join(t.TempDir(), "t")
-	c.Must(os.MkdirAll(filepath.Join(dir, today), 0o700))
-	c.Must(os.WriteFile(filepath.Join(dir, today, "rows.csv.gz"), []byte("not compressed"), 0o600))
-	backA, backB := c.Fault("pause: a"), c.Fault("pause: b")
-	ctx, patient := c.Context(), make(chan error, 1)
-	go func() {
-		_, err := c.Braid(ctx, "c", "load", "t", dir, "--patience", "0")
-		patient <- err
-	}()
-	const unrecorded = "this failure could not be recorded"
-	if _, err := c.Braid(ctx, "c", "load", "t", dir, "--patience", "10s"); !strings.Contains(fmt.Sprint(err), unrecorded) {
-		t.Errorf("the load that gave up said: %v", err)
+	back := failInTheDark(t, c, today)
+	restart := c.Fault("kill: c")
+	back()
+	restart()
+	if _, err := c.Braid(c.Context(), "c", "seal", "t", today); !strings.Contains(fmt.Sprint(err), "--despite-failure") {
+		t.Errorf("the seal said: %v", err)
 	}
+	job := c.Submit("a", ofToday)
+	awaitHoldUp(t, c, "a", job, "site c gave up a load of "+today)
+	c.Do("c", "forgo", "t", today)
+	c.Check(job)
+}
 
-	backA()
-	backB()
-	if err := <-patient; err == nil || strings.Contains(err.Error(), unrecorded) {
-		t.Errorf("the load that waited said: %v", err)
+func TestAJobThatWasPinnedBeforeASiteCouldTellOfItsFailedLoadStartsAgainAndWaits(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	const earlier = "day=2024-02-29"
+	for _, day := range []string{earlier, yesterday, today} {
+		c.Load("c", "t/"+day, thousandRows("c", day))
 	}
-	awaitHoldUp(t, c, "a", c.Submit("a", ofToday), "site c", today)
+	back := failInTheDark(t, c, yesterday)
+	restart := c.Fault("kill: c")
+	back()
+	job, other := c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-03-01'"), c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-02-29'")
+	if job.State != api.State_RUNNING {
+		t.Fatalf("the job is %v, so this test shows nothing: %s", job.State, job.Reason)
+	}
+	restart()
+	awaitHoldUp(t, c, "a", job, "site c gave up a load of "+yesterday)
+	if c.Check(other); len(c.Wait(other).Warnings) > 0 {
+		t.Errorf("a job on another day was warned of %q", c.Wait(other).Warnings)
+	}
 }
 
 // beginLoad opens a load of one file without rows, and keeps it open.

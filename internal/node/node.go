@@ -25,6 +25,7 @@ import (
 	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/origin"
+	"braid/internal/outbox"
 	"braid/internal/pgwire"
 	"braid/internal/service"
 	"braid/internal/site"
@@ -75,7 +76,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	store.Serve(m, files)
-	mirror := lists.NewMirror(listFiles, book)
+	mirror, notices := lists.NewMirror(listFiles, book), outbox.Open(m, filepath.Join(c.Data, "outbox"))
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	for to, mbps := range c.LinkCaps {
 		worker.Carrier().Cap(to, mbps*1e6/8)
@@ -94,7 +95,7 @@ func Run(ctx context.Context, c Config) error {
 	web.Register(m, gate, surveyor)
 	service.Register(service.Config{
 		Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Gate: gate, Programs: c.Programs,
-		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
+		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Outbox: notices, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
 	})
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})
 	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}
@@ -103,7 +104,7 @@ func Run(ctx context.Context, c Config) error {
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return desk.Run(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
-	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, postgres.Serve, func(ctx context.Context) {
+	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, notices.Run, postgres.Serve, func(ctx context.Context) {
 		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, book.SettleJobs, mirror.Run, desk.Lead)
 	})
 	return running.Wait()

@@ -24,7 +24,7 @@ func TestEveryProcedureNeedsItsRole(t *testing.T) {
 	for role, procedures := range map[string][]string{
 		"read":   reading,
 		"submit": append([]string{"Submit", "Cancel", "Retry", "Drop"}, reading...),
-		"load":   {"AnnounceLoad", "SettleLoad", "Forgo", "BeginLoad", "PutSplit", "ReuseSplits", "Readers", "ReadFiles", "ListSplits", "CommitLoad", "RenewLoad", "AbortLoad", "Revert", "Seal", "Attach"},
+		"load":   {"AnnounceLoad", "Forgo", "BeginLoad", "PutSplit", "ReuseSplits", "Readers", "ReadFiles", "ListSplits", "CommitLoad", "RenewLoad", "AbortLoad", "Revert", "Seal", "Attach"},
 	} {
 		allowed[must(c.admin("a").SetUser(c.ctx, &api.User{Name: role, Roles: []string{role}}))] = procedures
 	}

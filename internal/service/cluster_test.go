@@ -30,6 +30,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/origin"
+	"braid/internal/outbox"
 	"braid/internal/piece"
 	"braid/internal/pki"
 	"braid/internal/service"
@@ -76,7 +77,7 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 		must(0, c.Authority.Save(dir))
 		desk := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))
 		store.Serve(m, c.stores[node])
-		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Desk: desk,
+		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Desk: desk, Outbox: outbox.Open(m, t.TempDir()),
 			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask})
 	}
 	return c

@@ -17,6 +17,7 @@ import (
 	"braid/internal/keep"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/outbox"
 	"braid/internal/permit"
 	"braid/internal/piece"
 	"braid/internal/splitlist"
@@ -34,7 +35,8 @@ const (
 func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
 	sources, err := parseAll(req.Sources, parseSource)
 	intent, badIntent := parseIntent(req)
-	if err := cmp.Or(s.checkSite(req.Site), s.checkTableName(ctx, req.Table), err, badIntent); err != nil {
+	run, badRun := parseRun(req.Table, req.Command)
+	if err := cmp.Or(s.checkSite(req.Site), s.checkTableName(ctx, req.Table), err, badIntent, badRun); err != nil {
 		return nil, err
 	}
 	if err := s.checkLedgerQuota(ctx); err != nil {
@@ -44,7 +46,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
-	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Roots: req.Roots, Lost: s.lostHere}
+	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere}
 	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err
@@ -65,28 +67,6 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	}, nil
 }
 
-// AnnounceLoad makes jobs wait for a load that cannot begin yet.
-func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
-	if err := cmp.Or(s.checkSite(req.Site), s.checkTableName(ctx, req.Table), s.checkLedgerQuota(ctx)); err != nil {
-		return nil, err
-	}
-	ctx, cancel := patiently(ctx)
-	defer cancel()
-	id, err := s.Ledger.Announce(ctx, req.Table, s.Mesh.Self(), req.Partitions, req.Roots, req.Names)
-	return &api.Load{Id: string(id), Table: req.Table, Site: req.Site}, err
-}
-
-// SettleLoad ends what earlier tries at a command have left.
-func (s *Service) SettleLoad(ctx context.Context, req *api.SettleLoadRequest) (*api.Done, error) {
-	if err := s.checkSite(req.Site); err != nil {
-		return nil, err
-	}
-	ctx, cancel := patiently(ctx)
-	defer cancel()
-	done := ledger.Command{Roots: req.Paths, Names: req.Names, Count: len(req.Names)}
-	return new(api.Done), s.Ledger.Settle(ctx, req.Table, s.site, done, req.Partitions, time.Now().Add(-req.Took.AsDuration()))
-}
-
 // Forgo lets jobs go on without the files of this site's failed loads.
 func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, error) {
 	if err := cmp.Or(s.checkSite(req.Site), cmp.Or(each(req.Partitions, checkPartition)...)); err != nil {
@@ -94,7 +74,10 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	err := s.Ledger.Forgo(ctx, req.Table, s.site, req.Partitions)
+	err := outbox.Flush(ctx, s.Mesh, s.site, req.Table)
+	if err == nil {
+		err = s.Ledger.Forgo(ctx, req.Table, s.site, req.Partitions)
+	}
 	auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions)
 	return new(api.Done), err
 }

@@ -24,6 +24,7 @@ import (
 	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/origin"
+	"braid/internal/outbox"
 	"braid/internal/piece"
 	"braid/internal/store"
 	"braid/internal/survey"
@@ -57,6 +58,8 @@ type Config struct {
 	Gate   *auth.Gate
 	Desk   *membership.Desk
 	Survey *survey.Surveyor
+	// Outbox keeps what loaders announce while the ledger is out of reach.
+	Outbox *outbox.Outbox
 	// BackUp writes a copy of the ledger.
 	BackUp func(context.Context, io.Writer) error
 	// Programs says whether this node runs users' programs.
@@ -91,11 +94,12 @@ func Register(config Config) {
 	s.outputs, _ = lru.New[ledger.JobID, *api.Relation](cachedOutputs)
 	s.readings, _ = lru.New[reading, time.Time](auditedReads)
 	s.reader = load.NewReader(s.Mesh, s.Store, s.Pool, s.Places)
+	s.Outbox.Serve(s.recordNotice)
 	mesh.Serve(s.Mesh, readFilesMethod, s.readFilesHere)
 	for procedure, role := range roles {
 		limit := maxRequest
 		switch {
-		case procedure == api.BraidBeginLoadProcedure:
+		case procedure == api.BraidBeginLoadProcedure, procedure == api.BraidAnnounceLoadProcedure:
 			limit = maxLoadRequest
 		case procedure == api.BraidListSplitsProcedure, procedure == api.BraidCommitLoadProcedure, procedure == api.BraidReadFilesProcedure:
 			limit = maxPageRequest
@@ -126,7 +130,6 @@ var roles = map[string]auth.Role{
 	api.BraidRetryProcedure:        auth.Submit,
 	api.BraidDropProcedure:         auth.Submit, // of a table: Administer
 	api.BraidAnnounceLoadProcedure: auth.Load,
-	api.BraidSettleLoadProcedure:   auth.Load,
 	api.BraidForgoProcedure:        auth.Load,
 	api.BraidBeginLoadProcedure:    auth.Load,
 	api.BraidPutSplitProcedure:     auth.Load,

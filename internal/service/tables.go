@@ -11,6 +11,7 @@ import (
 	"braid/api"
 	"braid/internal/auth"
 	"braid/internal/ledger"
+	"braid/internal/outbox"
 	"braid/internal/piece"
 )
 
@@ -112,6 +113,9 @@ func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, er
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
+	if err := outbox.Flush(ctx, s.Mesh, s.site, req.Table); err != nil {
+		return nil, err
+	}
 	seal := s.Ledger.Seal
 	if req.DespiteFailure {
 		seal = s.Ledger.SealDespiteFailure
@@ -119,7 +123,7 @@ func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, er
 	return new(api.Done), seal(ctx, req.Table, ledger.Seal{Site: s.site, Partition: req.Partition})
 }
 
-const maxPartition = 1 << 10
+const maxPartition = ledger.LongestPartition
 
 func checkPartition(partition string) error {
 	for term := range strings.SplitSeq(partition, "/") {

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"braid/internal/lab/labtest"
+)
+
+// A seal is refused just while its partition is owed, and so shows what the ledger has, whichever jobs wait for that.
+func TestAFailedLoadOwesThePartitionsOfItsNewFilesAndNoOthers(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	for name, story := range failedLoads {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(operator{c, t, t.TempDir()})
+		})
+	}
+}
+
+const secondDay = "day=2024-03-02"
+
+func (o operator) owes(table, partition string) {
+	o.t.Helper()
+	o.says("seal "+table+" "+partition, "--despite-failure")
+}
+
+func (o operator) seals(table, partition string) {
+	o.t.Helper()
+	o.says("seal "+table+" "+partition, "^sealed")
+}
+
+// spoiled is the story of a nightly load of a whole folder, in which something is wrong with the second day.
+func spoiled(table, failure string, spoil func(o operator, day string) (debris string)) func(operator) {
+	return func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1), "in/"+secondDay+"/a.csv", numbers(2, 2))
+		o.says("load "+table+" ./in", "^loaded 2 rows")
+		debris := spoil(o, "in/"+secondDay)
+		o.says("load "+table+" ./in", "(?s)"+failure+".*`braid forgo "+table+"`")
+		o.seals(table, firstDay)
+		o.owes(table, secondDay)
+		o.Must(os.RemoveAll(o.dir + "/" + debris))
+		o.says("load "+table+" ./in", "^nothing to load")
+		o.seals(table, secondDay)
+	}
+}
+
+var failedLoads = map[string]func(o operator){
+	"a crashed Spark job": spoiled("crashed", "has crashed", func(o operator, day string) string {
+		o.write(day+"/_temporary/0/task/part-1.csv", numbers(3, 3))
+		return day + "/_temporary"
+	}),
+	"a crashed Spark job that wrote partitions": spoiled("above", "has crashed", func(o operator, _ string) string {
+		o.write("in/_temporary/0/task/"+secondDay+"/part-1.csv", numbers(3, 3))
+		return "in/_temporary"
+	}),
+	"a dangling link": spoiled("dangling", "there is no file", func(o operator, day string) string {
+		o.Must(os.Symlink("gone.csv", o.dir+"/"+day+"/0.csv"))
+		return day + "/0.csv"
+	}),
+	"a pipe": spoiled("piped", "is a pipe", func(o operator, day string) string {
+		o.Must(syscall.Mkfifo(o.dir+"/"+day+"/0.csv", 0o600))
+		return day + "/0.csv"
+	}),
+	"a truncated file": spoiled("truncated", "b.csv.gz", func(o operator, day string) string {
+		o.write(day+"/b.csv.gz", "\x1f\x8b\x08")
+		return day + "/b.csv.gz"
+	}),
+	"a folder that is not mounted": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1))
+		o.says("load unmounted ./in", "^loaded 1 row")
+		o.says("load unmounted ./other/"+secondDay, "there is no file")
+		o.owes("unmounted", secondDay)
+		o.says("load unmounted ./other", "there is no file")
+		o.owes("unmounted", firstDay)
+		o.says("forgo unmounted", "^jobs no longer wait")
+		o.Must(os.Mkdir(o.dir+"/other", 0o700))
+		o.says("load unmounted ./other", "there are no files")
+		o.seals("unmounted", firstDay)
+	},
+	"a straggler in a sealed day": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1), "in/"+secondDay+"/a.csv", numbers(2, 2))
+		o.says("load straggling ./in", "^loaded 2 rows")
+		o.seals("straggling", firstDay)
+		o.write("in/"+firstDay+"/b.csv", numbers(3, 3), "in/"+secondDay+"/b.csv", numbers(4, 4))
+		o.says("load straggling ./in", "has sealed")
+		o.owes("straggling", secondDay)
+		o.says("load straggling ./in/"+secondDay, "^loaded 1 row")
+		o.seals("straggling", secondDay)
+	},
+	"a refusal in a partition without a date": func(o operator) {
+		o.says("declare batches --sites c --seal-by batch", "")
+		o.write("batch=7/a.csv", numbers(1, 1))
+		o.says("load batches ./batch=7", "^loaded 1 row")
+		o.write("batch=7/a.csv", numbers(2, 2))
+		o.says("load batches ./batch=7", "has the path, but not the bytes")
+		o.owes("batches", "batch=7")
+	},
+	"the good files of many that were named": func(o operator) {
+		for _, table := range []string{"named", "listed", "globbed"} { // a sample of the paths would miss the bad one in most
+			good, bad := "load "+table, table+"/"+firstDay+"/bad.csv"
+			for depot := range 40 {
+				path := fmt.Sprintf("%s/%s/%d.csv", table, firstDay, depot)
+				o.write(path, numbers(depot, depot))
+				good += " ./" + path
+			}
+			o.write(bad, badRow)
+			o.says(good+" ./"+bad, "line 2")
+			more := table + "/" + firstDay + "/more.csv"
+			o.write(more, numbers(100, 100))
+			o.says(good+" ./"+more, "^loaded 41 rows")
+			o.owes(table, firstDay)
+			o.write(bad, numbers(200, 200))
+			o.says(good+" ./"+more+" ./"+bad, "^loaded 1 row")
+			o.seals(table, firstDay)
+		}
+	},
+	"a day that is rotated away before the repeat": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", badRow, "in/"+secondDay+"/a.csv", numbers(2, 2))
+		o.says("load rotated ./in", "line 2")
+		o.Must(os.RemoveAll(o.dir + "/in/" + firstDay))
+		o.says("load rotated ./in", "^loaded 1 row")
+		o.owes("rotated", firstDay)
+		o.seals("rotated", secondDay)
+	},
+}

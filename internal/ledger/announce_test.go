@@ -1,0 +1,114 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// owed lists the partitions of a site's failed loads of table t.
+func (f fixture) owed(site piece.Site) (partitions []string) {
+	for _, s := range ok(f.Table(f.ctx, "t")).Failures(site) {
+		partitions = append(partitions, s.Partitions...)
+	}
+	return slices.Sorted(slices.Values(partitions))
+}
+
+// A command is a run of a loader at site a, which was given one folder.
+type command struct {
+	fixture
+	notice ledger.Notice
+}
+
+func (f fixture) command(folder uint32) command {
+	run := ledger.Run{Announcement: f.NewRun(f.ctx, "t"), Roots: []uint32{folder}, Arguments: folder}
+	return command{f, ledger.Notice{Run: run, Table: "t", Loader: "a/0", Began: time.Now(), Searched: run.Roots}}
+}
+
+// tell says that the command has reached a stage, and has found a new file in each of some partitions.
+func (c command) tell(stage ledger.Stage, partitions ...string) {
+	c.notice.Stage = stage
+	for _, name := range partitions {
+		c.notice.Found = append(c.notice.Found, ledger.Finding{Partition: name, Files: []uint32{ledger.OwedName(name, uint64(c.notice.Arguments), 1)}})
+	}
+	ok(0, c.Announce(c.ctx, c.notice))
+}
+
+func TestALoaderThatIsKilledWhileItSearchesOwesEveryPartition(t *testing.T) {
+	f := setUp(t)
+	const day = "day=2027-01-04"
+	f.load("t", "a", file{"x", day})
+	seal := func() error { return f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}) }
+	killed := f.command(1)
+	killed.tell(ledger.Searching, "")
+	f.is(seal(), ledger.ErrLoading)
+	ok(0, f.InterruptLoad(f.ctx, killed.notice.Announcement))
+	f.is(seal(), ledger.ErrInvalid)
+
+	f.command(2).tell(ledger.Loaded, day)
+	f.is(seal(), ledger.ErrInvalid)
+	f.command(1).tell(ledger.Loaded, day)
+	f.is(seal(), nil)
+}
+
+func TestNoticesMayComeLateTwiceAndOutOfOrder(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	open := func() (partitions []string) {
+		for _, load := range ok(f.Table(f.ctx, "t")).Loading {
+			partitions = append(partitions, fmt.Sprintf("%q", load.Partitions[0].Name))
+		}
+		return partitions
+	}
+	c := f.command(1)
+	c.tell(ledger.Found, "day=2")
+	c.tell(ledger.Searching, "")
+	f.same(open(), []string{`"day=2"`})
+	c.tell(ledger.GaveUp, "day=2")
+	c.tell(ledger.Found, "day=2")
+	f.same([][]string{open(), f.owed("a")}, [][]string{nil, {"day=2"}})
+
+	ok(0, f.Forgo(f.ctx, "t", "a", nil))
+	c.tell(ledger.GaveUp, "day=2") // from a node that was down
+	f.same(len(f.owed("a")), 0)
+}
+
+func TestASuccessMakesGoodOnlyTheFailuresThatBeganBeforeIt(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	slow, next := f.command(1), f.command(1)
+	next.tell(ledger.GaveUp, "day=2", "day=3")
+	slow.tell(ledger.Loaded, "day=2", "day=3")
+	f.same(f.owed("a"), []string{"day=2", "day=3"})
+	f.command(1).tell(ledger.Loaded, "day=3")
+	f.same(f.owed("a"), []string{"day=2"})
+}
+
+func TestFailuresTakeLittleRoomAndForgetNoPartition(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	var all []string
+	for folder := range uint32(50) {
+		var hours []string
+		for hour := range 2000 {
+			at := time.Date(1990+int(folder)/2, time.Month(1+6*(folder%2)), 1, hour, 0, 0, 0, time.UTC)
+			hours = append(hours, at.Format("year=2006/month=01/day=02/hour=15"))
+		}
+		all = append(all, hours[0], hours[1000], hours[len(hours)-1])
+		f.command(1+folder).tell(ledger.GaveUp, hours...)
+	}
+	owed := f.owed("a")
+	if size := len(strings.Join(owed, "")); size > 24<<10 {
+		t.Errorf("the names take %d bytes", size)
+	}
+	for _, hour := range all {
+		if !slices.ContainsFunc(owed, func(name string) bool { return strings.HasPrefix(hour, name) }) {
+			t.Errorf("%s is not owed", hour)
+		}
+	}
+}

@@ -1,0 +1,293 @@
+// Package outbox keeps loaders' notices on a site's own disks while the ledger is out of reach.
+//
+// A site that is cut off can still take a loader's command, and that command can fail. Its files are owed all the same.
+// So the node that is told of it syncs the notice on three nodes, like a split, and each of those writes it to the
+// ledger as soon as it can. The ledger takes a notice any number of times, in any order.
+//
+// Whoever is about to rely on a site owing nothing, as a job or a seal does, calls Flush first.
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+const (
+	keepMethod, listMethod, siteMethod = "outbox.Keep", "outbox.List", "outbox.Site"
+
+	copies = 3
+	// callLimit is ample for a node of the same site. One that takes longer is paused, or its disk hangs.
+	callLimit = 4 * time.Second
+	// recordLimit allows for a notice of half a million files, which is compared with the table's.
+	recordLimit = time.Minute
+	retryEvery  = 250 * time.Millisecond
+	// restartWithin is how long nodes that may have all the copies of a notice are waited for, as after a power cut.
+	restartWithin = 30 * time.Second
+	// mostLetters is a week of hourly loads of ten tables. It keeps a loader in a loop from filling the node's disk.
+	mostLetters = 5000
+)
+
+// A Letter is a notice, with the user who sent it.
+type Letter struct {
+	ledger.Notice
+	User          string
+	Administrator bool
+}
+
+// fileName sorts a command's letters by stage.
+func (l Letter) fileName() string { return fmt.Sprintf("%s.%d", l.Announcement, l.Stage) }
+
+// A Refusal says that the ledger will never take a letter.
+type Refusal struct{ Err error }
+
+func (r Refusal) Error() string { return r.Err.Error() }
+
+// An Outbox is one node's.
+type Outbox struct {
+	mesh   *mesh.Mesh
+	dir    string
+	record func(context.Context, Letter) error
+
+	mu      sync.Mutex
+	letters map[string]Letter // by fileName
+
+	// One survey of the site's nodes runs at a time, and answers all who asked before it began.
+	surveying sync.Mutex
+	surveyed  time.Time
+	survey    []string
+	surveyErr error
+}
+
+// Open reads the letters that an earlier run of the node has left in a folder.
+func Open(m *mesh.Mesh, dir string) *Outbox {
+	o := &Outbox{mesh: m, dir: dir, letters: map[string]Letter{}}
+	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
+	for _, path := range paths {
+		if letter, err := read(path); err != nil {
+			slog.Warn("a loader's notice is damaged, and is left to its other copies", "path", path, "err", err)
+		} else {
+			o.letters[letter.fileName()] = letter
+		}
+	}
+	return o
+}
+
+func checksum(body []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) }
+
+func read(path string) (letter Letter, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return letter, err
+	}
+	sum, body, _ := strings.Cut(string(content), "\n")
+	if sum != checksum([]byte(body)) {
+		return letter, errors.New("it fails its checksum")
+	}
+	return letter, mesh.Codec{}.Unmarshal([]byte(body), &letter)
+}
+
+// Serve answers other nodes, and says how a letter is written to the ledger. It must come before Run.
+func (o *Outbox) Serve(record func(context.Context, Letter) error) {
+	o.record = record
+	mesh.Serve(o.mesh, keepMethod, func(ctx context.Context, letter *Letter) (*bool, error) {
+		if site := o.mesh.Self().Site(); mesh.Caller(ctx).Site() != site || letter.Loader.Site() != site || !ledger.IsRunOf(letter.Announcement, letter.Table) {
+			return nil, fmt.Errorf("that is no notice of a load at site %s", site)
+		}
+		return new(true), o.store(*letter)
+	})
+	mesh.Serve(o.mesh, listMethod, func(context.Context, *bool) (*[]string, error) { return new(o.tables()), nil })
+	mesh.Serve(o.mesh, siteMethod, func(context.Context, *bool) (*[]string, error) {
+		tables, err := o.siteTables()
+		return &tables, err
+	})
+}
+
+// Keep syncs a letter on three of the site's nodes, or on as many as can take it.
+func (o *Outbox) Keep(ctx context.Context, letter Letter) error {
+	letter.Delayed = true
+	others := slices.DeleteFunc(o.mesh.Live(), func(node piece.Node) bool { return node == o.mesh.Self() })
+	kept, failure := 0, error(nil)
+	for _, node := range append([]piece.Node{o.mesh.Self()}, others...) {
+		if _, err := call[Letter, bool](ctx, o.mesh, node, keepMethod, &letter); err != nil {
+			failure = err
+		} else if kept++; kept == copies {
+			break
+		}
+	}
+	if kept == 0 {
+		return fmt.Errorf("the ledger is out of reach, and no node can note the load meanwhile: %w", failure)
+	}
+	return nil
+}
+
+func call[Req, Res any](ctx context.Context, m *mesh.Mesh, node piece.Node, method string, req *Req) (*Res, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	ctx, stop := m.WhileAlive(ctx, node)
+	defer stop()
+	return mesh.Call[Req, Res](ctx, m, node, method, req)
+}
+
+func (o *Outbox) store(letter Letter) error {
+	body, err := mesh.Codec{}.Marshal(letter)
+	if err != nil {
+		return err
+	}
+	if len(o.waiting()) >= mostLetters {
+		return fmt.Errorf("%s already keeps too many notices of loads; bring the ledger back in reach", o.mesh.Self())
+	}
+	if err := pki.WriteSecret(filepath.Join(o.dir, letter.fileName()), append([]byte(checksum(body)+"\n"), body...)); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.letters[letter.fileName()] = letter
+	return nil
+}
+
+// waiting lists the letters, the latest stages first, so that a command which has ended never shows as open.
+func (o *Outbox) waiting() []Letter {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.SortedFunc(maps.Values(o.letters), func(a, b Letter) int {
+		if ended := a.Stage >= ledger.GaveUp && b.Stage >= ledger.GaveUp; ended { // a success makes good only what is recorded before it
+			return a.Began.Compare(b.Began)
+		}
+		return int(b.Stage - a.Stage)
+	})
+}
+
+func (o *Outbox) tables() (tables []string) {
+	for _, letter := range o.waiting() {
+		tables = append(tables, strings.ToLower(letter.Table))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(tables)))
+}
+
+// Run writes the letters to the ledger whenever it can, until the context ends.
+func (o *Outbox) Run(ctx context.Context) {
+	for pause(ctx) {
+		for _, letter := range o.waiting() {
+			if err := o.deliver(ctx, letter); err != nil {
+				slog.Debug("a loader's notice is still kept", "table", letter.Table, "err", err)
+				if errors.Is(err, ledger.ErrUnavailable) {
+					break
+				}
+			}
+		}
+	}
+}
+
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryEvery):
+	}
+	return ctx.Err() == nil
+}
+
+func (o *Outbox) deliver(ctx context.Context, letter Letter) error {
+	ctx, cancel := context.WithTimeout(ctx, recordLimit)
+	defer cancel()
+	if err := o.record(ctx, letter); errors.As(err, new(Refusal)) {
+		slog.Warn("a loader's notice is refused", "table", letter.Table, "user", letter.User, "err", err)
+	} else if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	delete(o.letters, letter.fileName())
+	o.mu.Unlock()
+	return os.Remove(filepath.Join(o.dir, letter.fileName())) // or else it is delivered again after a restart, to no effect
+}
+
+// siteTables lists the tables for which any live node of the site keeps a letter.
+func (o *Outbox) siteTables() ([]string, error) {
+	asked := time.Now()
+	o.surveying.Lock()
+	defer o.surveying.Unlock()
+	if !o.surveyed.After(asked) {
+		o.surveyed = time.Now()
+		o.survey, o.surveyErr = o.askNodes()
+	}
+	return o.survey, o.surveyErr
+}
+
+// askNodes can do without the answers of fewer nodes than a letter has copies.
+func (o *Outbox) askNodes() ([]string, error) {
+	var mu sync.Mutex
+	var asking errgroup.Group
+	tables, silent, live := o.tables(), 0, o.mesh.Live()
+	for _, node := range slices.DeleteFunc(live, func(node piece.Node) bool { return node == o.mesh.Self() }) {
+		asking.Go(func() error {
+			theirs, err := call[bool, []string](context.Background(), o.mesh, node, listMethod, new(true))
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silent++
+				return err
+			}
+			tables = append(tables, *theirs...)
+			return nil
+		})
+	}
+	_ = asking.Wait() // they are counted
+	for _, away := range o.mesh.Away() {
+		if away < restartWithin {
+			silent++
+		}
+	}
+	if silent >= copies {
+		return nil, fmt.Errorf("%d of its nodes have just stopped answering", silent)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(tables))), nil
+}
+
+// Flush returns once the ledger has all that a site's loaders had said of some tables when it was called. It asks again until the context ends.
+func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
+	for {
+		err := ask(ctx, m, site, tables)
+		if err == nil {
+			return nil
+		}
+		if !pause(ctx) {
+			return fmt.Errorf("ask site %s for the loads that it has not recorded: %w", site, err)
+		}
+	}
+}
+
+func ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables []string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*callLimit)
+	defer cancel()
+	node := m.Self()
+	if site != node.Site() {
+		var found bool
+		if node, found = m.Lead(site); !found || !m.Reachable(site) {
+			return mesh.ErrUnreachable
+		}
+	}
+	kept, err := mesh.Call[bool, []string](ctx, m, node, siteMethod, new(true))
+	if err != nil {
+		return errors.New(err.Error()) // its code is not the caller's
+	}
+	if i := slices.IndexFunc(tables, func(table string) bool { return slices.Contains(*kept, strings.ToLower(table)) }); i >= 0 {
+		return fmt.Errorf("it has yet to reach the ledger with a load of table %s", tables[i])
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/ledger"
+	"braid/internal/outbox"
+	"braid/internal/piece"
+)
+
+// announcePatience is how long a notice waits for the ledger before the site keeps it. That loses nothing, so it can be short.
+const announcePatience = 3 * time.Second
+
+// AnnounceLoad records how far a loader's command has come. Neither a full ledger nor a drain refuses that: the
+// record is small, and those are just when a load fails and jobs must hear of it.
+func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
+	run, badRun := parseRun(req.Table, req.Command)
+	found, badFinding := parseAll(req.Found, parseFinding)
+	if err := cmp.Or(s.checkSite(req.Site), checkName("table", req.Table), badRun, badFinding); err != nil {
+		return nil, err
+	}
+	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
+		return nil, invalid("%d is no stage of a load", req.Stage)
+	}
+	briefly, cancel := context.WithTimeout(ctx, announcePatience)
+	defer cancel()
+	if run.Announcement == "" {
+		return &api.Load{Id: string(s.Ledger.NewRun(briefly, req.Table)), Table: req.Table, Site: req.Site}, nil
+	}
+	user := auth.From(ctx)
+	letter := outbox.Letter{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{
+		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: ledger.Stage(req.Stage),
+		Began: time.Now().UTC().Add(-max(0, req.Took.AsDuration())), Found: found, Searched: req.Searched,
+	}}
+	err := s.recordNotice(briefly, letter)
+	if err != nil && !errors.As(err, new(outbox.Refusal)) {
+		err = s.Outbox.Keep(context.WithoutCancel(ctx), letter)
+	}
+	if refusal, refused := errors.AsType[outbox.Refusal](err); refused {
+		err = refusal.Err
+	}
+	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site}, err
+}
+
+// recordNotice checks the table's name for the user who sent a notice, however long ago, since an announcement takes the name.
+func (s *Service) recordNotice(ctx context.Context, letter outbox.Letter) error {
+	user := auth.User{Name: letter.User}
+	if letter.Administrator {
+		user.Roles = []auth.Role{auth.Administer}
+	}
+	err := s.checkTableName(auth.With(ctx, user), letter.Table)
+	if err == nil {
+		err = s.Ledger.Announce(ctx, letter.Notice)
+	}
+	if err != nil && connect.CodeOf(coded(err)) != connect.CodeUnavailable {
+		return outbox.Refusal{Err: err}
+	}
+	return err
+}
+
+func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
+	run := ledger.Run{Announcement: piece.Owner(command.GetId()), Roots: command.GetRoots(), Arguments: command.GetArguments()}
+	if len(run.Roots) > ledger.MostRoots || run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
+		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table, and at most %d roots", ledger.MostRoots)
+	}
+	return run, nil
+}
+
+func parseFinding(f *api.FoundPartition) (ledger.Finding, error) {
+	return ledger.Finding{Partition: f.Name, Folder: f.Folder, Files: f.Files, Written: f.Written.AsTime(), Unsure: f.Unsure}, checkPartition(f.Name)
+}
