@@ -106,6 +106,7 @@ func (s *scope) writeLines(path, query string) (lines *os.File, size int64, err 
 func readLines(lines io.Reader, file *lane.Writer) error {
 	block, scanner := lane.NewBlock([]lane.Kind{lane.Flag, lane.Bytes, lane.Flag, lane.Bytes}), bufio.NewScanner(lines)
 	scanner.Buffer(make([]byte, 64<<10), maxLine)
+	scanner.Split(splitLines)
 	for scanner.Scan() {
 		if !utf8.Valid(scanner.Bytes()) {
 			return &confine.Failure{Reason: fmt.Sprintf("wrote a line that is not UTF-8: %.60q", scanner.Bytes())}
@@ -124,6 +125,16 @@ func readLines(lines io.Reader, file *lane.Writer) error {
 		return &confine.Failure{Reason: fmt.Sprintf("wrote a line of more than %d MiB", maxLine>>20)}
 	}
 	return errors.Join(scanner.Err(), file.Write(0, block, lane.Quick), file.Close())
+}
+
+// splitLines is bufio.ScanLines, except that it keeps a carriage return at the end of a line.
+func splitLines(data []byte, atEnd bool) (advance int, line []byte, err error) {
+	if i := bytes.IndexByte(data, '\n'); i >= 0 {
+		return i + 1, data[:i], nil
+	} else if atEnd && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return 0, nil, nil
 }
 
 // throughCombiner refuses new keys, which might belong to another group.

@@ -12,7 +12,9 @@ import (
 	"braid/internal/sqltext"
 )
 
-const partOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, WRITE_BLOOM_FILTER false"
+// partOptions asks for version 1, which every reader takes. Under version 2 DuckDB writes the differences
+// between far-apart 32-bit integers in a form that Arrow rejects.
+const partOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v1, WRITE_BLOOM_FILTER false"
 
 // inexact finds, outside quotes, the types that Parquet would round.
 var inexact = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(U?HUGEINT|INTERVAL|TIME WITH TIME ZONE|TIMESTAMPTZ_NS)($|[,)\[])`)

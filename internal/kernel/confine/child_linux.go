@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +26,7 @@ const (
 
 var (
 	software = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
-	devices  = []string{"/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"}
+	devices  = []string{"/dev/null", "/dev/random", "/dev/urandom"}
 	// The job's own files come first, or one that is called sum or join would never run.
 	// A fixed hash seed keeps Python's sets in one order from run to run.
 	environment = []string{"PATH=" + workDir + ":/usr/local/bin:/usr/bin:/bin", "HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2"}
@@ -65,20 +66,27 @@ func become(control *os.File, asNobody bool) error {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
-	// The exit keeps the shell as the first process, which signals treat specially.
+	// Only now is the command parsed, so that a hostile one meets the limits.
+	shell, command := []string{"/bin/sh", "-c"}, b.Command
 	if exists("/bin/bash") { // the options make it treat braces and echo as sh does
-		return unix.Exec("/bin/bash", []string{"bash", "--norc", "+B", "-O", "xpg_echo", "-c", b.Command + exitAsPipeline}, environment)
+		var err error
+		if command, err = withJudges(command); err != nil {
+			fmt.Fprintf(os.Stderr, "the command line cannot be parsed: %v; correct it, or put it in a script\n", err)
+			os.Exit(2) // as a shell does
+		}
+		shell = []string{"/bin/bash", "--norc", "+B", "-O", "xpg_echo", "-c"}
 	}
-	return unix.Exec("/bin/sh", []string{"sh", "-c", b.Command + "\nexit $?"}, environment)
+	return unix.Exec("/bin/sh", slices.Concat([]string{"sh", "-c", keeper, "sh"}, shell, []string{command}), environment)
 }
 
-// exitAsPipeline fails if any command of the last pipeline did, since those after it have then missed
-// rows. Unlike pipefail, it lets pass one that SIGPIPE ended because the next, such as head, had read enough.
-const exitAsPipeline = `
-set -- $? "${PIPESTATUS[@]}"
-[ $1 = 0 ] && [ ${!#} = 0 ] || exit $1 # the statuses may be those of an if's condition
-while shift && [ $# -gt 1 ]; do [ $1 = 0 ] || [ $1 = 141 ] || exit $1; done
-exit 0`
+// keeper is the first process of the namespace, whose end kills all the others. It runs its arguments, and then stays until
+// the node has read the standard output to its end, so that a process which outlives the shell loses no lines.
+var keeper = fmt.Sprintf(`"$@" %[1]d<&-
+status=$?
+exec >&-
+read -r nothing <&%[1]d
+[ ! -s %[2]s ] || read -r status < %[2]s
+exit $status`, releaseFD, verdictFile)
 
 func (b *Box) buildRoot() error {
 	const root = staging + inner
@@ -96,6 +104,8 @@ func (b *Box) buildRoot() error {
 	for _, path := range append(software, devices...) {
 		err = errors.Join(err, show(path, root+path))
 	}
+	// It reads as /dev/zero does, whose shared mappings would be memory that nobody can weigh.
+	err = errors.Join(err, show("/dev/full", root+"/dev/zero"))
 	for name, target := range map[string]string{"fd": "", "stdin": "/0", "stdout": "/1", "stderr": "/2"} {
 		err = errors.Join(err, os.Symlink("/proc/self/fd"+target, root+"/dev/"+name))
 	}

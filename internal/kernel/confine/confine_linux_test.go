@@ -56,6 +56,42 @@ func TestCommandRunsAsItsWriterMeantIt(t *testing.T) {
 	}
 }
 
+func TestFailureInAnyPipelineFailsTheCommand(t *testing.T) {
+	for _, shape := range []string{
+		"@ | sort > f && cat f", "@ | sort > f; cat f", "(@ | sort)", "{ @ | sort; echo end; } | cat", "cat | @ > f; cat f", "@ | sort; exit 0",
+		"@ | sort > f || exit 1", "if @ | sort > f; then cat f; fi", "echo \"$(@ | sort)\"", "echo `@ | sort`", "f() { @ | sort; }; f; :",
+		"for i in 1 2; do @ | sort; done; :", "@ | sort &", "@ & cat & wait", "tee >(@)", "cat <(@)", "@ <<E |& sort\nline\nE\n:", "set -e; cat <(@; :)",
+	} {
+		_, err := run(t, Box{Command: strings.ReplaceAll(shape, "@", "sh -c 'cat; exit 3'")})
+		if _, own := errors.AsType[*Failure](err); !own || !strings.Contains(err.Error(), "exit status 3") {
+			t.Errorf("%s: got %v", shape, err)
+		}
+	}
+}
+
+func TestShellKeepsItsMeaningAroundPipelines(t *testing.T) {
+	for command, want := range map[string]string{
+		"yes | head -1 > f && cat f":                               "y\n",
+		"head -1 <(yes)":                                           "y\n",
+		"echo a | grep b || echo none":                             "none\n",
+		"echo a | grep -q b && echo found; echo $?":                "1\n",
+		"! echo a | grep b":                                        "",
+		"has() { echo a | grep -q $1; }; has b || echo none":       "none\n",
+		"grep nothing /dev/null; echo on":                          "on\n",
+		"yes | head -1 > /dev/null; echo ${PIPESTATUS[@]}":         "141 0\n",
+		"sort <<E | uniq # twice\nb\n\ta\nb\nE\necho 'x  y' | cat": "\ta\nb\nx  y\n",
+		"sleep 1000 & kill $!; echo stopped":                       "stopped\n",
+		"sleep 1000 > /dev/null & echo left":                       "left\n",
+		"echo a | tee >(sleep 0.3; tr a b)":                        "a\nb\n",
+		"(sleep 0.3; echo late) &":                                 "late\n",
+		"exec sh -c '(sleep 0.3; echo late) &'":                    "late\n",
+	} {
+		if out, err := run(t, Box{Command: command, Patience: time.Minute}); out != want || err != nil {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+}
+
 func TestCommandCannotReachOut(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -72,6 +108,20 @@ func TestCommandCannotReachOut(t *testing.T) {
 	} {
 		if out, err := run(t, Box{Command: "if " + attempt + "; then echo reached; else echo refused; fi", Hidden: []string{"/usr/share"}}); out != "refused\n" {
 			t.Errorf("%s: got %q, %v", attempt, out, err)
+		}
+	}
+}
+
+func TestCommandCannotHideItsMemory(t *testing.T) {
+	// Shared memory stays when its pages leave the resident set, or when all but one of them is unmapped.
+	forget, unmap := fmt.Sprint(unix.SYS_MADVISE, ", $at, $size, ", unix.MADV_DONTNEED), fmt.Sprint(unix.SYS_MUNMAP, ", $at, $size - 4096")
+	anonymous, ofZero := fmt.Sprint(unix.MAP_SHARED|unix.MAP_ANONYMOUS, ", -1"), fmt.Sprint(unix.MAP_SHARED, ", fileno(ZERO)")
+	for _, way := range [][2]string{{anonymous, forget}, {anonymous, unmap}, {ofZero, forget}} {
+		script := fmt.Sprintf(`$size = 1 << 20; open ZERO, "+<", "/dev/zero"; for (1..300) {
+			$at = syscall(%d, 0, $size, 3, %s, 0); $at != -1 or die "no memory: $!";
+			syscall(%d, fileno(ZERO), $at, $size); syscall(%s) } sleep 1`, unix.SYS_MMAP, way[0], unix.SYS_READ, way[1])
+		if _, err := run(t, Box{Command: "perl -e '" + script + "'"}); err == nil || !strings.Contains(err.Error(), "memory") {
+			t.Errorf("with the calls %s: got %v", way, err)
 		}
 	}
 }

@@ -26,6 +26,9 @@ var families = []uint64{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLI
 // Any other call must fail with ENOSYS, since runtimes then fall back on an older one, and the library's
 // own refusal is EPERM. So the filter hands those calls to a tracer, for want of which the kernel says ENOSYS.
 func filterCalls() error {
+	if err := refuseSharedMemory(); err != nil {
+		return err
+	}
 	native, archErr := arch.GetInfo("")
 	profile, err := docker.GetDefaultProfile(&specs.Spec{Process: &specs.Process{Capabilities: new(specs.LinuxCapabilities)}})
 	if err := errors.Join(archErr, err); err != nil {
@@ -48,4 +51,16 @@ func filterCalls() error {
 			seccomp.NameWithConditions{Name: "socket", Conditions: seccomp.ArgumentConditions{{Operation: seccomp.Equal, Value: family}}})
 	}
 	return seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{DefaultAction: seccomp.ActionTrace, Syscalls: []seccomp.SyscallGroup{allowed}}})
+}
+
+// refuseSharedMemory fails a mapping that is both shared and anonymous. Its pages last while any one of them
+// is mapped, and the rest are then in no process's size. Processes can share a file in /dev/shm, which has a limit.
+// This is a filter of its own, since each can have conditions on only one call.
+func refuseSharedMemory() error {
+	const flags = 3 // the place of that argument
+	mapping := seccomp.NameWithConditions{Name: "mmap", Conditions: seccomp.ArgumentConditions{
+		{Argument: flags, Operation: seccomp.BitsSet, Value: unix.MAP_SHARED}, {Argument: flags, Operation: seccomp.BitsSet, Value: unix.MAP_ANONYMOUS},
+	}}
+	refused := seccomp.SyscallGroup{Action: seccomp.ActionTrace, NamesWithCondtions: []seccomp.NameWithConditions{mapping}}
+	return seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{DefaultAction: seccomp.ActionAllow, Syscalls: []seccomp.SyscallGroup{refused}}})
 }

@@ -19,8 +19,10 @@ const (
 	childVariable = "BRAID_CONFINE"
 	// nobody is who a command runs as, where the node may be anyone but itself.
 	nobody = 65534
+	// This pipe ends when the node has read all of the command's standard output.
+	releaseFD = 3
 	// The child reads its Box from this socket, and writes there why it gave up.
-	controlFD = 3
+	controlFD = 4
 )
 
 func (w *watch) run(read func(io.Reader) error) error {
@@ -33,9 +35,16 @@ func (w *watch) run(read func(io.Reader) error) error {
 	}
 	control, theirs := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
 	defer control.Close()
-	cmd, stdout, stderr, err := w.start(theirs, true)
+	defer theirs.Close()
+	awaited, release, err := os.Pipe()
 	if err != nil {
-		cmd, stdout, stderr, err = w.start(theirs, false)
+		return err
+	}
+	defer awaited.Close()
+	defer release.Close()
+	cmd, stdout, stderr, err := w.start(true, awaited, theirs)
+	if err != nil {
+		cmd, stdout, stderr, err = w.start(false, awaited, theirs)
 	}
 	if theirs.Close(); err != nil {
 		return fmt.Errorf("%w: %w; allow it user namespaces", ErrUnavailable, err)
@@ -45,17 +54,20 @@ func (w *watch) run(read func(io.Reader) error) error {
 	if complaint, _ := io.ReadAll(control); len(complaint) > 0 {
 		w.condemn(fmt.Errorf("%w: %s", ErrUnavailable, complaint))
 	}
-	return w.follow(cmd, stdout, stderr, read)
+	return w.follow(cmd, stdout, stderr, func(lines io.Reader) error {
+		defer release.Close()
+		return read(lines)
+	})
 }
 
-func (w *watch) start(control *os.File, asNobody bool) (cmd *exec.Cmd, stdout, stderr io.Reader, err error) {
+func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, stderr io.Reader, err error) {
 	users, groups := []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}, []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	if asNobody {
 		other := syscall.SysProcIDMap{ContainerID: nobody, HostID: nobody, Size: 1}
 		users, groups = append(users, other), append(groups, other)
 	}
 	cmd = exec.Command("/proc/self/exe")
-	cmd.Env, cmd.Stdin, cmd.ExtraFiles = []string{fmt.Sprint(childVariable, "=", asNobody)}, w.stdin, []*os.File{control}
+	cmd.Env, cmd.Stdin, cmd.ExtraFiles = []string{fmt.Sprint(childVariable, "=", asNobody)}, w.stdin, files
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWPID |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP,

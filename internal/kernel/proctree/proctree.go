@@ -68,13 +68,17 @@ func Yield(pid, steps int) {
 	}
 }
 
-// Memory sums the tree's resident memory in bytes, but for mapped files.
+// Memory sums the tree's resident memory and page tables in bytes, but for mapped files.
 func Memory(pid int) (sum int64) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	for line := range strings.Lines(string(status)) {
-		if strings.HasPrefix(line, "RssAnon:") || strings.HasPrefix(line, "RssShmem:") {
-			kib, _ := strconv.ParseInt(strings.Fields(line)[1], 10, 64)
-			sum += kib << 10
+	// Any thread gives the whole process's, except one that has ended, as the first may have.
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for i := 0; i < len(threads) && sum == 0; i++ {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/status", pid, threads[i].Name()))
+		for line := range strings.Lines(string(status)) {
+			if name, _, _ := strings.Cut(line, ":"); name == "RssAnon" || name == "RssShmem" || name == "VmPTE" {
+				kib, _ := strconv.ParseInt(strings.Fields(line)[1], 10, 64)
+				sum += kib << 10
+			}
 		}
 	}
 	for _, child := range Children(pid) {
