@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"braid/internal/kernel/duck"
@@ -28,11 +29,13 @@ type export struct {
 	Columns []piece.Column
 	Format  Format
 	Path    string
+	// As has the types that Spool casts the columns to.
+	As []piece.Column
 }
 
 // Export writes the rows of one or more published parts as one file.
 func (p *Pool) Export(ctx context.Context, parts []string, columns []piece.Column, format Format, path string) error {
-	_, err := p.ask(ctx, request{Export: &export{parts, columns, format, path}}, nil)
+	_, err := p.ask(ctx, request{Export: &export{Parts: parts, Columns: columns, Format: format, Path: path}}, nil)
 	return err
 }
 
@@ -43,10 +46,10 @@ func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column,
 	return err
 }
 
-// Spool writes the rows of published parts as a file of lanes, cast to the columns' types. Unlike
+// Spool writes the rows of published parts as a file of lanes, cast from the columns' types to others. Unlike
 // Read, it holds a slot only for as long as DuckDB needs, however slowly the rows are then taken.
-func (p *Pool) Spool(ctx context.Context, parts []string, columns []piece.Column, path string) (*lane.File, error) {
-	if _, err := p.ask(ctx, request{Spool: &export{Parts: parts, Columns: columns, Path: path}}, nil); err != nil {
+func (p *Pool) Spool(ctx context.Context, parts []string, columns, as []piece.Column, path string) (*lane.File, error) {
+	if _, err := p.ask(ctx, request{Spool: &export{Parts: parts, Columns: columns, Path: path, As: as}}, nil); err != nil {
 		return nil, err
 	}
 	return lane.Open(path)
@@ -107,10 +110,7 @@ func (c clerk) export(x *export) error {
 	case CSV:
 		return write(x.Columns, "FORMAT csv, HEADER true")
 	case JSONLines:
-		if err := write(x.Columns, "FORMAT json"); err != nil || !mayHoldFloats(x.Columns) {
-			return err
-		}
-		return quoteNonFiniteIn(path)
+		return c.exportJSON(readParts(literally(x.Parts), x.Columns), x.Columns, path)
 	}
 	return errorf(Query, "cannot write %q; choose %s, %s or %s", x.Format, Parquet, CSV, JSONLines)
 }
@@ -137,12 +137,12 @@ func (e *engine) spool(x *export) error {
 	if err != nil {
 		return err
 	}
-	types, err := typesOf(e.db, x.Columns)
+	types, err := typesOf(e.db, x.As)
 	if err != nil {
 		return err
 	}
 	file, block := lane.NewWriter(x.Path, nil), lane.NewBlock(duck.Kinds(types...))
-	err = (&scope{engine: e}).fill(rows, types, block, func() error {
+	err = (&scope{engine: e}).fill(shaped(x.As, InMicroseconds(x.Columns, rows)), types, block, func() error {
 		defer block.Reset()
 		return file.Write(0, block, lane.Quick)
 	})
@@ -150,6 +150,23 @@ func (e *engine) spool(x *export) error {
 		return err
 	}
 	return file.Close()
+}
+
+var inNanoseconds = regexp.MustCompile(`^(TIME|TIMESTAMP|TIMESTAMPTZ)_NS(\[\d*\])?$`)
+
+// InMicroseconds cuts the nanoseconds off a query's times, and its lists of times. A cast would round them, perhaps into the next day.
+func InMicroseconds(columns []piece.Column, query string) string {
+	if !slices.ContainsFunc(columns, func(c piece.Column) bool { return inNanoseconds.MatchString(c.Type) }) {
+		return query
+	}
+	positions := join(columns, func(i int, _ piece.Column) string { return fmt.Sprint("c", i) })
+	cut := join(columns, func(i int, c piece.Column) string {
+		if !inNanoseconds.MatchString(c.Type) {
+			return fmt.Sprint("c", i)
+		}
+		return cast(fmt.Sprintf(`regexp_replace(c%d::VARCHAR, '(\.\d{6})\d+', '\1', 'g')`, i), inNanoseconds.ReplaceAllString(c.Type, "$1$2"))
+	})
+	return fmt.Sprintf("SELECT %s FROM (%s\n) AS exact(%s)", cut, query, positions)
 }
 
 // admitParts gives a query for the parts' rows. Instants that it casts to text are in UTC.

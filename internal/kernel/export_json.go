@@ -1,28 +1,72 @@
 package kernel
 
+// This file mends the JSON that DuckDB writes. The values in question may lie at any depth in lists,
+// structs and maps, so it is the text that is mended, and not the query.
+//
+// DuckDB writes a float that is not finite as a bare NaN, Infinity or -Infinity, which is not JSON. Braid
+// writes those as strings, as Spark and Postgres do. And it parses a value of the type JSON and prints it
+// again, which rounds its numbers. So it is given each as text in a wrapper, which is taken off afterwards.
+
 import (
 	"bufio"
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
-// DuckDB writes a float that is not finite as a bare NaN, Infinity or -Infinity, which is
-// not JSON. Braid writes those as strings, as Spark and Postgres do. They may lie at any
-// depth in lists, structs and maps, so it is the text that is mended, and not the query.
+// jsonType finds that type outside quotes.
+var jsonType = regexp.MustCompile(`"[^"]*"|'[^']*'|\bJSON($|[,)\[])`)
+
+// withJSONAs gives the columns with another type wherever they have JSON.
+func withJSONAs(columns []piece.Column, typ string) []piece.Column {
+	changed := slices.Clone(columns)
+	for i, c := range columns {
+		changed[i].Type = jsonType.ReplaceAllStringFunc(c.Type, func(found string) string {
+			if after, isJSON := strings.CutPrefix(found, "JSON"); isJSON {
+				return typ + after
+			}
+			return found
+		})
+	}
+	return changed
+}
+
+// exportJSON writes a query's rows, which have the columns, as JSON lines.
+func (c clerk) exportJSON(rows string, columns []piece.Column, path string) error {
+	tag := "json" + rand.Text() // which no key in the rows can be
+	wrapped := withJSONAs(columns, "UNION("+tag+" VARCHAR)")
+	hasJSON := !slices.Equal(wrapped, columns)
+	if hasJSON {
+		rows = shaped(wrapped, shaped(withJSONAs(columns, "VARCHAR"), rows))
+	}
+	err := c.db.Run(fmt.Sprintf("COPY (%s) TO %s (FORMAT json)", rows, sqltext.Quote(path)))
+	if err == nil && hasJSON {
+		err = rewrite(path, func(to io.Writer, from io.Reader) error { return unwrapJSON(to, from, tag) })
+	}
+	if err == nil && (hasJSON || mayHoldFloats(columns)) {
+		err = rewrite(path, quoteNonFinite)
+	}
+	return err
+}
 
 func mayHoldFloats(columns []piece.Column) bool {
 	return slices.ContainsFunc(columns, func(c piece.Column) bool {
-		return strings.Contains(c.Type, "FLOAT") || strings.Contains(c.Type, "DOUBLE") || strings.Contains(c.Type, "JSON")
+		return strings.Contains(c.Type, "FLOAT") || strings.Contains(c.Type, "DOUBLE") || strings.Contains(c.Type, "VARIANT")
 	})
 }
 
-// quoteNonFiniteIn mends a file of JSON lines.
-func quoteNonFiniteIn(path string) error {
+// rewrite passes a file through a filter.
+func rewrite(path string, filter func(to io.Writer, from io.Reader) error) error {
 	from, err := os.Open(path)
 	if err != nil {
 		return err
@@ -35,7 +79,57 @@ func quoteNonFiniteIn(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(quoteNonFinite(to, from), to.Close())
+	return errors.Join(filter(to, from), to.Close())
+}
+
+// unwrapJSON replaces each {"tag":"text"} with its text.
+func unwrapJSON(to io.Writer, from io.Reader, tag string) error {
+	in, out, opening := bufio.NewReaderSize(from, 1<<16), bufio.NewWriterSize(to, 1<<16), []byte(`{"`+tag+`":`)
+	for {
+		line, err := in.ReadBytes('\n')
+		for start := bytes.Index(line, opening); start >= 0; start = bytes.Index(line, opening) {
+			var wrapper map[string]*string
+			decoder := json.NewDecoder(bytes.NewReader(line[start:]))
+			if err := decoder.Decode(&wrapper); err != nil {
+				return err
+			}
+			_, _ = out.Write(line[:start]) // Flush gives the first error of any write
+			_, _ = out.Write(onOneLine(wrapper[tag]))
+			line = line[start+int(decoder.InputOffset()):]
+		}
+		if _, _ = out.Write(line); err == io.EOF {
+			return out.Flush()
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// lenient finds, outside strings, spaces and what DuckDB takes for JSON though it is not: a last comma, and nan or inf in any case.
+var lenient = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\s+|,\s*[\]}]|(?i:-?nan|inf(?:inity)?)`)
+
+// onOneLine gives a JSON value as it is written, less its spaces. It leaves NaN and Infinity to quoteNonFinite.
+func onOneLine(text *string) []byte {
+	if text == nil {
+		return []byte("null")
+	}
+	var line bytes.Buffer
+	if json.Compact(&line, []byte(*text)) == nil {
+		return line.Bytes()
+	}
+	return lenient.ReplaceAllFunc([]byte(*text), func(found []byte) []byte {
+		switch found[0] {
+		case '"':
+			return found
+		case ',':
+			return found[len(found)-1:]
+		case 'n', 'N', '-':
+			return []byte("NaN")
+		case 'i', 'I':
+			return []byte("Infinity")
+		}
+		return nil
+	})
 }
 
 // quoteNonFinite relies on N and I beginning no other token of JSON.

@@ -74,7 +74,11 @@ func (c clerk) transcribe(t *transcription) error {
 			selected, present = append(selected, name), append(present, name+" IS NOT NULL")
 		}
 	}
-	return c.db.Exec(fmt.Sprintf("COPY (SELECT %s %s WHERE %s) TO %s (FORMAT json)", strings.Join(selected, ", "), ownRows(t.From), strings.Join(present, " OR "), sqltext.Quote(t.To)))
+	err = c.db.Exec(fmt.Sprintf("COPY (SELECT %s %s WHERE %s) TO %s (FORMAT json)", strings.Join(selected, ", "), ownRows(t.From), strings.Join(present, " OR "), sqltext.Quote(t.To)))
+	if err != nil || !mayHoldFloats(own) {
+		return err
+	}
+	return rewrite(t.To, quoteNonFinite)
 }
 
 // readTableFiles gives queries for the rows of those files that belong to tables. Neighbours that are read alike share one.

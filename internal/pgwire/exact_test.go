@@ -20,6 +20,7 @@ func TestClientsGetWhatPostgresWouldGiveOrAnError(t *testing.T) {
 		"a message is a transaction for its settings":            localSettings,
 		"a prepared statement never mislabels its columns":       relabelledColumns,
 		"a value without a type is not rounded":                  untypedValues,
+		"a result's values are those of its own types":           convertedValues,
 		"a value keeps its spaces":                               unusualSpaces,
 		"a cursor that has lost rows to an error gives no other": interruptedCursors,
 	} {
@@ -151,6 +152,23 @@ func untypedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 	wantError(t, typed.Err, "22000", "not a whole number")
 	_, err := send(c, conn, "CREATE TABLE heavy (kg) AS SELECT kg FROM crates WHERE kg > '2.5'")
 	wantError(t, err, "22000", "not a whole number")
+}
+
+func convertedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	const moment = "'2026-12-31 23:59:59.9999996'"
+	for _, from := range []string{"", " FROM crates"} {
+		for column, want := range map[string]string{
+			"union_value(n := 1)::UNION(n INTEGER, s VARCHAR)":   "1",
+			"{'total': 1::HUGEINT << 126 | (1::HUGEINT << 125)}": `{"total":127605887595351923798765477786913079296}`,
+			moment + "::TIMESTAMP_NS":                            "2026-12-31 23:59:59.999999",
+			"[" + moment + "::TIMESTAMP_NS, NULL]":               `{"2026-12-31 23:59:59.999999",NULL}`,
+			"'23:59:59.9999996'::TIME_NS":                        "23:59:59.999999",
+		} {
+			if got, err := send(c, conn, "SELECT "+column+from); got != want {
+				t.Errorf("%s%s: got %s, %v, want %s", column, from, got, err, want)
+			}
+		}
+	}
 }
 
 func unusualSpaces(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {

@@ -86,7 +86,7 @@ const partsAhead = 3
 type download struct {
 	*session
 	out     *api.Output
-	columns []piece.Column
+	columns []piece.Column // as the encoder needs them
 	life    context.Context
 	workers sync.WaitGroup
 
@@ -168,7 +168,7 @@ func (d *download) fetchAhead() (err error) {
 			defer close(part.ready)
 			parquet := part.path + ".parquet"
 			if part.err = d.client.SavePart(d.life, d.out, index, parquet); part.err == nil {
-				part.file, part.err = d.pool.Spool(d.life, []string{parquet}, d.columns, part.path)
+				part.file, part.err = d.pool.Spool(d.life, []string{parquet}, api.Columns(d.out.Columns), d.columns, part.path)
 				part.err = errors.Join(part.err, os.Remove(parquet))
 			}
 		})

@@ -1,7 +1,7 @@
 # D3: A failed command in a pipeline goes unseen unless that pipeline is the last, and the job finishes without its rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,17 @@ Cause: kernel/confine/child_linux.go:70 and 77 (`exitAsPipeline`). Fix: judge ev
 and a failure before a `;` must also be remembered, for example by an inherited ERR trap. Otherwise the document must say that only the last pipeline counts.
 
 Evidence: 2 of 2 with D3_failure_in_earlier_pipeline.py.
+
+## The fix
+
+The command line is parsed, with the library `mvdan.cc/sh`, and a check of all the statuses is put after each pipeline, at any depth (`kernel/confine/script.go`). So it is after a command in the background, and after a process substitution. A failure is written to a file that the namespace's first process reads, since a subshell cannot end its parents. A failure that the line itself tests is left to it, unless the last command's success would hide it.
+
+`pipefail` was not used, since it fails `yes | head -1 && next`, and is forgotten at a semicolon. A `DEBUG` trap sees no pipeline in the background, and slows every loop.
+
+## What it cost
+
+One more dependency. A line such as `grep x | sort; next` now fails when nothing matches, as the bare pipeline always has.
+
+## The test
+
+`TestFailureInAnyPipelineFailsTheCommand` in `kernel/confine`, which failed without the fix. `TestShellKeepsItsMeaningAroundPipelines` has what must go on working.

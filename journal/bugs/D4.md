@@ -1,7 +1,7 @@
 # D4: Lines that a command's child writes after the shell has returned are lost
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,15 @@ Cause: kernel/confine/child_linux.go:70 and 77. Fix: let the first process close
 `--hang-after` already bounds that wait. Failing a command that leaves a process behind would also do.
 
 Evidence: 2 of 2 with D4_late_writer_is_killed.py.
+
+## The fix
+
+The first process of the namespace is now a small shell that runs the command's. It closes its own standard output, and stays until the node has read that pipe to its end.
+
+## What it cost
+
+One more process for each run of a command. A server that is left in the background with the standard output open now holds the task until `--hang-after`, and fails it.
+
+## The test
+
+`TestShellKeepsItsMeaningAroundPipelines` in `kernel/confine`, whose three cases of late lines failed without the fix.

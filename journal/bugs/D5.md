@@ -1,7 +1,7 @@
 # D5: Each of a program's steps drops a carriage return from the end of every line
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,15 @@ Two keys that differ only by a final carriage return, on lines without a tab, wo
 Cause: kernel/program.go:107 uses `bufio.ScanLines`, which strips the character. Fix: split at `\n` only.
 
 Evidence: 2 of 2 with D5_carriage_returns_dropped.py.
+
+## The fix
+
+Lines are split at the line feed alone.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestLinesKeepTheirCarriageReturns` in `kernel`, which failed without the fix.

@@ -1,7 +1,7 @@
 # F19: A download as JSON lines rounds the numbers in a JSON column
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ Promise 39 says that JSON lines keep the same promises, and 39a that they are va
 DuckDB's `COPY … (FORMAT json)` parses and prints the column again (kernel/export.go:110), and `mayHoldFloats` does not know `VARIANT` (kernel/export_json.go:18). Put a JSON column's text into the line as it is, and add that type.
 
 Reproduced 3 of 3 times with F19_json_lines_change_values.py.
+
+## The fix
+
+A value of the type JSON, at any depth, is given to DuckDB as text in a wrapper, which is taken off the written line (`kernel/export_json.go`). A `VARIANT` counts as a type that may hold floats.
+
+## What it cost
+
+One more pass over a download that has JSON.
+
+## The test
+
+`TestJSONValuesAreExportedWithAllTheirDigits` in `kernel`, which failed without the fix.

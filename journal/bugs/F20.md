@@ -1,7 +1,7 @@
 # F20: pandas and pyarrow cannot read a downloaded folder that has far-apart 32-bit integers
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ As reported at 99beb76.
 Parts are written with `PARQUET_VERSION v2` (kernel/publish.go:15), under which DuckDB gives these columns the encoding `DELTA_BINARY_PACKED` in a form that Arrow rejects. Write users' parts as version 1, as `export` does, or at least those with such a column.
 
 Reproduced 3 of 3 times with F20_output_unreadable_by_arrow.py.
+
+## The fix
+
+Parts are written as Parquet version 1, for all types.
+
+## What it cost
+
+A part with sorted integers or with floats may be larger on disk and in a download. That was not measured.
+
+## The test
+
+`TestPartsHaveOnlyTheEncodingsThatEveryReaderTakes` in `kernel`, which failed without the fix.

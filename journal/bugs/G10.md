@@ -1,7 +1,7 @@
 # G10: A failed pipeline in a program gives a short answer, unless it comes last
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ Anyone whose mapper or reducer has two steps can meet it, and the document tells
 The cause is `kernel/confine/child_linux.go:77`. Use `pipefail`, which subshells inherit, and let the status 141 pass at the end; or check `PIPESTATUS` in a `DEBUG` or `ERR` trap.
 A smaller sibling: `kernel/program.go:107` drops a carriage return at the end of a line, though "what commands write is taken as it is".
 Reproduced 3 of 3 times with G10_failed_pipeline_gives_a_short_answer.py.
+
+## The fix
+
+See [D3](D3.md), and [D5](D5.md) for the carriage return.
+
+## What it cost
+
+See D3.
+
+## The test
+
+See D3.

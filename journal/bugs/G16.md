@@ -1,7 +1,7 @@
 # G16: Postgres clients get a UNION's storage, and nanoseconds rounded into the next day
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,3 +11,15 @@ As reported at 99beb76.
 A UNION from a job arrived as `{'element1': 0, 'n': 1, 's': NULL}`, where `braid sql` and a query without a table give `1`. Both are rare.
 The cause is `pgwire/value/types.go:149` with `kernel/export.go:89`: a part is cast straight from its Parquet type to the client's. Cast it to the column's own type first, and truncate nanoseconds.
 Reproduced 3 of 3 times with G16_postgres_clients_get_changed_values.py.
+
+## The fix
+
+A part is cast to its columns' own types, and only then to the client's. Nanoseconds are cut off in between, also for a query that stays on the node (`kernel.InMicroseconds`).
+
+## What it cost
+
+Times in nanoseconds go by way of text, which is slower.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a result's values are those of its own types", which failed without the fix.
