@@ -105,6 +105,9 @@ func (l *lister) readAll(ctx context.Context, table string, files []file) error 
 		}
 	}
 	for _, y := range all { // a later lot may have widened a column
+		if err := ledger.CheckSpelling(y.Columns, l.Columns); err != nil {
+			return fmt.Errorf("the files in %s differ: %w", l.Location, err)
+		}
 		for _, split := range y.Splits {
 			if err := ledger.CheckWidening(y.Columns, l.Columns, split.Stats); err != nil {
 				return fmt.Errorf("%s: %w", split.Origin.Name, err)
@@ -234,7 +237,9 @@ func (r reader) canStay(ctx context.Context, local string, columns []piece.Colum
 
 func (r reader) survey(ctx context.Context, i int, chosen load.Choice) ([]piece.Split, error) {
 	found, err := r.Pool.Survey(ctx, r.target().Conversion(r.sources[i:i+1], chosen, ""))
-	if err != nil || found.Rows == 0 {
+	if found.Respelled {
+		return r.convert(ctx, i, chosen)
+	} else if err != nil || found.Rows == 0 {
 		return nil, err
 	}
 	split := r.split(i, r.fetched[i], found)

@@ -42,12 +42,20 @@ func (v *Conversion) declares(column string) bool {
 	return slices.ContainsFunc(v.Declared, func(name string) bool { return strings.EqualFold(name, column) })
 }
 
+// forgives reports whether values that a folder gives a column may change as a declared type allows. The fields of a date or
+// a time are usually padded, as in hour=07, and mean the same number either way. A postcode does not.
+func (v *Conversion) forgives(column piece.Column) bool {
+	return v.declares(column.Name) || timeField.MatchString(column.Name) && integerType.MatchString(column.Type)
+}
+
 // A Converted is one split, not yet named by its hash.
 type Converted struct {
 	Path  string
 	Rows  int64
 	Stats []piece.Stats
 	Fixed map[string]string // from Survey, for a Plain
+	// Respelled is all that Survey gives for a file that must be converted, since a job would not find its columns by name.
+	Respelled bool
 }
 
 // Convert gathers small sources and cuts large ones, keeping the order of rows.
@@ -66,14 +74,16 @@ type converter struct {
 	clerk
 	*Conversion
 	fixed map[string]string // SQL for each of the partition's columns, by its name in lower case
+	// respelled has the own columns of those Parquet files that checkParquet has found not to be readable by name.
+	respelled map[string][]piece.Column
 }
 
 func (c clerk) converter(v *Conversion) (converter, error) {
 	if err := checkTypes(v.Columns); err != nil {
 		return converter{}, err
 	}
-	fixed, err := c.partitionValues(v.Sources, v.Columns)
-	return converter{c, v, fixed}, err
+	fixed, err := c.partitionValues(v)
+	return converter{c, v, fixed, map[string][]piece.Column{}}, err
 }
 
 func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
@@ -113,7 +123,7 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 	var scans []*duck.Source
 	for _, b := range all {
 		if b.format == parquet {
-			queries = append(queries, readFixed(literally(b.paths), kept, v.fixed))
+			queries = append(queries, v.readParquetFiles(b.paths, kept)...)
 			continue
 		}
 		text, err := v.scanText(b)

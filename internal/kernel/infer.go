@@ -3,6 +3,7 @@ package kernel
 import (
 	"context"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -179,6 +180,7 @@ func (c clerk) infer(all *inference) (_ *Inference, err error) {
 		if err := checkTypes(found); err != nil {
 			return nil, err
 		}
+		found = spelledAs(found, result.Columns)
 		query := noRows(found) // even one list goes through DuckDB, which spells its types as the ledger has them
 		if result.Columns != nil {
 			query = "(" + noRows(result.Columns) + ") UNION ALL BY NAME (" + query + ")"
@@ -187,6 +189,7 @@ func (c clerk) infer(all *inference) (_ *Inference, err error) {
 			return nil, err
 		}
 	}
+	widenFloats(result.Columns, all.Found)
 	if result.Partitions, err = c.partitionColumns(all.Sources); err != nil {
 		return nil, err
 	}
@@ -198,4 +201,17 @@ func (c clerk) infer(all *inference) (_ *Inference, err error) {
 		}
 	}
 	return &result, nil
+}
+
+// widenFloats makes a DOUBLE of a column that is FLOAT in only some of the files. DuckDB unites FLOAT and BIGINT as FLOAT.
+func widenFloats(united []piece.Column, found [][]piece.Column) {
+	for i, c := range united {
+		differs := func(own []piece.Column) bool {
+			j := find(own, c.Name)
+			return j >= 0 && own[j].Type != c.Type && own[j].Type != textfile.NoType
+		}
+		if c.Type == "FLOAT" && slices.ContainsFunc(found, differs) {
+			united[i].Type = "DOUBLE"
+		}
+	}
 }

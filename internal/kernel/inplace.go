@@ -37,7 +37,9 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 	}
 	path := v.Sources[0].Path
 	var split Converted
-	if err = v.checkParquet(path); err == nil {
+	if err = v.checkParquet(path); err == nil && v.respelled[path] != nil {
+		return []Converted{{Respelled: true}}, nil
+	} else if err == nil {
 		split, err = c.measure(path, v.Columns, v.fixed)
 	}
 	if err != nil {

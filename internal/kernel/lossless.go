@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"braid/internal/piece"
@@ -20,8 +21,14 @@ func (v converter) checkParquet(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(v.checkStoredTypes(path), v.refuseDurations(path)); err != nil {
+	stored, err := v.checkStoredTypes(path)
+	if err := cmp.Or(err, v.refuseDurations(path)); err != nil {
 		return err
+	}
+	if found, err := v.foundByName(path, own, stored); err != nil {
+		return err
+	} else if !found {
+		v.respelled[path] = own
 	}
 	for _, from := range own {
 		i := find(v.Columns, from.Name)
@@ -29,9 +36,10 @@ func (v converter) checkParquet(path string) error {
 			continue
 		}
 		to := v.Columns[i]
-		changes := castChanges("value", from.Type, to, v.declares(to.Name))
+		folder, inFolder := v.fixed[strings.ToLower(to.Name)]
+		changes := castChanges("value", from.Type, to, inFolder && v.forgives(to) || v.declares(to.Name))
 		why := fmt.Sprintf("would change as %s; give the column a type that holds it, or allow rounding with --type %s", to.Type, sqltext.Quote(to.Name+"=DOUBLE"))
-		if folder, inFolder := v.fixed[strings.ToLower(to.Name)]; inFolder {
+		if inFolder {
 			if changes != "" {
 				changes = " OR " + changes
 			}
@@ -63,7 +71,7 @@ func castChanges(value, from string, to piece.Column, declared bool) string {
 		return ""
 	}
 	if from == "VARCHAR" {
-		return parseChanges(value, to.Type)
+		return parseChanges(value, to.Type, declared)
 	}
 	return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) IS DISTINCT FROM %[1]s", value, to.Type, from)
 }
@@ -72,8 +80,17 @@ func castChanges(value, from string, to piece.Column, declared bool) string {
 var cutting = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(?:(U?(?:TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL\([\d,]+\))|(DATE|TIMESTAMP))($|[,)\[])`)
 
 // parseChanges is castChanges for text. That has many ways to write one value, so it cannot be compared with what comes
-// back from the cast. The two are compared in a type that keeps what the cast could lose.
-func parseChanges(value, to string) string {
+// back from the cast. The two are compared in a type that keeps what the cast could lose. And since even a DOUBLE keeps only
+// some digits, those are counted in the text.
+func parseChanges(value, to string, declared bool) string {
+	return anyOf(widerDiffers(value, to), partChanges(fmt.Sprintf("TRY_CAST(%s AS %s)", value, withTextParts(to)), to, declared, 0))
+}
+
+func anyOf(conditions ...string) string {
+	return strings.Join(slices.DeleteFunc(conditions, func(c string) bool { return c == "" }), " OR ")
+}
+
+func widerDiffers(value, to string) string {
 	keeping := cutting.ReplaceAllStringFunc(to, func(found string) string {
 		switch parts := cutting.FindStringSubmatch(found); {
 		case parts[1] != "":
@@ -87,4 +104,38 @@ func parseChanges(value, to string) string {
 		return ""
 	}
 	return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) IS DISTINCT FROM TRY_CAST(%[1]s AS %[3]s)", value, to, keeping)
+}
+
+// withTextParts is a type of the same nesting, in which every part is text.
+func withTextParts(typ string) string {
+	if element, ok := sqltext.Element(typ); ok {
+		return withTextParts(element) + "[]"
+	} else if key, value, ok := sqltext.MapOf(typ); ok {
+		return "MAP(" + withTextParts(key) + ", " + withTextParts(value) + ")"
+	} else if fields := sqltext.Fields(typ); len(fields) > 0 {
+		return "STRUCT(" + join(fields, func(_ int, f sqltext.Field) string { return f.Spelled + " " + withTextParts(f.Type) }) + ")"
+	}
+	return "VARCHAR"
+}
+
+// partChanges is SQL that is true where some part of a value of withTextParts(typ) has digits that typ would lose. Depth
+// keeps the names of nested lambdas apart.
+func partChanges(value, typ string, declared bool, depth int) string {
+	inList := func(list, element string) string {
+		part := fmt.Sprint("part", depth)
+		if changes := partChanges(part, element, declared, depth+1); changes != "" {
+			return fmt.Sprintf("list_contains(list_transform(%s, lambda %s: %s), true)", list, part, changes)
+		}
+		return ""
+	}
+	if element, ok := sqltext.Element(typ); ok {
+		return inList(value, element)
+	} else if key, inner, ok := sqltext.MapOf(typ); ok {
+		return anyOf(inList("map_keys("+value+")", key), inList("map_values("+value+")", inner))
+	}
+	conditions := []string{textfile.Column{Type: typ, Declared: declared}.LosesDigits(value)}
+	for _, field := range sqltext.Fields(typ) {
+		conditions = append(conditions, partChanges(fmt.Sprintf("struct_extract(%s, %s)", value, sqltext.Quote(field.Name)), field.Type, declared, depth))
+	}
+	return anyOf(conditions...)
 }

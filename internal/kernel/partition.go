@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +23,8 @@ func (c clerk) readPartitions(partitions []string, options string) (string, erro
 		if !filepath.IsLocal(partition) {
 			return "", errorf(Input, "%q is no partition; keep all of a table's files in folders named column=value, or none", partition)
 		}
-		path := filepath.Join(c.dir, partition, "row.csv")
+		// DuckDB would take a backslash for the end of the folder's name.
+		path := filepath.Join(c.dir, strings.ReplaceAll(partition, `\`, "%5C"), "row.csv")
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return "", err
 		}
@@ -56,7 +58,8 @@ func (c clerk) partitionColumns(sources []Source) ([]piece.Column, error) {
 }
 
 // partitionValues gives SQL for each of the partition's columns, by its name in lower case.
-func (c clerk) partitionValues(sources []Source, columns []piece.Column) (map[string]string, error) {
+func (c clerk) partitionValues(v *Conversion) (map[string]string, error) {
+	sources, columns := v.Sources, v.Columns
 	partition := sources[0].Partition
 	if slices.ContainsFunc(sources, func(s Source) bool { return s.Partition != partition }) {
 		return nil, errorf(Input, "convert %s: its batch spans several partitions", sources[0].Path)
@@ -74,7 +77,7 @@ func (c clerk) partitionValues(sources []Source, columns []piece.Column) (map[st
 		if values[row[0]] = sqltext.Quote(row[2]); row[1] == "true" {
 			values[row[0]] = "NULL"
 		} else if i := find(columns, row[0]); i >= 0 {
-			if err := checkPartitionValue(row[2], columns[i]); err != nil {
+			if err := checkPartitionValue(row[2], columns[i], v.forgives(columns[i])); err != nil {
 				return nil, errorf(Input, "%s: in the folder %s, %v", sources[0].Path, partition, err)
 			}
 			if columns[i].Type == "TIMESTAMP WITH TIME ZONE" { // spell out its zone, or a job would read it in its own
@@ -92,11 +95,13 @@ func (c clerk) partitionValues(sources []Source, columns []piece.Column) (map[st
 	return values, err
 }
 
+// timeField matches the names of columns that hold one field of a date or a time, such as hour, event_month or hh.
+var timeField = regexp.MustCompile(`(?i)(^|[^a-z])(year|yyyy|yy|yr|y|quarter|qtr|month|mon|mm|m|week|wk|ww|day|dd|d|doy|hour|hr|hh|h|minute|min|mi|second|sec|ss|time|hhmm)$|[a-z](?-i:Month|Week|Day|Hour|Minute)$`)
+
 // checkPartitionValue refuses a value that its column would change. It also refuses a second way to write a date, since
 // seals, drops and replacements go by a partition's name, and would miss one of the two.
-func checkPartitionValue(value string, column piece.Column) error {
-	// Padding, as in hour=07, is usual in folders' names, so the type counts as declared.
-	if err := (textfile.Column{Name: column.Name, Type: column.Type, Declared: true}).Check(value); err != nil {
+func checkPartitionValue(value string, column piece.Column, declared bool) error {
+	if err := (textfile.Column{Name: column.Name, Type: column.Type, Declared: declared}).Check(value); err != nil {
 		return err
 	}
 	if _, err := time.Parse(time.DateOnly, value); err != nil && column.Type == "DATE" {

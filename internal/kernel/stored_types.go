@@ -24,7 +24,8 @@ func (v converter) declare(column string) string {
 }
 
 // checkStoredTypes finds decimals of over 38 digits, such as BigQuery's BIGNUMERIC, and INT96 timestamps with nanoseconds.
-func (v converter) checkStoredTypes(path string) error {
+// It gives the columns' names as the file has them.
+func (v converter) checkStoredTypes(path string) (names []string, _ error) {
 	const maxDigits = 38
 	nodes, err := v.db.Texts("SELECT name, num_children, precision, type FROM parquet_schema(" + sqltext.List(literally([]string{path})) + ") OFFSET 1")
 	var column string
@@ -32,20 +33,20 @@ func (v converter) checkStoredTypes(path string) error {
 	for _, node := range nodes {
 		nested := within > 0
 		if !nested {
-			column, within = node[0], 1
+			column, within, names = node[0], 1, append(names, node[0])
 		}
 		switch within += number(node[1]) - 1; {
 		case v.declares(column):
 		case number(node[2]) > maxDigits:
-			return errorf(Input, "%s: column %q has decimals of %s digits, which braid can read only as DOUBLE; write them with %d digits or as text, or allow rounding with %s",
+			return nil, errorf(Input, "%s: column %q has decimals of %s digits, which braid can read only as DOUBLE; write them with %d digits or as text, or allow rounding with %s",
 				path, column, node[2], maxDigits, v.declare(column))
 		case node[3] == "INT96":
 			if err := v.refuseNanoseconds(path, column, nested); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return err
+	return names, err
 }
 
 // refuseNanoseconds looks at the values, since INT96 is also Spark's usual timestamp, and Spark has only microseconds.

@@ -36,7 +36,7 @@ func (v converter) scanText(b batch) (*textScan, error) {
 	s := &textScan{options: v.Text, block: lane.NewBlock(duck.Kinds(types...))}
 	for _, c := range v.Columns {
 		_, inFolder := v.fixed[strings.ToLower(c.Name)] // then the file's value is only compared
-		s.columns = append(s.columns, textfile.Column{Name: c.Name, Type: c.Type, Declared: inFolder || v.declares(c.Name)})
+		s.columns = append(s.columns, textfile.Column{Name: c.Name, Type: c.Type, Declared: inFolder && v.forgives(c) || v.declares(c.Name)})
 	}
 	// The count of rows is for the optimizer, which has nothing to choose here.
 	s.source = &duck.Source{Types: types, Rows: b.bytes + 1, Open: func([]bool) func() (*lane.Block, error) {
@@ -121,8 +121,10 @@ func (v converter) castText(format textfile.Format, kept []piece.Column, scan st
 			return fmt.Sprintf("coalesce(TRY_CAST(%s AS %s), CASE WHEN %[1]s IS NOT NULL THEN %[3]s END)", value, c.Type, refuse("does not fit "+c.Type+", for which --type can name another"))
 		case format == textfile.JSON:
 			value = cast(value, "JSON")
-		case parseChanges(value, c.Type) != "": // a CSV field has DuckDB's own notation, which textfile does not look into
-			value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", parseChanges(value, c.Type), refuse("does not fit "+c.Type), value)
+		default: // a CSV field has DuckDB's own notation, which textfile does not look into
+			if changes := parseChanges(value, c.Type, v.declares(c.Name)); changes != "" {
+				value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", changes, refuse("does not fit "+c.Type), value)
+			}
 		}
 		return cast(value, c.Type) // TRY_CAST would put NULL for an element, and go on
 	}) + " FROM " + scan

@@ -33,7 +33,7 @@ func (h history) withSnapshot(at Attachment, stats []piece.Stats) (head, error) 
 	if h.hasOnlySnapshots(all) {
 		return h.shapedBy(all)
 	}
-	agreed, err := h.agreed(at.Snapshot.Columns, stats)
+	agreed, err := h.widened(at.Snapshot.Columns, stats, all)
 	if err != nil {
 		return agreed, err
 	}
@@ -75,11 +75,14 @@ func columnsOfSnapshots(all []Attachment) (columns []piece.Column, err error) {
 
 // refuseRounding is CheckWidening for a snapshot, whose statistics may be missing.
 func refuseRounding(at Attachment, table []piece.Column) error {
-	const doubleDigits = 15
-	for _, c := range at.Snapshot.Columns {
-		i := slices.IndexFunc(table, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) })
-		if whole, scale, exact := digitsOf(c.Type); exact && whole+scale > doubleDigits && table[i].Type == "DOUBLE" {
-			return fmt.Errorf("%w: column %q is %s at %s and DOUBLE elsewhere, which would round it; give it one type", ErrInvalid, c.Name, c.Type, at.Site)
+	if at.Snapshot == nil {
+		return nil
+	}
+	for own, wide := range pairs(at.Snapshot.Columns, table) {
+		for part, widePart := range parts(own, wide) {
+			if mayRound(part.Type, widePart.Type) {
+				return fmt.Errorf("%w: column %q is %s at %s and %s elsewhere, which would round it; give it one type", ErrInvalid, own.Name, own.Type, at.Site, wide.Type)
+			}
 		}
 	}
 	return nil

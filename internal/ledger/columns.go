@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -31,6 +32,43 @@ func Agree(table, load []piece.Column) ([]piece.Column, error) {
 		agreed[i].Type = wide
 	}
 	return agreed, nil
+}
+
+// agreed is the head once the table has taken in splits with these columns.
+func (h history) agreed(columns []piece.Column, stats []piece.Stats) (head, error) {
+	if err := CheckSpelling(columns, h.latest().Columns); err != nil { // another load may have brought a column since this one chose its names
+		return h.head, err
+	}
+	return h.widened(columns, stats, h.Attachments)
+}
+
+// widened is the head with columns that can hold these too, if that changes no value which the table has or can have back.
+func (h history) widened(columns []piece.Column, stats []piece.Stats, attached []Attachment) (head, error) {
+	now := h.latest()
+	agreed, err := Agree(now.Columns, columns)
+	if err == nil { // another load may have widened a column since this one chose its types
+		err = CheckWidening(columns, agreed, stats)
+	}
+	if err != nil || slices.Equal(agreed, now.Columns) {
+		return h.head, err
+	}
+	loads := slices.Clone(now.Loads)
+	for _, load := range now.Replaced {
+		if slices.ContainsFunc(load.Partitions, func(p Partition) bool { return p.Replaced.By != "" }) {
+			loads = append(loads, h.hideDropped(load, h.Version))
+		}
+	}
+	for _, load := range loads {
+		if err := CheckWidening(now.Columns, agreed, load.Stats); err != nil {
+			return h.head, err
+		}
+	}
+	for _, at := range attached {
+		if err := refuseRounding(at, agreed); err != nil {
+			return h.head, err
+		}
+	}
+	return h.reshaped(agreed), nil
 }
 
 // PartitionedBy lists, in lower case, the columns that all the partitions of the loads have, and all the others too.
@@ -79,6 +117,8 @@ var ladders = [][]string{
 
 const (
 	maxDigits = 38
+	// doubleDigits always come back from a DOUBLE.
+	doubleDigits = 15
 	// maxFields stops a STRUCT whose keys are really data from growing with every night's load.
 	maxFields = 1000
 )
@@ -155,6 +195,13 @@ func widenNested(a, b string) (string, bool) {
 // Otherwise one stray 1.5 among 64-bit ids would change ids that were loaded long ago. Likewise it refuses nanoseconds for
 // a column with a date such as 9999-12-31, which could then no longer be read.
 func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
+	for own, wide := range pairs(before, after) {
+		for part, widePart := range parts(own, wide) {
+			if part != own && mayRound(part.Type, widePart.Type) { // no statistics are kept of what is nested
+				return fmt.Errorf("%w: column %q would change from %s to %s, which may round its values; give it one type", ErrInvalid, own.Name, own.Type, wide.Type)
+			}
+		}
+	}
 	for _, s := range stats {
 		named := func(c piece.Column) bool { return strings.EqualFold(c.Name, s.Column) }
 		i, j := slices.IndexFunc(before, named), slices.IndexFunc(after, named)
@@ -171,9 +218,68 @@ func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
 	return nil
 }
 
+// CheckSpelling refuses splits in which a job would not find a column or a field under the table's name for it.
+func CheckSpelling(splits, table []piece.Column) error {
+	for own, its := range pairs(splits, table) {
+		for part, named := range parts(own, its) {
+			if !sqltext.SameName(part.Name, named.Name) {
+				return fmt.Errorf("%w: some files spell %q as %q; add those of one spelling first, and then the others", ErrInvalid, named.Name, part.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// pairs gives each of some columns with its namesake among others.
+func pairs(some, others []piece.Column) iter.Seq2[piece.Column, piece.Column] {
+	return func(yield func(a, b piece.Column) bool) {
+		for i, c := range some {
+			if i >= len(others) || others[i].Name != c.Name { // or else they are in one order, as they mostly are
+				i = slices.IndexFunc(others, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) })
+			}
+			if i >= 0 && !yield(c, others[i]) {
+				return
+			}
+		}
+	}
+}
+
+// parts gives two columns, and then each element, value or field within the first with its place in the second.
+func parts(a, b piece.Column) iter.Seq2[piece.Column, piece.Column] {
+	inner := func(typ string) (columns []piece.Column) {
+		if element, ok := sqltext.Element(typ); ok {
+			return []piece.Column{{Type: element}}
+		} else if _, value, ok := sqltext.MapOf(typ); ok {
+			return []piece.Column{{Type: value}}
+		}
+		for _, field := range sqltext.Fields(typ) {
+			columns = append(columns, piece.Column{Name: field.Name, Type: field.Type})
+		}
+		return columns
+	}
+	return func(yield func(a, b piece.Column) bool) {
+		if !yield(a, b) || a.Type == b.Type {
+			return
+		}
+		for x, y := range pairs(inner(a.Type), inner(b.Type)) {
+			for x, y := range parts(x, y) {
+				if !yield(x, y) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// mayRound reports whether some value of one type would change in a wider one.
+func mayRound(narrow, wide string) bool {
+	whole, scale, exact := digitsOf(narrow)
+	return exact && whole+scale > doubleDigits && wide == "DOUBLE"
+}
+
 // keeps reports whether every value of one type, up to the bound, is the same in a wider type.
 func keeps(narrow, wide, bound string) bool {
-	const doubleBits, doubleDigits = 53, 15
+	const doubleBits = 53
 	const firstNanoYear, endNanoYear = "1678", "2262"
 	_, scale, exact := digitsOf(narrow)
 	value, _ := strconv.ParseFloat(bound, 64)

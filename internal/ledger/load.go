@@ -371,24 +371,6 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 	return load, blobs, draft.secure(ctx, l.files)
 }
 
-// agreed is the head once the table has taken in splits with these columns.
-func (h history) agreed(columns []piece.Column, stats []piece.Stats) (head, error) {
-	now := h.latest()
-	agreed, err := Agree(now.Columns, columns)
-	if err == nil { // another load may have widened a column since this one chose its types
-		err = CheckWidening(columns, agreed, stats)
-	}
-	if err != nil || slices.Equal(agreed, now.Columns) {
-		return h.head, err
-	}
-	for _, load := range now.Loads {
-		if err := CheckWidening(now.Columns, agreed, load.Stats); err != nil {
-			return h.head, err
-		}
-	}
-	return h.reshaped(agreed), nil
-}
-
 func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rivals []piece.Owner) (Load, error) {
 	h, err := t.peekHistory(tableID(begun.Table))
 	if err != nil {

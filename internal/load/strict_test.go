@@ -73,6 +73,8 @@ type reading struct {
 	has   string   // the table's columns, as "a BIGINT; b DATE"
 	types map[string]string
 	text  textfile.Options
+	// extent is how much of a text file its types are inferred from.
+	extent textfile.Extent
 	// want is the columns and the rows, or else a part of the error that begins with a file's name.
 	want string
 }
@@ -90,7 +92,7 @@ func (b bench) check(t *testing.T, cases map[string]reading) {
 					must(t, os.WriteFile(path, []byte(file[1]), 0o600))
 				}
 			}
-			target := Target{Table: "t", Types: c.types, Text: c.text}
+			target := Target{Table: "t", Types: c.types, Text: c.text, Extent: c.extent}
 			for column := range strings.SplitSeq(c.has, "; ") {
 				if name, spelled, ok := strings.Cut(column, " "); ok {
 					target.Has = append(target.Has, piece.Column{Name: name, Type: spelled})
@@ -296,6 +298,68 @@ func TestNoValueIsRoundedOrCut(t *testing.T) {
 	if columns, _, err := b.read(t, dir, Target{}); err != nil || columns[0].Type != "DOUBLE" {
 		t.Errorf("a late fraction gives %v and %v", columns, err)
 	}
+}
+
+func TestDigitsAreCountedAtTheTypesOwnPrecision(t *testing.T) {
+	t.Parallel()
+	text := func(value string) []string { return []string{"a.parquet", "SELECT '" + value + "' AS a"} }
+	as := func(spelled string) map[string]string { return map[string]string{"a": spelled} }
+	const refused = "a.csv: line 2: "
+	newBench(t).check(t, map[string]reading{
+		"beside a FLOAT":       {files: []string{"a.parquet", "SELECT 0.5::FLOAT AS a", "b.csv", "a\n123456789\n"}, want: "a DOUBLE / 0.5 / 123456789.0"},
+		"a FLOAT far down":     {files: csvFile("k,a\n" + strings.Repeat("1,\n", 21_000) + "1,0.1\n1,123456789\n"), has: "a FLOAT", extent: textfile.Sample, want: `a.csv: line 21003: "123456789" in column "a" does not fit FLOAT`},
+		"an id in a list":      {files: csvFile("a\n[9007199254740993]\n"), has: "a DOUBLE[]", want: refused},
+		"an id allowed":        {files: csvFile("a\n[9007199254740993]\n"), types: as("DOUBLE[]"), want: "a DOUBLE[] / [9007199254740992.0]"},
+		"doubles in a list":    {files: csvFile("a\n\"[0, -1.50, 1e300, nan, NULL, 9007199254740992, 0.30000000000000004]\"\n"), has: "a DOUBLE[]", want: "a DOUBLE[] / [0.0, -1.5, 1e+300, nan, NULL, 9007199254740992.0, 0.30000000000000004]"},
+		"floats in a list":     {files: csvFile("a\n\"[0.1, 100]\"\n"), has: "a FLOAT[]", want: "a FLOAT[] / [0.1, 100.0]"},
+		"an id among floats":   {files: csvFile("a\n[123456789]\n"), has: "a FLOAT[]", want: refused},
+		"a code in a list":     {files: csvFile("a\n[01067]\n"), has: "a BIGINT[]", want: refused},
+		"an id deep down":      {files: csvFile("a\n{'m': {k=[9007199254740993]}}\n"), has: "a STRUCT(m MAP(VARCHAR, DOUBLE[]))", want: refused},
+		"a number deep down":   {files: csvFile("a\n{'m': {k=[2.5]}}\n"), has: "a STRUCT(m MAP(VARCHAR, DOUBLE[]))", want: "a STRUCT(m MAP(VARCHAR, DOUBLE[])) / {'m': {k=[2.5]}}"},
+		"nanoseconds in lists": {files: csvFile("a\n['2027-01-04 03:00:00.123456789']\n"), has: "a TIMESTAMP[]", want: refused},
+		"long money":           {files: text("12345678901234567.891"), types: as("DECIMAL(20,2)"), want: `a.parquet: row 1: "12345678901234567.891" in column "a" would change`},
+		"long money that fits": {files: text("12345678901234567.890"), types: as("DECIMAL(20,2)"), want: "a DECIMAL(20,2) / 12345678901234567.89"},
+		"a long fraction":      {files: text("9007199254740992.5"), types: as("BIGINT"), want: `a.parquet: row 1: "9007199254740992.5" in column "a" would change`},
+	})
+}
+
+func TestAFoldersValueIsKeptOrRefused(t *testing.T) {
+	t.Parallel()
+	in := func(folder string) []string { return []string{folder + "/a.csv", "a\n1\n"} }
+	newBench(t).check(t, map[string]reading{
+		"a postcode":         {files: in("zip=01067"), has: "a BIGINT; zip BIGINT", want: `zip=01067/a.csv: in the folder zip=01067, "01067" in column "zip" does not fit BIGINT: its leading zero`},
+		"a postcode allowed": {files: in("zip=01067"), has: "a BIGINT; zip BIGINT", types: map[string]string{"zip": "BIGINT"}, want: "a BIGINT, zip BIGINT / 1|1067"},
+		"a postcode in rows": {files: []string{"zip=1067/a.csv", "a,zip\n1,01067\n"}, want: `zip=1067/a.csv: line 2: "01067" in column "zip" does not fit BIGINT`},
+		"the same, Parquet":  {files: []string{"zip=1067/a.parquet", "SELECT 1 AS a, '01067' AS zip"}, want: `zip=1067/a.parquet: row 1: "01067" in column "zip" differs`},
+		"an hour":            {files: []string{"scan_hour=07/a.csv", "a,scan_hour\n1,07\n"}, has: "a BIGINT; scan_hour BIGINT", want: "a BIGINT, scan_hour BIGINT / 1|7"},
+		"nanoseconds":        {files: in("t=2027-01-04 03:00:00.123456789"), has: "a BIGINT; t TIMESTAMP", want: "t=2027-01-04 03:00:00.123456789/a.csv: in the folder"},
+		"a backslash":        {files: in(`c=a\b`), want: `a BIGINT, c VARCHAR / 1|a\b`},
+	})
+}
+
+func TestAParquetColumnIsFoundHoweverItIsSpelled(t *testing.T) {
+	t.Parallel()
+	unnamed, err := os.ReadFile("testdata/unnamed.parquet") // pyarrow wrote it, with the columns "", "kg" and "KG"
+	must(t, err)
+	newBench(t).check(t, map[string]reading{
+		"another case": {files: []string{"d=1/a.parquet", `SELECT 1 AS id, 5 AS "цена"`}, has: "id BIGINT; Цена BIGINT; d BIGINT", want: "id BIGINT, Цена BIGINT, d BIGINT / 1|5|1"},
+		"both cases": {files: []string{"a.parquet", `SELECT 1 AS "Ü"`, "b.parquet", `SELECT 2 AS "ü", 7 AS n`, "c.parquet", `SELECT 3 AS "Ü"`},
+			want: "Ü INTEGER, n INTEGER / 1|∅ / 2|7 / 3|∅"},
+		"both in a file": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, want: `a.parquet: the columns "Ü" and "ü" have one name`},
+		"made-up names":  {files: []string{"a.parquet", string(unnamed)}, want: "C0 BIGINT, kg BIGINT, KG_1 BIGINT / 77|5|6"},
+	})
+}
+
+func TestUTF8IsRefusedUnderAnyOtherEncoding(t *testing.T) {
+	t.Parallel()
+	const cities, refused = "id,city\n1,東京\n2,大阪\n", "a.csv: line 1: it is UTF-8 and not "
+	newBench(t).check(t, map[string]reading{
+		"Shift JIS":       {files: csvFile(cities), text: textfile.Options{Encoding: "shift_jis"}, want: refused},
+		"GBK":             {files: csvFile(cities), text: textfile.Options{Encoding: "gbk"}, want: refused},
+		"UTF-16":          {files: csvFile("id,kg\n1,2\n"), text: textfile.Options{Encoding: "utf-16le"}, want: refused},
+		"only ASCII":      {files: csvFile("id\n1\n"), text: textfile.Options{Encoding: "gbk"}, want: "id BIGINT / 1"},
+		"UTF-8 by chance": {files: csvFile("word\n\xd2\xbb\n\xb6\xfe\n"), text: textfile.Options{Encoding: "gbk"}, want: "word VARCHAR / 一 / 二"},
+	})
 }
 
 func TestFilesOfATableWithALogAreRefused(t *testing.T) {

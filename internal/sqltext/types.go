@@ -66,3 +66,14 @@ func arguments(spelled, name string) (parts []string) {
 	}
 	return parts
 }
+
+// SameName reports whether DuckDB takes two names for one. Unlike strings.EqualFold, it folds only the case of ASCII letters.
+func SameName(a, b string) bool {
+	fold := func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}
+	return strings.Map(fold, a) == strings.Map(fold, b)
+}

@@ -118,7 +118,8 @@ func (l *lines) start(file *os.File, options Options) error {
 	if single, ok := charset.(*charmap.Charmap); ok {
 		l.single, l.decoded = single, name
 	} else if charset != nil {
-		l.from, l.decoded = bufio.NewReaderSize(charset.NewDecoder().Reader(l.from), bufferBytes), name
+		raw := &notUTF8{from: l.from, keepsASCII: !strings.HasPrefix(name, "utf-"), letters: map[rune]bool{}}
+		l.from, l.decoded = bufio.NewReaderSize(charset.NewDecoder().Reader(raw), bufferBytes), name
 	}
 	return nil
 }
@@ -146,7 +147,14 @@ func (l *lines) errorAt(line int64, format string, args ...any) error {
 	return &Error{l.path, line, fmt.Sprintf(format, args...)}
 }
 
+func (l *lines) isUTF8(line int64) error {
+	return l.errorAt(line, "it is UTF-8 and not %s; load this file apart from the others, without --encoding", l.decoded)
+}
+
 func (l *lines) unreadable(err error) error {
+	if errors.Is(err, errIsUTF8) {
+		return l.isUTF8(1)
+	}
 	return l.errorAt(l.number+1, "the file is cut short, damaged, or not compressed as its name says (%v); load it once it is whole", err)
 }
 
@@ -170,7 +178,7 @@ func (l *lines) next() ([]byte, error) {
 	}
 	if l.number++; l.single != nil && slices.ContainsFunc(line, func(c byte) bool { return c >= utf8.RuneSelf }) {
 		if !l.isProven && utf8.Valid(line) {
-			return nil, l.errorAt(l.number, "it is UTF-8 and not %s; load this file apart from the others, without --encoding", l.decoded)
+			return nil, l.isUTF8(l.number)
 		}
 		l.isProven, l.wide = true, l.wide[:0]
 		for _, c := range line {

@@ -131,10 +131,17 @@ func (t *target) checkNumber(value []byte) error {
 		return t.misfit(value, t.orText("its leading zero or plus sign would be lost; allow that with "+t.declare()))
 	case t.family == exactFamily && n.scale() > t.scale:
 		return t.misfit(value, "it would be rounded; correct the file, or give the column a wider type with --type")
-	case t.family == floatFamily && !t.column.Declared && !n.fitsDouble():
+	case t.family == floatFamily && !t.column.Declared && !t.holds(&n):
 		return t.misfit(value, t.orText("it would be rounded; allow that with "+t.declare()))
 	}
 	return nil
+}
+
+func (t *target) holds(n *number) bool {
+	if t.spelled == "FLOAT" {
+		return n.fitsFloat()
+	}
+	return n.fitsDouble()
 }
 
 func (t *target) checkMoment(value []byte) error {

@@ -37,6 +37,8 @@ const (
 	maxExactDigits = 38 // that a DECIMAL holds
 	microDigits    = 6
 	nanoDigits     = 9
+	// These are explained at fitsDouble.
+	doubleDigits, printedDigits, moneyScale = 15, 17, 6
 )
 
 func trim(b []byte) []byte {
@@ -167,22 +169,39 @@ func (n *number) scale() int { return len(bytes.TrimRight(n.fraction, "0")) - n.
 // nearest, so 17 pass if they look like that: with an exponent, or with more decimals than money has. Any other number
 // passes only if the double, printed to as many digits, is the same number.
 func (n *number) fitsDouble() bool {
-	const always, printed, moneyScale, safeExponent = 15, 17, 6, 290
-	if len(n.whole)+len(n.fraction) <= always && n.exponent == 0 {
+	const safeExponent = 290
+	if len(n.whole)+len(n.fraction) <= doubleDigits && n.exponent == 0 {
 		return true
 	}
 	var room [2 * maxExactDigits]byte
 	significant := bytes.Trim(append(append(room[:0], n.whole...), n.fraction...), "0")
 	inRange := max(n.exponent, -n.exponent)+len(n.text) < safeExponent
 	switch count := len(significant); {
-	case count == 0, inRange && count <= always && n.isReal:
+	case count == 0, inRange && count <= doubleDigits && n.isReal:
 		return true
-	case inRange && count <= printed && (n.exponent != 0 || len(n.fraction) > moneyScale):
+	case inRange && count <= printedDigits && (n.exponent != 0 || len(n.fraction) > moneyScale):
 		return true
-	case !n.isReal: // its last zeros count, too
+	}
+	return n.printsAgain(significant, 64)
+}
+
+// fitsFloat reports whether a FLOAT keeps the number's digits. Six always come back.
+func (n *number) fitsFloat() bool {
+	const always = 6
+	if len(n.whole)+len(n.fraction) <= always && n.exponent == 0 {
+		return true
+	}
+	var room [2 * maxExactDigits]byte
+	significant := bytes.Trim(append(append(room[:0], n.whole...), n.fraction...), "0")
+	return len(significant) == 0 || n.printsAgain(significant, 32)
+}
+
+// printsAgain reports whether the nearest float of a size, printed to as many digits, is the same number.
+func (n *number) printsAgain(significant []byte, bits int) bool {
+	if !n.isReal { // its last zeros count, too
 		significant = n.whole
 	}
-	f, err := strconv.ParseFloat(string(n.text), 64)
+	f, err := strconv.ParseFloat(string(n.text), bits)
 	again, _, _ := strings.Cut(strconv.FormatFloat(math.Abs(f), 'e', len(significant)-1, 64), "e")
 	return err == nil && strings.Replace(again, ".", "", 1) == string(significant)
 }

@@ -1,7 +1,7 @@
 # C9: `revert` brings rows back into a column that has since become DOUBLE, and rounds them
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/files.md promises that a column of integers does not become DOUBLE if that 
 Cause: ledger/load.go:383 checks `now.Loads`, and not `now.Replaced`. Fix: check the rows that can be brought back too, or check them in `checkRevert`.
 
 Evidence: reproduced 2 of 2 times with C9_revert_rounds_the_rows_it_brings_back.py.
+
+## The fix
+
+See [F9](F9.md).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestIDsThatCanBeBroughtBackAreNotMadeDoubles`, which failed without the fix.

@@ -1,7 +1,7 @@
 # F14: A UTF-8 file is loaded as garbage under `--encoding shift_jis` or `gbk`
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/files.md says that with `--encoding` "a file that is plainly UTF-8 is refus
 The test runs only where `l.single` is set (textfile/lines.go:171). Apply it to the raw bytes before any decoder: refuse the file if its first line that is not ASCII is valid UTF-8.
 
 Reproduced 3 of 3 times with F14_utf8_read_as_another_encoding.py.
+
+## The fix
+
+The raw bytes are watched on their way to the decoder. The file is refused if they are UTF-8 to the end, or for 16 different characters outside ASCII.
+The first such line alone would not do: about one character in seven of GBK is also valid UTF-8.
+
+## What it cost
+
+A tiny file whose every character happens to be valid in both encodings is refused, and must be converted to UTF-8 first.
+
+## The test
+
+`TestUTF8IsRefusedUnderAnyOtherEncoding` in `internal/load`, which failed without the fix.

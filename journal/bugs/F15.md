@@ -1,7 +1,7 @@
 # F15: Values are rounded on the way into `FLOAT`, a list or a `DECIMAL`
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/files.md says that a value "that would change is refused, in text and in Pa
 `FLOAT` is checked with `fitsDouble` (textfile/target.go:134). `parseChanges` compares in `DOUBLE`, and does not check a cast to it (kernel/lossless.go:76). Check `FLOAT` at its own precision, and compare such text exactly.
 
 Reproduced 3 of 3 times with F15_values_rounded_on_the_way_in.py.
+
+## The fix
+
+Text is checked against a `FLOAT` at that type's precision, and a column that is `FLOAT` in only some files of a load becomes `DOUBLE`. For text that only DuckDB reads, in Parquet or inside a CSV field's
+list, the digits of each part are counted in SQL by the same rules (`textfile.Column.LosesDigits`).
+
+## What it cost
+
+Nested numbers in CSV, and Parquet text that is cast to a number, convert more slowly. That was not measured.
+
+## The test
+
+`TestDigitsAreCountedAtTheTypesOwnPrecision` in `internal/load`, which failed without the fix.

@@ -1,7 +1,7 @@
 # F8: A partition's value loses its leading zero
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/files.md says that `01067` goes into a number only with `--type`. The first
 A partition's value is always checked as if its type were declared (kernel/partition.go:99), and `differsFromFolder` forgives the zeros. Allow padding only in the fields of a date or time, and otherwise ask for `--type`.
 
 Reproduced 3 of 3 times with F8_partition_loses_zeros.py.
+
+## The fix
+
+A folder's value, and a file's own copy of it, are checked like any other value. Padding is forgiven only in an integer column that is named for a field of a date or a time. A backslash is escaped before DuckDB parses the folder's name.
+
+## What it cost
+
+A padded folder such as `shop=007` needs `--type` if the table has that column as a number.
+
+## The test
+
+`TestAFoldersValueIsKeptOrRefused` in `internal/load`, which failed without the fix.

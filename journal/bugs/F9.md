@@ -1,7 +1,7 @@
 # F9: A column becomes `DOUBLE` and rounds stored ids, where the check cannot see them
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/files.md says that a column of integers "does not become `DOUBLE` if it hol
 `agreed` checks only live loads that have statistics (ledger/load.go:383). `refuseRounding` runs only at a listing, and only at the top level (ledger/attach_snapshot.go:77). `widenNested` guards one direction (ledger/columns.go:123). Count missing bounds as too large, include `Replaced`, and guard both directions.
 
 Reproduced 3 of 3 times with F9_widening_rounds_old_ids.py. C9 is the second way.
+
+## The fix
+
+A change of columns is checked against the replaced rows that can come back, and against the types of every attached Iceberg or Delta table, whose bounds may be missing.
+Both checks now go into lists, maps and structs, in whichever order the two types arrive.
+
+## What it cost
+
+A 64-bit column of an Iceberg or Delta table cannot become `DOUBLE`, however small its values are.
+
+## The test
+
+`TestIDsWithoutBoundsAreNotMadeDoubles`, `TestNestedIDsAreNotReadAsDoublesWhicheverComeFirst` and `TestIDsThatCanBeBroughtBackAreNotMadeDoubles` in `internal/ledger`. Each failed without the fix.
