@@ -7319,7 +7319,9 @@ type DrainRequest struct {
 	// Put it back in service instead.
 	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
 	// The site to which a draining site's input moves. Without one it stays.
-	Heir          string `protobuf:"bytes,3,opt,name=heir,proto3" json:"heir,omitempty"`
+	Heir string `protobuf:"bytes,3,opt,name=heir,proto3" json:"heir,omitempty"`
+	// Only ask how a drain stands. This begins none, and fails if it has been undone.
+	Watch         bool `protobuf:"varint,4,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7373,6 +7375,13 @@ func (x *DrainRequest) GetHeir() string {
 		return x.Heir
 	}
 	return ""
+}
+
+func (x *DrainRequest) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
 }
 
 type DrainResponse struct {
@@ -8276,11 +8285,12 @@ const file_braid_proto_rawDesc = "" +
 	"Invitation\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
-	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"J\n" +
+	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"`\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x12\n" +
-	"\x04heir\x18\x03 \x01(\tR\x04heir\"-\n" +
+	"\x04heir\x18\x03 \x01(\tR\x04heir\x12\x14\n" +
+	"\x05watch\x18\x04 \x01(\bR\x05watch\"-\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"(\n" +
 	"\x12DeclareLostRequest\x12\x12\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
@@ -32,6 +33,12 @@ func (c *Client) Drain(ctx context.Context, name, heir string) (obstacles []stri
 	return res.GetObstacles(), err
 }
 
+// DrainObstacles says what a drain still waits for. Unlike Drain it begins none, and fails if the drain has been undone.
+func (c *Client) DrainObstacles(ctx context.Context, name string) ([]string, error) {
+	res, err := ask(ctx, c, api.BraidClient.Drain, &api.DrainRequest{Name: name, Watch: true})
+	return res.GetObstacles(), err
+}
+
 // Undrain puts a draining node or site back in service.
 func (c *Client) Undrain(ctx context.Context, name string) error {
 	_, err := ask(ctx, c, api.BraidClient.Drain, &api.DrainRequest{Name: name, Undo: true})
@@ -39,10 +46,19 @@ func (c *Client) Undrain(ctx context.Context, name string) error {
 }
 
 // Remove locks a drained node or site out for good. With force it need not have
-// been drained, and whatever only it holds is lost.
+// been drained, and whatever only it holds is lost. Without, this waits while the copies that stay are read back.
 func (c *Client) Remove(ctx context.Context, name string, force bool) error {
-	_, err := ask(ctx, c, api.BraidClient.Remove, &api.RemoveRequest{Name: name, Force: force})
-	return err
+	for {
+		_, err := ask(ctx, c, api.BraidClient.Remove, &api.RemoveRequest{Name: name, Force: force})
+		if connect.CodeOf(err) != connect.CodeAborted {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // DeclareLost has a dark site's outputs copied again at once.

@@ -20,7 +20,7 @@ func drainVerb() *cobra.Command {
 		Long: `Give a node or a site no new work, and move its copies, its vote in the ledger
 and its other duties elsewhere. Jobs go on meanwhile. This waits until it could
 be removed without losing a copy, and says what it waits for. The drain goes on
-if you interrupt. Do that before --undo, or it would begin the drain again.
+if you interrupt. --undo ends it, and any command that waits for it then fails.
 A restart needs no drain.
 
 Input never leaves its site unless you say so: --to sends a site's rows of every
@@ -48,15 +48,14 @@ table to another site.`,
 
 func awaitDrain(ctx context.Context, s *session, name, heir string) error {
 	var last []string
-	for {
-		obstacles, err := s.Drain(ctx, name, heir)
+	for obstacles, err := s.Drain(ctx, name, heir); ; obstacles, err = s.DrainObstacles(ctx, name) {
 		if err != nil || len(obstacles) == 0 {
 			return err
 		}
 		if !slices.Equal(obstacles, last) {
 			fmt.Fprintln(os.Stderr, "waiting:", strings.Join(obstacles, "; "))
 		}
-		last, heir = obstacles, "" // the cluster remembers the heir
+		last = obstacles
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

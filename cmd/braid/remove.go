@@ -13,7 +13,8 @@ func removeVerb() *cobra.Command {
 		Use:   "remove NODE|SITE",
 		Short: "Take a drained node or site out of the cluster, for good",
 		Long: `Take a drained node or site out of the cluster. Its processes stop, its
-certificates are refused, and its name can never be used again.
+certificates are refused, and its name can never be used again. First the copies
+that stay are read back from their disks, which this waits for.
 
 Use --force for one that is stolen, or lost for good. Whatever only it holds is
 lost. For a site that includes its rows of every table: later jobs answer

@@ -88,8 +88,26 @@ func (t *term) audit(ctx context.Context, policy Policy) error {
 			a.missing[id] = gap{files, time.Now()}
 		}
 	}
-	t.tell(policy)
+	if t.tell(policy) && a.stocked != 0 && len(a.suspects) == 0 {
+		t.counted.Store(new(a.stock))
+	}
 	return failure
+}
+
+// isCounting reports whether the site may lack files that its report does not tell of yet.
+func (t *term) isCounting(ctx context.Context) bool {
+	counted := t.counted.Load()
+	if counted == nil {
+		kept, err := t.Ledger.Local().KeptJobs(ctx)
+		return err != nil || slices.ContainsFunc(kept, func(j ledger.Job) bool { return slices.Contains(j.Output.Sites, t.site) })
+	}
+	stock, _ := t.Stock()
+	for _, j := range t.outputs.all() {
+		if stock[j.Attempt] < (*counted)[j.Attempt] {
+			return true
+		}
+	}
+	return false
 }
 
 // relist reads the ledger's outputs, if any record has changed.
@@ -183,11 +201,11 @@ func (t *term) findMissing(ctx context.Context, id ledger.JobID) (missing fileSe
 	return missing, err
 }
 
-// tell makes the report that other sites ask for. While a node is absent, a missing file may be on
-// its disk, and is not called lost until that node has had its time to return.
-func (t *term) tell(policy Policy) {
+// tell makes the report that other sites ask for, and says whether that is up to date. While a node is absent, a missing
+// file may be on its disk, and is not called lost until that node has had its time to return, or is being drained.
+func (t *term) tell(policy Policy) (current bool) {
 	var grace time.Duration
-	if slices.ContainsFunc(t.Mesh.Roster(), func(m mesh.Member) bool { return !m.Alive }) {
+	if slices.ContainsFunc(t.Mesh.Roster(), func(m mesh.Member) bool { return !m.Alive && !m.Draining }) {
 		grace = policy.AbsentNode
 	}
 	a, now := &t.auditor, time.Now()
@@ -205,7 +223,9 @@ func (t *term) tell(policy Policy) {
 	if !same && now.Sub(a.toldAt) >= time.Duration(len(last.Lacks))*reportEach {
 		a.toldAt = now
 		t.holdings.Store(&next)
+		return true
 	}
+	return same
 }
 
 // locate lists the live nodes of this site that hold each file.

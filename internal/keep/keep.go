@@ -75,6 +75,7 @@ type term struct {
 	auditor             auditor
 	adopter             adopter
 	holdings            atomic.Pointer[holdings]
+	counted             atomic.Pointer[map[piece.Owner]int] // the stock that holdings account for; nil until they do for any
 	watcher             watcher
 	situation           atomic.Pointer[situation] // empty, and so calling for nothing, while the site has no output
 	queues              [tasks]queue

@@ -251,3 +251,27 @@ func TestCopyingStopsWhenTheSiteReturns(t *testing.T) {
 		t.Errorf("b is back, and the ledger has the absences %v (%v)", left, err)
 	}
 }
+
+func TestAKeeperDoesNotReportAllWellBeforeItHasLooked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	expect := func(when string, want Shortage) {
+		t.Helper()
+		if got, err := Missing(t.Context(), r.meshes.Mesh("b/0"), "a"); got != want || err != nil {
+			t.Errorf("%s, it reports %+v (%v), want %+v", when, got, err, want)
+		}
+	}
+	expect("with no output", Shortage{})
+	j := r.publish(1, 3, 1)
+	r.version = 0
+	r.play(1, "a")
+	expect("before its lead has counted any file", Shortage{Counting: true})
+	r.version = 1
+	r.play(1, "a")
+	expect("after its first audit", Shortage{})
+
+	r.lost[partOf(j, 1)], r.stock, r.version = true, map[piece.Owner]int{j.Attempt: 2}, 2
+	expect("between a loss and its next round", Shortage{Counting: true})
+	r.play(1, "a")
+	expect("after that round", Shortage{Files: 1})
+}

@@ -71,6 +71,10 @@ type report struct {
 	Holdings holdings
 	// Room is the share of its disks that is free.
 	Room float64
+	// Reaches lists the sites to which its direct link is up.
+	Reaches []piece.Site `cbor:",omitempty"`
+	// Counting is as in a Shortage, and is set only for one who asks for the count.
+	Counting bool `cbor:",omitempty"`
 }
 
 // A question gives the version of the holdings that the asker has, whose Lacks it is then spared.
@@ -79,22 +83,38 @@ type question struct {
 	OnlyCount bool
 }
 
-func (k *Keeper) report(_ context.Context, q *question) (*report, error) {
+func (k *Keeper) report(ctx context.Context, q *question) (*report, error) {
 	t := k.term.Load()
 	if t == nil {
 		return nil, errNotLead
 	}
-	r := &report{Holdings: *t.holdings.Load(), Room: k.Room()}
+	r := &report{Room: k.Room(), Counting: q.OnlyCount && t.isCounting(ctx)}
+	r.Holdings = *t.holdings.Load() // second, so that it is no older than the audit which has just been found to have ended
+	r.Reaches = slices.DeleteFunc(k.Mesh.Sites(), func(site piece.Site) bool { return site == k.site || !k.Mesh.LinkUp(site) })
 	if q.OnlyCount || q.Known == r.Holdings.Version {
 		r.Holdings.Lacks = nil
 	}
 	return r, nil
 }
 
-// Missing asks a site's lead how many files of outputs it should hold, and finds on no live node.
-func Missing(ctx context.Context, m *mesh.Mesh, site piece.Site) (int, error) {
+// A Shortage is of the files of outputs that a site should hold.
+type Shortage struct {
+	// Files counts those that are on no live node.
+	Files int
+	// Counting says that there may be more: the keeper has yet to look, since it began or since the site lost a file.
+	Counting bool
+}
+
+// Missing asks a site's lead what it lacks.
+func Missing(ctx context.Context, m *mesh.Mesh, site piece.Site) (Shortage, error) {
 	r, err := ask[question, report](ctx, m, site, reportMethod, question{OnlyCount: true})
-	return r.Holdings.Missing, err
+	return Shortage{r.Holdings.Missing, r.Counting}, err
+}
+
+// Reaches asks a site's lead to which sites it can send files.
+func Reaches(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]piece.Site, error) {
+	r, err := ask[question, report](ctx, m, site, reportMethod, question{OnlyCount: true})
+	return r.Reaches, err
 }
 
 // A watcher is the state of the one duty that watches the sites.

@@ -209,17 +209,12 @@ func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, cha
 	}
 }
 
-// DecreeShelf is the kind of the shelf on which package membership records who is leaving, by name.
-const DecreeShelf = "decree"
-
 // checkStaying refuses a site that is draining or removed, and guards against one becoming so.
 func (t *txn) checkStaying(sites []piece.Site) error {
 	for _, site := range sites {
-		var decree struct{ Standing uint8 } // as in mesh.Decree, where 0 is in service
-		if _, err := t.get(shelfPrefix+DecreeShelf+"/"+string(site), &decree); err != nil {
+		if standing, err := t.standingOf(site); err != nil {
 			return err
-		}
-		if decree.Standing != 0 {
+		} else if standing != serving {
 			return fmt.Errorf("%w: site %s is leaving, so no copy is given up for its own", ErrInvalid, site)
 		}
 	}

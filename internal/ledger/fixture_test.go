@@ -53,6 +53,8 @@ type flakyKV struct {
 	calls  atomic.Int64
 	rounds atomic.Int64 // calls that need the leader
 	read   atomic.Int64 // bytes of values
+	// delay is added to every call, as a link would.
+	delay time.Duration
 	// overtake, if set, runs before each write is sent, as others would while it crossed a link.
 	overtake atomic.Pointer[func()]
 	// lose, if set, runs after the next write has applied, whose answer is then lost.
@@ -91,6 +93,7 @@ func (t *flakyTxn) Else(ops ...clientv3.Op) clientv3.Txn {
 }
 
 func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
+	time.Sleep(t.kv.delay)
 	if stale := t.kv.stale.Swap(nil); stale != nil {
 		return stale, nil
 	}

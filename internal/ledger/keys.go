@@ -27,6 +27,7 @@ import (
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
+//	gained/<site>                  written as a site opens a load of any table; see leave.go
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
 //	interrupted/<table>/<load>     a load that was given up, and whose splits are still kept; see interrupted.go
@@ -60,6 +61,7 @@ const (
 	unsettledPrefix   = "unsettled/"
 	interruptedPrefix = "interrupted/"
 	undefinedPrefix   = "undefined/"
+	gainedPrefix      = "gained/"
 )
 
 // tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.

@@ -198,6 +198,9 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 		if err := t.refuseGone(h, load.ID); err != nil {
 			return err
 		}
+		if err := t.admit(load.Site); err != nil {
+			return err
+		}
 		if h.Name == "" {
 			t.put(tablePrefix+id, head{Name: table})
 		}

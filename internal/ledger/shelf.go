@@ -53,23 +53,25 @@ func (s Shelf[T]) all(t *txn) (map[string]T, error) {
 // Update replaces a record by compare-and-swap. Nil stands for no record, both
 // ways. The change may run many times, and may then be given its own result.
 func (s Shelf[T]) Update(ctx context.Context, key string, change func(old *T) (*T, error)) error {
-	return s.ledger.update(ctx, func(t *txn) error {
-		old := new(T)
-		found, err := t.get(s.prefix+key, old)
-		if err != nil {
-			return err
-		}
-		if !found {
-			old = nil
-		}
-		next, err := change(old)
-		if next != nil {
-			t.put(s.prefix+key, next)
-		} else if found {
-			t.delete(s.prefix + key)
-		}
+	return s.ledger.update(ctx, func(t *txn) error { return s.update(t, key, change) })
+}
+
+func (s Shelf[T]) update(t *txn, key string, change func(old *T) (*T, error)) error {
+	old := new(T)
+	found, err := t.get(s.prefix+key, old)
+	if err != nil {
 		return err
-	})
+	}
+	if !found {
+		old = nil
+	}
+	next, err := change(old)
+	if next != nil {
+		t.put(s.prefix+key, next)
+	} else if found {
+		t.delete(s.prefix + key)
+	}
+	return err
 }
 
 // Put sets a record.

@@ -1,7 +1,15 @@
 package ledger_test
 
 import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -36,4 +44,67 @@ func TestAForgottenSiteHoldsNoRowsAndOwesNoSeals(t *testing.T) {
 	f.is(f.ForgetSite(f.ctx, "b"), nil)
 	f.is(errOf(f.commit(open, numbers)), ledger.ErrFenced)
 	f.same([]any{f.rows("t"), ok(f.Table(f.ctx, "t")).Sites}, []any{1, "[a]"})
+}
+
+type standing struct{ Standing uint8 }
+
+func (f fixture) removeIfEmpty(site piece.Site) error {
+	return ledger.NewShelf[standing](f.Ledger, ledger.DecreeShelf).UpdateIfEmpty(f.ctx, site, func(*standing) (*standing, error) { return &standing{2}, nil })
+}
+
+func TestASitesRemovalAndItsFirstLoadNeverBothSucceed(t *testing.T) {
+	f := setUp(t)
+	other, once := f.near(), sync.Once{}
+	var begun ledger.Loading
+	f.kv.overtake.Store(new(func() { once.Do(func() { begun = ok(other.begin("new", "b", file{"x", ""})) }) }))
+	f.is(f.removeIfEmpty("b"), ledger.ErrInvalid)
+	f.same(ok(f.StakeOf(f.ctx, "b")), "{[] [] [new]}")
+	ok(other.commit(begun, numbers))
+	f.is(f.removeIfEmpty("b"), ledger.ErrInvalid)
+
+	once = sync.Once{}
+	f.kv.overtake.Store(new(func() { once.Do(func() { f.is(other.removeIfEmpty("c"), nil) }) }))
+	f.is(errOf(f.begin("newer", "c", file{"y", ""})), ledger.ErrInvalid)
+}
+
+// The delay is that of a node which reads the ledger over a link. One table after another would take four minutes at least.
+func TestAThousandTablesAreListedAndForgetASiteOverALongLink(t *testing.T) {
+	f := setUp(t)
+	const tables = 1000
+	var declaring errgroup.Group
+	declaring.SetLimit(64)
+	for n := range tables {
+		declaring.Go(func() error {
+			return f.Declare(f.ctx, fmt.Sprint("t", n), ledger.Declaration{Sites: []piece.Site{"a", []piece.Site{"b", "c"}[min(1, n%10)]}})
+		})
+	}
+	f.is(declaring.Wait(), nil)
+	far := f.near()
+	far.kv.delay = 240 * time.Millisecond
+	for _, command := range []func(context.Context) error{
+		func(ctx context.Context) error { return errOf(far.Tables(ctx)) },
+		func(ctx context.Context) error { return far.ForgetSite(ctx, "b") },
+	} {
+		ctx, cancel := context.WithTimeout(f.ctx, 45*time.Second)
+		f.is(command(ctx), nil)
+		cancel()
+	}
+	before := far.kv.calls.Load()
+	all := ok(far.Tables(f.ctx))
+	f.same([]any{len(all), slices.ContainsFunc(all, func(t ledger.Table) bool { return slices.Contains(t.Sites, "b") })}, []any{tables, false})
+	if calls := far.kv.calls.Load() - before; calls > tables/2 {
+		t.Errorf("a tenth of the tables had changed, and listing them took %d requests", calls)
+	}
+}
+
+func TestASiteOfManyLoadsIsForgottenInSeveralWrites(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"kept", ""})
+	for n := range 250 {
+		f.load("t", "b", file{fmt.Sprint(n), ""})
+	}
+	var writes atomic.Int64
+	f.kv.overtake.Store(new(func() { writes.Add(1) }))
+	f.is(f.ForgetSite(f.ctx, "b"), nil)
+	f.same([]any{f.rows("t"), writes.Load()}, []any{1, 2})
 }

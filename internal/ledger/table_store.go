@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
 
 	"braid/internal/piece"
 )
@@ -57,7 +58,13 @@ func (t *txn) peekHistory(id string) (h history, err error) {
 	if err != nil || kvs[0] == nil {
 		return h, err
 	}
-	version, m := kvs[0].ModRevision, t.mirrorOf(id)
+	return t.historyAt(id, kvs[0].ModRevision, first)
+}
+
+// historyAt reads the version that a table has at the transaction's revision. If that was fixed by the first read, it may move on.
+func (t *txn) historyAt(id string, version int64, first bool) (h history, err error) {
+	h.id = id
+	m := t.mirrorOf(id)
 	if err := m.latch.lock(t.ctx); err != nil {
 		return h, err
 	}
@@ -156,20 +163,35 @@ func (l *Ledger) HasTable(ctx context.Context, name string) (bool, error) {
 	})
 }
 
-// histories reads every table that can be read.
-func (t *txn) histories() (all []history, err error) {
-	heads, err := t.keys(tablePrefix)
+// tablesAtOnce is how many tables are read side by side. Each takes up to five round trips, which may cross a link.
+const tablesAtOnce = 512
+
+// histories reads every table that can be read, and guards none.
+func (t *txn) histories() ([]history, error) { return t.peekHistories(passOver) }
+
+// peekHistories learns all tables' versions in one request, and reads only those that have changed since this node last did.
+func (t *txn) peekHistories(excused func(key string, err error) bool) ([]history, error) {
+	versions, err := t.keys(versionPrefix)
 	if err != nil {
 		return nil, err
 	}
-	for _, kv := range heads.Kvs {
-		if h, err := t.history(path.Base(string(kv.Key))); err == nil {
-			all = append(all, h)
-		} else if !passOver(string(kv.Key), err) {
-			return nil, err
-		}
+	all := make([]history, len(versions.Kvs))
+	var reading errgroup.Group
+	reading.SetLimit(tablesAtOnce)
+	for i, kv := range versions.Kvs {
+		reading.Go(func() (err error) {
+			own := *t // at the same revision
+			all[i], err = own.historyAt(path.Base(string(kv.Key)), kv.ModRevision, false)
+			if err != nil && excused(string(kv.Key), err) {
+				all[i], err = history{}, nil
+			}
+			return err
+		})
 	}
-	return all, nil
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(all, func(h history) bool { return h.headRevision == 0 }), nil
 }
 
 // Tables lists the latest version of every table, by name.

@@ -6,8 +6,8 @@
 // named, and everything else goes on.
 //
 // Leaving takes two steps. Draining makes the rest of braid move copies, ledger
-// seats and offices elsewhere. Removal is refused until they have, and then
-// locks the name out for good. Both are recorded in the ledger and then spread
+// seats and offices elsewhere. Removal is refused until they have, and the copies
+// that stay have been read back from their disks. It then locks the name out for good. Both are recorded in the ledger and then spread
 // by the mesh.
 package membership
 
@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -61,7 +62,7 @@ type Desk struct {
 	strangers *rate.Limiter
 	writes    *semaphore.Weighted // turns to begin or commit a load's move
 	fills     *semaphore.Weighted // turns to copy an inherited split inside the site
-	searches  sync.Map            // by the site that is leaving, those that outlasted a request
+	proofs    sync.Map            // a *proof for each Name that has been asked about
 	signers   ledger.Shelf[pki.Warrant]
 	joined    ledger.Shelf[joined]
 	decrees   ledger.Shelf[decree]
@@ -84,6 +85,7 @@ func Open(config Config) (*Desk, error) {
 	d.Mesh.HandlePublic("POST "+joinPath, d.joinHandler())
 	mesh.Serve(d.Mesh, peersMethod, func(context.Context, *struct{}) (*[]mesh.Member, error) { return new(d.Mesh.Peers()), nil })
 	mesh.Serve(d.Mesh, inheritMethod, d.inherit)
+	mesh.Serve(d.Mesh, proveMethod, d.prove)
 	if authority != nil {
 		grant(d, inviteMethod, d.signInvitation)
 		grant(d, warrantMethod, func(s pki.Statement) (pki.Warrant, error) { return authority.Warrant(s), nil })
@@ -117,16 +119,31 @@ func (d *Desk) Run(ctx context.Context) error {
 }
 
 // Lead is the desk's duties at a site's lead. It gives the mesh the ledger's
-// decrees, in case a desk died between the two, and hands over a draining site's input.
+// decrees and has the tables forget removed sites, in case a desk died midway, and hands over a draining site's input.
 func (d *Desk) Lead(ctx context.Context) {
 	var moving sync.WaitGroup
 	defer moving.Wait()
 	moving.Go(func() { d.handOver(ctx) })
+	begun := map[string]bool{}
 	d.decrees.Follow(ctx, func(all map[string]decree) {
-		for _, one := range all {
-			d.Mesh.Enact(one.Decree)
+		for name, one := range all {
+			if d.Mesh.Enact(one.Decree); one.Forgets && !begun[name] {
+				begun[name] = true
+				moving.Go(func() { d.forget(ctx, piece.Site(name)) })
+			}
 		}
 	})
+}
+
+// forget takes a removed site out of the tables, however long that takes.
+func (d *Desk) forget(ctx context.Context, site piece.Site) {
+	for {
+		err := d.Ledger.ForgetSite(ctx, site)
+		if err == nil || !sleep(ctx, askLimit) {
+			return
+		}
+		slog.Warn("cannot take a removed site out of the tables; will try again", "site", site, "err", err)
+	}
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

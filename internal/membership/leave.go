@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
@@ -32,11 +34,13 @@ type decree struct {
 	Heir piece.Site
 	// Warrant shows the heir that an administrator named it.
 	Warrant pki.Warrant `cbor:",omitempty"`
+	// Forgets says that the site has been removed, and that the tables are to forget it.
+	Forgets bool `cbor:",omitempty"`
 }
 
 // Drain starts to move everything off a node or a site. A site's input moves
 // only if it is given an heir. Drain returns what still stands in the way of
-// removal, so call it again until that is nothing.
+// removal, so call Obstacles until that is nothing.
 func (d *Desk) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles []string, err error) {
 	if d.Mesh.Standing(piece.Node(name)) == mesh.Removed {
 		return nil, nil
@@ -56,7 +60,22 @@ func (d *Desk) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles
 			return nil, err
 		}
 	}
-	return d.obstacles(ctx, name)
+	return d.Obstacles(ctx, name)
+}
+
+// Obstacles says what stands in the way of removing a draining node or site. It fails if the drain has been undone, and never begins one.
+func (d *Desk) Obstacles(ctx context.Context, name Name) ([]string, error) {
+	drained, err := d.decrees.Get(ctx, string(name))
+	switch {
+	case err != nil && !errors.Is(err, ledger.ErrNotFound):
+		return nil, err
+	case drained.Standing == mesh.Removed, d.Mesh.Standing(piece.Node(name)) == mesh.Removed:
+		return nil, nil
+	case drained.Standing == mesh.Serving:
+		return nil, refuse("the drain of %s was undone, and it is back in service; to begin another, run `braid drain %[1]s` again", name)
+	}
+	found, unread, err := d.obstacles(ctx, inquiry{Name: name, Decree: drained.Count})
+	return append(found, unread...), err
 }
 
 // otherSites lists the sites in service, but for one.
@@ -73,7 +92,8 @@ func (d *Desk) Undrain(ctx context.Context, name Name) error {
 }
 
 // Remove locks a drained node or site out for good. With force it need not
-// have been drained, and whatever only it holds is lost.
+// have been drained, and whatever only it holds is lost. An error with the code Aborted
+// means that the copies which stay are still being read back: call it again.
 func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 	drained, err := d.decrees.Get(ctx, string(name))
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
@@ -81,29 +101,35 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 	}
 	standing, since := d.Mesh.Standing(piece.Node(name)), anyDecree
 	switch {
-	case standing == mesh.Removed:
+	case standing == mesh.Removed, drained.Standing == mesh.Removed:
 	case force:
 		if err := d.checkForce(ctx, name); err != nil {
 			return err
 		}
-	case standing == mesh.Serving, name.isSite() && drained.Standing == mesh.Serving:
+	case drained.Standing == mesh.Serving:
 		return refuse("%s is not drained: run `braid drain %s` first", name, name)
 	default:
 		since = drained.Count // it may be relied on again if it is put back in service meanwhile
-		obstacles, err := d.obstacles(ctx, name)
-		if err != nil {
+		switch found, unread, err := d.obstacles(ctx, inquiry{name, since, true}); {
+		case err != nil:
 			return err
-		}
-		if len(obstacles) > 0 {
-			return refuse("%s cannot go yet: %s", name, strings.Join(obstacles, "; "))
+		case len(found) > 0:
+			return refuse("%s cannot go yet: %s", name, strings.Join(found, "; "))
+		case len(unread) > 0:
+			return connect.NewError(connect.CodeAborted, fmt.Errorf("%s cannot go yet: %s", name, strings.Join(unread, "; ")))
 		}
 	}
-	if name.isSite() {
-		if err := d.Ledger.ForgetSite(ctx, name.site()); err != nil {
-			return err
-		}
+	// This write decides, so a removal that is refused has changed no table.
+	if err := d.decree(ctx, name, mesh.Removed, "", since); err != nil {
+		return err
 	}
-	return d.decree(ctx, name, mesh.Removed, "", since)
+	if !name.isSite() || name.covers(d.Mesh.Self()) { // this node is then locked out, and the other sites' leads do the rest
+		return nil
+	}
+	if err := d.Ledger.ForgetSite(ctx, name.site()); err != nil {
+		return fmt.Errorf("%s has been removed, but is still being taken out of the tables: %w", name, err)
+	}
+	return nil
 }
 
 // checkDrain refuses a name that is unknown, or the last of its kind.
@@ -172,8 +198,9 @@ func (d *Desk) checkForce(ctx context.Context, name Name) error {
 const anyDecree = uint64(0)
 
 // decree records a standing, and then spreads it. It is refused unless it follows the decree with the given Count.
+// One that must follow another, and removes a site, is also refused if the site has anything in a table.
 func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site, follows uint64) (err error) {
-	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Heir: heir}
+	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Heir: heir, Forgets: name.isSite() && standing == mesh.Removed}
 	if heir != "" {
 		if next.Warrant, err = d.Warrant(ctx, isHeir(name.site(), heir)); err != nil {
 			return err
@@ -194,7 +221,7 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		known = max(known, other.Count)
 	}
 	var now decree
-	err = d.decrees.Update(ctx, string(name), func(old *decree) (*decree, error) {
+	change := func(old *decree) (*decree, error) {
 		now = next
 		now.Count = known + 1
 		if old != nil && old.Standing == mesh.Removed {
@@ -205,8 +232,15 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 			now.Count = max(known, old.Count) + 1
 		}
 		return &now, nil
-	})
-	if err != nil {
+	}
+	if next.Forgets && follows != anyDecree {
+		err = d.decrees.UpdateIfEmpty(ctx, name.site(), change)
+	} else {
+		err = d.decrees.Update(ctx, string(name), change)
+	}
+	if _, refused := errors.AsType[*connect.Error](err); refused {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("record that %s is %v: %w", name, standing, err)
 	}
 	if d.Mesh.Enact(now.Decree); now.Standing != standing {

@@ -364,3 +364,97 @@ func TestADrainReadsTheCopyOfASiteThatOnceGaveItUp(t *testing.T) {
 	c.Do("a", "remove", leaving)
 	c.Check(job)
 }
+
+// rot spoils a node's synced files of the owners whose ids start so. It needs the scrub to be between two passes, so
+// that only a removal's own reading finds them. If the scrub does, they are replaced all the same, and nothing is lost.
+func rot(c *labtest.Cluster, node, owner string) {
+	files, _ := filepath.Glob(filepath.Join(c.Nodes(node)[0].Data, "store", "kept", owner+"*", "*"))
+	if len(files) == 0 {
+		c.Must(fmt.Errorf("%s has no file of %s", node, owner))
+	}
+	for _, path := range files {
+		spoilt, err := os.OpenFile(path, os.O_WRONLY, 0)
+		c.Must(err)
+		_, err = spoilt.WriteString("spoilt")
+		c.Must(errors.Join(err, spoilt.Close()))
+	}
+}
+
+func TestANodeIsNotRemovedOnTheWordOfARottenCopy(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 2))
+	c.MayCrash = true
+	c.Load("b", "t", rows)
+	c.Do("a", "drain", "b/1")
+	rot(c, "b/0", "load-")
+	labtest.Eventually(t, func() error { return c.At("a").Remove(c.Context(), "b/1", false) })
+	c.Fault("kill: b/1")
+	c.Check(c.Submit("a", rollup))
+}
+
+func TestANodeThatIsDownWithTheLastCopyIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 2))
+	c.MayCrash = true
+	c.Load("b", "t", rows)
+	back := c.Fault("kill: b/1")
+	c.Fault("wipe: b/0")()
+	labtest.Eventually(t, func() error {
+		obstacles, err := c.At("a").Drain(c.Context(), "b/1", "")
+		if err == nil && len(obstacles) == 0 {
+			t.Fatal("it is drained")
+		} else if !strings.Contains(fmt.Sprint(obstacles), "last sound copy of files of table t") {
+			return fmt.Errorf("the drain says %v, %v", obstacles, err)
+		}
+		return nil
+	})
+	if c.At("a").Remove(c.Context(), "b/1", false) == nil {
+		t.Fatal("it was removed")
+	}
+	back()
+	c.Do("a", "drain", "b/1")
+	c.Do("a", "remove", "b/1")
+	c.Check(c.Submit("a", rollup))
+}
+
+func TestASiteIsNotRemovedOnTheWordOfARottenCopy(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.MayCrash = true
+	c.Load("a", "t", rows)
+	job := c.Submit("a", rollup)
+	c.Check(job)
+	output, err := c.At("a").Output(c.Context(), job.Id)
+	c.Must(err)
+	leaving := slices.Max(output.Parts[0].Sites)
+	c.Do("a", "drain", leaving)
+	rot(c, "a", job.Attempt)
+	if err := c.At("a").Remove(c.Context(), leaving, false); err != nil && !strings.Contains(err.Error(), "outputs still to be copied: 1") {
+		t.Fatal(err)
+	}
+	c.Do("a", "drain", leaving)
+	c.Do("a", "remove", leaving)
+	part, err := os.ReadFile(filepath.Join(c.Nodes("a")[0].Data, "store", "kept", job.Attempt, fmt.Sprintf("%x", output.Parts[0].File.Hash)))
+	if err != nil || strings.HasPrefix(string(part), "spoilt") {
+		t.Errorf("%s has gone, and a has no sound copy (%v)", leaving, err)
+	}
+}
+
+func TestACommandThatWaitsForADrainDoesNotBeginItAgain(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("c", "t", rows)
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Braid(c.Context(), "a", "drain", "c")
+		ended <- err
+	}()
+	labtest.Eventually(t, func() error {
+		_, err := c.At("a").DrainObstacles(c.Context(), "c")
+		return err
+	})
+	c.Do("b", "drain", "c", "--undo")
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "was undone") {
+		t.Errorf("the waiting command gave %v", err)
+	}
+}

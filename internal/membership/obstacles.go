@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
+	"braid/internal/keep"
 	"braid/internal/lead/explain"
 	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
@@ -23,49 +25,88 @@ func (n *notes) addIf(due bool, format string, args ...any) {
 	}
 }
 
-// obstacles says why removing a draining node or site would cost something.
-func (d *Desk) obstacles(ctx context.Context, name Name) ([]string, error) {
-	var found notes
+// obstacles says why removing a draining node or site would cost something. Apart
+// from that, it says what has yet to be read back, which passes by itself.
+func (d *Desk) obstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
+	name := q.Name
 	signers, err := d.listSigners(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	stays := func(n piece.Node) bool { return !name.covers(n) }
 	found.addIf(len(signers) > 0 && !slices.ContainsFunc(signers, stays),
 		"no other node holds the authority's key: copy %s to one, and restart that", pki.AuthorityKeyFile)
 	found.addIf(slices.ContainsFunc(d.Seats(ctx), func(s voter.Standing) bool { return !s.Learner && !stays(s.Node) }),
 		"its vote in the ledger has not moved yet")
-	if !name.isSite() {
-		return append(found, d.nodeObstacles(ctx, piece.Node(name))...), nil
+	ofData := d.nodeObstacles
+	if name.isSite() {
+		ofData = d.siteObstacles
 	}
+	more, unread, err := ofData(ctx, q)
+	return append(found, more...), unread, err
+}
+
+func (d *Desk) siteObstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
+	leaving := q.Name.site()
 	// The mesh may not have heard of another drain. Each is in the ledger before it counts copies, so of two at once one sees the other.
 	decrees, err := d.decrees.All(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	drained := decrees[string(name)]
-	staying := slices.DeleteFunc(d.otherSites(name.site()), func(s piece.Site) bool { return decrees[string(s)].Standing != mesh.Serving })
-	tables, err := d.Ledger.Tables(ctx)
+	drained := decrees[string(leaving)]
+	staying := slices.DeleteFunc(d.otherSites(leaving), func(s piece.Site) bool { return decrees[string(s)].Standing != mesh.Serving })
+	found.addIf(len(staying) == 0, "no other site is in service: take back one of the drains with `braid drain SITE --undo`")
+	stake, err := d.Ledger.StakeOf(ctx, leaving)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if names := tablesAt(name.site(), tables); drained.Heir == "" {
-		found.addIf(len(names) > 0, "it holds rows of %v: let them leave the site with `braid drain %s --to SITE`, or give them up with `braid drop --table TABLE --site %[2]s`", names, name)
-	} else {
-		found.addIf(len(names) > 0, "rows of %v are still to be moved to %s", names, drained.Heir)
+	if len(stake.Rows) > 0 && drained.Heir == "" {
+		found.addIf(true, "it holds rows of %v: let them leave the site with `braid drain %s --to SITE`, or give them up with `braid drop --table TABLE --site %[2]s`", stake.Rows, leaving)
+	} else if len(stake.Rows) > 0 {
+		found.addIf(true, "rows of %v are still to be moved to %s", stake.Rows, drained.Heir)
+		found.addIf(d.isCut(ctx, leaving, drained.Heir), "rows move only over the direct link from %s to %s, which is down: open it, or name another heir with `braid drain %[1]s --to SITE`", leaving, drained.Heir)
 	}
-	for _, table := range tables {
-		_, attached := table.Attachment(name.site())
-		found.addIf(attached, "attached files cannot be moved: `braid detach %s --site %s`, and attach them elsewhere before the next job", table.Name, name)
+	for _, table := range stake.Attached {
+		found.addIf(true, "attached files cannot be moved: `braid detach %s --site %s`, and attach them elsewhere before the next job", table, leaving)
 	}
-	found.addIf(slices.ContainsFunc(tables, func(t ledger.Table) bool {
-		return slices.ContainsFunc(t.Loading, func(l ledger.Load) bool { return l.Site == name.site() })
-	}), "a load there has not ended")
-	jobs, err := d.jobObstacles(ctx, name.site(), staying, drained.LastJob)
-	return append(found, jobs...), err
+	found.addIf(len(stake.Loading) > 0, "a load there has not ended")
+	jobs, outputs, err := d.jobObstacles(ctx, leaving, drained.LastJob)
+	if err != nil {
+		return nil, nil, err
+	}
+	found = append(found, jobs...)
+	v := d.judgeOutputs(ctx, q, departure{leaving, staying}, outputs)
+	found.addIf(len(v.Failed) > 0, "outputs still to be copied: %d", len(v.Failed))
+	unread.addIf(v.Unchecked > 0, "outputs whose other copies are still to be read back: %d", v.Unchecked)
+	return found, unread, nil
 }
 
-func (d *Desk) nodeObstacles(ctx context.Context, node piece.Node) (found notes) {
+// isCut reports whether a site's lead says that its link to another is down.
+func (d *Desk) isCut(ctx context.Context, from, to piece.Site) bool {
+	ctx, cancel := context.WithTimeout(ctx, askLimit/4)
+	defer cancel()
+	reached, err := keep.Reaches(ctx, d.Mesh, from)
+	return err == nil && !slices.Contains(reached, to)
+}
+
+// nodeObstacles has nothing read until the lead's own counts show no obstacle.
+func (d *Desk) nodeObstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
+	if found = d.listedObstacles(ctx, piece.Node(q.Name)); len(found) > 0 {
+		return found, nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askLimit+proofWait/2)
+	defer cancel()
+	v, err := mesh.CallLead[inquiry, verdict](ctx, d.Mesh, q.Name.site(), proveMethod, q)
+	found.addIf(err != nil, "its site's lead could not have the other copies read back: %v", err)
+	names := slices.Compact(slices.Sorted(slices.Values(v.Failed)))
+	found.addIf(len(names) > 0, "it may have the last sound copy of files of %s, which the nodes that stay cannot all read back: "+
+		"braid copies them if it can, so start the node if it is down; if they are lost, heal or drop them, or use --force", strings.Join(names[:min(len(names), 4)], ", "))
+	unread.addIf(v.Unchecked > 0, "loads and outputs whose other copies are still to be read back: %d", v.Unchecked)
+	return found, unread, nil
+}
+
+// listedObstacles are those that the lead knows of without reading a file.
+func (d *Desk) listedObstacles(ctx context.Context, node piece.Node) (found notes) {
 	if d.Mesh.SiteStanding(node.Site()) != mesh.Serving {
 		return notes{"its whole site is draining: remove the site"}
 	}
@@ -78,9 +119,9 @@ func (d *Desk) nodeObstacles(ctx context.Context, node piece.Node) (found notes)
 	found.addIf(view.Lead == node, "it still leads its site")
 	at := slices.IndexFunc(view.Nodes, func(n explain.Node) bool { return n.Node == node })
 	if at < 0 {
-		// What a dead node held is unknown, but no file was on it alone.
 		others := slices.DeleteFunc(view.Absent, func(n piece.Node) bool { return n == node })
 		found.addIf(len(others) > 0, "it is down, and so are %v, so it may have a file's last copy: start any of them, or use --force", others)
+		found.addIf(view.Sessions == nil, "its site's lead has not heard yet")
 		found.addIf(view.Auditing, "its site's lead has yet to find out which files it had")
 		found.addIf(view.Short > 0, "files still to be copied: %d", view.Short)
 		return found
@@ -103,17 +144,17 @@ func tablesAt(at piece.Site, tables []ledger.Table) (names []string) {
 	return names
 }
 
-func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, staying []piece.Site, lastJob int64) (found notes, err error) {
+// jobObstacles also lists the outputs that name the site.
+func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (found notes, outputs []ledger.Job, err error) {
 	open, err := d.Ledger.OpenJobs(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	kept, err := d.Ledger.KeptJobs(ctx) // second, so that a job which finishes meanwhile is not missed
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var running int
-	var outputs []ledger.Job
 	for _, j := range slices.Concat(open, kept) {
 		if !j.State.Ended() {
 			pinned, err := d.Ledger.Pinned(ctx, j.Pin...)
@@ -124,9 +165,6 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, staying []piece.
 			outputs = append(outputs, j)
 		}
 	}
-	short, unchecked := d.shortOutputs(ctx, departure{at, staying}, outputs)
 	found.addIf(running > 0, "jobs that may still use it: %d", running)
-	found.addIf(short > 0, "outputs still to be copied: %d", short)
-	found.addIf(unchecked > 0, "outputs whose other copies are still to be looked for: %d", unchecked)
-	return found, nil
+	return found, outputs, nil
 }

@@ -2,32 +2,26 @@ package membership
 
 // This file makes sure that every output can do without a site that is leaving.
 //
-// A manifest goes on naming a site that has lost its copy, so each site that stays is asked what it has. Nothing
-// that is under way can then take one of those copies. The ledger gives up no copy for the sake of one at a site
-// that is draining. And a site that once gave up its copy may have a late deletion coming, so it must read the
-// file from its disk, which fences that out (ledger/copies.go).
+// A manifest goes on naming a site that has lost its copy, or whose copy has rotted, so each site that stays reads its own back.
+// Nothing that is under way can then take one of those copies. The ledger gives up no copy for the sake of one at a site
+// that is draining. And a site that once gave up its copy may have a late deletion coming, but reading the
+// file fences that out (ledger/copies.go).
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"braid/internal/keep"
 	"braid/internal/ledger"
 	"braid/internal/piece"
-	"braid/internal/site"
 )
 
-const (
-	outputsAtOnce = 16
-	// outputLimit is for one output, and lets a slow disk read 50 GB of it.
-	outputLimit = 10 * time.Minute
-	// searchGoodFor is how long the result of a long search waits for the next question, and stands after that.
-	searchGoodFor = 10 * time.Minute
-)
+// timeToRead allows for so many bytes at 10 MB/s, which is a slow disk that has other work too.
+func timeToRead(bytes int64) time.Duration { return time.Duration(bytes/10e6) * time.Second }
 
 // A departure is a site that is leaving, and those that stay.
 type departure struct {
@@ -45,115 +39,57 @@ func (p departure) isShort(out ledger.Output) bool {
 	})
 }
 
-// A search looks for the other copies of outputs. One through the 18,000 of ninety nights takes
-// longer than a request may, so it goes on in the background, and later requests take up its result.
-type search struct {
-	departure
-	ended  chan struct{}
-	cancel context.CancelFunc
-
-	mu sync.Mutex
-	// enough says, of each version of a manifest that has been looked into, whether it can do without the site.
-	enough  map[version]bool
-	endedAt time.Time
+// outputClaim has a key that changes with the output's manifest, and with the terms on which it is checked.
+func outputClaim(j ledger.Job, terms any, check func(context.Context) ([]string, bool)) claim {
+	return claim{fmt.Sprint(j.Attempt, j.Output.Manifest, terms), "job " + string(j.ID), check}
 }
 
-type version struct {
-	attempt  piece.Owner
-	manifest ledger.Blob
-}
-
-// shortOutputs counts the outputs that keep a site from leaving. A drain asks again and again, perhaps
-// for days, so it reads no manifest for as long as the records alone show that some do.
-func (d *Desk) shortOutputs(ctx context.Context, p departure, outputs []ledger.Job) (short, unchecked int) {
+// judgeOutputs finds the outputs that keep a site from leaving. A drain asks again and again, perhaps
+// for days, so it reads nothing for as long as the records alone show that some do.
+func (d *Desk) judgeOutputs(ctx context.Context, q inquiry, p departure, outputs []ledger.Job) (v verdict) {
+	var claims []claim
 	for _, j := range outputs {
-		if p.isShort(j.Output) {
-			short++
+		c := outputClaim(j, p.copies(), func(ctx context.Context) ([]string, bool) { return d.hasEnoughCopies(ctx, p, j) })
+		if claims = append(claims, c); p.isShort(j.Output) {
+			v.Failed = append(v.Failed, c.of)
 		}
 	}
-	if short > 0 {
-		return short, 0
+	if len(v.Failed) > 0 || len(claims) == 0 {
+		return v
 	}
-	s := d.longSearch(ctx, p)
-	if s == nil {
-		s = d.beginSearch(ctx, p, outputs)
-	}
-	select {
-	case <-s.ended:
-	case <-time.After(askLimit):
-		if old, _ := d.searches.Swap(p.leaving, s); old != nil && old != s {
-			old.(*search).cancel()
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, j := range outputs {
-		if enough, known := s.enough[version{j.Attempt, j.Output.Manifest}]; !known {
-			unchecked++
-		} else if !enough {
-			short++
-		}
-	}
-	if short+unchecked > 0 && !s.endedAt.IsZero() {
-		d.searches.CompareAndDelete(p.leaving, s)
-	}
-	return short, unchecked
+	return d.proofFor(q.Name).judge(ctx, q, d.witnessesAmong(ctx, p.staying), claims)
 }
 
-// longSearch returns a search that an earlier request left running, if it still stands. One that has ended does
-// so only while every site that stays answers, and misses no file.
-func (d *Desk) longSearch(ctx context.Context, p departure) *search {
-	found, _ := d.searches.Load(p.leaving)
-	s, _ := found.(*search)
-	if s == nil || !slices.Equal(s.staying, p.staying) {
-		return nil
+// witnessesAmong leaves out the sites that do not answer. The others stand for as long as they miss no more files.
+func (d *Desk) witnessesAmong(ctx context.Context, sites []piece.Site) witnesses {
+	ctx, cancel := context.WithTimeout(ctx, askLimit/2)
+	defer cancel()
+	found := witnesses{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, site := range sites {
+		asking.Go(func() {
+			missing, err := keep.Missing(ctx, d.Mesh, site)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && missing.Counting {
+				found[string(site)] = math.MaxUint64
+			} else if err == nil {
+				found[string(site)] = uint64(missing.Files)
+			}
+		})
 	}
-	select {
-	case <-s.ended:
-	default:
-		return s
-	}
-	if time.Since(s.endedAt) > searchGoodFor || slices.ContainsFunc(p.staying, func(at piece.Site) bool {
-		missing, err := keep.Missing(ctx, d.Mesh, at)
-		return missing > 0 || err != nil
-	}) {
-		return nil
-	}
-	return s
+	asking.Wait()
+	return found
 }
 
-func (d *Desk) beginSearch(ctx context.Context, p departure, outputs []ledger.Job) *search {
-	s := &search{departure: p, ended: make(chan struct{}), enough: map[version]bool{}}
-	ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		defer close(s.ended)
-		defer s.cancel()
-		var looking errgroup.Group
-		looking.SetLimit(outputsAtOnce)
-		for _, j := range outputs {
-			looking.Go(func() error {
-				enough := d.hasEnoughCopies(ctx, p, j)
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				s.enough[version{j.Attempt, j.Output.Manifest}] = enough
-				return nil
-			})
-		}
-		_ = looking.Wait() // none fails
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.endedAt = time.Now()
-	}()
-	return s
-}
-
-// hasEnoughCopies reports whether the sites that stay are named for an output's files at the one that leaves, and have them.
-func (d *Desk) hasEnoughCopies(ctx context.Context, p departure, j ledger.Job) bool {
-	ctx, cancel := context.WithTimeout(ctx, outputLimit)
+// hasEnoughCopies reports whether the sites that stay are named for an output's files at the one that leaves, and can read them.
+func (d *Desk) hasEnoughCopies(ctx context.Context, p departure, j ledger.Job) (readers []string, enough bool) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute+timeToRead(j.Output.Bytes))
 	defer cancel()
 	all, err := d.Ledger.Copies().Contents(ctx, j)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	held := make([]map[piece.Hash]bool, len(p.staying))
 	var asking sync.WaitGroup
@@ -161,6 +97,11 @@ func (d *Desk) hasEnoughCopies(ctx context.Context, p departure, j ledger.Job) b
 		asking.Go(func() { held[i] = d.heldAt(ctx, at, j.Attempt, all, p.leaving) })
 	}
 	asking.Wait()
+	for i, at := range p.staying {
+		if len(held[i]) > 0 {
+			readers = append(readers, string(at))
+		}
+	}
 	for file, h := range all.Holders {
 		copies := 0
 		for i, at := range p.staying {
@@ -169,34 +110,25 @@ func (d *Desk) hasEnoughCopies(ctx context.Context, p departure, j ledger.Job) b
 			}
 		}
 		if copies < p.copies() && slices.Contains(h.Sites, p.leaving) {
-			return false
+			return nil, false
 		}
 	}
-	return true
+	return readers, true
 }
 
-// heldAt finds which of the files that a site shares with the leaving one it has for good. A silent site has none.
+// heldAt has a site read the files that it shares with the leaving one, and gives those that are sound. A silent site has none.
 func (d *Desk) heldAt(ctx context.Context, at piece.Site, attempt piece.Owner, all ledger.Contents, leaving piece.Site) map[piece.Hash]bool {
-	var neverDropped []piece.Hash
-	var madeAgain []piece.File
+	var shared []piece.File
 	for file, h := range all.Holders {
-		switch {
-		case !slices.Contains(h.Sites, leaving):
-		case h.MaySurvive(at):
-			neverDropped = append(neverDropped, all.Files[file].Hash)
-		case slices.Contains(h.Sites, at):
-			madeAgain = append(madeAgain, all.Files[file])
+		if slices.Contains(h.Sites, leaving) && slices.Contains(h.Sites, at) {
+			shared = append(shared, all.Files[file])
 		}
 	}
 	held := map[piece.Hash]bool{}
-	holders, _ := site.LocateOwned(ctx, d.Mesh, at, map[piece.Owner][]piece.Hash{attempt: neverDropped})
-	for hash := range holders {
-		held[hash] = true
+	if at != d.Mesh.Self().Site() && !d.Mesh.Reachable(at) {
+		return held
 	}
-	for _, file := range madeAgain { // an equal part may be in both lists
-		held[file.Hash] = false
-	}
-	sound, _ := keep.Confirm(ctx, d.Mesh, at, attempt, madeAgain)
+	sound, _ := keep.Confirm(ctx, d.Mesh, at, attempt, shared)
 	for _, hash := range sound {
 		held[hash] = true
 	}

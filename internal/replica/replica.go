@@ -290,12 +290,20 @@ type Health struct {
 	// Stranded has, for each draining node, the number of its files that would be short without it.
 	// A node whose files have not all been listed since it began to drain has no entry.
 	Stranded map[piece.Node]int
+	// Sessions has that of each connected node, while any node drains. One whose session is the same has not had its disk swapped.
+	Sessions map[piece.Node]uint64 `cbor:",omitempty"`
 }
 
 // Health goes through the backlog. It does not count a copy that is being deleted, since nodes are removed on its word.
 func (m *Manager) Health() Health {
 	h := Health{Short: m.audit.overflow, Auditing: m.audit.surveyed < m.audit.wanted, Stranded: map[piece.Node]int{}}
+	if len(m.draining) > 0 {
+		h.Sessions = map[piece.Node]uint64{}
+	}
 	for _, n := range m.nodes {
+		if h.Sessions != nil {
+			h.Sessions[n.name] = n.session
+		}
 		if n.draining && n.drainWalk <= m.audit.surveyed {
 			h.Stranded[n.name] = 0
 		}

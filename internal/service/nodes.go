@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"braid/api"
@@ -59,6 +60,10 @@ func (s *Service) Drain(ctx context.Context, req *api.DrainRequest) (*api.DrainR
 		auth.Audit(ctx, "end a drain", err, "name", req.Name)
 		return &api.DrainResponse{}, err
 	}
+	if req.Watch {
+		obstacles, err := s.Desk.Obstacles(ctx, membership.Name(req.Name))
+		return &api.DrainResponse{Obstacles: obstacles}, err
+	}
 	first := s.Mesh.Standing(piece.Node(req.Name)) == mesh.Serving
 	obstacles, err := s.Desk.Drain(ctx, membership.Name(req.Name), piece.Site(req.Heir))
 	if first || req.Heir != "" {
@@ -72,6 +77,8 @@ func (s *Service) Remove(ctx context.Context, req *api.RemoveRequest) (*api.Done
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	err := s.Desk.Remove(ctx, membership.Name(req.Name), req.Force)
-	auth.Audit(ctx, "remove", err, "name", req.Name, "force", req.Force)
+	if connect.CodeOf(err) != connect.CodeAborted { // or else it is asked again
+		auth.Audit(ctx, "remove", err, "name", req.Name, "force", req.Force)
+	}
 	return new(api.Done), err
 }

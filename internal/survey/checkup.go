@@ -95,7 +95,7 @@ type Checkup struct {
 	Expiring piece.Node
 	// Lacks counts the parts of outputs that the site should hold and does not.
 	Lacks int
-	// Auditing says that the lead has yet to go through all files since a node came or went. Short is its latest count of those on too few nodes.
+	// Auditing says that the lead has yet to go through all files, or its keeper all outputs, since a node came or went. Short is its latest count of those on too few nodes.
 	Auditing bool
 	Short    int
 	// Lost counts, by table, the splits that no live node has. Uncounted says why that is not known.
@@ -131,11 +131,7 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 	if err != nil {
 		return nil, err
 	}
-	lacks, err := keep.Missing(ctx, s.Mesh, here)
-	if err != nil {
-		return nil, err
-	}
-	c := &Checkup{Room: 1, Lacks: lacks, Clocks: map[piece.Node]time.Duration{}}
+	c := &Checkup{Room: 1, Clocks: map[piece.Node]time.Duration{}}
 	ctx, cancel := context.WithTimeout(ctx, askLimit*2/3)
 	defer cancel()
 	counted := make(chan error)
@@ -154,17 +150,36 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 		c.add(nodes[i], v)
 	}
 	c.Walls = <-walls
-	// A node that came back with an empty disk shows no loss until the audit has ended, which at a small site is soon.
+	// A node that came back with an empty disk shows no loss until the audits have ended, which at a small site is soon.
+	audited := !view.Auditing
 	for view.Auditing && pause(ctx, auditPoll) {
 		if later, err := site.Overview(ctx, s.Mesh, here); err == nil {
 			view = later
 		}
 	}
-	c.Auditing, c.Short = view.Auditing, view.Short
-	if err := <-counted; err != nil {
+	lacks := s.awaitLacks(ctx, here)
+	c.Auditing, c.Short, c.Lacks = view.Auditing || lacks.Counting, view.Short, lacks.Files
+	if err = <-counted; err == nil && !audited && !c.Auditing && len(c.Lost) == 0 { // it went by counts from before the audit
+		c.Lost, err = s.countLost(ctx, here)
+	}
+	if err != nil {
 		c.Uncounted, c.Forged = err.Error(), errors.Is(err, ledger.ErrForged)
 	}
 	return c, nil
+}
+
+// awaitLacks asks this site's keeper once even if the context has ended, and again for as long as it is counting.
+func (s *Surveyor) awaitLacks(ctx context.Context, here piece.Site) keep.Shortage {
+	for lacks := (keep.Shortage{Counting: true}); ; {
+		asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), askLimit/6)
+		later, err := keep.Missing(asking, s.Mesh, here)
+		if cancel(); err == nil {
+			lacks = later
+		}
+		if !lacks.Counting || !pause(ctx, auditPoll) {
+			return lacks
+		}
+	}
 }
 
 const auditPoll = 200 * time.Millisecond

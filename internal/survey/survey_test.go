@@ -50,6 +50,7 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		},
 		"quorum warning: the ledger can lose 0":     func(p *Picture, _ *Site) { p.Seats[1].Serving = false },
 		"quorum failure: the ledger has no quorum":  func(p *Picture, _ *Site) { p.Seats[1].Serving, p.Seats[2].Votes = false, false },
+		"quorum warning: the ledger is changing":    func(p *Picture, _ *Site) { p.Seats[1].Votes = false },
 		"quorum failure: a/0 cannot read":           func(p *Picture, _ *Site) { p.Unread = "timeout" },
 		"ledger warning: the ledger is nearly full": func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
 		"ledger failure: the ledger is full":        func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },

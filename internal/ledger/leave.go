@@ -1,0 +1,182 @@
+package ledger
+
+// This file takes a site out of the tables.
+//
+// A site is removed by one write, that of its decree. Unless the removal is forced, that write must not cross one that gives
+// the site rows. Every way of doing so, be it a load, a revert, a move or a listing of attached files, first opens a load there.
+// So opening one writes the site's key under gained/ and guards its decree, and the removal guards that key and demands that no
+// load is open. Whichever comes second is refused. The tables forget the site afterwards, in writes that can be repeated.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/piece"
+)
+
+// DecreeShelf is the kind of the shelf on which package membership records who is leaving, by name.
+const DecreeShelf = "decree"
+
+// These standings are those of mesh.Decree.
+const serving, removed = 0, 2
+
+// standingOf reads and guards a site's standing.
+func (t *txn) standingOf(site piece.Site) (uint8, error) {
+	var decree struct{ Standing uint8 }
+	_, err := t.get(shelfPrefix+DecreeShelf+"/"+string(site), &decree)
+	return decree.Standing, err
+}
+
+// admit is part of the write that opens a load at a site.
+func (t *txn) admit(site piece.Site) error {
+	if standing, err := t.standingOf(site); err != nil {
+		return err
+	} else if standing == removed {
+		return fmt.Errorf("%w: site %s has been removed; load the files at another", ErrInvalid, site)
+	}
+	t.put(gainedPrefix+string(site), true)
+	return nil
+}
+
+// A Stake names the tables in which a site has something to lose.
+type Stake struct{ Rows, Attached, Loading []string }
+
+// StakeOf includes tables that are being loaded for the first time. It fails if any table cannot be read.
+func (l *Ledger) StakeOf(ctx context.Context, site piece.Site) (Stake, error) {
+	return view(ctx, l, func(t *txn) (Stake, error) { return t.stakeOf(site) })
+}
+
+func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
+	all, err := t.peekHistories(passOverNone)
+	slices.SortFunc(all, func(a, b history) int { return cmp.Compare(a.Name, b.Name) })
+	there := func(load Load) bool { return load.Site == site }
+	for _, h := range all {
+		table := h.latest()
+		if slices.ContainsFunc(table.Loads, there) {
+			stake.Rows = append(stake.Rows, h.Name)
+		}
+		if _, attached := table.Attachment(site); attached {
+			stake.Attached = append(stake.Attached, h.Name)
+		}
+		if slices.ContainsFunc(table.Loading, there) {
+			stake.Loading = append(stake.Loading, h.Name)
+		}
+	}
+	return stake, err
+}
+
+func passOverNone(string, error) bool { return false }
+
+// UpdateIfEmpty is Update for the record that removes a site. It gives ErrInvalid if the site has a Stake at the moment of the write.
+func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, change func(old *T) (*T, error)) error {
+	return s.ledger.update(ctx, func(t *txn) error {
+		if _, err := t.get(gainedPrefix+string(site), new(bool)); err != nil {
+			return err
+		}
+		stake, err := t.stakeOf(site)
+		if err != nil {
+			return err
+		}
+		if tables := slices.Concat(stake.Rows, stake.Attached, stake.Loading); len(tables) > 0 {
+			return fmt.Errorf("%w: site %s has gained rows or a load of table %s; run `braid drain %[2]s` again", ErrInvalid, site, tables[0])
+		}
+		return s.update(t, string(site), change)
+	})
+}
+
+// A KeptLoad is a committed load whose files its site may have to keep.
+type KeptLoad struct {
+	Table string
+	ID    piece.Owner
+}
+
+// LoadsKeptAt includes the loads whose rows have been replaced or are only pinned, and leaves out
+// those of attached files, which can be made again. It fails if any table cannot be read.
+func (l *Ledger) LoadsKeptAt(ctx context.Context, site piece.Site) (loads []KeptLoad, err error) {
+	all, err := view(ctx, l, func(t *txn) ([]history, error) { return t.peekHistories(passOverNone) })
+	for _, h := range all {
+		for _, load := range h.loads {
+			if load.Site == site && load.Since != 0 && !load.isAttached() {
+				loads = append(loads, KeptLoad{h.Name, load.ID})
+			}
+		}
+	}
+	return loads, err
+}
+
+const (
+	// forgottenAtOnce is the tables that are written side by side.
+	forgottenAtOnce = 128
+	// forgottenBytes bounds one write, at about what the slowest link carries well within a try.
+	forgottenBytes = 1 << 20
+)
+
+// ForgetSite drops the rows that a site holds of every table, and stops any table from waiting for its seals.
+// Jobs that have pinned the rows still need them. A table of many loads takes several writes, so remove the
+// site first: a job that is pinned between two of them then cannot finish with a part of its rows.
+func (l *Ledger) ForgetSite(ctx context.Context, site piece.Site) error {
+	all, err := view(ctx, l, (*txn).histories)
+	if err != nil {
+		return err
+	}
+	var forgetting errgroup.Group
+	forgetting.SetLimit(forgottenAtOnce)
+	for _, h := range all {
+		if !h.names(site) {
+			continue
+		}
+		forgetting.Go(func() (err error) {
+			for more := true; more && err == nil; {
+				err = l.update(ctx, func(t *txn) error {
+					h, err := t.history(h.id)
+					more = err == nil && t.forgetSite(h, site)
+					return err
+				})
+			}
+			return err
+		})
+	}
+	return forgetting.Wait()
+}
+
+// names reports whether a table has anything of a site to forget.
+func (h history) names(site piece.Site) bool {
+	_, attached := attachmentAt(h.Attachments, site)
+	return attached || slices.Contains(h.Sites, site) || slices.ContainsFunc(h.loads, func(load Load) bool { return load.Site == site && !load.hasEnded() })
+}
+
+// forgetSite reports whether there is more than one write could take.
+func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
+	size, counted := 0, 0
+	for _, load := range h.loads {
+		switch {
+		case load.Site != site:
+		case size > forgottenBytes || counted > buriedAtOnce:
+			t.advance(h.head)
+			return true
+		case load.Since == 0:
+			t.bury(h, load.ID)
+		default:
+			t.rewrite(load, func(p Partition) Partition {
+				p.Until, p.Replaced = cmp.Or(p.Until, h.Version+1), nil
+				return p
+			})
+		}
+		for ; counted < len(t.writes); counted++ {
+			size += len(t.writes[counted].ValueBytes())
+		}
+	}
+	if _, attached := attachmentAt(h.Attachments, site); len(t.writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
+		return false
+	}
+	h.head = h.without(func(a Attachment) bool { return a.Site == site })
+	if h.Sites = slices.DeleteFunc(slices.Clone(h.Sites), func(s piece.Site) bool { return s == site }); len(h.Sites) == 0 {
+		h.Declaration = Declaration{}
+	}
+	t.advance(h.head)
+	return false
+}

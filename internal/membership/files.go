@@ -1,0 +1,173 @@
+package membership
+
+// This file makes sure that a site can do without one of its nodes. It runs at the site's lead.
+//
+// It goes by the ledger, which names every file that the site must keep. Those that the node has are read back from the
+// nodes that stay. What a node that is down has is unknown, so then all of them are.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/deal"
+	"braid/internal/lead/explain"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/site"
+	"braid/internal/store"
+)
+
+const (
+	proveMethod = "membership.Prove"
+	// outputCopies is the nodes that keep an output at each of its sites.
+	outputCopies = 2
+	// A node is asked for readAtOnce files, and has readLimit to read them beside those of other claims.
+	readAtOnce, readLimit = 16, 20 * time.Minute
+)
+
+// A parting is a node that is leaving, and what its lead knows of the site.
+type parting struct {
+	node    piece.Node
+	down    bool
+	staying witnesses
+	// aside has the files of which the node has set a copy aside, which may yet be the last sound one.
+	aside map[piece.Hash]bool
+	// allSeen says that every copy which may be sound is on the lead's list, as far as is known.
+	allSeen bool
+}
+
+// prove answers whether this node's site has been seen to do without a node.
+func (d *Desk) prove(ctx context.Context, q *inquiry) (*verdict, error) {
+	here := d.Mesh.Self().Site()
+	if q.Name.isSite() || q.Name.site() != here {
+		return nil, fmt.Errorf("%s is not a node of site %s", q.Name, here)
+	}
+	p, err := d.partingOf(ctx, piece.Node(q.Name))
+	if err != nil {
+		return nil, err
+	}
+	loads, err := d.Ledger.LoadsKeptAt(ctx, here)
+	if err != nil {
+		return nil, err
+	}
+	outputs, err := d.Ledger.KeptJobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var claims []claim
+	for _, load := range loads {
+		claims = append(claims, claim{fmt.Sprint(load.ID, p.down), "table " + load.Table, func(ctx context.Context) ([]string, bool) { return d.checkLoad(ctx, p, load.ID) }})
+	}
+	for _, j := range outputs {
+		if j.Life(j.Attempt) == ledger.Kept && slices.Contains(j.Output.Sites, here) {
+			claims = append(claims, outputClaim(j, p.down, func(ctx context.Context) ([]string, bool) { return d.checkOutput(ctx, p, j) }))
+		}
+	}
+	return new(d.proofFor(q.Name).judge(ctx, *q, p.staying, claims)), nil
+}
+
+func (d *Desk) partingOf(ctx context.Context, node piece.Node) (parting, error) {
+	// The mesh may not have heard of another drain. Each is in the ledger before it has anything read, so of two at once one sees the other.
+	decrees, err := d.decrees.All(ctx)
+	if err != nil {
+		return parting{}, err
+	}
+	view, err := site.Overview(ctx, d.Mesh, node.Site())
+	if err != nil {
+		return parting{}, err
+	}
+	p := parting{node: node, staying: witnesses{}, aside: map[piece.Hash]bool{}}
+	for other, session := range view.Sessions {
+		if other != node && decrees[string(other)].Standing == mesh.Serving {
+			p.staying[string(other)] = session
+		}
+	}
+	if p.down = !slices.ContainsFunc(view.Nodes, func(n explain.Node) bool { return n.Node == node }); p.down {
+		return p, nil
+	}
+	aside, err := store.Aside(ctx, d.Mesh, node)
+	for _, hash := range aside {
+		p.aside[hash] = true
+	}
+	p.allSeen = len(aside)+len(view.Absent) == 0
+	return p, err
+}
+
+func (d *Desk) checkLoad(ctx context.Context, p parting, load piece.Owner) (readers []string, holds bool) {
+	asking, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	fate, err := d.Ledger.Fate(asking, load)
+	if errors.Is(err, ledger.ErrListLost) { // no job can read the load, and keeping the node would not change that
+		return nil, p.allSeen
+	} else if err != nil || fate.Life < ledger.Kept {
+		return nil, false
+	}
+	return d.readBack(ctx, p, load, slices.Collect(maps.Keys(fate.Files)), deal.Copies)
+}
+
+func (d *Desk) checkOutput(ctx context.Context, p parting, j ledger.Job) (readers []string, holds bool) {
+	asking, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	all, err := d.Ledger.Copies().Contents(asking, j)
+	if err != nil {
+		return nil, false
+	}
+	var files []piece.Hash
+	for i, file := range all.Files {
+		if slices.Contains(all.Holders[i].Sites, p.node.Site()) {
+			files = append(files, file.Hash)
+		}
+	}
+	return d.readBack(ctx, p, j.Attempt, files, outputCopies)
+}
+
+// readBack reports whether enough nodes that stay can read each of an owner's files that the leaving node may have.
+// A node drops a copy that is bad, so the lead replaces it, and a later check passes.
+func (d *Desk) readBack(ctx context.Context, p parting, owner piece.Owner, files []piece.Hash, copies int) (readers []string, holds bool) {
+	holders, err := site.LocateOwned(ctx, d.Mesh, p.node.Site(), map[piece.Owner][]piece.Hash{owner: files})
+	if err != nil {
+		return nil, false
+	}
+	need, byNode := max(1, min(copies, len(p.staying))), map[piece.Node][]piece.Hash{}
+	for hash, nodes := range holders {
+		if !p.down && !p.aside[hash] && !slices.Contains(nodes, p.node) {
+			continue
+		}
+		nodes = slices.DeleteFunc(nodes, func(n piece.Node) bool { _, stays := p.staying[string(n)]; return !stays })
+		if len(nodes) < need {
+			return nil, false
+		}
+		for _, node := range nodes {
+			byNode[node] = append(byNode[node], hash)
+		}
+	}
+	var reading errgroup.Group
+	for node, hashes := range byNode {
+		readers = append(readers, string(node))
+		reading.Go(func() error { return d.readAt(ctx, node, hashes) })
+	}
+	return readers, reading.Wait() == nil
+}
+
+// readAt goes on after a bad copy, so that all are replaced together.
+func (d *Desk) readAt(ctx context.Context, node piece.Node, files []piece.Hash) (bad error) {
+	ctx, cancel := d.Mesh.WhileAlive(ctx, node)
+	defer cancel()
+	for some := range slices.Chunk(files, readAtOnce) {
+		asking, cancel := context.WithTimeout(ctx, readLimit)
+		sound, err := store.Sound(asking, d.Mesh, node, some)
+		if cancel(); err != nil {
+			return err
+		} else if slices.Contains(sound, false) {
+			bad = store.ErrCorrupt
+		}
+	}
+	return bad
+}
