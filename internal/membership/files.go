@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/deal"
 	"braid/internal/lead/explain"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
@@ -26,8 +25,6 @@ import (
 
 const (
 	proveMethod = "membership.Prove"
-	// outputCopies is the nodes that keep an output at each of its sites.
-	outputCopies = 2
 	// A node is asked for readAtOnce files, and has readLimit to read them beside those of other claims.
 	readAtOnce, readLimit = 16, 20 * time.Minute
 )
@@ -109,7 +106,7 @@ func (d *Desk) checkLoad(ctx context.Context, p parting, load piece.Owner) (read
 	} else if err != nil || fate.Life < ledger.Kept {
 		return nil, false
 	}
-	return d.readBack(ctx, p, load, slices.Collect(maps.Keys(fate.Files)), deal.Copies)
+	return d.readBack(ctx, p, load, slices.Collect(maps.Keys(fate.Files)))
 }
 
 func (d *Desk) checkOutput(ctx context.Context, p parting, j ledger.Job) (readers []string, holds bool) {
@@ -125,17 +122,17 @@ func (d *Desk) checkOutput(ctx context.Context, p parting, j ledger.Job) (reader
 			files = append(files, file.Hash)
 		}
 	}
-	return d.readBack(ctx, p, j.Attempt, files, outputCopies)
+	return d.readBack(ctx, p, j.Attempt, files)
 }
 
 // readBack reports whether enough nodes that stay can read each of an owner's files that the leaving node may have.
 // A node drops a copy that is bad, so the lead replaces it, and a later check passes.
-func (d *Desk) readBack(ctx context.Context, p parting, owner piece.Owner, files []piece.Hash, copies int) (readers []string, holds bool) {
+func (d *Desk) readBack(ctx context.Context, p parting, owner piece.Owner, files []piece.Hash) (readers []string, holds bool) {
 	holders, err := site.LocateOwned(ctx, d.Mesh, p.node.Site(), map[piece.Owner][]piece.Hash{owner: files})
 	if err != nil {
 		return nil, false
 	}
-	need, byNode := max(1, min(copies, len(p.staying))), map[piece.Node][]piece.Hash{}
+	need, byNode := max(1, min(site.Copies(owner), len(p.staying))), map[piece.Node][]piece.Hash{}
 	for hash, nodes := range holders {
 		if !p.down && !p.aside[hash] && !slices.Contains(nodes, p.node) {
 			continue

@@ -90,7 +90,7 @@ func (o *Office) Lead(ctx context.Context) {
 	t := &term{
 		Office: o, ctx: ctx, began: time.Now(),
 		kick: make(chan struct{}, 1), settled: make(chan struct{}), sweeper: newSweeper(),
-		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
+		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: Copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
 		nodes:   map[piece.Node]*follower{},
 		drivers: map[piece.Site]*mesh.Stream[order.Update, order.Orders]{},
 	}
@@ -149,8 +149,8 @@ func (o *Office) notLeading() error {
 	return fmt.Errorf("%s does not lead its site now; ask again", o.mesh.Self())
 }
 
-// copies is the design's: input on three nodes, output on two at each site.
-func copies(owner piece.Owner) int {
+// Copies is the design's: input on three nodes, output on two at each site.
+func Copies(owner piece.Owner) int {
 	if _, isAttempt := ledger.JobOf(owner); isAttempt {
 		return 2
 	}
