@@ -119,7 +119,7 @@ func (d *duck) plan(q Query) (*Plan, error) {
 		return nil, err
 	}
 	if q.MakesTable {
-		if err := d.refuseCollated(tree, tables); err != nil {
+		if err := d.refuseCollated(tree, tables, columns); err != nil {
 			return nil, err
 		}
 	}
@@ -172,7 +172,7 @@ func emptyViews(tables []Table) string {
 
 // refuseCollated refuses a table that DuckDB would give a collated column. Parquet has no
 // collations, so braid's would compare its text otherwise. Only a table's definition shows one.
-func (d *duck) refuseCollated(tree syntax.Node, tables []Table) error {
+func (d *duck) refuseCollated(tree syntax.Node, tables []Table, columns []piece.Column) error {
 	if !tree.Any(func(n syntax.Node) bool { return n.Text("class") == "COLLATE" }) {
 		return nil
 	}
@@ -180,7 +180,11 @@ func (d *duck) refuseCollated(tree syntax.Node, tables []Table) error {
 	if err != nil {
 		return err
 	}
-	made, err := d.askAfter(emptyViews(tables)+"CREATE OR REPLACE TEMP TABLE braid_made AS FROM ("+sql+"\n) LIMIT 0",
+	texts := []string{"1"}
+	for i, c := range columns {
+		texts = append(texts, textsIn(fmt.Sprint("#", i+1), c.Type)...)
+	}
+	made, err := d.askAfter(emptyViews(tables)+"CREATE OR REPLACE TEMP TABLE braid_made AS SELECT "+strings.Join(texts, ", ")+" FROM ("+sql+"\n) LIMIT 0",
 		"SELECT sql FROM duckdb_tables() WHERE temporary AND table_name = 'braid_made'")
 	if err != nil {
 		return err
@@ -191,6 +195,23 @@ func (d *duck) refuseCollated(tree syntax.Node, tables []Table) error {
 		}
 	}
 	return nil
+}
+
+// textsIn gives an expression for each text within a value. A table's definition does not show the collation of a nested one.
+func textsIn(value, typ string) (texts []string) {
+	if element, isList := sqltext.Element(typ); isList {
+		return textsIn("("+value+")[1]", element)
+	}
+	if key, item, isMap := sqltext.MapOf(typ); isMap {
+		return append(textsIn("map_keys("+value+")[1]", key), textsIn("map_values("+value+")[1]", item)...)
+	}
+	for i, field := range sqltext.Fields(typ) {
+		texts = append(texts, textsIn(fmt.Sprintf("struct_extract_at(%s, %d)", value, i+1), field.Type)...)
+	}
+	if typ == "VARCHAR" {
+		return []string{value}
+	}
+	return texts
 }
 
 var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)

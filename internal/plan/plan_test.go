@@ -227,3 +227,18 @@ func TestALimitThatWasAParameterIsStillSplit(t *testing.T) {
 		t.Errorf("the plan is\n%s", show(got))
 	}
 }
+
+func TestATableThatWouldLoseACollationIsRefused(t *testing.T) {
+	for items, refused := range map[string]bool{
+		"code COLLATE NOCASE":                    true,
+		"{n: 1, codes: [code COLLATE NOCASE]}":   true,
+		"map([hour], [code COLLATE NOCASE])":     true,
+		"code COLLATE NOCASE = 'a', {s: [code]}": false,
+	} {
+		q := overLogs("SELECT " + items + " FROM logs")
+		q.MakesTable = true
+		if _, err := plan.Make(t.Context(), pool, q); (err != nil) != refused || refused && !strings.Contains(err.Error(), "collation") {
+			t.Errorf("%s: got %v, want it refused: %v", items, err, refused)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func TestSitesThatLoadAtOnceAgreeOnTypes(t *testing.T) {
 	})
 	must(c.load("a", "scans", write(t.TempDir(), "2.csv", "zip\n20095\n"))) // looks like a number, but the table knows better
 	got := strings.ToUpper(fmt.Sprint(must(c.ledger.Table(c.ctx, "scans")).Columns))
-	if want := "[{KG DOUBLE FALSE} {NOTE VARCHAR FALSE} {ZIP VARCHAR FALSE}]"; got != want {
+	if want := "[{KG DOUBLE FALSE } {NOTE VARCHAR FALSE } {ZIP VARCHAR FALSE }]"; got != want {
 		t.Errorf("the columns are %s, want %s", got, want)
 	}
 }

@@ -24,4 +24,4 @@ A new field in the columns of a manifest. A table with a collated column cannot 
 
 ## The test
 
-The last part of `cmd/braid/testdata/define.txtar`, which failed without the fix.
+The last part of `cmd/braid/testdata/define.txtar`, which failed without the fix. `TestATableThatWouldLoseACollationIsRefused` in `internal/plan` also has collations within lists, structs and maps.
