@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -48,8 +49,18 @@ func (c *Client) SealDespiteFailure(ctx context.Context, table, partition string
 
 // Drop removes an output, a table, or some of a table's rows or a column. It first finds what the
 // request means now, so that a repeat of it removes nothing newer.
-func (c *Client) Drop(ctx context.Context, req *api.DropRequest) error {
-	req = proto.CloneOf(req)
+func (c *Client) Drop(ctx context.Context, req *api.DropRequest) (err error) {
+	// A table that has gained rows meanwhile is left as it is, and the drop begins again.
+	const tries = 5
+	for range tries {
+		if err = c.dropAsNow(ctx, proto.CloneOf(req)); connect.CodeOf(err) != connect.CodeAborted || req.GetTable() == "" || req.Version != 0 {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) dropAsNow(ctx context.Context, req *api.DropRequest) error {
 	if req.GetTable() == "" {
 		out, err := c.Output(ctx, req.GetOutput())
 		if err != nil {

@@ -124,7 +124,7 @@ func (l *Ledger) apartFromAttached(ctx context.Context, t Table, c *comparison, 
 // the same every day, and its rows still differ by that day. See copiesAmong for the exception.
 func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listing Listing) error {
 	site := listing.Site
-	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: listing.New})
+	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: listing.New, nearby: listing.Since != 0})
 	own := &Load{Site: site, Attached: listing.Since}
 	for _, s := range listing.Old {
 		files = append(files, &loadedFile{Source: s, load: own})

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"braid/internal/piece"
 )
 
@@ -36,7 +38,8 @@ func (s Selection) takes(load Load, p Partition) bool {
 }
 
 // checkHandedOver refuses a drop by site where it matters which of the two is meant, the site that loaded rows or the one that holds them.
-func (t Table) checkHandedOver(s Selection) error {
+// Only a drop that is surely no repeat is refused for finding none of the site's own.
+func (t Table) checkHandedOver(s Selection, isFirstTry bool) error {
 	if s.Site == "" || s.Load != "" {
 		return nil
 	}
@@ -54,7 +57,7 @@ func (t Table) checkHandedOver(s Selection) error {
 	switch {
 	case kept != nil && handed != nil:
 		return fmt.Errorf("%w: %s has handed some of these rows to %s, and holds others; drop them with --load, as `braid loads %s` lists them", ErrInvalid, s.Site, handed.Site, t.Name)
-	case kept == nil && handed == nil && inherited != nil:
+	case kept == nil && handed == nil && inherited != nil && isFirstTry:
 		return fmt.Errorf("%w: %s holds these rows for %s, which loaded them; if they are to go, drop them with --site %[3]s", ErrInvalid, s.Site, inherited.Origin())
 	}
 	return nil
@@ -96,7 +99,8 @@ func (s Selection) String() (words string) {
 // whole table. Jobs that have pinned the rows keep them until they end.
 //
 // It drops only what the version had, so that a repeat cannot drop what was
-// loaded after the first try. Zero is the latest.
+// loaded after the first try. Zero is the latest. A whole table cannot go while it
+// has newer rows, so that gives ErrChanged.
 func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, version int64) (dropped Partition, err error) {
 	var upTo int64
 	err = l.update(ctx, func(t *txn) error {
@@ -110,14 +114,21 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		if h.Version < upTo { // this voter is behind, or the caller is wrong
 			return fmt.Errorf("version %d of table %s: %w", upTo, table, ErrNotFound)
 		}
-		if err := h.refuseAttached(s); err != nil {
+		whole := s == Selection{}
+		if whole && h.DroppedAt > upTo {
+			return nil // this is a repeat, or another drop has done its work
+		}
+		if err := cmp.Or(h.refuseAttached(s), h.latest().checkHandedOver(s, upTo == h.Version)); err != nil {
 			return err
 		}
-		if err := h.latest().checkHandedOver(s); err != nil && !t.unsure {
+		asOf, err := t.lastVersionAlike(h, s, upTo)
+		if err != nil {
 			return err
+		} else if whole && asOf < h.Version {
+			return fmt.Errorf("table %s has %w, by gaining rows; nothing was dropped, so drop it again", table, ErrChanged)
 		}
-		now := t.drop(h, s, upTo)
-		if s == (Selection{}) && upTo == h.Version {
+		now := t.drop(h, s, asOf)
+		if whole {
 			if err := t.releaseInterrupted(h); err != nil {
 				return err
 			}
@@ -133,12 +144,40 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 	return dropped, err
 }
 
+// lastVersionAlike is the table's latest version if the selection has gained nothing since an earlier one, and otherwise
+// that earlier one. Most versions come of other things, such as a load that has only begun, and must not disturb a drop.
+func (t *txn) lastVersionAlike(h history, s Selection, version int64) (int64, error) {
+	for _, load := range h.latest().Loads {
+		if slices.ContainsFunc(load.Partitions, func(p Partition) bool { return load.entered(p) > version && s.takes(load, p) }) {
+			return version, nil
+		}
+	}
+	if s == (Selection{}) && slices.ContainsFunc(h.Attachments, func(a Attachment) bool { return a.Since > version }) {
+		return version, nil
+	} else if s == (Selection{}) || version == h.Version {
+		return h.Version, nil
+	}
+	later, err := t.list(sealPrefix+h.id+"/", clientv3.WithMinModRev(version+1))
+	for _, kv := range later {
+		if seal, err := decodeSeal(kv); err != nil || s.names(seal) {
+			return version, err
+		}
+	}
+	return h.Version, err
+}
+
+// entered is the version in which a partition's rows came into the table. Rows that were healed, moved or listed again later are still those rows.
+func (l Load) entered(p Partition) int64 { return max(cmp.Or(l.Attached, l.first()), p.Since) }
+
+func (s Selection) names(seal Seal) bool {
+	return s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && selects(s.Partition, seal.Partition)
+}
+
 func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	lost := map[piece.Site][]string{} // the partitions that lose rows
 	for _, load := range h.loads {
 		t.rewrite(load, func(p Partition) Partition {
-			// Rows that were healed or moved after that version are still the rows that it had.
-			if load.Since == 0 || max(cmp.Or(load.Attached, load.first()), p.Since) > upTo || !s.takes(load, p) {
+			if load.Since == 0 || load.entered(p) > upTo || !s.takes(load, p) {
 				return p
 			}
 			if p.Until == 0 {
@@ -151,8 +190,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	}
 	current := h.Version == upTo
 	for _, seal := range h.seals {
-		named := s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && selects(s.Partition, seal.Partition)
-		if named && (current || len(t.writes) > 0) || s.Load != "" && slices.ContainsFunc(lost[seal.Site], sealedBy(h.Declaration, []Seal{seal}, seal.Site)) {
+		if s.names(seal) && (current || len(t.writes) > 0) || s.Load != "" && slices.ContainsFunc(lost[seal.Site], sealedBy(h.Declaration, []Seal{seal}, seal.Site)) {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}
@@ -169,7 +207,10 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	}
 	whole, attached := s == Selection{}, len(h.Attachments)
 	h.head = h.without(func(a Attachment) bool { return whole && a.Since <= upTo })
-	if whole && current && h.latest().exists() {
+	if whole {
+		h.DroppedAt = h.Version + 1
+	}
+	if whole && h.latest().exists() {
 		h.Declaration, h.LastDropped, h.Setbacks, h.Retention = Declaration{}, nil, nil, Retention{}
 		t.advance(h.reshaped(nil))
 	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
@@ -231,6 +272,6 @@ func (t *txn) rewrite(load Load, change func(Partition) Partition) {
 	}
 	if !slices.Equal(changed, load.Partitions) {
 		load.Partitions = changed
-		t.put(load.key, load)
+		t.putPartitions(load)
 	}
 }

@@ -367,7 +367,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
 		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)), Command: digestsOf(sources),
 	}
-	load.RowMarks = rowMarksOf(sources, load.Marks)
+	load.RowMarks, load.Contents = rowMarksOf(sources, load.Marks), contentsOf(sources, load.Marks)
 	if draft.SourceList != open.Sources {
 		blobs = draft.writes()
 	}
@@ -465,27 +465,44 @@ func (t Table) checkMeanwhile(load Load, p *pending) error {
 	return nil
 }
 
-// stillNew compares a load's files with those that the table has gained since it began.
-func (t *txn) stillNew(h history, begun Loading, p *pending) error {
-	var gained []Load
-	for _, load := range h.latest().Loads {
-		if isNew := func(part Partition) bool { return max(load.Since, part.Since) > p.Checked }; slices.ContainsFunc(load.Partitions, isNew) {
+// gainedSince lists the loads with only the partitions that they have brought, or brought back, after a version.
+func (t Table) gainedSince(version int64) (gained []Load) {
+	for _, load := range t.Loads {
+		if isNew := func(part Partition) bool { return max(load.Since, part.Since) > version }; slices.ContainsFunc(load.Partitions, isNew) {
 			gained = append(gained, load.Only(isNew))
 		}
 	}
-	if len(gained) == 0 {
+	return gained
+}
+
+// stillNew compares a load's files with those that the table has gained since it began, be they loaded or attached.
+func (t *txn) stillNew(h history, begun Loading, p *pending) error {
+	since := h.latest()
+	if at, _ := since.Attachment(begun.Site); at.Since > p.Checked { // only the loader has the paths to compare with its location
+		return fmt.Errorf("%s was attached while this load ran: table %s %w", at.Location, h.Name, ErrChanged)
+	}
+	if since.Loads = since.gainedSince(p.Checked); len(since.Loads) == 0 {
 		return nil
 	}
-	c, err := t.compareWith(t.ctx, gained, begun.Site, Offer{Sources: begun.Sources, Intent: p.Intent})
-	if errors.Is(err, ErrForged) {
-		return err
-	} else if err != nil {
-		return unanswered{err}
+	c, err := t.compareWith(t.ctx, since.Loads, begun.Site, Offer{Sources: begun.Sources, Intent: p.Intent})
+	if err != nil {
+		return unansweredUnlessForged(err)
 	}
-	if fresh, _, _ := c.fresh(); len(fresh) != len(begun.Sources) {
+	var left Loading
+	left.Sources, _, _ = c.fresh()
+	err = t.apartFromAttached(t.ctx, since, c, &left)
+	if errors.Is(err, ErrInvalid) || len(left.Sources) != len(begun.Sources) {
 		return fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
 	}
-	return nil
+	return unansweredUnlessForged(err)
+}
+
+// unansweredUnlessForged has a transaction tried again if it could not read a list of files.
+func unansweredUnlessForged(err error) error {
+	if err == nil || errors.Is(err, ErrForged) {
+		return err
+	}
+	return unanswered{err}
 }
 
 // bury deletes a load's records, and leaves the proof that it is dead.

@@ -50,6 +50,8 @@ type Offer struct {
 	Lost func(context.Context, []Load) ([]LoadPartition, error)
 
 	table string // for errors
+	// nearby says that equal bytes in other partitions do not matter.
+	nearby bool
 }
 
 // An Intent is what a loader asks for, apart from its files.
@@ -87,7 +89,7 @@ type loadedFile struct {
 func (f *loadedFile) unit() LoadPartition { return LoadPartition{f.load.ID, f.Partition} }
 
 const (
-	// Loads of other partitions and sites are searched, newest first, for this many files
+	// Loads of other partitions and sites are searched for changed files, newest first, for this many files
 	// plus as many as are offered. It is a second or so of work, on any night.
 	searchedFiles = 100_000
 	// filesPerRead is what it costs to fetch a load's list at all, so at most some 100 are fetched.
@@ -98,10 +100,9 @@ const (
 
 // relatedFiles reads the files of those loads that an offer must be compared with, newest first.
 //
-// That is every load of the offer's partitions at its site. To read all others too would cost
-// ninety nights' lists on the ninetieth, so they are read if their marks match or, where the
-// marks are only a sample, if they are recent. What escapes is a few files out of a large and
-// old load, offered under another partition or at another site.
+// That is every load of the offer's partitions at its site, and every load that has an offered file's bytes. To read all
+// others too would cost ninety nights' lists on the ninetieth, so they are searched for changed versions of a file only
+// if their marks match or, where the marks are only a sample, if they are recent.
 func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site, offer Offer) (files []*loadedFile, err error) {
 	partitions, contents, paths := map[string]bool{}, map[uint32]bool{}, map[uint32]bool{}
 	for _, s := range offer.Sources {
@@ -112,13 +113,19 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 	}
 	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
 	names, alike := lowest(namesOf(offer.Sources)), sharingRows(loads, offer.Sources)
+	isBeside := func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) }
+	var withBytes map[piece.Owner]bool
+	if !offer.Append || offer.SkipLoaded { // or else equal bytes elsewhere would change nothing
+		isFar := func(load Load) bool { return offer.nearby && !slices.ContainsFunc(load.Partitions, isBeside) }
+		withBytes = l.loadsWithBytes(ctx, slices.DeleteFunc(slices.Clone(loads), isFar), offer.Sources)
+	}
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {
 		here := load.knownAt(site)
-		beside := slices.ContainsFunc(load.Partitions, func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) })
+		beside := slices.ContainsFunc(load.Partitions, isBeside)
 		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
-		related := here && (beside || samePath) || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
+		related := here && (beside || samePath) || withBytes[load.ID] || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
 		sameName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
 		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sameName || len(replaced) > 0) || alike[load.ID] && (beside || here)
 		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
@@ -563,7 +570,7 @@ func (t Table) checkPaths(site piece.Site, sources []Source) error {
 
 // LoadedFrom finds a source from whose path, in any partition, a site has loaded rows that the table still has.
 func (l *Ledger) LoadedFrom(ctx context.Context, table Table, site piece.Site, sources []Source) (found *Source, err error) {
-	c, err := l.compareWith(ctx, table.Loads, site, Offer{Sources: sources})
+	c, err := l.compareWith(ctx, table.Loads, site, Offer{Sources: sources, nearby: true})
 	for i := 0; err == nil && i < len(sources); i++ {
 		if slices.ContainsFunc(sources[i].Fingerprint.Paths, func(path uint64) bool { return len(c.byPath[path]) > 0 }) {
 			return &sources[i], nil

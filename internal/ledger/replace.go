@@ -452,6 +452,9 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 	if err := h.checkRevert(id, old, notes.Site, administrator); err != nil {
 		return back, err
 	}
+	if err := t.refuseLoadedSince(h, id, old); err != nil {
+		return back, err
+	}
 	if _, open := h.load(notes.ID); !open {
 		return back, fmt.Errorf("the revert of %s is %w: it took too long; run it again", id, ErrFenced)
 	}
@@ -518,6 +521,43 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	return nil
 }
 
+// refuseLoadedSince stops a revert if a file that it would bring back has since been loaded or attached in another partition,
+// or at another site. Those loads were compared only with the rows that the table had then.
+func (t *txn) refuseLoadedSince(h history, id piece.Owner, old []Load) error {
+	now, site := h.latest(), old[0].Origin()
+	version := old[0].Partitions[0].Until
+	gained := slices.DeleteFunc(now.gainedSince(version), func(load Load) bool {
+		return load.isPartOf(id) || load.first() <= version && !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return p.Since > version })
+	})
+	if len(gained) == 0 {
+		return nil
+	}
+	lists, err := inParallel(t.ctx, old, t.Sources)
+	if err != nil {
+		return unansweredUnlessForged(err)
+	}
+	returning := slices.DeleteFunc(slices.Concat(lists...), func(s Source) bool { return s.Fingerprint.Tombstone })
+	files, err := t.relatedFiles(t.ctx, gained, site, Offer{Sources: returning})
+	if err != nil {
+		return unansweredUnlessForged(err)
+	}
+	has, c := newLikeness(site, files), compare(Offer{Sources: returning}, site, files)
+	for _, s := range returning {
+		f, _ := has.find(s, false, true)
+		if f = cmp.Or(f, c.versionElsewhere(&s)); f == nil {
+			continue
+		}
+		remedy := "first `" + dropCommand(h.Name, f.unit()) + "`"
+		if f.load.isAttached() {
+			remedy = "first move it away, and repeat `braid attach`"
+		}
+		return fmt.Errorf("%w: a file that the revert would bring back to %s seems to be %s, and would count twice.\n"+
+			"  If it is that file: %s.\n"+
+			"  If both should count: load the old files again, with --replace --append", ErrInvalid, partitionWords(s.Partition), now.describeFile(f), remedy)
+	}
+	return nil
+}
+
 // bringBack lists each partition a second time, from the next version on. The first entry
 // stays, since a job may have pinned a version from before the replacement, or one from during it.
 func (t *txn) bringBack(h history, id, replacedBy piece.Owner) {
@@ -532,7 +572,7 @@ func (t *txn) bringBack(h history, id, replacedBy piece.Owner) {
 		partitions = append(partitions, p)
 	}
 	record.Partitions = partitions
-	t.put(record.key, record)
+	t.putPartitions(record)
 }
 
 // ReleaseReplaced lets go of the rows that were replaced before a time.

@@ -87,6 +87,8 @@ type Load struct {
 	Options string `cbor:",omitempty"`
 	// Marks has the lowest few hashes of its files' contents and paths, to find it without reading Sources.
 	Marks []uint32 `cbor:",omitempty"`
+	// Contents has such a hash of each file's contents, if Marks is just a sample and the files are few (see loadsWithBytes).
+	Contents []uint32 `cbor:",omitempty"`
 	// RowMarks does the same for their rows, if Marks is not just a sample.
 	RowMarks []uint32 `cbor:",omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
@@ -267,6 +269,10 @@ type head struct {
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
 	DroppedLoads []droppedLoad `cbor:",omitempty"`
 	Retention    Retention     `cbor:",omitzero"`
+	// DroppedAt is the version in which the whole table was last dropped.
+	DroppedAt int64 `cbor:",omitempty"`
+	// Amendments have partitions that are newer than those in their loads' records.
+	Amendments []amendment `cbor:",omitempty"`
 	// BegunBefore stands for the proofs of death of all loads whose ids have an earlier version: such a
 	// load is dead unless it has a record, and none can begin any more. It only rises.
 	BegunBefore int64 `cbor:",omitempty"`

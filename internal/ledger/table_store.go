@@ -15,10 +15,11 @@ import (
 
 // A tableMirror is what this node has read of a table.
 type tableMirror struct {
-	latch latch
-	loads *mirror[Load]
-	seals *mirror[Seal]
-	last  history
+	latch    latch
+	loads    *mirror[Load]
+	seals    *mirror[Seal]
+	last     history
+	contents knownContents
 	// lastRead is a revision at which last was the table's latest version.
 	lastRead int64
 }
@@ -106,6 +107,8 @@ func (m *tableMirror) read(t *txn, id string, version int64) (history, error) {
 	for i := len(h.loads) - 1; i >= 0; i-- {
 		h.places[h.loads[i].ID] = i
 	}
+	h.amend(m.loads)
+	m.contents.keepOnly(h.places)
 	h.present = new(h.loadsAt(version))
 	return h, nil
 }
@@ -119,7 +122,7 @@ func (t *txn) advance(h head) {
 // extend is advance for a change that takes no row, column or seal away. It does
 // not stop a job from pinning the version before it (see checkPin).
 func (t *txn) extend(h head) {
-	t.put(tablePrefix+h.id, h)
+	t.put(tablePrefix+h.id, t.withAmendments(h))
 	t.touch(h)
 }
 

@@ -30,6 +30,9 @@ type txn struct {
 	otherwise []clientv3.Op
 	// table is the one that it has read, whose writers take turns.
 	table string
+	// rewritten counts the bytes of the loads' records that putPartitions has written, and amended has what it has left for the head.
+	rewritten int
+	amended   []amendment
 	// commutes says that it guards nothing which the table's other loads write.
 	commutes bool
 	// applied, if set, is told the revision of its writes.

@@ -51,6 +51,11 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 			}
 			cleared, more = cleared+buried, buried == buriedAtOnce
 		}
+		if len(h.Amendments) > 0 {
+			if err := l.settleAmendments(ctx, h.id); err != nil {
+				return cleared, fmt.Errorf("bring the loads of table %s up to date: %w", h.Name, err)
+			}
+		}
 	}
 	owners, err := view(ctx, l.Local(), (*txn).doubtfulOwners)
 	if err != nil {

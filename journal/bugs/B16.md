@@ -1,7 +1,7 @@
 # B16: A copied file counts twice once a hundred later loads have come
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,17 @@ A file of yesterday's that is copied into today's folder is then loaded with no 
 The cause is the budget at internal/ledger/offer.go:120, which charges each load as 1,000 files. Every site already has every load's list of files on its disks, so it can keep one index of their hashes and
 search all history. At the least, charge small lists at their true size.
 Reproduced 2 of 2 times with B16_copied_file_of_an_older_load_counts_twice.py.
+
+## The fix
+
+Every load is now searched for an offered file's bytes (`ledger/contents.go`). A load of up to 100 files has a short hash of each in its record. A larger one's list is read once by
+each node that needs it, which remembers eight bytes a file. The old budget now bounds only the search for changed versions.
+
+## What it cost
+
+The format gains `Load.Contents`, of up to 500 bytes. A node's first load of a table reads every larger load's list, at 120 bytes a file, and the node keeps 8 bytes a file: 100 MB for ninety nights
+of 20,000 files at seven sites. That was not measured. A load without `--append` is refused if any such list can be read at no site.
+
+## The test
+
+`TestACopyOfAnyFileOfAnyLoadIsRefused` in `internal/ledger`, which failed without the fix.

@@ -1,7 +1,7 @@
 # C13: A table of many loads cannot be dropped, and a site that has loaded often cannot be removed
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ As reported at 99beb76.
 Cause: ledger/drop.go:87 and :197, against ledger/voter/child.go:40. Fix: record a drop in the table's head and apply it to the loads in batches, or keep `Until` in a small key of its own.
 
 Evidence: reproduced 2 of 2 times with bug_C13_test.go, on a real member.
+
+## The fix
+
+Once a write has rewritten a megabyte of loads' records, it puts the new partitions of the rest in the table's head, as amendments (`ledger/amend.go`). Readers lay them over the records, and upkeep
+copies them there later. So a drop, a replacement, a revert, a detach and an expiry each stay one version of the table. The removal of a site has a bound of its own, and takes several writes.
+
+## What it cost
+
+The format gains `head.Amendments`, at some tens of bytes for each load and partition, until the next upkeep. The amended loads' disk space is freed only then. A write still has at most 65,536 operations, which bounds the seals that one drop can take.
+
+## The test
+
+`TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads` in `internal/ledger`, which failed without the fix, and the reproduction, which is now `TestATableOfManyLoadsCanBeDropped` in `internal/ledger/voter`.

@@ -1,7 +1,7 @@
 # C15: `revert` brings back a file that has since been loaded elsewhere, and it counts twice
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ Promise 17a: a moved file "is never counted twice". A file was loaded under the 
 Cause: a load is compared only with the rows that the table has now, and `checkRevert` (ledger/replace.go:455) looks only at later loads in the same partitions of the same site. Fix: have a revert compare the files that it brings back with all loads since the replacement, as `stillNew` does for a commit.
 
 Evidence: reproduced 2 of 2 times with C15_revert_counts_a_file_twice.py.
+
+## The fix
+
+The write that reverts compares the returning files with all that the table has gained since the replacement, loaded or attached, at any site. It refuses if one has the same bytes, or is another site's version of it, and names the drop that would make way.
+
+## What it cost
+
+A revert is refused if an equal file has been loaded since, even on purpose. The old files can then be loaded with `--replace --append`.
+
+## The test
+
+`TestARevertDoesNotBringBackAFileThatIsNowElsewhere`, which failed without the fix.

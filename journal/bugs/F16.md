@@ -1,7 +1,7 @@
 # F16: A folder that is attached while it is being loaded counts twice for good
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/analysts.md says that `attach` refuses a file that the table has, and `load
 The listing compares only with committed loads. The load's commit compares with what the table has gained, but `compareWith` throws attached loads out (ledger/load.go:164, from `stillNew`). At the commit, repeat `apartFromAttached` and `checkPaths` for attachments and listings that are newer than `Checked`.
 
 Reproduced 3 of 3 times with F16_attach_during_a_load.py.
+
+## The fix
+
+A load's commit compares its files with the attached ones that the table has gained, too. It begins again if one matches, or if its site has attached anything meanwhile, and is then refused in the usual way.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestALoadBeginsAgainIfItsFilesWereAttachedWhileItRan`, which failed without the fix.

@@ -1,0 +1,82 @@
+package ledger
+
+// This file lets one write change the partitions of any number of loads.
+//
+// A drop or a replacement must be one version of its table. But a load's record is kilobytes of statistics, and a write may
+// have only a few megabytes. So once a write has rewritten a megabyte of records, it leaves the rest as they are, and puts their new
+// partitions in the table's head. Everyone who reads the table lays those over the records, and Tidy copies them there, some at a time.
+//
+// Whoever writes a record next has read it with its amendment, which therefore lapses.
+
+import (
+	"context"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// rewrittenAtOnce, in bytes, is about what the slowest link carries well within a try.
+const rewrittenAtOnce = 1 << 20
+
+// An amendment has a load's partitions, until its record is written after that version of the table.
+type amendment struct {
+	_          struct{} `cbor:",toarray"`
+	Load       piece.Owner
+	Version    int64
+	Partitions []Partition
+}
+
+// putPartitions writes a committed load whose partitions have changed. The table's head must be written afterwards.
+func (t *txn) putPartitions(load Load) {
+	if t.rewritten > rewrittenAtOnce {
+		t.amended = append(t.amended, amendment{Load: load.ID, Partitions: load.Partitions})
+		return
+	}
+	before := len(t.writes)
+	t.put(load.key, load)
+	for _, write := range t.writes[before:] {
+		t.rewritten += len(write.ValueBytes())
+	}
+}
+
+// withAmendments moves those of the transaction into the head.
+func (t *txn) withAmendments(h head) head {
+	again := map[piece.Owner]bool{}
+	for i, a := range t.amended {
+		again[a.Load], t.amended[i].Version = true, h.Version
+	}
+	h.Amendments = append(slices.DeleteFunc(slices.Clone(h.Amendments), func(a amendment) bool { return again[a.Load] }), t.amended...)
+	t.amended = nil
+	return h
+}
+
+// amend lays the head's amendments over the loads, and forgets those that have lapsed.
+func (h *history) amend(read *mirror[Load]) {
+	h.Amendments = slices.DeleteFunc(h.Amendments, func(a amendment) bool {
+		i, found := h.places[a.Load]
+		return !found || read.records[h.loads[i].key].written > a.Version
+	})
+	for _, a := range h.Amendments {
+		h.loads[h.places[a.Load]].Partitions = a.Partitions
+	}
+}
+
+// settleAmendments copies a table's amendments into its loads' records, which also tells their sites of the change.
+func (l *Ledger) settleAmendments(ctx context.Context, table string) (err error) {
+	for more := true; more && err == nil; {
+		err = l.update(ctx, func(t *txn) error {
+			h, err := t.history(table)
+			if more = false; err != nil || len(h.Amendments) == 0 {
+				return err
+			}
+			for _, a := range h.Amendments {
+				load, _ := h.load(a.Load)
+				t.putPartitions(load)
+			}
+			h.Amendments, more = nil, len(t.amended) > 0
+			t.extend(h.head)
+			return nil
+		})
+	}
+	return err
+}

@@ -1,0 +1,101 @@
+package ledger
+
+// This file finds the loads, however old, that may have an offered file's bytes.
+//
+// The record of a small load has a short hash of each of its files. A larger load's list of files is read once by each node
+// that needs it, which then remembers eight bytes for each file. So only a node's first search reads a table's whole history.
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"braid/internal/piece"
+)
+
+// mostContents adds at most 500 bytes to a load's record. With so few files, reading a list costs far more than comparing it.
+const mostContents = 100
+
+// contentsOf gives the value of Load.Contents.
+func contentsOf(sources []Source, marks []uint32) (contents []uint32) {
+	for i := 0; i < len(sources) && len(marks) == mostMarks && len(sources) <= mostContents; i++ {
+		contents = append(contents, sources[i].contentMark())
+	}
+	return contents
+}
+
+func (s Source) contentHash() uint64 {
+	content := s.content()
+	return binary.BigEndian.Uint64(content[:])
+}
+
+// knownContents has the sorted contentHashes of a table's larger loads, by load.
+type knownContents struct{ sync.Map }
+
+// keepOnly forgets the loads that no longer have a record.
+func (k *knownContents) keepOnly(places map[piece.Owner]int) {
+	for id := range k.Range {
+		if _, found := places[id.(piece.Owner)]; !found {
+			k.Delete(id)
+		}
+	}
+}
+
+// loadsWithBytes has each of the loads that has the bytes of a source, and seldom another. That includes one whose list cannot be read.
+func (l *Ledger) loadsWithBytes(ctx context.Context, loads []Load, sources []Source) map[piece.Owner]bool {
+	var hashes []uint64
+	marks, found := map[uint32]bool{}, map[piece.Owner]bool{}
+	for _, s := range sources {
+		if !s.Fingerprint.Empty {
+			hashes, marks[s.contentMark()] = append(hashes, s.contentHash()), true
+		}
+	}
+	slices.Sort(hashes)
+	var larger []Load
+	for _, load := range loads {
+		found[load.ID] = slices.ContainsFunc(load.Contents, func(mark uint32) bool { return marks[mark] })
+		if len(load.Marks) == mostMarks && len(load.Contents) == 0 && len(hashes) > 0 {
+			larger = append(larger, load)
+		}
+	}
+	has, _ := inParallel(ctx, larger, func(ctx context.Context, load Load) (bool, error) {
+		own, err := l.contentHashes(ctx, load)
+		return err != nil || intersect(own, hashes), nil // the caller reads the list again, and decides what its loss means
+	})
+	for i, load := range larger {
+		found[load.ID] = has[i]
+	}
+	return found
+}
+
+func (l *Ledger) contentHashes(ctx context.Context, load Load) ([]uint64, error) {
+	table, _ := parseLoad(load.ID)
+	known := &l.mirrorOf(table).contents
+	if hashes, found := known.Load(load.ID); found {
+		return hashes.([]uint64), nil
+	}
+	sources, err := l.readSources(ctx, load) // of all its partitions, since those that are replaced may come back
+	if err != nil {
+		return nil, err
+	}
+	hashes := make([]uint64, len(sources))
+	for i, s := range sources {
+		hashes[i] = s.contentHash()
+	}
+	slices.Sort(hashes)
+	known.Store(load.ID, hashes)
+	return hashes, nil
+}
+
+// intersect reports whether two sorted lists have a value in common.
+func intersect(a, b []uint64) bool {
+	for len(a) > 0 && len(b) > 0 && a[0] != b[0] {
+		if a[0] < b[0] {
+			a = a[1:]
+		} else {
+			b = b[1:]
+		}
+	}
+	return len(a) > 0 && len(b) > 0
+}
