@@ -90,9 +90,9 @@ func (t *term) takeUp(ticked bool) {
 // isHeir reports whether it is this site's turn to take a job from a silent site.
 // Each job has its own order of heirs, so that they share the work.
 func (t *term) isHeir(j ledger.Job, heard []piece.Site) bool {
-	silent := min(t.atlas.Silent(j.Driver, t.now()), t.now()-t.outnumbered)
+	silent := min(max(t.atlas.Silent(j.Driver, t.now()), t.atlas.Stranded(j.Driver, t.now())), t.now()-t.outnumbered)
 	me := slices.Index(heard, t.self)
-	if silent < claimAfter || me < 0 || t.atlas.Rules.Ask(j.Data(), t.self, permit.Work) == permit.No {
+	if silent < claimAfter || me < 0 || t.atlas.Stranded(t.self, t.now()) > 0 || t.atlas.Rules.Ask(j.Data(), t.self, permit.Work) == permit.No {
 		return false
 	}
 	lot := fnv.New32a()

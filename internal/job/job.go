@@ -205,7 +205,7 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 func (d *Driver) tick(now time.Duration) {
 	var live rules.SiteSet
 	for number, s := range d.sites {
-		if d.Atlas.Live(s.name, now) {
+		if d.Atlas.Live(s.name, now) && (s.name == d.Self || d.Atlas.Stranded(s.name, now) == 0) {
 			live |= 1 << number
 		}
 	}

@@ -118,8 +118,8 @@ func (c *conversation) tell(t *testing.T, command string, words []string) {
 		c.atlas.SetCongested(piece.Site(words[0]), command == "congested")
 	case "back":
 		c.connect(piece.Site(words[0]))
-	case "cut": // FROM TO
-		c.atlas.Heard(piece.Site(words[0]), c.bulletin(piece.Site(words[0]), words[1]), c.now)
+	case "cut": // FROM TO...
+		c.atlas.Heard(piece.Site(words[0]), c.bulletin(piece.Site(words[0]), words[1:]...), c.now)
 	default:
 		site := piece.Site(words[0])
 		report := c.report(t, command, words[1:])

@@ -151,6 +151,26 @@ func (p *Pool) ask(ctx context.Context, req request, each func(*reply) error) (r
 	}
 }
 
+// Check starts a fresh child and has it answer. So it tells a node that can run nothing from a task that kills its child.
+func (p *Pool) Check(ctx context.Context) error {
+	p.mu.Lock()
+	if p.life.Err() != nil {
+		p.mu.Unlock()
+		return ErrClosed
+	}
+	c, err := startChild(p.life, p.config.Dir, asideMemory)
+	if err == nil {
+		p.children.Go(c.reap)
+	}
+	p.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	defer c.kill()
+	_, err = c.call(ctx, request{}, nil)
+	return err
+}
+
 // inTurn lends a child that takes no slot, once it is the turn of the context's user.
 func (p *Pool) inTurn(ctx context.Context, use func(*child) error) error {
 	leave, err := p.sessions.Acquire(ctx)

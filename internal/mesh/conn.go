@@ -77,16 +77,22 @@ func TCP(c net.Conn) *net.TCPConn {
 	return nil
 }
 
-// A socket is a network connection that ends with the mesh.
+// A socket is a network connection that ends with the mesh, or when the node stands aside.
 type socket struct {
 	net.Conn
+	// aside says that it was made while the node stood aside, and so is only for questions of health.
+	aside  bool
 	closed context.Context
 	close  context.CancelFunc
 }
 
 func (m *Mesh) newSocket(raw net.Conn) *socket {
-	s := &socket{Conn: raw}
-	s.closed, s.close = context.WithCancel(m.ctx)
+	life := m.onDuty()
+	s := &socket{Conn: raw, aside: life.Err() != nil}
+	if s.aside {
+		life = m.ctx
+	}
+	s.closed, s.close = context.WithCancel(life)
 	context.AfterFunc(s.closed, func() { raw.Close() })
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAliveConfig(keepAlive) // fails only if it is closed already
@@ -141,6 +147,10 @@ func (m *Mesh) nodeTLS(s *socket, want piece.Node, protocols ...string) *tls.Con
 
 // greet does the caller's handshake with a node, over a socket or a tunnel through it.
 func (m *Mesh) greet(ctx context.Context, s *socket, over net.Conn, node piece.Node, service string) (*conn, error) {
+	// A question of health may pass a relay. Whatever else opens a tunnel is refused at its own handshake.
+	if s.aside && service != healthService && service != tunnelService {
+		return nil, errAside
+	}
 	secure := tls.Client(over, m.nodeTLS(s, node, thisVersion+service, noService, noVersion))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, err
@@ -168,7 +178,7 @@ func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 	protocol := hello.SupportedProtos[0]
 	if service, ok := strings.CutPrefix(protocol, thisVersion); !ok {
 		protocol = noVersion
-	} else if m.service(service) == nil {
+	} else if m.service(service) == nil || s.aside && service != healthService {
 		protocol = noService
 	}
 	return m.nodeTLS(s, "", protocol)

@@ -59,6 +59,9 @@ type refusal struct {
 }
 
 func (m *Mesh) dial(ctx context.Context, node piece.Node, service string, detours bool) (*conn, path, error) {
+	if m.onDuty().Err() != nil && m.ctx.Err() == nil {
+		return nil, nil, fmt.Errorf("dial %s for %s: %w: %w", node, service, ErrUnreachable, errAside)
+	}
 	limit := dialLimit
 	if detours && !m.Reachable(node.Site()) {
 		limit = darkLimit
@@ -178,6 +181,9 @@ func (m *Mesh) open(ctx context.Context, p path) (*socket, net.Conn, error) {
 		return nil, nil, fmt.Errorf("%s knows no address for %s", m.Self(), p[0])
 	}
 	raw, err := m.config.DialTCP(ctx, addr)
+	if err != nil {
+		m.noteFailedExit(p[0].Site())
+	}
 	if errors.Is(err, syscall.ECONNREFUSED) && len(p) == 1 {
 		return nil, nil, fmt.Errorf("%w: %w", errNotListening, err)
 	} else if err != nil {

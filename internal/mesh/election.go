@@ -15,6 +15,9 @@ const (
 	// startGrace is how long a node that has just started leaves the lead to
 	// better candidates, which may be starting too.
 	startGrace = 1500 * time.Millisecond
+	// A node waits for a fitter one that does not take the lead for deferLimit, and deferStep longer for each that it
+	// thinks fitter. They may disagree on who is fittest, and only a lead can tell them what they have missed.
+	deferLimit, deferStep = 5 * time.Second, 250 * time.Millisecond
 	// A search asks firstWave nodes at once, then twice as many, and so on. A
 	// node asks at least quorumAsked before it takes the lead itself.
 	firstWave   = 3
@@ -68,28 +71,40 @@ func (m *Mesh) claim() claim {
 // takePart follows the site's lead, or is it, for as long as the mesh runs.
 func (m *Mesh) takePart() {
 	patience := time.Now().Add(startGrace)
-	var lost piece.Node // the last lead, once it has failed to answer
-	for m.ctx.Err() == nil {
+	var lost piece.Node        // the last lead, once it has failed to answer
+	var deferred time.Duration // for how long it has waited for a fitter node that answers
+	for duty := m.awaitDuty(); m.ctx.Err() == nil; duty = m.awaitDuty() {
 		former, _ := m.Lead(m.Self().Site())
 		lead, wait := m.search(former, lost)
-		fittest := slices.MinFunc(m.Roster(), byFitness).Node == m.Self()
+		rank := slices.IndexFunc(slices.SortedFunc(slices.Values(m.Roster()), byFitness), func(c Member) bool { return c.Node == m.Self() })
+		if deferred += askAgain; wait != forFitter {
+			deferred = 0
+		}
 		switch {
 		case lead != "":
 			m.follow(lead)
 			lost, patience = "", time.Time{}
-		case wait || !fittest && time.Now().Before(patience):
+		case wait == forHeard, wait == forFitter && deferred < deferLimit+time.Duration(rank)*deferStep, rank > 0 && time.Now().Before(patience):
 			lost = former
 			sleep(m.ctx, askAgain)
-		case m.ctx.Err() == nil:
-			m.lead(former)
-			lost = ""
+		case duty.Err() == nil:
+			m.lead(duty, former)
+			lost, deferred = "", 0
 		}
 	}
 }
 
-// search returns a node that says it leads, or else whether to wait: for a
-// fitter candidate, or for a lead that others hear and this node cannot.
-func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, wait bool) {
+// A waiting is a reason not to take the lead.
+type waiting int
+
+const (
+	forNobody waiting = iota
+	forFitter         // candidate
+	forHeard          // a lead that others hear and this node cannot
+)
+
+// search returns a node that says it leads, or else for whom to wait.
+func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, wait waiting) {
 	self := m.view.ownEntry()
 	candidates := slices.DeleteFunc(m.Roster(), func(c Member) bool { return c.Node == m.Self() || c.Node == lost })
 	slices.SortFunc(candidates, func(a, b Member) int {
@@ -102,17 +117,19 @@ func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, wait bool) {
 		asked += len(wave)
 		found, answered, content := m.canvass(m.ctx, wave, former)
 		if found.leads() {
-			return found.From, false
+			return found.From, forNobody
 		}
-		if content || slices.ContainsFunc(answered, fitter) {
-			return "", true
+		if content {
+			return "", forHeard
+		} else if slices.ContainsFunc(answered, fitter) {
+			return "", forFitter
 		}
 		anyAnswer = anyAnswer || len(answered) > 0
 		if anyAnswer && asked >= quorumAsked && !slices.ContainsFunc(candidates[asked:], fitter) {
 			break
 		}
 	}
-	return "", false
+	return "", forNobody
 }
 
 // canvass asks nodes who leads, and returns the first lead to say so itself.

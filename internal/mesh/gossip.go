@@ -29,11 +29,13 @@ type gossip struct {
 	mesh   *Mesh
 	stream *Stream[news, news]
 	// leading is set at a lead's end of a follower's stream, following at the other.
-	leading, following bool
+	leading   *reign
+	following bool
 
 	// What the peer has. The view's lock guards these.
 	notices            map[piece.Site]version
 	edits, decreeEdits uint64
+	self               Member
 }
 
 // run returns when the stream breaks or the context ends.
@@ -49,6 +51,9 @@ func (g *gossip) run(ctx context.Context) {
 			return
 		}
 		g.absorb(heard)
+		if g.leading != nil && len(heard.Members) == 1 {
+			g.leading.update(heard.Members[0], g.stream)
+		}
 	}
 }
 
@@ -81,7 +86,10 @@ func (g *gossip) compose() news {
 	if g.decreeEdits != v.decreeEdits {
 		fresh.Decrees, g.decreeEdits = v.allDecrees(), v.decreeEdits
 	}
-	if g.leading && g.edits != v.edits {
+	if g.following && g.self != v.self {
+		fresh.Members, g.self = []Member{v.self}, v.self
+	}
+	if g.leading != nil && g.edits != v.edits {
 		for _, entry := range v.roster {
 			if entry.edit > g.edits {
 				fresh.Members = append(fresh.Members, entry.Member)
@@ -123,8 +131,11 @@ func (m *Mesh) follow(lead piece.Node) {
 	defer cancel()
 	if s, err := OpenStream[news, news](ctx, m, lead, followService); err == nil {
 		m.following.Store(s)
-		s.Send(news{Members: []Member{m.config.Self}})
-		(&gossip{mesh: m, stream: s, following: true}).run(m.ctx)
+		m.view.mu.Lock()
+		self := m.view.self
+		m.view.mu.Unlock()
+		s.Send(news{Members: []Member{self}})
+		(&gossip{mesh: m, stream: s, following: true, self: self}).run(m.ctx)
 		m.log.Debug("lost the lead", "lead", lead, "err", context.Cause(s.ended))
 	}
 	sleep(m.ctx, askAgain-time.Since(began)) // a lead that turns this node away must not make it spin
@@ -142,7 +153,7 @@ func (m *Mesh) serveFollower(s *Stream[news, news]) {
 	}
 	r.attach(member, s)
 	defer r.detach(s)
-	(&gossip{mesh: m, stream: s, leading: true}).run(r.ctx)
+	(&gossip{mesh: m, stream: s, leading: r}).run(r.ctx)
 }
 
 // serveLink talks to another site's lead. Any node can, since it has its own lead's news.

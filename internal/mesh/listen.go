@@ -71,7 +71,7 @@ func (m *Mesh) admit(s *socket) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
 	defer cancel()
 	peeked, first, err := peek(s)
-	if err != nil {
+	if err != nil || first == 0 && s.aside {
 		s.Close()
 		return
 	}
@@ -89,6 +89,10 @@ func (m *Mesh) admit(s *socket) {
 		return
 	}
 	state := secure.ConnectionState()
+	if s.aside && state.NegotiatedProtocol != thisVersion+healthService {
+		s.Close()
+		return
+	}
 	if !strings.HasPrefix(state.NegotiatedProtocol, anyVersion) {
 		m.users.offer(secure)
 		return

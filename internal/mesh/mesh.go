@@ -10,6 +10,8 @@
 // nodes learn their own site's roster and, for the other sites, only the lead,
 // a few gateways and the links that are down. Dial plans its path from that.
 //
+// A node that cannot do its duty stands aside (aside.go), and is then as good as dead.
+//
 // All of it is a hint. Two nodes may both lead for a moment, a live node may
 // be called dead, and any connection may be broken when a path changes, so
 // callers reconnect and never rest correctness on what the mesh says.
@@ -85,6 +87,8 @@ type Mesh struct {
 	asker                    asker
 	complaints               rate.Sometimes
 	mismatches               mismatches
+	duty                     duty
+	exitFailed               atomic.Bool // a dial to another site has failed since checkExits last looked
 
 	mu       sync.Mutex
 	services map[string]*listener
@@ -118,6 +122,7 @@ func Start(config Config) (*Mesh, error) {
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.startHTTP()
 	m.serveConns(tunnelService, m.relay)
+	m.serveConns(healthService, m.answerHealth)
 	Serve(m, whoMethod, m.answerWho)
 	AcceptStreams(m, followService, m.serveFollower)
 	AcceptStreams(m, linkService, m.serveLink)
@@ -125,6 +130,9 @@ func Start(config Config) (*Mesh, error) {
 	m.tasks.Go(m.takePart)
 	m.tasks.Go(m.breakStuckConns)
 	m.tasks.Go(m.rememberPeers)
+	m.tasks.Go(m.checkPort)
+	m.tasks.Go(m.checkRival)
+	m.tasks.Go(m.checkExits)
 	return m, nil
 }
 

@@ -45,9 +45,9 @@ func (m *Mesh) setReign(r *reign) {
 }
 
 // lead serves as the site's lead until a stronger one is found.
-func (m *Mesh) lead(former piece.Node) {
+func (m *Mesh) lead(duty context.Context, former piece.Node) {
 	r := &reign{mesh: m, attached: map[piece.Node]*Stream[news, news]{}, lastBeat: time.Now()}
-	r.ctx, r.end = context.WithCancel(m.ctx)
+	r.ctx, r.end = context.WithCancel(duty)
 	m.log.Debug("taking the lead", "after", former)
 	m.setReign(r)
 	r.edit(func(v *view) {
@@ -126,6 +126,16 @@ func (r *reign) attach(member Member, s *Stream[news, news]) {
 		}
 		r.attached[member.Node], member.Alive = s, true
 		v.putMember(member)
+	})
+}
+
+// update takes a follower's new entry, as when it turns private.
+func (r *reign) update(member Member, s *Stream[news, news]) {
+	r.edit(func(v *view) {
+		if r.attached[member.Node] == s {
+			member.Alive = true
+			v.putMember(member)
+		}
 	})
 }
 

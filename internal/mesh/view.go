@@ -64,6 +64,9 @@ type view struct {
 	learned map[piece.Node]string    // wide addresses that gateways gave
 	shunned map[piece.Node]time.Time // first hops that lost a race, and until when
 
+	// rival is the last notice that this node has outbid as its site's lead, if another node issued it.
+	rival notice
+
 	decrees     map[string]Decree
 	decreeEdits uint64
 	welcomes    map[piece.Node]welcome
@@ -130,6 +133,9 @@ func (v *view) putNotice(n notice) {
 		return
 	}
 	if n.site() == v.site && v.lead == v.self.Node {
+		if n.Lead.Node != v.self.Node {
+			v.rival = n
+		}
 		old.Version = n.Version.next()
 		n = old
 	}

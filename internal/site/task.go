@@ -60,7 +60,11 @@ func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead
 	} else if ctx.Err() == nil && !errors.Is(err, wan.ErrDown) && !errors.Is(err, errForgotten) {
 		slog.Warn("task failed", "op", t.Op.String(), "owner", t.Owner, "err", err)
 	}
-	return lead.Outcome{Task: t.ID, Fault: faultOf(err), Error: err.Error()}
+	fault := faultOf(err)
+	if fault == lead.Crashed && !s.canRunTasks(ctx) {
+		fault = lead.Lost // the job is not to blame
+	}
+	return lead.Outcome{Task: t.ID, Fault: fault, Error: err.Error()}
 }
 
 var (

@@ -47,6 +47,8 @@ type Worker struct {
 	spill     *spillGuard
 	tally     tally
 	borrowed  atomic.Uint64 // tasks so far
+	// stillborn says that a task has crashed, and a child that was given nothing to do did so too.
+	stillborn atomic.Bool
 }
 
 // NewWorker makes a worker, which takes in parcels from other sites at once.

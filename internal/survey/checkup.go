@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +42,8 @@ type Vitals struct {
 	Totals site.Totals `cbor:"-"`
 	// Mismatched are the nodes that it has lately found to speak another wire version.
 	Mismatched []piece.Node
+	// ShutIn says that it has lost its way to another site, and so acts as a private node.
+	ShutIn bool
 
 	// ahead is how far its clock is at least from the asker's.
 	ahead time.Duration
@@ -48,7 +51,7 @@ type Vitals struct {
 
 // Vitals asks nobody.
 func (s *Surveyor) Vitals() Vitals {
-	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links(), Totals: s.Totals(), Mismatched: s.Mesh.Mismatched()}
+	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links(), Totals: s.Totals(), Mismatched: s.Mesh.Mismatched(), ShutIn: s.Mesh.ShutIn()}
 	var disk unix.Statfs_t
 	if unix.Statfs(s.Data, &disk) == nil {
 		v.Free, v.Size = int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)
@@ -79,9 +82,11 @@ type Checkup struct {
 	Failure string
 	// Silent nodes are connected to their lead, but did not answer it.
 	Silent []piece.Node
+	// Aside says why each of the absent nodes that still run stands aside.
+	Aside map[piece.Node]string
 	// Mismatched are the nodes, of any site, that its own have found to speak another wire version.
 	Mismatched []piece.Node
-	// Walls lists, for each of its gateways, those of other sites that it cannot connect to.
+	// Walls lists, for each of its gateways and each node that has ceased to be one for that reason, those of other sites that it cannot connect to.
 	Walls map[piece.Node][]piece.Node
 	// Ahead is how far the lead's clock is from the asker's, and Clocks lists the
 	// nodes whose clocks are far from the lead's.
@@ -107,7 +112,7 @@ type Checkup struct {
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, maxAge time.Duration) Checkup {
 	m := s.checkups.of(name)
-	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Auditing || last.Short+last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Mismatched) > 0 {
+	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Auditing || last.Short+last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Aside)+len(last.Mismatched) > 0 {
 		maxAge = min(maxAge, seatsFor) // such things pass, and should not be shown for long after
 	}
 	c, _ := m.get(ctx, maxAge, func(ctx context.Context, last Checkup) (Checkup, error) {
@@ -141,15 +146,22 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 		counted <- err
 	}()
 	walls := make(chan map[piece.Node][]piece.Node)
-	go func() { walls <- s.findWalls(ctx, here) }()
+	go func() { walls <- s.findWalls(ctx, s.Mesh.Gateways(here)) }()
+	aside := make(chan map[piece.Node]string)
+	go func() { aside <- s.findAside(ctx, view.Absent) }()
 	var nodes []piece.Node
 	for _, n := range view.Nodes {
 		nodes = append(nodes, n.Node)
 	}
+	var shutIn []piece.Node
 	for i, v := range askEach(nodes, func(n piece.Node) (Vitals, error) { return s.vitalsOf(ctx, n) }) {
-		c.add(nodes[i], v)
+		if c.add(nodes[i], v); v.ShutIn {
+			shutIn = append(shutIn, nodes[i])
+		}
 	}
-	c.Walls = <-walls
+	more := s.findWalls(ctx, shutIn)
+	c.Walls, c.Aside = <-walls, <-aside
+	maps.Copy(c.Walls, more)
 	// A node that came back with an empty disk shows no loss until the audits have ended, which at a small site is soon.
 	audited := !view.Auditing
 	for view.Auditing && pause(ctx, auditPoll) {
@@ -195,8 +207,8 @@ func pause(ctx context.Context, d time.Duration) bool {
 }
 
 // findWalls finds firewalls that the nodes' configurations do not know of.
-func (s *Surveyor) findWalls(ctx context.Context, here piece.Site) map[piece.Node][]piece.Node {
-	gateways, walls := s.Mesh.Gateways(here), map[piece.Node][]piece.Node{}
+func (s *Surveyor) findWalls(ctx context.Context, gateways []piece.Node) map[piece.Node][]piece.Node {
+	walls := map[piece.Node][]piece.Node{}
 	for i, walled := range askEach(gateways, func(n piece.Node) (*[]piece.Node, error) {
 		return mesh.Call[struct{}, []piece.Node](ctx, s.Mesh, n, wallsMethod, &struct{}{})
 	}) {
@@ -205,6 +217,21 @@ func (s *Surveyor) findWalls(ctx context.Context, here piece.Site) map[piece.Nod
 		}
 	}
 	return walls
+}
+
+// asideLimit is short, since most absent nodes are dead and many of those never answer.
+const asideLimit = time.Second
+
+func (s *Surveyor) findAside(ctx context.Context, absent []piece.Node) map[piece.Node]string {
+	ctx, cancel := context.WithTimeout(ctx, asideLimit)
+	defer cancel()
+	aside := map[piece.Node]string{}
+	for i, why := range askEach(absent, func(n piece.Node) (string, error) { return s.Mesh.WhyAside(ctx, n), nil }) {
+		if why != "" {
+			aside[absent[i]] = why
+		}
+	}
+	return aside
 }
 
 func (c *Checkup) add(node piece.Node, v Vitals) {

@@ -76,7 +76,12 @@ func (p Picture) checkReach(tell tell) string {
 	}
 	for _, s := range p.lit() {
 		up += s.Up
-		down := slices.DeleteFunc(slices.Concat(s.Absent, s.Checkup.Silent), func(n piece.Node) bool { return slices.Contains(p.Mismatched, n) })
+		down := slices.DeleteFunc(slices.Concat(s.Absent, s.Checkup.Silent), func(n piece.Node) bool {
+			return slices.Contains(p.Mismatched, n) || s.Checkup.Aside[n] != ""
+		})
+		for _, n := range slices.Sorted(maps.Keys(s.Checkup.Aside)) {
+			tell(Warning, "it returns by itself once it is well, and has deleted nothing", "%s stands aside, since %s", n, s.Checkup.Aside[n])
+		}
 		if len(down) > 0 {
 			tell(Warning, "start braid there, and read its log; for a machine that is gone for good, `braid remove --force NODE`", "%s down at %s: %s", some(len(down), "node is", "nodes are"), s.Name, few(down))
 		}

@@ -42,6 +42,9 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"reach warning: 1 node is down at b: b/1": func(_ *Picture, b *Site) { b.Absent = []piece.Node{"b/1"} },
 		"reach warning: 1 link is down: a to b":   func(p *Picture, _ *Site) { p.Links[0].Down = true },
 		"reach warning: the nodes of b could not": func(_ *Picture, b *Site) { b.Checkup = Checkup{Failure: "no lead"} },
+		"reach warning: b/1 stands aside, since its disk refuses writes": func(_ *Picture, b *Site) {
+			b.Absent, b.Checkup.Aside = []piece.Node{"b/1"}, map[piece.Node]string{"b/1": "its disk refuses writes"}
+		},
 		"reach warning: b/1 is a gateway, but there is no connection between it and a/0, c/0": func(p *Picture, b *Site) {
 			b.Checkup.Walls, p.Sites[0].Checkup.Walls = map[piece.Node][]piece.Node{"b/1": {"c/0"}}, map[piece.Node][]piece.Node{"a/0": {"b/1"}}
 		},

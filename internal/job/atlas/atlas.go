@@ -32,6 +32,9 @@ type atlasSite struct {
 	connection int           // 0 while there is none
 	since      time.Duration // when the last one broke
 	congested  bool
+	// exitAt is when it last had a link that was up, as far as is known.
+	exitAt  time.Duration
+	heardOn int // the connection of its last bulletin
 	order.Bulletin
 }
 
@@ -69,7 +72,11 @@ func (a *Atlas) Congested(name piece.Site) bool { return a.sites[name].congested
 
 // Heard takes a site's bulletin.
 func (a *Atlas) Heard(name piece.Site, b order.Bulletin, now time.Duration) {
-	a.sites[name].Bulletin = b
+	s := a.sites[name]
+	if s.hasExit() || s.heardOn != s.connection {
+		s.exitAt = now
+	}
+	s.Bulletin, s.heardOn = b, s.connection
 	a.gauge.Read(now, name, b.Links)
 }
 
@@ -106,6 +113,33 @@ func (a *Atlas) Silent(name piece.Site, now time.Duration) time.Duration {
 		return now + DarkAfter
 	case s.connection == 0:
 		return max(now-s.since, 1)
+	}
+	return 0
+}
+
+// strandedAfter is how long a site's links may take to follow its lead's stream back up after an outage.
+const strandedAfter = 10 * time.Second
+
+func (s *atlasSite) hasExit() bool {
+	for _, link := range s.Links {
+		if !link.Down {
+			return true
+		}
+	}
+	return len(s.Links) == 0
+}
+
+// Stranded says for how long a site has counted as having no way out, or 0. Such a site can be given orders,
+// as its firewall lets calls in, but nothing that it makes can leave. That is its own fault only if another site has a way.
+func (a *Atlas) Stranded(name piece.Site, now time.Duration) time.Duration {
+	s := a.sites[name]
+	if s == nil || s.connection == 0 || s.heardOn != s.connection || s.hasExit() {
+		return 0
+	}
+	for _, other := range a.sites {
+		if other.connection != 0 && other.hasExit() {
+			return max(0, now-s.exitAt-strandedAfter)
+		}
 	}
 	return 0
 }

@@ -118,7 +118,9 @@ func (w *Watch) DarkSite(st *rules.Stage) (why string) {
 		if w.isLive(sh.Site) {
 			continue
 		}
-		if what := w.onlyAt(st, i); what != "" {
+		if what := w.onlyAt(st, i); what != "" && w.config.Atlas.Stranded(s.name, w.view.Now()) > 0 {
+			return fmt.Sprintf("site %s cannot connect to any other site, and %s", s.name, what)
+		} else if what != "" {
 			return fmt.Sprintf("site %s has been dark for %v, and %s", s.name, w.config.Atlas.Silent(s.name, w.view.Now()).Round(time.Second), what)
 		}
 	}

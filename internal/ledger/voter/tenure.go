@@ -28,6 +28,8 @@ const (
 	tellEvery = 10 * time.Second
 	// ledFor outlasts an election, so that clients do not leave during one.
 	ledFor = 7 * time.Second
+	// A member whose mark has not reached its disk in hungAfter asks to be replaced. Its etcd goes on naming a leader, though it applies nothing.
+	hungAfter = 15 * time.Second
 	// After so many short runs in a row, a member asks to be replaced.
 	maxCrashes = 3
 	shortRun   = 30 * time.Second
@@ -54,6 +56,8 @@ type tenure struct {
 	led    time.Time
 	leader bool
 	child  *process // nil while none runs
+	// marking is when the write of its mark began, while one is under way.
+	marking time.Time
 }
 
 // sit begins a tenure. A seat that was just made has no past to check.
@@ -101,7 +105,7 @@ func (t *tenure) hear(g greeting, roll Roll) answer {
 	if t.phase == Learning {
 		a.Copied = t.copied.Load()
 	}
-	if t.unfit {
+	if t.unfit || !t.marking.IsZero() && time.Since(t.marking) > hungAfter {
 		a.Phase = Unfit
 	}
 	return a
@@ -287,10 +291,11 @@ func (t *tenure) keepMarks(ctx context.Context, child *process) error {
 		var next marks
 		t.set(func() {
 			maps.DeleteFunc(t.marks, func(seat Seat, _ uint64) bool { return !roll.has(seat) })
-			next = maps.Clone(t.marks)
+			next, t.marking = maps.Clone(t.marks), time.Now()
 		})
 		next[t.seat]++
-		if err := writeMarks(filepath.Join(t.config.Dir, marksFile), next, true); err != nil {
+		err := writeMarks(filepath.Join(t.config.Dir, marksFile), next, true)
+		if t.set(func() { t.marking = time.Time{} }); err != nil {
 			return err
 		}
 		t.set(func() { t.marks[t.seat] = next[t.seat] })

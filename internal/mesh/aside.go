@@ -1,0 +1,180 @@
+package mesh
+
+// Braid goes on without a node that dies. One that is heard, but cannot do its duty, is worse: it keeps its tasks, its
+// links and its vote. So such a node stands aside. To the others it is then dead, and they need no other way to deal with it.
+// It answers only questions about its health, deletes nothing, and returns as a node that was paused does.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"braid/internal/piece"
+)
+
+const (
+	healthService = "mesh.health"
+	// healthLimit allows for a handshake and for the knocks that a question asks for.
+	healthLimit = 2 * knockLimit
+	// consulted is how many neighbours a node asks before it judges itself.
+	consulted = 3
+)
+
+var errAside = errors.New("this node stands aside until it is well again")
+
+// A Trouble is a kind of reason to stand aside.
+type Trouble string
+
+// A duty is a node's part in its cluster.
+type duty struct {
+	mu sync.Mutex
+	// ctx ends when the node stands aside, and is replaced when it returns.
+	ctx      context.Context
+	end      context.CancelFunc
+	troubles map[Trouble]string
+	// ailing says that its disk is in trouble, whether or not it stands aside for that yet.
+	ailing bool
+}
+
+// onDuty gives a context that ends when the node stands aside, and has ended if it does now.
+func (m *Mesh) onDuty() context.Context {
+	m.duty.mu.Lock()
+	defer m.duty.mu.Unlock()
+	if m.duty.ctx == nil {
+		m.duty.ctx, m.duty.end = context.WithCancel(m.ctx)
+		m.duty.troubles = map[Trouble]string{}
+	}
+	return m.duty.ctx
+}
+
+// StandAside breaks all of the node's connections and refuses new ones, as if it had died, until each
+// trouble has been given an empty reason. A reason ends the sentence "it stands aside, since".
+func (m *Mesh) StandAside(trouble Trouble, why string) {
+	m.onDuty()
+	d := &m.duty
+	d.mu.Lock()
+	_, was := d.troubles[trouble]
+	if why != "" {
+		d.troubles[trouble] = why
+		d.end()
+	} else if delete(d.troubles, trouble); was && len(d.troubles) == 0 {
+		d.ctx, d.end = context.WithCancel(m.ctx)
+	}
+	d.mu.Unlock()
+	// The log comes last, since it may lie on the disk that hangs.
+	if why != "" && !was {
+		m.log.Error("this node stands aside until it is well again", "since", why)
+	} else if why == "" && was {
+		m.log.Info("this node's trouble is over", "trouble", trouble)
+	}
+}
+
+// SetAiling says whether the node's disk is in trouble, for its neighbours' AllAil.
+func (m *Mesh) SetAiling(ailing bool) {
+	m.duty.mu.Lock()
+	defer m.duty.mu.Unlock()
+	m.duty.ailing = ailing
+}
+
+// AllAil reports whether no neighbour that answers has a sound disk. To stand aside would then darken the site.
+func (m *Mesh) AllAil(ctx context.Context) bool {
+	return !slices.ContainsFunc(m.consult(ctx, m.neighbours(), healthQuestion{}), func(h health) bool { return !h.Ailing })
+}
+
+// WhyAside asks a node of this site why it stands aside. It gives nothing if the node does not, or does not answer.
+func (m *Mesh) WhyAside(ctx context.Context, node piece.Node) string {
+	h, _ := m.askHealth(ctx, path{node}, healthQuestion{})
+	return h.Aside
+}
+
+type healthQuestion struct {
+	// KnockBack asks whether the caller's port can be reached, and Exits which other sites can.
+	KnockBack, Exits bool
+}
+
+type health struct {
+	Claim   claim
+	Aside   string
+	Ailing  bool
+	Knocked bool
+	Exits   []piece.Site
+}
+
+func (m *Mesh) answerHealth(c *conn) {
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(m.ctx, healthLimit)
+	defer cancel()
+	defer context.AfterFunc(ctx, c.socket.abort)()
+	var q healthQuestion
+	if readMessage(c, tunnelFrameLimit, &q) != nil || c.peer.Site() != m.Self().Site() {
+		return
+	}
+	h := health{Claim: m.claim()}
+	m.duty.mu.Lock()
+	if h.Ailing = m.duty.ailing; len(m.duty.troubles) > 0 {
+		h.Aside = m.duty.troubles[slices.Min(slices.Collect(maps.Keys(m.duty.troubles)))]
+	}
+	m.duty.mu.Unlock()
+	if q.KnockBack {
+		addr := m.view.address(c.peer)
+		h.Knocked = addr == "" || m.knock(ctx, addr) // a node that has yet to hear of the caller cannot blame it
+	}
+	if q.Exits {
+		h.Exits = m.exits(ctx)
+	}
+	if writeMessage(c, h) == nil {
+		drain(c)
+	}
+}
+
+func (m *Mesh) askHealth(ctx context.Context, p path, q healthQuestion) (h health, err error) {
+	ctx, cancel := context.WithTimeout(ctx, healthLimit)
+	defer cancel()
+	c, err := m.connect(ctx, p, healthService)
+	if err != nil {
+		return h, err
+	}
+	defer c.Close()
+	defer context.AfterFunc(ctx, c.socket.abort)()
+	if err = writeMessage(c, q); err == nil {
+		err = readMessage(c, healthFrameLimit, &h)
+	}
+	return h, err
+}
+
+// healthFrameLimit holds the names of a few thousand sites.
+const healthFrameLimit = 256 << 10
+
+// neighbours lists the site's other nodes that were last known to be alive. Each node
+// begins after itself, so that all are asked equally often.
+func (m *Mesh) neighbours() []Member {
+	roster := m.Roster()
+	self := slices.IndexFunc(roster, func(n Member) bool { return n.Node == m.Self() })
+	return slices.DeleteFunc(slices.Concat(roster[self+1:], roster[:self]), func(n Member) bool { return !n.Alive })
+}
+
+// consult asks the first few nodes side by side, and gives the answers that came.
+func (m *Mesh) consult(ctx context.Context, nodes []Member, q healthQuestion) (answers []health) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, n := range nodes[:min(consulted, len(nodes))] {
+		asking.Go(func() {
+			if h, err := m.askHealth(ctx, path{n.Node}, q); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers = append(answers, h)
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// awaitDuty gives the context of the node's duty once it has one, or an ended one once the mesh is closed.
+func (m *Mesh) awaitDuty() context.Context {
+	for m.onDuty().Err() != nil && sleep(m.ctx, askAgain) {
+	}
+	return m.onDuty()
+}

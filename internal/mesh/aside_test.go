@@ -1,0 +1,132 @@
+package mesh_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"braid/internal/mesh"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+)
+
+// startWalled starts a cluster with a firewall, which refuses new connections by the rule while it is switched on.
+func startWalled(t *testing.T, rule func(from, to piece.Node) bool, nodes ...piece.Node) (c *meshtest.Cluster, on *atomic.Bool) {
+	c, on = meshtest.New(t, nodes...), new(atomic.Bool)
+	at := map[string]piece.Node{}
+	for _, node := range nodes {
+		at[c.Member(node).Addr] = node
+	}
+	for _, node := range nodes {
+		c.Restart(node, func(config *mesh.Config) {
+			dial := config.DialTCP
+			config.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+				if on.Load() && rule(node, at[addr]) {
+					return nil, syscall.EHOSTUNREACH
+				}
+				return dial(ctx, addr)
+			}
+		})
+	}
+	c.Settle()
+	return c, on
+}
+
+func awaitLive(t *testing.T, m *mesh.Mesh, want ...piece.Node) {
+	t.Helper()
+	meshtest.Eventually(t, "the site has just the expected nodes", func() bool { return slices.Equal(m.Live(), want) })
+}
+
+func TestANodeThatStandsAsideIsAsGoodAsDeadUntilEveryTroubleIsOver(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "a/1", "a/2", "b/0")
+	lead, _ := c.Mesh("a/0").Lead("a")
+	others := slices.DeleteFunc([]piece.Node{"a/0", "a/1", "a/2"}, func(n piece.Node) bool { return n == lead })
+	sick, well := c.Mesh(lead), c.Mesh(others[0])
+	serveEcho(sick)
+	serveEcho(well)
+	sick.StandAside("disk", "its disk hangs")
+	sick.StandAside("tasks", "its tasks die")
+	awaitLive(t, well, others...)
+	meshtest.Eventually(t, "the other site knows the new lead", func() bool {
+		now, _ := c.Mesh("b/0").Lead("a")
+		return now != lead
+	})
+	sick.StandAside("disk", "")
+	for _, pair := range [][2]*mesh.Mesh{{sick, well}, {well, sick}} {
+		if _, err := mesh.Call[greeting, greeting](t.Context(), pair[0], pair[1].Self(), "test.Echo", &greeting{Text: "hello"}); !errors.Is(err, mesh.ErrUnreachable) {
+			t.Errorf("a call from %s gave %v", pair[0].Self(), err)
+		}
+	}
+	meshtest.Eventually(t, "it says why", func() bool { return well.WhyAside(t.Context(), lead) == "its tasks die" })
+	sick.StandAside("tasks", "")
+	c.Settle()
+}
+
+func TestANodeThatItsNeighboursCannotDialStandsAside(t *testing.T) {
+	t.Parallel()
+	c, wall := startWalled(t, func(_, to piece.Node) bool { return to == "a/2" }, "a/0", "a/1", "a/2")
+	wall.Store(true)
+	awaitLive(t, c.Mesh("a/0"), "a/0", "a/1")
+	wall.Store(false)
+	c.Settle()
+}
+
+func TestANodeThatIsCutOffFromItsSiteDoesNotSpeakForIt(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "a/1", "a/2", "a/3", "b/0")
+	c.Block(func(x, y piece.Node) bool { return x == "a/3" && y != x && y.Site() == "a" })
+	meshtest.Eventually(t, "it stands aside", func() bool {
+		return strings.Contains(c.Mesh("a/3").WhyAside(t.Context(), "a/3"), "which leads its site")
+	})
+	meshtest.Eventually(t, "the other site knows the lead of the rest", func() bool {
+		here, _ := c.Mesh("a/0").Lead("a")
+		there, _ := c.Mesh("b/0").Lead("a")
+		return here == there
+	})
+	c.Heal()
+	c.Settle()
+}
+
+func TestALeadOrAGatewayThatLosesItsRouteGoesThroughItsNeighbours(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"lead", "gateway"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := meshtest.Start(t, "a/0", "a/1", "a/2", "a/3", "b/0")
+			serveEcho(c.Mesh("b/0"))
+			shut, _ := c.Mesh("a/0").Lead("a")
+			if role == "gateway" {
+				shut = c.Mesh("a/0").Gateways("a")[0]
+			}
+			c.Block(func(x, y piece.Node) bool { return x == shut && y.Site() == "b" })
+			meshtest.Eventually(t, "it reaches the other site, and is no gateway", func() bool {
+				conn, err := c.Mesh(shut).Dial(t.Context(), "b/0", "test.echo")
+				if err == nil {
+					conn.Close()
+				}
+				return err == nil && c.Mesh(shut).LinkUp("b") && !slices.Contains(c.Mesh("b/0").Gateways("a"), shut)
+			})
+			c.Heal()
+			meshtest.Eventually(t, "it is open again", func() bool { return !c.Mesh(shut).ShutIn() })
+		})
+	}
+}
+
+func TestASiteChoosesALeadThoughItsNodesDisagreeOnWhoIsFittest(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, "a/0", "a/1", "a/2")
+	// Only a/0 has missed that its drain was undone. It waits for the others, and they for it.
+	c.Restart("a/0").Enact(mesh.Decree{Name: "a/0", Standing: mesh.Draining, Count: 1})
+	for _, node := range []piece.Node{"a/0", "a/1", "a/2"} {
+		if m := c.Restart(node); node != "a/0" {
+			m.Enact(mesh.Decree{Name: "a/0", Standing: mesh.Serving, Count: 2})
+		}
+	}
+	c.Settle()
+}

@@ -1,0 +1,181 @@
+package mesh
+
+// A node looks here for the faults of its own network that its heartbeats do not show. Each check compares
+// it with its neighbours, so a fault that all of them share, or a site that is merely busy, takes nobody out.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"braid/internal/piece"
+)
+
+const (
+	// portEvery is how often a node that seems well has a neighbour knock at its port. Each time costs a handshake.
+	portEvery = 10 * time.Second
+	// recheckEvery is the pace of the checks that cost nothing while nothing has failed, and of all once one has.
+	recheckEvery = time.Second
+	// strikes is how many checks in a row must fail, since one can meet a lost packet or a link that has just healed.
+	strikes = 3
+
+	closedPort Trouble = "port"
+	outcast    Trouble = "outcast"
+)
+
+// checkPort has the node stand aside while its neighbours cannot connect to it. It would
+// still reach its lead and be given tasks, whose files no other node could fetch.
+func (m *Mesh) checkPort() {
+	for failed, pause := 0, portEvery; sleep(m.ctx, pause); {
+		neighbours, q := m.neighbours(), healthQuestion{KnockBack: true}
+		if failed == 0 {
+			neighbours = neighbours[:min(1, len(neighbours))]
+		}
+		// Where a site's nodes all fail to reach each other, the last one that is left stays.
+		answers := slices.DeleteFunc(m.consult(m.ctx, neighbours, q), func(h health) bool { return h.Aside != "" })
+		if len(answers) == 0 || slices.ContainsFunc(answers, func(h health) bool { return h.Knocked }) {
+			failed, pause = 0, portEvery
+			m.StandAside(closedPort, "")
+		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
+			m.StandAside(closedPort, fmt.Sprintf("its neighbours cannot connect to %s; open that port in its firewall", m.config.Self.Addr))
+		}
+	}
+}
+
+// checkRival has a lead stand aside while its site has a stronger one that it can reach only by way of another site.
+// The two would otherwise outbid each other's notices for ever, and the other sites could work with neither.
+func (m *Mesh) checkRival() {
+	var rival notice
+	for aside := false; sleep(m.ctx, recheckEvery); {
+		if !aside {
+			if rival = m.view.takeRival(); rival.Lead.Node == "" || m.currentReign() == nil {
+				continue
+			}
+		}
+		why := ""
+		if _, err := m.askHealth(m.ctx, path{rival.Lead.Node}, healthQuestion{}); err != nil {
+			if c := m.askAround(rival); c.leads() && (aside || c.beats(m.claim())) {
+				why = fmt.Sprintf("it cannot reach %s, which leads its site; check its routes and its firewall", c.From)
+			}
+		}
+		m.StandAside(outcast, why)
+		aside = why != ""
+	}
+}
+
+// takeRival gives the last notice, since it was last called, in which another node claimed to lead this site.
+func (v *view) takeRival() (rival notice) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	rival, v.rival = v.rival, notice{}
+	return rival
+}
+
+// askAround asks a lead of this site for its claim through other sites. It gives the zero claim if none can reach it.
+func (m *Mesh) askAround(rival notice) claim {
+	inside := path{rival.Lead.Node}
+	if rival.Lead.Addr == "" && len(rival.Gateways) > 0 {
+		inside = path{rival.Gateways[0].Node, rival.Lead.Node}
+	}
+	var relays []piece.Node
+	m.view.mu.Lock()
+	for _, site := range m.view.sites() {
+		if contacts := m.view.contacts(site); site != m.view.site && m.view.linked(m.view.site, site) {
+			relays = append(relays, nodesOf(contacts[:min(2, len(contacts))])...)
+		}
+	}
+	m.view.mu.Unlock()
+	for _, relay := range relays[:min(maxPaths, len(relays))] {
+		if h, err := m.askHealth(m.ctx, slices.Concat(path{relay}, inside), healthQuestion{}); err == nil {
+			return h.Claim
+		}
+	}
+	return claim{}
+}
+
+// checkExits makes the node private while a neighbour reaches every other site that it does, and more. It then carries no
+// link, and its own calls pass a gateway, but it keeps its files and its tasks. A node with the most exits always stays open.
+func (m *Mesh) checkExits() {
+	for failed := 0; m.config.Self.WideAddr != "" && sleep(m.ctx, recheckEvery); {
+		if doubted := m.exitFailed.Swap(false); !doubted && failed == 0 {
+			continue
+		}
+		if !m.lacksExits() {
+			failed = 0
+		} else if failed++; failed < strikes {
+			continue
+		}
+		m.setShutIn(failed > 0)
+		sleep(m.ctx, knockLimit) // a dark site raises the doubt all the time
+	}
+}
+
+// noteFailedExit raises a doubt of this node's own way out. Of a link that is known to be down, only its lead has one.
+func (m *Mesh) noteFailedExit(to piece.Site) {
+	if to != m.Self().Site() && (m.LinkUp(to) || m.currentReign() != nil) {
+		m.exitFailed.Store(true)
+	}
+}
+
+func (m *Mesh) lacksExits() bool {
+	own := m.exits(m.ctx)
+	if len(own) == len(m.Sites())-1 {
+		return false
+	}
+	open := slices.DeleteFunc(m.neighbours(), func(n Member) bool { return n.WideAddr == "" || n.Draining })
+	return slices.ContainsFunc(m.consult(m.ctx, open, healthQuestion{Exits: true}), func(h health) bool {
+		return h.Aside == "" && len(h.Exits) > len(own) && !slices.ContainsFunc(own, func(site piece.Site) bool { return !slices.Contains(h.Exits, site) })
+	})
+}
+
+// exits lists the other sites of which this node can reach some machine directly.
+func (m *Mesh) exits(ctx context.Context) (reached []piece.Site) {
+	var mu sync.Mutex
+	var knocking sync.WaitGroup
+	for _, site := range m.Sites() {
+		if site == m.Self().Site() {
+			continue
+		}
+		m.view.mu.Lock()
+		contacts := m.view.contacts(site)
+		m.view.mu.Unlock()
+		ctx, found := context.WithCancel(ctx)
+		defer found()
+		for _, c := range contacts[:min(leastGateways, len(contacts))] {
+			knocking.Go(func() {
+				if m.knock(ctx, c.Addr) {
+					found()
+					mu.Lock()
+					defer mu.Unlock()
+					reached = append(reached, site)
+				}
+			})
+		}
+	}
+	knocking.Wait()
+	slices.Sort(reached)
+	return slices.Compact(reached)
+}
+
+// ShutIn reports whether this node acts as a private one, as it has lost its way to another site.
+func (m *Mesh) ShutIn() bool { return m.view.ownEntry().WideAddr != m.config.Self.WideAddr }
+
+func (m *Mesh) setShutIn(shut bool) {
+	if shut == m.ShutIn() {
+		return
+	}
+	v := m.view
+	v.mu.Lock()
+	if v.self.WideAddr = m.config.Self.WideAddr; shut {
+		v.self.WideAddr = ""
+	}
+	v.putMember(v.self)
+	v.mu.Unlock()
+	if shut {
+		m.log.Warn("this node cannot connect to a site that its neighbours can, and goes through them until it does; check its routes and its firewall")
+	} else {
+		m.log.Info("this node reaches the other sites again")
+	}
+}

@@ -1,0 +1,123 @@
+package site
+
+// A node whose disk or processes have failed still answers its lead, and would keep its tasks and its links for ever.
+// So it tries both itself, and stands aside while either fails. That costs time and never data.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"braid/internal/kernel"
+	"braid/internal/mesh"
+)
+
+const (
+	badDisk  mesh.Trouble = "disk"
+	badTasks mesh.Trouble = "tasks"
+
+	probeFile = "probe"
+	// stillbornLimit is how many children in a row must die at birth.
+	stillbornLimit = 3
+)
+
+// A DiskWatch writes and syncs a small file every few seconds. It counts beats, not time, so a
+// node that was itself paused or starved does not blame its disk.
+type DiskWatch struct {
+	probe func() error
+	node  interface {
+		StandAside(mesh.Trouble, string)
+		SetAiling(bool)
+		AllAil(context.Context) bool
+	}
+}
+
+// These are in beats of a second.
+const (
+	probeEvery = 4
+	// A write that has not ended makes the node ail after ailAfter, and stand aside after hungAfter: a disk that is only busy
+	// syncs well within that. One that fails at once is given failedAfter, as storage may refuse writes while it changes paths.
+	ailAfter, failedAfter, hungAfter = 3, 8, 20
+	// sharedAfter is for a trouble that the node's neighbours have too, or a node that has none. No other node could take
+	// its work, and to stand aside would end the tasks under way. But in the end the other sites must go on without it.
+	sharedAfter = 60
+)
+
+// WatchDisk tries the disk that has a folder.
+func WatchDisk(m *mesh.Mesh, dir string) DiskWatch {
+	return DiskWatch{node: m, probe: func() error { return probeDisk(filepath.Join(dir, probeFile)) }}
+}
+
+// probeDisk passes a disk that is only full: its lead spares it already, and its files must stay readable.
+func probeDisk(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = f.WriteString("braid rewrites this file to see that the disk works\n")
+		err = cmp.Or(err, f.Sync(), f.Close())
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return nil
+	}
+	return err
+}
+
+// Run watches until the context ends. It does not wait for a write that hangs.
+func (w DiskWatch) Run(ctx context.Context) {
+	ended := make(chan error, 1)
+	var failure error
+	writing, troubled, aside := false, 0, false
+	for beats := 0; ctx.Err() == nil; beats++ {
+		if !writing && (troubled > 0 || beats%probeEvery == 0) {
+			writing = true
+			go func() { ended <- w.probe() }()
+		}
+		pause(ctx, time.Second)
+		select {
+		case failure = <-ended:
+			writing = false
+		default:
+		}
+		if troubled++; !writing && failure == nil {
+			troubled, aside = 0, false
+		}
+		why, due := fmt.Sprintf("its disk has not finished a write for %d s; look at the disk, or replace it", troubled), hungAfter
+		if failure != nil {
+			why, due = fmt.Sprintf("its disk refuses writes (%v); look at the disk, or replace it", failure), failedAfter
+		}
+		w.node.SetAiling(troubled >= ailAfter)
+		if aside = aside || troubled >= sharedAfter || troubled >= due && !w.node.AllAil(ctx); !aside {
+			why = ""
+		}
+		w.node.StandAside(badDisk, why)
+	}
+}
+
+// canRunTasks reports whether a task's crash is its own doing.
+func (w *Worker) canRunTasks(ctx context.Context) bool {
+	if kernel.ClassOf(w.pool.Check(ctx)) != kernel.Crash {
+		return true
+	}
+	w.stillborn.Store(true)
+	return false
+}
+
+// WatchTasks has the node stand aside while it cannot start a task's process, as when its machine is out of memory
+// or of process ids. Being always idle, it would otherwise be given every task that waits.
+func (w *Worker) WatchTasks(ctx context.Context) {
+	for failed := 0; ctx.Err() == nil; pause(ctx, time.Second) {
+		if doubted := w.stillborn.Swap(false); !doubted && failed == 0 {
+			continue
+		}
+		if err := w.pool.Check(ctx); kernel.ClassOf(err) != kernel.Crash {
+			failed = 0
+			w.mesh.StandAside(badTasks, "")
+		} else if failed++; failed >= stillbornLimit {
+			w.mesh.StandAside(badTasks, fmt.Sprintf("it cannot start a task (%.200v); look at its machine's memory and limits", err))
+		}
+	}
+}
