@@ -1,7 +1,7 @@
 # B18: One node that is cut off from its neighbours makes its whole site dark, and stops every job that needs the site
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ No job that needs the site maps anything: six waited for up to four minutes, for
 The cause is `putNotice` (internal/mesh/view.go:127): each of the two leads outbids the other's notice for ever, so other sites redial twice a second.
 Put the number of followers into the notice. A lead that hears of a rival with more, by way of another site, must give way, and other sites must prefer the larger.
 Reproduced 2 of 2 times with B18_one_isolated_node_darkens_its_site.py.
+
+## The fix
+
+A lead that outbids another node's notice for its site asks that rival for its claim, by way of another site if it cannot reach it directly. If the rival is the stronger, it stands aside ([H12](H12.md)) for as long as that holds (`mesh/selfcheck.go`).
+
+## What it cost
+
+The smaller part of a divided site does no work until it is joined again.
+
+## The test
+
+`TestANodeThatIsCutOffFromItsSiteDoesNotSpeakForIt` fails without the check. The reproduction printed BUG before, and is right now.

@@ -1,7 +1,7 @@
 # H12: One node whose disk stops answering hangs every job of its site
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,17 @@ Cause: only tasks that compute are raced. A `Send` (lead/propose.go, "Sends cann
 By reading, `deal.push` and `Service.copyFrom` wait in the same way, so loads and downloads hang too.
 Fix, which mends H3 and H14 as well: each node writes and syncs a small file every few seconds, and leaves its site (or exits) while that fails or takes over some 20 s.
 Evidence: reproduced with H12_hung_disk.py, which needs a loop device.
+
+## The fix
+
+Each node writes and syncs a small file every four seconds (`site/health.go`). While that fails or hangs it *stands aside* (`mesh/aside.go`): it breaks all its
+connections and refuses new ones, so every other part of braid meets a dead node, which it can already deal with. It still answers questions of health, from which the doctor names it.
+It first asks three neighbours, and waits a minute if none has a sound disk. It counts beats and not time, so a pause of its own is not taken for the disk's.
+
+## What it cost
+
+One sync every four seconds on each node, and a new service in wire version 6. Files on a read-only disk can no longer be read through their node. A disk that needs over 20 s for one sync costs its node's tasks.
+
+## The test
+
+`TestANodeStandsAsideWhileItsDiskFailsOrHangsAndLaterIfAllDo` and `TestANodeThatStandsAsideIsAsGoodAsDeadUntilEveryTroubleIsOver` guard the two halves. The reproduction printed BUG before, and is right now.

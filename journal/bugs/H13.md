@@ -1,7 +1,7 @@
 # H13: One node that cannot run tasks fails every large job of its site
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ A machine that is out of memory or of process ids does this. The sick node is al
 Cause: `maxCrashes` (lead/work.go, `failed`) counts crashes on any node, `shunFor` (lead/schedule/dispatch.go) is 1 s, and no node is ever blamed.
 Fix: count a work's crashes on one node once while the site has others, and spare a node on which different tasks keep crashing and none succeeds.
 Evidence: reproduced with H13_sick_node_fails_jobs.py.
+
+## The fix
+
+When a task crashes, its node starts a child that has nothing to do (`Pool.Check`). If that dies too, the crash does not count against the job, and after three such tries the node stands aside ([H12](H12.md)) until a child lives.
+
+## What it cost
+
+One more process for each crashed task. If no node of a site can start one, its jobs wait, where they used to fail.
+
+## The test
+
+The reproduction printed BUG before, and is right now.

@@ -1,7 +1,7 @@
 # H14: A ledger member whose disk hangs stops its site, and is never replaced
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ But every job with input at b waited "for b to begin mapping" until the thaw, an
 Cause: a member is `Serving` and `Led` for as long as its child answers `Report` with a leader's id (ledger/voter/child.go, tenure.go), and a stuck etcd keeps its last one. So `finder.look` keeps b's nodes on it, and the steward sees nothing to replace.
 Fix: call a member unfit when its mark has not been written, or its applied index has stood behind the leader's, for some seconds. `keepMarks` already writes twice a second.
 Evidence: reproduced with H14_hung_ledger_disk.py, which needs a loop device.
+
+## The fix
+
+A member whose mark has been on its way to the disk for 15 s answers that it is unfit (`ledger/voter/tenure.go`). Its site's nodes then use another member, and the steward replaces it.
+
+## What it cost
+
+A disk that stalls for 15 s costs its member's seat, and a copy of the ledger for the new one.
+
+## The test
+
+The reproduction printed BUG before, and is right now.

@@ -1,7 +1,7 @@
 # H3: One node with a read-only or failing disk hangs jobs for ever, and the doctor finds nothing
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ Cause: `faultOf` (site/task.go:73) calls EROFS, EIO and EMFILE `Lost`, which is 
 fetches to its own disk; and `Receiver` (lead/repair.go:71) picks it again for a part's second copy, since that lot is by hash.
 Fix: treat any local failure to write as `Full` does (spare the node, and have it report no free space while a test write fails), and let the doctor name it.
 Evidence: reproduced with H3_read_only_disk.py. Classing EROFS as `Full` is enough to pass it.
+
+## The fix
+
+See [H12](H12.md). A node whose disk fails or hangs stands aside.
+
+## What it cost
+
+See there.
+
+## The test
+
+Those of H12. The reproduction printed BUG before, and is right now.

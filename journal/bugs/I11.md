@@ -1,7 +1,7 @@
 # I11: A site whose nodes disagree on who is fittest never chooses a lead
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ It needs a restart of the whole site, which some upgrades demand, and a node tha
 Cause: `search` (internal/mesh/election.go:107) waits without limit for any fitter node that answers, and each judges fitness by its own roster.
 Fix: put the node's own entry and its decrees into `claim`, and bound the wait, since two leads soon find each other.
 Evidence: reproduced 2 of 2 times with I11_site_elects_no_lead.py.
+
+## The fix
+
+A node waits for a fitter candidate for five seconds, and a quarter more for each that it thinks fitter, and then takes the lead (`mesh/election.go`). Two leads soon find each other, and the one that stays spreads what the others missed.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestASiteChoosesALeadThoughItsNodesDisagreeOnWhoIsFittest` fails without the bound. The reproduction printed BUG before, and is right now.

@@ -1,7 +1,7 @@
 # I12: One voter whose disk hangs cuts its whole site off from the ledger
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ Each site's voter has one such disk, so this is less likely than I7, but it stop
 Cause: a member says that it is `Serving` and `Led` from its child's reports, whether or not it applies anything (`hear`, internal/ledger/voter/tenure.go:93). So `good` (internal/ledger/voter/finder.go:112) keeps the site's nodes with it, and the steward never replaces it.
 Fix: `keepMarks` already syncs a file twice a second. Answer `Unfit` while that is some seconds overdue.
 Evidence: reproduced 2 of 2 times with I12_voter_with_a_hung_disk_stops_the_ledger.py.
+
+## The fix
+
+See [H14](H14.md) for the member, and [H12](H12.md) for its node.
+
+## What it cost
+
+See there.
+
+## The test
+
+The reproduction printed BUG before, and is right now.

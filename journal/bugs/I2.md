@@ -1,7 +1,7 @@
 # I2: A site that cannot dial out is given the reduce of jobs that do not need it, and they never end
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ It finishes once a is cut off altogether. A fault of one site thus stops the who
 Cause: `newNetwork` (internal/job/route/network.go:51) gives compute to a site with no way out, and `latency` (internal/place/lone.go:22) prices a copy that cannot be made at nothing, which makes that site the quickest. `spread` (internal/job/route/spread.go) then finds no hop, and nothing reduces the group again.
 Fix: count a site from which no link leads as dark for that job, so that it is given nothing and what it holds is made again.
 Evidence: seen in about half of all fresh clusters (7 of the first 13), and then for most small jobs. What spares the others is not known. I2_site_that_cannot_send_traps_other_jobs.py tries up to six, and reproduced it 3 of 3 times.
+
+## The fix
+
+A site whose links have all been down for 10 s, while another site has one that is up, counts as dark for the jobs of other sites (`Atlas.Stranded`), and they claim its own jobs.
+
+## What it cost
+
+Such a site no longer maps ahead for other sites' jobs.
+
+## The test
+
+The transcript `job/testdata/no-way-out` fails without it. The reproduction printed BUG before, and is right now.

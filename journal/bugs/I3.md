@@ -1,7 +1,7 @@
 # I3: One node whose port its neighbours cannot reach hangs jobs for ever
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ The doctor calls the node down, but its lead goes on using it. Among 1,000 machi
 Cause: `need.failed` (internal/lead/work.go:111) and `judge` (internal/lead/schedule/dispatch.go) blame the node that fetched, never the one that would not give.
 Fix: have an `Outcome` name the holders that failed, and after a few such failures from different nodes treat that holder as having left, for a while.
 Evidence: reproduced 2 of 2 times with I3_node_that_cannot_be_dialled_hangs_jobs.py.
+
+## The fix
+
+Every ten seconds a node has a neighbour connect to its port. If three checks in a row fail at every neighbour that answers, it stands aside ([H12](H12.md)) until one succeeds (`mesh/selfcheck.go`).
+
+## What it cost
+
+One TLS handshake inside the site every ten seconds, for each node.
+
+## The test
+
+`TestANodeThatItsNeighboursCannotDialStandsAside` fails without the check. The reproduction printed BUG before, and is right now.

@@ -1,7 +1,7 @@
 # I4: A gateway that loses its route keeps the link that it carries
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ journal/behind-firewalls.md leaves a gateway that was set up wrongly to the doct
 Cause: `chooseCarriers` (internal/lead/schedule/links.go:50) moves a link only from a carrier that has left or is full.
 Fix: give a link that has been down for some seconds to the next gateway, in turn.
 Evidence: reproduced 2 of 2 times with I4_carrier_without_a_route_keeps_its_link.py.
+
+## The fix
+
+See [I1](I1.md). A gateway that turns private loses its links.
+
+## What it cost
+
+See there.
+
+## The test
+
+That of I1. The reproduction printed BUG before, and is right now.

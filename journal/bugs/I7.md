@@ -1,7 +1,7 @@
 # I7: One node whose disk hangs stops jobs for ever, and the doctor finds nothing
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ Cause, by reading: heartbeats touch no disk, and only computing tasks are raced.
 (internal/wan/receive.go:225), and nothing limits the wait for a parcel's answer, so `errStuck` (internal/wan/link.go:152) did not fire.
 Fix: have each node write and sync a small file every few seconds, and leave its lead and refuse callers while that is overdue or fails. That also mends I9, I12 and H3.
 Evidence: reproduced 2 of 2 times with I7_node_with_a_hung_disk_hangs_jobs.py, which needs loop devices and `fsfreeze`.
+
+## The fix
+
+See [H12](H12.md). A node whose disk fails or hangs stands aside.
+
+## What it cost
+
+See there.
+
+## The test
+
+Those of H12. The reproduction printed BUG before, and is right now.

@@ -1,7 +1,7 @@
 # I9: A command that reaches a node with a hung disk never ends, whatever its `--patience`
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ The client picks its node at random, so some commands meet this for as long as t
 Cause: `try` (client/client.go:140) looks at its patience only between calls, and a call has no limit while the node answers pings.
 Fix: give each call a limit that grows with its size and starts again with progress, and then go on to the next node; or see I7.
 Evidence: reproduced 2 of 2 times with I9_client_waits_for_ever_at_a_hung_node.py. It misses only if no command picks that node.
+
+## The fix
+
+See [H12](H12.md). A node whose disk fails or hangs stands aside, which also ends the calls of its clients, so they go on to the next node.
+
+## What it cost
+
+See there.
+
+## The test
+
+Those of H12. The reproduction printed BUG before, and is right now.
