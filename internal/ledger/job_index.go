@@ -68,6 +68,7 @@ func (t *txn) putJob(before, after Job) {
 }
 
 func (t *txn) deleteJob(j Job) {
+	t.delete(readPrefix + string(j.ID))
 	t.delete(j.key())
 	t.delete(j.namedKey())
 	t.delete(unsettledPrefix + string(j.ID))

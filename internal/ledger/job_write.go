@@ -83,6 +83,7 @@ func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, ap
 			t.guard(definitionKey(use.Key), use.Revision)
 		}
 		t.putJob(Job{}, job)
+		t.expectReading(job)
 		resp, err := t.commit()
 		if applied = err == nil && resp.Succeeded; applied {
 			job.Seq = resp.Header.Revision

@@ -19,7 +19,7 @@ import (
 //	named/..., ended/...           indexes of jobs; see job_index.go
 //	unsettled/<job>                a finished job whose record may be at one site; see second_site.go
 //	name/<name>                    the newest job that published under a name
-//	read/<job>                     the manifest that the latest pin of a job's output took
+//	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
 //	undefined/<schema>/<name>      written by each statement that drops or renames a table of that name; see definition.go
 //	version/<table>                written by every change to a table; its revision is the table's version

@@ -171,8 +171,17 @@ func (t *txn) beginReading(r *Reading) error {
 	return err
 }
 
-// refuseIfRead says which job still needs an output. One that has not pinned it
-// yet may be missed, and then fails with the reason.
+// expectReading marks the outputs that a new job will read, so that a drop looks for their readers though none
+// has pinned them yet. It leaves alone a mark that is there, which may name a pinned manifest.
+func (t *txn) expectReading(j Job) {
+	for _, id := range slices.Compact(slices.Sorted(maps.Values(j.Inputs))) {
+		key := readPrefix + string(id)
+		absent := clientv3.Compare(clientv3.ModRevision(key), "=", 0)
+		t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{absent}, []clientv3.Op{storing(key, content(encode(Blob{})))}, nil))
+	}
+}
+
+// refuseIfRead says which job still needs an output.
 func (t *txn) refuseIfRead(output Job) error {
 	key := readPrefix + string(output.ID)
 	kvs, err := t.peek(key)

@@ -72,3 +72,12 @@ func TestAJobThatReadsAnOutputElsewhereKeepsItsOtherPins(t *testing.T) {
 	ok(f.Cancel(f.ctx, again.Attempt, "by ada"))
 	f.is(errOf(f.Reread(f.ctx, again.Attempt, again.Epoch, atA, "")), ledger.ErrFenced)
 }
+
+func TestAnOutputWithoutANameStaysForAJobThatWaitsToReadIt(t *testing.T) {
+	f := setUp(t)
+	first := ok(f.publish(f.submit("1", "")))
+	reader := f.reader("2", first)
+	f.is(errOf(f.DropOutput(f.ctx, first.ID, "it has expired")), ledger.ErrInvalid)
+	ok(f.Cancel(f.ctx, reader.Attempt, "by ada"))
+	ok(f.DropOutput(f.ctx, first.ID, "it has expired"))
+}

@@ -1,7 +1,7 @@
 # C21: An output without a name expires, or can be dropped, under a job that waits to read it
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/ledger.md: "an output stays while a job reads it". A job joins an earlier o
 Cause: ledger/reading.go:124 skips the search for open readers when an unnamed output has never been pinned. Fix: have a submission write the `read/` key of each of its inputs, or take that short cut only for the client's own discard after a query.
 
 Evidence: reproduced 2 of 2 times with C21_unnamed_output_goes_under_a_waiting_reader.py.
+
+## The fix
+
+The write that records a job marks each output that it will read, so a drop or an expiry looks for that output's readers (`expectReading` in `ledger/reading.go`).
+
+## What it cost
+
+One small key for each output that is read.
+
+## The test
+
+`TestAnOutputWithoutANameStaysForAJobThatWaitsToReadIt` fails without it, as did the reproduction.
