@@ -3,7 +3,7 @@
 # Many tests start a cluster of processes, so fewer run at once than there are cores.
 AT_ONCE := $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 
-.PHONY: build demo test lint clean
+.PHONY: build demo test reproduce lint clean
 
 build:
 	go build -o bin/braid ./cmd/braid
@@ -15,6 +15,12 @@ demo: build
 # -count=1, because the test cache cannot see what goes into the binary that clusters run.
 test: lint
 	go test -race -count=1 -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./...
+
+# Plays every known bug's reproduction on real processes, and tests the recorded check's judge. It needs root.
+reproduce: build
+	.ci/tools
+	bin/tools/python/bin/python -B -m unittest discover check
+	bin/tools/python/bin/python check/bugs/run --jobs $$(( ($$(nproc) + 2) / 3 ))
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
