@@ -43,6 +43,7 @@ func (c *Client) relay(w http.ResponseWriter, r *http.Request, path string) {
 		Transport: c.signed,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL = &url.URL{Scheme: "https", Host: c.addresses[at%uint32(len(c.addresses))], Path: path, RawQuery: r.URL.RawQuery}
+			p.Out.Header.Del("Cookie") // they are those of other programs on localhost, and may be more than a node takes
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			if !errors.Is(err, context.Canceled) {

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/internal/fair"
+	"braid/internal/mesh"
 )
 
 type (
@@ -46,6 +47,7 @@ func (g *Gate) Require(role Role, next http.Handler) http.Handler {
 		}
 		u, err := g.Check(r.Context(), token)
 		if err == nil {
+			mesh.Vouch(r.Context())
 			err = u.NeedAt(g.self.Node().Site(), role)
 		}
 		code := connect.CodeUnavailable

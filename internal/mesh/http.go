@@ -28,9 +28,25 @@ type callerKey struct{}
 func (m *Mesh) startHTTP() {
 	m.nodeRoutes, m.publicRoutes, m.users = http.NewServeMux(), http.NewServeMux(), m.newListener()
 	m.postgres = m.newListener()
-	m.publicRoutes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	m.serveHTTP(m.Listen(httpService), m.nodeRoutes)
-	m.serveHTTP(m.users, m.publicRoutes)
+	m.handshakes, m.strangers = &lobby{capacity: maxHandshakes, limit: strangerLimit}, &lobby{capacity: maxStrangers, limit: strangerLimit}
+	m.publicRoutes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Connection", "close") // or it would be cut off as a stranger's, perhaps during a later check
+		fmt.Fprintln(w, "ok")
+	})
+	m.serveHTTP(m.Listen(httpService), &http.Server{
+		Handler: m.nodeRoutes, MaxHeaderBytes: 64 << 10,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, callerKey{}, Peer(c))
+		},
+	})
+	m.serveHTTP(m.users, &http.Server{
+		// HTTP/2 lets a stranger repeat a header for one byte, so these bound what each connection holds.
+		Handler: countingStrangers(m.publicRoutes), MaxHeaderBytes: 8 << 10,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 64 << 10},
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, visitorKey{}, visitorOf(c))
+		},
+	})
 	m.client = &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			name, site, _ := strings.Cut(strings.TrimSuffix(addr, ":80"), ".")
@@ -43,18 +59,11 @@ func (m *Mesh) startHTTP() {
 	}}
 }
 
-func (m *Mesh) serveHTTP(l net.Listener, routes http.Handler) {
-	server := &http.Server{
-		Handler:           routes,
-		ReadHeaderTimeout: handshakeLimit,
-		IdleTimeout:       idleLimit + handshakeLimit, // the client closes first, so no request is lost
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelWarn),
-		BaseContext:       func(net.Listener) context.Context { return m.ctx },
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, callerKey{}, Peer(c))
-		},
-	}
+func (m *Mesh) serveHTTP(l net.Listener, server *http.Server) {
+	server.ReadHeaderTimeout = handshakeLimit
+	server.IdleTimeout = idleLimit + handshakeLimit // the client closes first, so no request is lost
+	server.ErrorLog = slog.NewLogLogger(m.log.Handler(), slog.LevelWarn)
+	server.BaseContext = func(net.Listener) context.Context { return m.ctx }
 	m.tasks.Go(func() { _ = server.Serve(l) }) // it ends when the mesh closes the listener
 }
 
@@ -62,7 +71,7 @@ func (m *Mesh) serveHTTP(l net.Listener, routes http.Handler) {
 func (m *Mesh) Handle(pattern string, h http.Handler) { m.nodeRoutes.Handle(pattern, h) }
 
 // HandlePublic serves HTTP/1.1 and HTTP/2 to anyone who can reach the port. The
-// handler must check its caller's credentials.
+// handler must check its caller's credentials, and then call Vouch.
 func (m *Mesh) HandlePublic(pattern string, h http.Handler) { m.publicRoutes.Handle(pattern, h) }
 
 // Caller is the node that made a request, as its certificate proves. It is

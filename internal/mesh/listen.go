@@ -70,12 +70,14 @@ func (m *Mesh) acceptAll() {
 func (m *Mesh) admit(s *socket) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
 	defer cancel()
+	defer m.handshakes.enter(s).leave()
 	peeked, first, err := peek(s)
 	if err != nil || first == 0 && s.aside {
 		s.Close()
 		return
 	}
 	if first == 0 { // Postgres begins with a small length, and TLS never with a zero
+		peeked.visitor = m.strangers.enter(s)
 		m.postgres.offer(peeked)
 		return
 	}
@@ -94,6 +96,7 @@ func (m *Mesh) admit(s *socket) {
 		return
 	}
 	if !strings.HasPrefix(state.NegotiatedProtocol, anyVersion) {
+		peeked.visitor = m.strangers.enter(s)
 		m.users.offer(secure)
 		return
 	}
@@ -110,23 +113,31 @@ func (m *Mesh) admit(s *socket) {
 }
 
 // Postgres gives the connections that begin as a Postgres client's do. They have
-// no TLS yet, and the caller must check their credentials.
+// no TLS yet, and the caller must check their credentials, and then call VouchFor.
 func (m *Mesh) Postgres() net.Listener { return m.postgres }
 
 // A peekedSocket gives again the byte that was read from it.
 type peekedSocket struct {
 	*socket
-	all io.Reader
+	all     io.Reader
+	visitor *visitor // nil unless it came as a user's
 }
 
-func (p peekedSocket) Read(b []byte) (int, error) { return p.all.Read(b) }
+func (p *peekedSocket) Read(b []byte) (int, error) { return p.all.Read(b) }
 
-func peek(s *socket) (_ net.Conn, first byte, err error) {
+func (p *peekedSocket) Close() error {
+	if p.visitor != nil {
+		p.visitor.leave()
+	}
+	return p.socket.Close()
+}
+
+func peek(s *socket) (_ *peekedSocket, first byte, err error) {
 	silent := time.AfterFunc(handshakeLimit, func() { s.Close() })
 	defer silent.Stop()
 	head := make([]byte, 1)
 	_, err = io.ReadFull(s, head)
-	return peekedSocket{s, io.MultiReader(bytes.NewReader(head), s)}, head[0], err
+	return &peekedSocket{socket: s, all: io.MultiReader(bytes.NewReader(head), s)}, head[0], err
 }
 
 // A listener is one service's share of the port.

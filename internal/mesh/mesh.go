@@ -83,6 +83,7 @@ type Mesh struct {
 	nodeRoutes, publicRoutes *http.ServeMux
 	client                   *http.Client
 	users, postgres          *listener
+	handshakes, strangers    *lobby
 	following                atomic.Pointer[Stream[news, news]] // the last stream to a lead
 	asker                    asker
 	complaints               rate.Sometimes

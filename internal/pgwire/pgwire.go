@@ -32,6 +32,7 @@ import (
 	"braid/internal/fair"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 	"braid/internal/pki"
 )
 
@@ -106,6 +107,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	} else if err != nil {
 		return w.fatal(invalidPassword, err)
 	}
+	mesh.VouchFor(conn)
 	profile := client.Profile{Addresses: []string{s.Address}, Authority: string(pki.PEM(s.Identity.Authority())), Token: session.token}
 	if session.client, err = client.New(profile, client.Options{Patience: patience, LateSites: session.warnOfLateSites}); err != nil {
 		return err

@@ -1,7 +1,7 @@
 # G8: A stranger takes a gigabyte of a node's memory with a megabyte of traffic
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,15 @@ Nothing bounds the connections, so anyone who reaches the port can run any node 
 The cause is `mesh/http.go:47`, which has no limit on the time to read a body or write an answer, and `membership/join.go:82`, whose rate limit comes after the body.
 Give every request that has not shown a token a deadline for reading and writing, bound how many are under way, and lower `MaxHeaderBytes`.
 Reproduced 3 of 3 times with G8_silent_stranger_fills_a_nodes_memory.py.
+
+## The fix
+
+A connection is a stranger's until it has shown a node's certificate or a user's token (`mesh/strangers.go`). It may stay for 45 s. A node keeps 4,096 handshakes, and 512 strangers' connections of HTTP or Postgres with 1,024 requests. Beyond that it closes the oldest, or the one with the most requests. A public request's headers may have 8 kB, and a connection 100 streams.
+
+## What it cost
+
+If over 512 nodes join through one node at the same moment, some must try again. A client with over 100 calls under way opens another connection.
+
+## The test
+
+`TestStrangersRequestsAreBoundedAndAUsersAreNot` and `TestTheOldestOfTooManyStrangersIsCutOff` in `mesh`, which both failed with the limits taken out.

@@ -1,0 +1,134 @@
+package mesh
+
+// This file bounds what someone without credentials can make a node hold. A connection is a stranger's until
+// it has shown a node's certificate or a user's token, which a rightful caller does within milliseconds. So
+// when there are too many, the oldest is closed: refusing the newest would let a few idle ones lock everybody out.
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxHandshakes leaves room for every node of a large site to call at once.
+	maxHandshakes = 4096
+	// maxStrangers and maxStrangersRequests are for those that come as users do. Each holds some tens of kilobytes.
+	maxStrangers, maxStrangersRequests = 512, 1024
+	// strangerLimit is longer than a join may take, which is the slowest thing that needs no user's token.
+	strangerLimit = 45 * time.Second
+)
+
+// A lobby has the connections of strangers.
+type lobby struct {
+	capacity int
+	limit    time.Duration // of a stay
+
+	mu       sync.Mutex
+	visitors []*visitor // the oldest first
+	requests int
+}
+
+type visitor struct {
+	lobby    *lobby
+	conn     io.Closer
+	timer    *time.Timer
+	requests int // that are being answered
+	left     bool
+}
+
+func (l *lobby) enter(conn io.Closer) *visitor {
+	v := &visitor{lobby: l, conn: conn}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.visitors) == l.capacity {
+		l.expel(l.visitors[0])
+	}
+	l.visitors = append(l.visitors, v)
+	v.timer = time.AfterFunc(l.limit, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.expel(v)
+	})
+	return v
+}
+
+// expel and remove need the lock.
+func (l *lobby) expel(v *visitor) {
+	if !v.left {
+		l.remove(v)
+		go v.conn.Close()
+	}
+}
+
+func (l *lobby) remove(v *visitor) {
+	if !v.left {
+		v.timer.Stop()
+		v.left, l.requests = true, l.requests-v.requests
+		l.visitors = slices.DeleteFunc(l.visitors, func(other *visitor) bool { return other == v })
+	}
+}
+
+// leave is for a connection that has proved itself, or has ended.
+func (v *visitor) leave() {
+	v.lobby.mu.Lock()
+	defer v.lobby.mu.Unlock()
+	v.lobby.remove(v)
+}
+
+// count notes that requests have begun or ended. If there are too many, the connection with the most is closed.
+func (v *visitor) count(change int) {
+	l := v.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if v.left {
+		return
+	}
+	v.requests += change
+	if l.requests += change; l.requests > maxStrangersRequests {
+		l.expel(slices.MaxFunc(l.visitors, func(a, b *visitor) int { return cmp.Compare(a.requests, b.requests) }))
+	}
+}
+
+type visitorKey struct{}
+
+// visitorOf finds the place in the lobby of a connection that came as a user's.
+func visitorOf(c net.Conn) *visitor {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	if peeked, ok := c.(*peekedSocket); ok {
+		return peeked.visitor
+	}
+	return nil
+}
+
+// countingStrangers counts the requests on connections that have shown no token yet.
+func countingStrangers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		v := r.Context().Value(visitorKey{}).(*visitor)
+		v.count(+1)
+		defer v.count(-1)
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Vouch says that a request to a public handler has a user's token. Unless that is said of one, its connection is soon closed.
+func Vouch(ctx context.Context) {
+	if v, ok := ctx.Value(visitorKey{}).(*visitor); ok {
+		v.leave()
+	}
+}
+
+// VouchFor says the same of a connection from Postgres.
+func VouchFor(c net.Conn) {
+	if v := visitorOf(c); v != nil {
+		v.leave()
+	}
+}

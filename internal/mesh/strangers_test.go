@@ -1,0 +1,85 @@
+package mesh_test
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"braid/internal/mesh"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/pki"
+)
+
+func TestStrangersRequestsAreBoundedAndAUsersAreNot(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0")
+	var held [2]atomic.Int64 // by strangers, and by users
+	var ended atomic.Int64
+	c.Mesh("a/0").HandlePublic("/wait", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		whose := &held[0]
+		if r.URL.RawQuery == "token" {
+			mesh.Vouch(r.Context())
+			whose = &held[1]
+		}
+		whose.Add(1)
+		defer whose.Add(-1)
+		<-r.Context().Done()
+	}))
+	const connections, each = 20, 60
+	flood := func(query string) {
+		for range connections {
+			transport := &http.Transport{TLSClientConfig: pki.UserTLS(c.Authority.Certificate()), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+			t.Cleanup(transport.CloseIdleConnections)
+			for range each {
+				go func() {
+					defer ended.Add(1)
+					request := check(http.NewRequestWithContext(t.Context(), "POST", "https://"+c.Member("a/0").Addr+"/wait?"+query, nil))
+					if response, err := transport.RoundTrip(request); err == nil {
+						response.Body.Close()
+					}
+				}()
+			}
+		}
+	}
+	await := func(what string, done func() bool) {
+		for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > 30*time.Second {
+				t.Fatalf("%s: strangers hold %d requests and users %d, and %d have ended", what, held[0].Load(), held[1].Load(), ended.Load())
+			}
+		}
+	}
+	flood("token")
+	await("all the users' requests are taken", func() bool { return held[1].Load() == connections*each })
+	flood("")
+	await("some of the strangers' are ended", func() bool { return ended.Load() >= connections*each-1024 && held[0].Load() <= 1024 })
+	if got := held[1].Load(); got != connections*each {
+		t.Errorf("only %d of the users' requests are left", got)
+	}
+}
+
+func TestTheOldestOfTooManyStrangersIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0")
+	accept := func() (theirs, ours net.Conn) {
+		theirs = check(net.Dial("tcp", c.Member("a/0").Addr))
+		t.Cleanup(func() { theirs.Close() })
+		check(theirs.Write([]byte{0})) // as a Postgres client begins
+		return theirs, check(c.Mesh("a/0").Postgres().Accept())
+	}
+	user, usersEnd := accept()
+	mesh.VouchFor(tls.Server(usersEnd, nil))
+	oldest, _ := accept()
+	for range 512 {
+		accept()
+	}
+	check(0, oldest.SetReadDeadline(time.Now().Add(30*time.Second)))
+	if _, err := oldest.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the oldest stranger got %v", err)
+	}
+	check(usersEnd.Write([]byte{1}))
+	check(user.Read(make([]byte, 1)))
+}
