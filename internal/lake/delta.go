@@ -96,6 +96,9 @@ func newDeltaTable(location string, p protocol, m deltaMetadata) (*deltaTable, e
 	if p.MinReaderVersion == 2 || slices.Contains(p.ReaderFeatures, "columnMapping") {
 		t.mapping = cmp.Or(strings.ToLower(m.Configuration["delta.columnMapping.mode"]), t.mapping)
 	}
+	if err := checkJSONDepth(location, []byte(m.SchemaString)); err != nil {
+		return nil, err
+	}
 	var root deltaType
 	switch err := json.Unmarshal([]byte(m.SchemaString), &root); {
 	case err != nil:
@@ -263,10 +266,12 @@ func parseTime(text string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
-// parseDecimal also gives the scale of the type. It refuses an exponent that could ask for gigabytes of digits.
+var decimalValue = regexp.MustCompile(`^[+-]?\d{0,99}(\.\d{0,99})?([eE][+-]?\d{1,2})?$`)
+
+// parseDecimal also gives the scale of the type. It refuses a text that could ask for gigabytes of digits.
 func parseDecimal(text, typ string) (value *big.Rat, scale int, ok bool) {
 	scale, _ = strconv.Atoi(decimalType.FindStringSubmatch(typ)[2])
-	if _, exponent, _ := strings.Cut(strings.ToLower(text), "e"); len(exponent) > len("+38") {
+	if !decimalValue.MatchString(text) {
 		return nil, 0, false
 	}
 	value, ok = new(big.Rat).SetString(text)

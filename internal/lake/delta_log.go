@@ -47,6 +47,24 @@ type fileAction struct {
 	DeletionVector  *vectorDescriptor
 }
 
+// overhead is about what an action takes in memory, beyond the bytes of its text.
+func (a action) overhead() int {
+	const perAction, perValue = 256, 48
+	values := 0
+	for _, file := range []*fileAction{a.Add, a.Remove, a.Sidecar} {
+		if file != nil {
+			values += len(file.PartitionValues)
+		}
+	}
+	if a.MetaData != nil {
+		values += len(a.MetaData.PartitionColumns) + len(a.MetaData.Configuration)
+	}
+	if a.Protocol != nil {
+		values += len(a.Protocol.ReaderFeatures) + len(a.Protocol.WriterFeatures)
+	}
+	return perAction + perValue*values
+}
+
 type vectorDescriptor struct {
 	StorageType, PathOrInlineDv      string
 	Offset, SizeInBytes, Cardinality int64
@@ -122,6 +140,9 @@ func (l *deltaLog) list(ctx context.Context) (newer []string, err error) {
 			commits[l.version] = name
 		} else if found := checkpointName.FindStringSubmatch(entry.Name); found != nil {
 			l.version, _ = strconv.ParseInt(found[1], 10, 64)
+			if entry.Size == 0 { // its writer has only begun it, or died then
+				continue
+			}
 			if count, _ := strconv.Atoi(found[2]); count == 0 {
 				whole, l.checkpoint = l.version, []string{name}
 			} else if key := found[1] + found[2]; len(parts[key])+1 == count {
@@ -147,15 +168,17 @@ func (l *deltaLog) readCommits(ctx context.Context, names []string) error {
 	l.commits = make([][]action, len(names))
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(logFilesAtOnce)
+	held := &allowance{of: "the commits since a checkpoint; make a checkpoint", limit: mostFetched}
 	for i, name := range names {
-		all.Go(func() error {
-			data, err := l.Places.Read(ctx, name)
+		all.Go(func() (err error) {
+			defer survive(name, &err)
+			data, err := l.fetch(ctx, name, held)
 			if err != nil {
 				return err
 			}
 			err = readActions(name, bytes.NewReader(data), func(a action) error {
 				l.commits[i] = append(l.commits[i], a)
-				return nil
+				return held.spend(name, a.overhead())
 			})
 			if err == nil && len(l.commits[i]) == 0 {
 				err = fmt.Errorf("%s is empty, so it is damaged or is still being written", name)
@@ -167,7 +190,8 @@ func (l *deltaLog) readCommits(ctx context.Context, names []string) error {
 }
 
 func readActions(name string, lines io.Reader, each func(action) error) error {
-	for decoder := json.NewDecoder(lines); ; {
+	line := &allowance{of: "one action; rewrite the table", limit: mostAction}
+	for decoder := json.NewDecoder(io.TeeReader(lines, line.writer(name, io.Discard))); ; line.spent.Store(0) {
 		var a action
 		if err := decoder.Decode(&a); errors.Is(err, io.EOF) {
 			return nil
@@ -241,14 +265,23 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		}
 		maps.Copy(settled, named)
 	}
-	for parts := slices.Clone(l.checkpoint); len(parts) > 0; parts = parts[1:] {
-		if err := l.readCheckpoint(ctx, parts[0], []string{"add", "sidecar"}, func(a action) error {
+	return l.addCheckpoint(ctx, add)
+}
+
+// addCheckpoint gives the actions of the checkpoint's own files, and then those of the sidecars that they name.
+func (l *deltaLog) addCheckpoint(ctx context.Context, add func(action) error) error {
+	parts, named, kept := slices.Clone(l.checkpoint), map[string]bool{}, listingAllowance()
+	for i := 0; i < len(parts); i++ {
+		if err := l.readCheckpoint(ctx, parts[i], []string{"add", "sidecar"}, func(a action) error {
 			if a.Sidecar == nil {
 				return add(a)
 			}
 			name, err := resolve(l.location, l.location+"/_delta_log/_sidecars", a.Sidecar.Path)
-			parts = append(parts, name)
-			return err
+			if err == nil && (i >= len(l.checkpoint) || named[name]) { // which could go on for ever
+				return fmt.Errorf("%s %w: it names the sidecar %s, which only a checkpoint may do, and only once", parts[i], ErrDamaged, name)
+			}
+			parts, named[name] = append(parts, name), true
+			return cmp.Or(err, kept.spend(parts[i], bytesPerEntry+len(name)))
 		}); err != nil {
 			return err
 		}

@@ -7,7 +7,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -37,6 +39,7 @@ type icebergTable struct {
 
 	// Delete files are kept by the one data file that they are for, or else by their partition.
 	byPath, byPartition map[string][]deleteFile
+	deletesKept         *allowance
 }
 
 type deleteFile struct {
@@ -51,13 +54,13 @@ func (t *icebergTable) files(ctx context.Context, each func(File) error) error {
 	if t.manifestList == "" {
 		return nil
 	}
-	data, err := t.read(ctx, t.manifestList)
+	data, err := t.read(ctx, t.manifestList, listAllowance())
 	if err != nil {
 		return err
 	}
-	manifests, err := iceberg.ReadManifestList(bytes.NewReader(data))
+	manifests, err := readManifestList(t.manifestList, data)
 	if err != nil {
-		return fmt.Errorf("read %s: %w", t.manifestList, err)
+		return err
 	}
 	byContent := map[bool][]iceberg.ManifestFile{}
 	for _, m := range manifests {
@@ -65,6 +68,7 @@ func (t *icebergTable) files(ctx context.Context, each func(File) error) error {
 		byContent[ofData] = append(byContent[ofData], m)
 	}
 	t.byPath, t.byPartition = map[string][]deleteFile{}, map[string][]deleteFile{}
+	t.deletesKept = listingAllowance()
 	if err := t.entries(ctx, byContent[false], t.addDeletes); err != nil {
 		return err
 	}
@@ -77,22 +81,37 @@ func (t *icebergTable) files(ctx context.Context, each func(File) error) error {
 	})
 }
 
-func (t *icebergTable) read(ctx context.Context, uri string) ([]byte, error) {
+func (t *icebergTable) read(ctx context.Context, uri string, a *allowance) ([]byte, error) {
 	name, err := nameOf(t.location, uri)
 	if err != nil {
 		return nil, err
 	}
-	return t.Places.Read(ctx, name)
+	return t.fetch(ctx, name, a)
+}
+
+func listAllowance() *allowance {
+	return &allowance{of: "a list of manifests; merge them, as Spark's rewrite_manifests does", limit: mostManifestList}
+}
+
+func readManifestList(name string, data []byte) (manifests []iceberg.ManifestFile, err error) {
+	defer survive(name, &err)
+	if err = weighAvro(name, data, listAllowance()); err == nil {
+		manifests, err = iceberg.ReadManifestList(bytes.NewReader(data))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	return manifests, nil
 }
 
 // entries gives those of some manifests that are not marked as removed, in order.
 func (t *icebergTable) entries(ctx context.Context, manifests []iceberg.ManifestFile, each func(partitionSpec, iceberg.ManifestEntry) error) error {
 	for some := range slices.Chunk(manifests, logFilesAtOnce) {
-		entries := make([][]iceberg.ManifestEntry, len(some))
-		all, ctx := errgroup.WithContext(ctx)
+		fetched, held := make([][]byte, len(some)), &allowance{of: "manifests at a time; rewrite them as smaller ones", limit: mostFetched}
+		all, fetching := errgroup.WithContext(ctx)
 		for i, m := range some {
 			all.Go(func() (err error) {
-				entries[i], err = t.readManifest(ctx, m)
+				fetched[i], err = t.fetchManifest(fetching, m, held)
 				return err
 			})
 		}
@@ -104,35 +123,55 @@ func (t *icebergTable) entries(ctx context.Context, manifests []iceberg.Manifest
 			if spec < 0 {
 				return fmt.Errorf("the metadata of %s is damaged: it lacks the partition spec %d", t.location, m.PartitionSpecID())
 			}
-			for _, entry := range entries[i] {
+			if err := readManifest(ctx, m, fetched[i], func(entry iceberg.ManifestEntry) error {
 				if len(entry.DataFile().KeyMetadata()) > 0 {
 					return unimplemented(t.location, "encryption", "")
 				}
-				if err := each(t.specs[spec], entry); err != nil {
-					return err
-				}
+				return each(t.specs[spec], entry)
+			}); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-func (t *icebergTable) readManifest(ctx context.Context, m iceberg.ManifestFile) ([]iceberg.ManifestEntry, error) {
+func (t *icebergTable) fetchManifest(ctx context.Context, m iceberg.ManifestFile, a *allowance) ([]byte, error) {
 	if len(m.KeyMetadata()) > 0 {
 		return nil, unimplemented(t.location, "encryption", "")
 	}
-	data, err := t.read(ctx, m.FilePath())
+	data, err := t.read(ctx, m.FilePath(), a)
 	if err != nil {
 		return nil, err
 	}
 	if int64(len(data)) < m.Length() { // an Avro file that is cut between two blocks reads as whole
 		return nil, fmt.Errorf("%s is damaged: it has %d bytes of %d", m.FilePath(), len(data), m.Length())
 	}
-	entries, err := iceberg.ReadManifest(m, bytes.NewReader(data), true)
+	return data, nil
+}
+
+// readManifest decodes one entry at a time, since a small file can unpack to any number of them.
+func readManifest(ctx context.Context, m iceberg.ManifestFile, data []byte, each func(iceberg.ManifestEntry) error) (err error) {
+	defer survive(m.FilePath(), &err)
+	reader, err := iceberg.NewManifestReader(m, bytes.NewReader(withPlainNames(data)))
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", m.FilePath(), err)
+		return fmt.Errorf("read %s: %w", m.FilePath(), err)
 	}
-	return entries, nil
+	defer reader.Close()
+	for decoded := listingAllowance(); ; { // removed entries count too, or there could be no end to them
+		entry, err := reader.ReadEntry()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read %s: %w", m.FilePath(), err)
+		}
+		if err = cmp.Or(ctx.Err(), decoded.spend(m.FilePath(), bytesPerEntry)); err == nil && entry.Status() != iceberg.EntryStatusDELETED {
+			err = each(entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // partitionKey is the same for files of one partition of one spec. It is empty if the spec has no partitions.
@@ -169,13 +208,14 @@ func (t *icebergTable) addDeletes(spec partitionSpec, entry iceberg.ManifestEntr
 	case !strings.EqualFold(string(format), string(iceberg.ParquetFile)):
 		return unimplemented(t.location, "delete files in "+string(format), "rewrite them as Parquet")
 	}
+	key := ""
 	if d.last != "" && d.first == d.last {
 		t.byPath[d.last] = append(t.byPath[d.last], d)
 	} else {
-		key := partitionKey(spec, from)
+		key = partitionKey(spec, from)
 		t.byPartition[key] = append(t.byPartition[key], d)
 	}
-	return nil
+	return t.deletesKept.spend(t.location, bytesPerEntry+len(d.Name)+len(d.first)+len(d.last)+len(key))
 }
 
 // deletesOf follows the spec's section on scan planning. Position deletes name their data file, so one too many does no harm.

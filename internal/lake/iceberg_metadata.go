@@ -150,14 +150,17 @@ func (r Reader) metadataIn(ctx context.Context, location string) (*icebergMetada
 }
 
 func (r Reader) readMetadata(ctx context.Context, name string) (*icebergMetadata, error) {
-	data, err := r.Places.Read(ctx, name)
+	const of = "a table's metadata; expire its old snapshots"
+	data, err := r.fetch(ctx, name, &allowance{of: of, limit: mostMetadata})
 	if err != nil {
 		return nil, err
 	}
 	if packed, err := gzip.NewReader(bytes.NewReader(data)); err == nil {
-		if data, err = io.ReadAll(packed); err != nil {
+		var plain bytes.Buffer
+		if _, err := io.Copy((&allowance{of: of, limit: mostMetadata}).writer(name, &plain), packed); err != nil {
 			return nil, fmt.Errorf("read %s: %w", name, err)
 		}
+		data = plain.Bytes()
 	}
 	return parseMetadata(name, data)
 }
@@ -183,6 +186,9 @@ func (m *icebergMetadata) schema(location string) (*piece.Schema, error) {
 		if json.Unmarshal(each, &head) == nil && m.SchemaID != nil && head.ID == *m.SchemaID {
 			text = each
 		}
+	}
+	if err := checkJSONDepth(location, text); err != nil {
+		return nil, err
 	}
 	var present iceberg.Schema
 	if err := json.Unmarshal(text, &present); err != nil {

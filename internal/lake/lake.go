@@ -12,6 +12,7 @@ package lake
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"braid/internal/kernel"
@@ -56,7 +57,8 @@ type File struct {
 
 // Stats are of all the rows that the file has. Deleting some leaves them true of the rest. They are
 // decoded only when asked for, since most files of a snapshot are known from the one before.
-func (f File) Stats() []piece.Stats {
+func (f File) Stats() (stats []piece.Stats) {
+	defer func() { _ = recover() }() // as in survive; without statistics the file is only never skipped
 	f.readStats(&f)
 	return f.stats
 }
@@ -73,14 +75,31 @@ func (f File) EstimatedRows() int64 {
 }
 
 // Open reads which snapshot is the present one.
-func (r Reader) Open(ctx context.Context, format origin.Format, location string) (*Snapshot, error) {
+func (r Reader) Open(ctx context.Context, format origin.Format, location string) (s *Snapshot, err error) {
+	defer survive("the log of "+location, &err)
 	switch format {
 	case origin.Delta:
-		return r.openDelta(ctx, location)
+		s, err = r.openDelta(ctx, location)
 	case origin.Iceberg:
-		return r.openIceberg(ctx, location)
+		s, err = r.openIceberg(ctx, location)
+	default:
+		err = unimplemented(location, "the format "+string(format), "")
 	}
-	return nil, unimplemented(location, "the format "+string(format), "")
+	if err != nil {
+		return nil, err
+	}
+	files := s.Files
+	s.Files = func(ctx context.Context, each func(File) error) (err error) {
+		defer survive("the log of "+location, &err)
+		kept := listingAllowance()
+		return files(ctx, func(f File) error {
+			if err := kept.spend(location, f.weight()); err != nil {
+				return err
+			}
+			return each(f)
+		})
+	}
+	return s, nil
 }
 
 func unimplemented(location, feature, remedy string) error {
@@ -109,11 +128,14 @@ func nameOf(location, uri string) (string, error) {
 }
 
 func newSchema(location string, byID bool, fields []piece.Field) (*piece.Schema, error) {
-	return &piece.Schema{Version: piece.Name(byID, fields), ByID: byID, Fields: fields}, checkNames(location, "the table", fields)
+	if depthOf(fields) > mostNesting {
+		return nil, tooDeep(location)
+	}
+	return &piece.Schema{Version: piece.Name(byID, fields), ByID: byID, Fields: fields}, checkFields(location, "the table", fields)
 }
 
-// checkNames refuses what DuckDB has no type for.
-func checkNames(location, within string, fields []piece.Field) error {
+// checkFields refuses what DuckDB has no type for.
+func checkFields(location, within string, fields []piece.Field) error {
 	if len(fields) == 0 {
 		return unimplemented(location, "a struct without fields ("+within+")", "")
 	}
@@ -122,11 +144,23 @@ func checkNames(location, within string, fields []piece.Field) error {
 		if seen[strings.ToLower(f.Name)] {
 			return unimplemented(location, fmt.Sprintf("names that differ only in case (%q in %s)", f.Name, within), "rename one")
 		}
+		if decimalType.MatchString(f.Type) && !isDecimal(f.Type) {
+			return unimplemented(location, fmt.Sprintf("the type %.40s (in %q)", f.Type, f.Name), "")
+		}
 		if seen[strings.ToLower(f.Name)] = true; f.Type == piece.StructField || len(f.Fields) > 0 {
-			if err := checkNames(location, f.Name, f.Fields); err != nil {
+			if err := checkFields(location, f.Name, f.Fields); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isDecimal says whether DuckDB has a DECIMAL of that width and scale.
+func isDecimal(typ string) bool {
+	const mostDigits = 38
+	digits := decimalType.FindStringSubmatch(typ)
+	width, _ := strconv.Atoi(digits[1]) // too many digits give the greatest int
+	scale, _ := strconv.Atoi(digits[2])
+	return 1 <= width && width <= mostDigits && scale <= width
 }

@@ -19,7 +19,7 @@ import (
 	"braid/internal/piece"
 )
 
-// ErrDamaged means that a deletion vector is not the one that its table's log describes.
+// ErrDamaged means that a file of a log cannot be decoded, or that a deletion vector is not the one that the log describes.
 var ErrDamaged = errors.New("is damaged")
 
 // vectorMagic begins a 64-bit Roaring bitmap in its portable form.
@@ -73,14 +73,15 @@ func readFramed(path string, offset int64) ([]byte, error) {
 	return data[:size], nil
 }
 
-func decodeVector(data []byte) (*roaring64.Bitmap, error) {
+func decodeVector(data []byte) (_ *roaring64.Bitmap, err error) {
+	defer survive("its bitmap", &err)
 	data, ok := bytes.CutPrefix(data, []byte(vectorMagic))
 	// The bitmap begins with the number of its parts, for which the library makes room without a doubt.
 	if !ok || len(data) < 8 || binary.LittleEndian.Uint64(data) > uint64(len(data)) {
 		return nil, fmt.Errorf("%w, or is not a Roaring bitmap in the portable form", ErrDamaged)
 	}
 	places := roaring64.New()
-	err := places.UnmarshalBinary(data)
+	err = places.UnmarshalBinary(data)
 	if err == nil {
 		err = places.Validate()
 	}

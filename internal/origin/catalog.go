@@ -146,7 +146,8 @@ func (c *catalogClient) get(ctx context.Context, route string, into any) error {
 		return err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	const mostBody = 256 << 20 // a longer answer is cut, and then is no JSON
+	body, err := io.ReadAll(io.LimitReader(response.Body, mostBody))
 	switch {
 	case response.StatusCode != http.StatusOK:
 		return fmt.Errorf("GET %s got %s", request.URL, statusOf(response))

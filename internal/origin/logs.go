@@ -3,7 +3,6 @@ package origin
 // This file lets package lake read a table's log, and look at the files that it names.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +24,7 @@ type Entry struct {
 	// Name is without the folder's.
 	Name    string
 	Written time.Time
+	Size    int64
 }
 
 // FormatAt tells what kind of table a clean location is. It is empty if that is none.
@@ -78,15 +78,14 @@ func (p *Places) Stat(ctx context.Context, name string) (File, error) {
 	return file, nil
 }
 
-// Read gives a small file's bytes.
-func (p *Places) Read(ctx context.Context, name string) ([]byte, error) {
+// Read writes a file's bytes, until the writer gives an error.
+func (p *Places) Read(ctx context.Context, name string, to io.Writer) error {
 	place, err := p.find(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var data bytes.Buffer
-	_, err = transfer(ctx, name, &data, func(ctx context.Context, w io.Writer) error { return place.read(ctx, name, Latest, w) })
-	return data.Bytes(), err
+	_, err = transfer(ctx, name, to, func(ctx context.Context, w io.Writer) error { return place.read(ctx, name, Latest, w) })
+	return err
 }
 
 func (f folder) hasLog(_ context.Context, root string, format tableFormat) (bool, error) {
@@ -102,7 +101,7 @@ func (f folder) entries(_ context.Context, location string) (entries []Entry, er
 	all, err := fs.ReadDir(root.FS(), f.relative(location))
 	for _, entry := range all {
 		if info, err := entry.Info(); err == nil && !entry.IsDir() {
-			entries = append(entries, Entry{entry.Name(), info.ModTime()})
+			entries = append(entries, Entry{entry.Name(), info.ModTime(), info.Size()})
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // writers rename their drafts
 			return nil, err
 		}
@@ -136,7 +135,7 @@ func (b *Bucket) entries(ctx context.Context, location string) (entries []Entry,
 			return nil, object.Err
 		}
 		if !strings.HasSuffix(object.Key, "/") {
-			entries = append(entries, Entry{path.Base(object.Key), object.LastModified})
+			entries = append(entries, Entry{path.Base(object.Key), object.LastModified, object.Size})
 		}
 	}
 	return entries, context.Cause(ctx) // a listing that was cut short ends in silence

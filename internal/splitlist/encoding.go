@@ -150,6 +150,9 @@ func (all columns) fill(splits []piece.Split, names []string) error {
 // MaxSize bounds a list's file, and what any part of it decodes to. It is an index of some five million splits.
 const MaxSize = 256 << 20
 
+// maxNesting has room for the deepest schema that package lake takes, at two levels for each of its own.
+const maxNesting = 256
+
 type codecs struct {
 	encode     cbor.EncMode
 	decode     cbor.DecMode
@@ -162,7 +165,7 @@ var codec = sync.OnceValue(func() codecs {
 	const atOnce = 4
 	return codecs{
 		encode:     must(cbor.EncOptions{Sort: cbor.SortCanonical}.EncMode()),
-		decode:     must(cbor.DecOptions{MaxArrayElements: MaxSize / hashSize, UTF8: cbor.UTF8DecodeInvalid}.DecMode()),
+		decode:     must(cbor.DecOptions{MaxArrayElements: MaxSize / hashSize, MaxNestedLevels: maxNesting, UTF8: cbor.UTF8DecodeInvalid}.DecMode()),
 		compress:   must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(atOnce), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithEncoderCRC(false))),
 		decompress: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(atOnce), zstd.WithDecoderMaxMemory(MaxSize))),
 	}
