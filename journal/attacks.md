@@ -70,6 +70,7 @@ Those that write files are slow, and saw only thousands of inputs.
 | The pipe from the kernel | `kernel`: `FuzzReplies` |
 | Ledger records, blobs, seats, rolls, backups | `ledger`: `FuzzDecode`, `FuzzBlobs`; `voter`: `FuzzMarks`, `FuzzRolls`, `FuzzBackup` |
 | Configuration, certificates, keys, profiles, the data folder's label | `node`: `FuzzConfig`, `FuzzFolders` |
+| The logs of Iceberg and Delta tables (added with [G4](bugs/G4.md)) | `lake`: `FuzzManifest`, `FuzzManifestList`, `FuzzIcebergMetadata`, `FuzzDeltaLog`, `FuzzVector` |
 | Join tokens, signatures | `pki`: `FuzzToken`, `FuzzSignature` |
 | Postgres before login, SQL values | `FuzzNoSessionBeginsWithoutTLS`, `FuzzAParameterStaysOneValue`, `FuzzAValueStaysInItsLiteral` |
 

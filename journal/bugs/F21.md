@@ -1,7 +1,7 @@
 # F21: Three sound Delta and Iceberg tables hold every job on them
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ Promise 40b says that a job gets the rows that the format's own library does, an
 The checkpoint is turned into JSON with a bare `Infinity` (kernel/table_file.go:77); pass it through `quoteNonFinite`. A checkpoint is taken for whole by its name (lake/delta_log.go:125); fall back to an earlier one. The Avro library rejects the field's name (lake/iceberg.go:131); relax that, or refuse the table.
 
 Reproduced 3 of 3 times with F21_sound_tables_hold_every_job.py.
+
+## The fix
+
+A checkpoint's JSON has its infinite numbers quoted, as a download's does. A checkpoint, or a part of one, that has no bytes is passed over. A manifest's fields whose names the Avro library refuses are renamed in its header before it is read, since Iceberg finds them by their IDs (`lake/avro.go`).
+
+## What it cost
+
+One more pass over a checkpoint that has floats.
+
+## The test
+
+`TestACheckpointOfNoBytesIsPassedOver` in `lake`, which failed without the fix, and `TestAManifestsFieldsMayHaveAnyLetters`. The reproduction has all three tables, from their real writers.

@@ -1,7 +1,7 @@
 # G12: A deeply nested Delta or Iceberg table is attached, and then no job on it can start
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ and cannot be decoded again: "exceeded max nested level 32". Every job on the ta
 Schemas made from JSON or protocol buffers can be so deep. The cause is `splitlist/encoding.go:165`, which keeps the library's default.
 Raise `MaxNestedLevels` there and in `ledger/codec.go:41`, refuse a deeper schema at attachment, and fail a job on `ErrMalformed` rather than wait.
 Reproduced 3 of 3 times with G12_deeply_nested_table_holds_jobs_for_ever.py.
+
+## The fix
+
+A list of splits may be nested 256 deep, as messages and the ledger's records may. A schema of more than 40 levels is refused by name, so every schema that is accepted can be read back.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestTheDeepestSchemaFitsAListOfSplits` and `TestHostileLogsAreRefusedByName` in `lake`, which both failed without the fix.

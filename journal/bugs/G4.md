@@ -1,7 +1,7 @@
 # G4: One wrong bit in an Iceberg manifest crashes a site's nodes in a loop
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,17 @@ A damaged file or an odd writer is enough. The cause is `lake/iceberg.go:94` and
 Recover in every goroutine that reads a log and make that a refusal, or read logs in a child with limits. Only the latter also mends two siblings, each of which
 kept `braid attach` busy until it was stopped after 25 s: a Delta sidecar that names itself (`lake/delta_log.go:250`), and `decimal(38,999999999)` (`lake/delta.go:285`).
 Reproduced 3 of 3 times with G4_damaged_manifest_crashes_nodes_in_a_loop.py.
+
+## The fix
+
+Every goroutine that reads a log turns a panic into an error that names the file, and all that a reader holds has a limit (`lake/limits.go`): the metadata and the list of manifests once unpacked, the files that are fetched together, one action, and what a listing keeps. Manifests are decoded an entry at a time. A sidecar may name no other, a decimal has at most 38 digits, and a schema's depth is checked before it is decoded.
+
+Logs are still read in the node's process. A child would need the stores' keys and a child of its own for checkpoints. So the limits are wide ones: a hostile log can still make a lead hold some gigabytes while it is read.
+
+## What it cost
+
+Manifests are fetched eight at a time as before, but decoded one after another, so listing a large Iceberg table is slower. That was not measured. A log beyond the limits is refused by name.
+
+## The test
+
+`TestHostileLogsAreRefusedByName` in `lake`, each of whose cases failed without the fix, and `TestAManifestThatMakesItsDecoderPanicIsNamed`. `FuzzManifest`, `FuzzManifestList`, `FuzzIcebergMetadata`, `FuzzDeltaLog` and `FuzzVector` each ran for 15 s on busy cores, which is little.
