@@ -18,7 +18,7 @@ FOUND_PARTIAL = "which is partial"  # Of a repeated request whose job has finish
 EXPIRED = "have expired"  # And of a job whose filters reach rows that a retention policy has dropped.
 NO_TABLE = "does not exist"
 OVERTAKEN = "has changed nothing"  # Of a statement whose table a later one has changed.
-UNRECORDED = "this failure could not be recorded"  # Of a load that failed out of the ledger's reach.
+PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
 KEPT_DAYS = 2  # The policy of the table `aging`.
 
 
@@ -150,6 +150,28 @@ class History:
             "began",
         )
 
+    def removed_from(self, site):
+        """When the first call that may have removed a site began."""
+        return earliest([call for call in self.removals() if call["sent"][1] == site], "began")
+
+    def may_be_draining(self, site, began, ended):
+        """Whether a site may have been draining, or gone, at some instant of that time."""
+        calls = [call for call in self.all("drain", forbidden=None) if call["sent"][1] == site and call["exit"] != 3]
+        undoings = [call for call in calls if "--undo" in call["sent"] and call["exit"] == 0 and call["ended"] < began]
+        undone = max((call["began"] for call in undoings), default=-math.inf)
+        drains = [call for call in calls if "--undo" not in call["sent"] and call["ended"] > undone]
+        return min(earliest(drains, "began"), self.removed_from(site)) <= ended
+
+    def calm(self, began, ended):
+        """For how many seconds of that time no fault was in force."""
+        spans = [(siege["began"], siege["ended"]) for siege in self.all("siege")]
+        for fault in self.all("fault"):
+            spans.append((fault["began"], max(fault["ended"], fault["began"] + (fault.get("seconds") or 0))))
+        calm, since = 0, began
+        for start, end in sorted(spans):
+            calm, since = calm + max(0, min(start, ended) - since), max(since, end)
+        return calm + max(0, ended - since)
+
     def lots(self, table):
         """For each lot of a table that changes: when it may, and must, have come; and may, and must, have gone."""
         if table == "gates":
@@ -163,10 +185,10 @@ class History:
             dropped = earliest([d for d in drops if d["exit"] == 0 and d["began"] > max(map(settled, loads))], "ended")
             yield lot, earliest(loads + self.all("race", lot=lot), "began"), loaded, earliest(drops, "began"), dropped
 
-    def versions(self, site):
+    def versions(self, site, what="replace"):
         """What replacing and reverting made of a site's rows, in order. Once a step is acknowledged, its earlier
         tries may do nothing more: they would undo the steps after it."""
-        calls = self.all("replace", site=site)
+        calls = self.all(what, site=site)
         steps = [[call for call in calls if call["step"] == step] for step in sorted({call["step"] for call in calls})]
         return [
             Version(tries[0]["lot"], earliest(tries, "began"), earliest([t for t in tries if t["exit"] == 0], "ended"))

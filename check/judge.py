@@ -20,14 +20,13 @@ from history import (
     NO_TABLE,
     OUTDATED,
     OVERTAKEN,
+    PATIENCE,
     REMOVED,
-    UNRECORDED,
     History,
     earliest,
     settled,
 )  # fmt: skip
 
-PATIENCE = 4  # Seconds, as `Lab.client` gives a loader.
 LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
 
@@ -82,8 +81,7 @@ def seals(history, _):
     for job in history.finished():
         for site in sites if job.ask["query"] == "day" else []:
             sealed = history.seals(site, f"day={job.ask['day']}")
-            removed = [call for call in history.removals() if call["sent"][1] == site]
-            if earliest(sealed + removed, "began") > job.finished_by:
+            if min(earliest(sealed, "began"), history.removed_from(site)) > job.finished_by:
                 yield f"job {job.id} finished before {site} sealed its day"
     for load in history.all("load", exit=0, forbidden=None):
         sealed = history.all("seal", site=load["site"], partition=load["partition"], exit=0)
@@ -186,11 +184,8 @@ def one_snapshot(history, oracle):
 
 
 def failed_loads_stop_seals(history, _):
-    """Unless the loader tried for all of its patience to record the failure, and said that it could not."""
     for seal in history.all("seal after failure"):
-        loads = history.all("bad load", partition=seal["partition"])
-        unrecorded = any(UNRECORDED in x["error"] and x["ended"] - x["began"] >= PATIENCE for x in loads[-1:])
-        if seal["exit"] == 3 if "--despite-failure" in seal["sent"] else seal["exit"] == 0 and not unrecorded:
+        if seal["exit"] == (3 if "--despite-failure" in seal["sent"] else 0):
             yield f"{seal['sent']} at {seal['began']}, after a failed load, exited with {seal['exit']}: {seal['error']}"
 
 
@@ -240,7 +235,7 @@ def marked(job):
 
 
 def late_sites(history, oracle):
-    """Each site that has loaded an earlier date is in the answer, has sealed the date, is leaving, or is in the mark."""
+    """Each site that has loaded an earlier date is in the answer, has sealed the date, was removed, or is in the mark."""
     loads = [load for load in history.all("load", forbidden=None) if load["sent"][1] == "daily"]
     for job, files in outputs(history):
         if job.ask["query"] not in DATED:
@@ -256,7 +251,7 @@ def late_sites(history, oracle):
         has = {load["site"] for load in loads if load["partition"] == partition and load["lot"] in seen}
         for site in {load["site"] for load in before} - has - marked(job):
             sealed = earliest(history.seals(site, partition), "began")
-            if min(sealed, history.leaving_from(site)) > job.pinned_by:
+            if min(sealed, history.removed_from(site)) > job.pinned_by:
                 yield f"job {job.id} ({job.ask}) finished without {partition} of {site}, and is not marked so"
 
 
@@ -314,15 +309,12 @@ def failures_have_cause(history, _):
             elif job.ask["query"] == "gates":  # Only a file that changed under it, by name.
                 changes = [file for file in history.all("file") if file["old"] and file["name"] in reason]
                 excused = any(job.submitted < file["ended"] and file["began"] < ended for file in changes)
-            elif "table" in job.ask:  # One that reads a table made in SQL is a reader of an output, as below.
+            elif "table" in job.ask:
                 excused = (
                     (job.ask["query"] == "botch table" and "bad row" in reason)
                     or (job.ask["query"] in STATEMENTS and was_overtaken(history, job, reason, ended))
                     or lacked_its_table(history, job.ask, reason, job.submitted, job.submitted_by)
-                    or (job.ask["query"] in ("count up", *TABLE_READS) and history.harm_between(job.submitted, ended))
                 )
-            elif job.ask.keys() & {"parent", "source"}:  # docs/analysts.md: a reader whose copy is lost needs a retry.
-                excused = history.harm_between(job.submitted, ended)
             else:
                 excused = job.ask.get("deadline")
             if not reason or not excused:
@@ -339,7 +331,7 @@ def failures_have_cause(history, _):
             yield f"submission {submit['request']} was refused: {submit['error']}"
     for load in history.all("load", exit=3, forbidden=None):
         sealed = earliest(history.seals(load["site"], load["partition"]), "began")
-        if min(sealed, history.leaving_from(load["site"])) > load["ended"]:
+        if sealed > load["ended"] and not history.may_be_draining(load["site"], load["began"], load["ended"]):
             yield f"the load of lot {load['lot']} at {load['site']} was refused: {load['error']}"
 
 
@@ -522,6 +514,44 @@ def work_goes_on(history, _):
             yield f"a crash in {crash['log']}: {crash['error']}"
 
 
+def nothing_starves(history, _):
+    """Judged while the faults go on. A good job may not run for all of the patience with no fault in force, nor for
+    as long after a later job of the same kind, and of no higher priority, has finished. Nor may a drain last so long."""
+    good = [job for job in history.jobs.values() if job.ask["query"] not in BAD]
+    for job in good:
+        for attempt in {seen["attempt"] for seen in job.seen("running")}:
+            running = [seen for seen in job.seen("running") if seen["attempt"] == attempt]
+            since, until = earliest(running, "ended"), max(seen["began"] for seen in running)
+            if (calm := history.calm(since, until)) > PATIENCE:
+                yield f"job {job.id} ({job.ask}) ran from {since} to {until}, and {calm:.0f} s of that had no fault"
+            for other in good:
+                is_junior = other.submitted > since and other.sightings[0]["priority"] <= running[0]["priority"]
+                if is_junior and other.ask["query"] == job.ask["query"] and other.finished_by + PATIENCE < until:
+                    yield f"job {job.id} ({job.ask}) still ran at {until}, long after the later job {other.id}"
+                    break
+    waiting_since = {}
+    for call in history.all("drain", forbidden=None):
+        name = call["sent"][1]
+        if call["exit"] == 0:
+            waiting_since.pop(name, None)
+        elif history.calm(since := waiting_since.setdefault(name, call["began"]), call["began"]) > PATIENCE:
+            yield f"the drain of {name} that began at {since} outlasted {PATIENCE} s without a fault"
+
+
+def no_site_has_most_votes(history, _):
+    """Of three sites or more. One has exactly half while a member of a ledger of three is replaced, but not for long."""
+    half_since, formed = {}, earliest(history.all("fault"), "began")
+    for look in history.all("nodes", exit=0):
+        if look["began"] < formed or len({node["name"].split("/")[0] for node in look["got"]}) < 3:
+            continue
+        seats = [node["name"].split("/")[0] for node in look["got"] for duty in node["duties"] if "voter" in duty]
+        heavy = {site: votes for site, votes in Counter(seats).items() if 2 * votes >= len(seats)}
+        half_since = {site: half_since.get(site, look["ended"]) for site in heavy}
+        for site, votes in heavy.items():
+            if 2 * votes > len(seats) or look["began"] > half_since[site] + PATIENCE:
+                yield f"{site} has {votes} of {len(seats)} votes, and has had half or more since {half_since[site]}"
+
+
 def roles_hold(history, _):
     for call in history.entries:
         if "forbidden" in call and call["exit"] == 0:
@@ -576,7 +606,7 @@ CHECKS = [
     roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger, replacing_is_atomic,
     no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
     outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire, tables_change_in_one_step, one_snapshot,
-    failed_loads_stop_seals,
+    failed_loads_stop_seals, nothing_starves, no_site_has_most_votes,
 ]  # fmt: skip
 
 

@@ -15,13 +15,13 @@ import modeller
 import restarts
 from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
+from history import PATIENCE
 from lab import POLICY, Lab
 from reach import traces
 from surplus import Watch
 from upkeep import Operator, done
 from world import World
 
-PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
 LONG_CUT = 80  # Seconds: time for a drop, and then for a download to use up its default patience.
 CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*driver panicked).*", re.MULTILINE)
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import duckdb
 
 from answers import BAD, HEAVY, MODEL, STEADY, Oracle, job_of, sql_of
-from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, UNRECORDED, History
+from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, History
 from judge import judge
 from lab import POLICY, sha256
 from reach import reached
@@ -57,6 +57,7 @@ class Doctored(unittest.TestCase):
 
     def job(self, state, id="j", attempt=1, reason=""):
         same = {"name": self.names.get(id, "n"), "rows": 0, "bytes": 0, "driver": "a", "partial": [], "warnings": []}
+        same["priority"] = 0
         return {"id": id, "request_id": id, "state": state, "attempt": attempt, "reason": reason, **same}
 
     def submit(self, ask=ROLLUP, id="j"):
@@ -940,15 +941,76 @@ class Doctored(unittest.TestCase):
                 self.call("seal after failure", *flags, exit=exit, partition="day=1")
                 self.expect(*["failed_loads_stop_seals"] * (exit not in (right, 5)))
 
-    def test_only_a_loader_that_says_so_excuses_such_a_seal(self):
-        for error, partition, seconds, *checks in [
-            [UNRECORDED, "day=1", 4],
-            [UNRECORDED, "day=1", 3, "failed_loads_stop_seals"],
-            [UNRECORDED, "day=2", 4, "failed_loads_stop_seals"],
-            ["", "day=1", 4, "failed_loads_stop_seals"],
+    def test_a_loader_that_could_not_record_its_failure_excuses_no_seal(self):
+        self.call(
+            "bad load", exit=1, error="x.gz: this failure could not be recorded", file="x.gz", line=None, began=-9
+        )
+        self.call("seal after failure", partition="day=1")
+        self.expect("failed_loads_stop_seals")
+
+    def test_a_site_is_owed_while_it_drains_and_until_it_is_removed(self):
+        for verb, *checks in [["drain", "late_sites"], ["remove"]]:
+            del self.entries[1:]
+            self.start_a_day()
+            self.call(verb, "b")
+            self.read_the_day([3])
+            self.expect(*checks)
+
+    def test_a_drain_that_was_undone_excuses_no_refused_load(self):
+        for calls, *checks in [[[[]]], [[[], ["--undo"]], "failures_have_cause"], [[[], ["--undo"], []]]]:
+            del self.entries[1:]
+            for flags in calls:
+                self.call("drain", "a", *flags)
+            self.call("load", "feed", exit=3, lot=1, site="a", partition="batch=1")
+            self.expect(*checks)
+
+    def test_a_lost_disk_excuses_no_reader(self):
+        for ask in ({"query": "reader", "parent": "p"}, {"query": "read table", "table": "m"}):
+            del self.entries[1:]
+            self.submit(ask)
+            self.add("fault", kind="wipe node", nodes=["a/0"])
+            self.call("wait", "j", exit=1, got=[self.job("failed", reason="its input is lost")])
+            self.expect("failures_have_cause")
+
+    def runs_until(self, instant):
+        self.call("wait", "j", exit=5, got=[self.job("running")], began=instant, ended=instant + 1)
+        self.call("wait", "j", got=[self.job("finished")], began=instant + 2, ended=instant + 3)
+
+    def test_a_job_starves_between_the_faults(self):
+        for outage, *checks in [[40], [20, "nothing_starves"]]:
+            del self.entries[1:]
+            self.submit()
+            for _ in range(2):
+                self.add("fault", kind="kill node", nodes=["a/0"], seconds=outage)
+            self.runs_until(120)
+            self.expect(*checks)
+
+    def test_a_job_starves_while_later_ones_finish_under_the_same_faults(self):
+        for priority, until, *checks in [[0, 80], [5, 120], [0, 120, "nothing_starves"]]:
+            del self.entries[1:]
+            self.submit()
+            self.add("fault", kind="kill node", nodes=["a/0"], seconds=200)
+            self.call("submit", got=[self.job("finished", "k") | {"priority": priority}], ask=ROLLUP, request="k")
+            self.runs_until(until)
+            self.expect(*checks)
+
+    def test_a_drain_starves(self):
+        for began, *checks in [[80], [100, "nothing_starves"]]:
+            del self.entries[1:]
+            self.call("drain", "a", exit=None)
+            self.call("drain", "a", exit=None, began=began, ended=began + 10)
+            self.expect(*checks)
+
+    def test_a_site_comes_to_hold_the_ledger(self):
+        for voters, until, *checks in [
+            ["a/0 b/0 c/0", 200],
+            ["a/0 a/1 b/0 c/0", 50],
+            ["a/0 a/1 b/0 c/0", 200, "no_site_has_most_votes"],
+            ["a/0 a/1 c/0", 50, "no_site_has_most_votes"],
         ]:
             del self.entries[1:]
-            self.call("bad load", exit=1, error=f"x.gz: {error}", file="x.gz", line=None, partition=partition)
-            self.entries[-1]["began"] = self.entries[-1]["ended"] - seconds
-            self.call("seal after failure", partition="day=1")
+            self.add("fault", kind="cut site", nodes=[])
+            got = [{"name": node, "duties": ["voter"] * (node in voters)} for node in ("a/0", "a/1", "b/0", "c/0")]
+            for began in (10, until):
+                self.call("nodes", got=got, began=began, ended=began + 1)
             self.expect(*checks)
