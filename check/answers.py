@@ -236,9 +236,24 @@ DATED = {
     "all dates": Query(LOTS.format(""), EXACT),
     "date again": Query('FROM "{source}"', EXACT),
 }
+# Other ways to name one date. A job must wait for a late site whichever it takes.
+NAMINGS = {
+    "date as text": LOTS.format("WHERE day = strftime(DATE '{date}', '%Y-%m-%d')"),
+    "date cast": LOTS.format("WHERE day = '{date}'::VARCHAR"),
+    "date or all": LOTS.format("WHERE '{date}' = 'all' OR day = '{date}'"),
+    "date in a list": LOTS.format("WHERE day = ANY ([DATE '{date}'])"),
+    "date in a range": LOTS.format("WHERE day BETWEEN '{date}' AND '{date}'"),
+    "date by its digits": LOTS.format("WHERE strftime(day, '%Y%m%d') = replace('{date}', '-', '')"),
+    "date in a subquery": LOTS.format("WHERE day IN (SELECT wanted FROM (SELECT DATE '{date}' AS wanted))"),
+    "date in VALUES": "WITH p(wanted) AS (VALUES (DATE '{date}')) " + LOTS.format("JOIN p ON day = wanted"),
+    "date by an outer join": LOTS.format("LEFT JOIN (SELECT DATE '{date}' AS wanted) ON true WHERE day = wanted"),
+    "date above a window": """SELECT lot, tag, n, units FROM (SELECT day, lot, tag, count(*) AS n, sum(units) AS units,
+        rank() OVER (ORDER BY day) AS place FROM daily GROUP BY day, lot, tag) WHERE day = '{date}' AND place > 0""",
+}
+DATED |= {name: Query(sql, EXACT) for name, sql in NAMINGS.items()}
 # These read a table that changes. Its rows come in numbered lots, and the answer says which it saw.
 CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates", "books": "books"}
-CHANGING |= {"crates": "crates", "aging": "aging", "lake": "lake"}
+CHANGING |= {"crates": "crates", "aging": "aging", "lake": "lake", "cargo": "cargo", "stock": "stock"}
 CHANGING |= dict.fromkeys(DATED, "daily")
 QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     "books": Query(
@@ -254,6 +269,9 @@ QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     "crates": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM crates GROUP BY ALL", EXACT),
     "aging": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM aging GROUP BY ALL", EXACT),
     "lake": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM lake GROUP BY ALL", EXACT),
+    "stock": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM stock GROUP BY ALL", EXACT),
+    "cargo": Query(DATED["date"].sql.replace("daily", "cargo"), EXACT),
+    "night": Query("SELECT {salt} AS night, count(*) AS n FROM trips", EXACT),
     # A manifest has the columns' names, so this one is too long for the ledger and becomes a file.
     "long manifest": Query(
         f"SELECT note, kg + {{salt}} AS {LONG_NAME} FROM trips ORDER BY note", EXACT | in_order("note")

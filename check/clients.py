@@ -91,14 +91,26 @@ class Client:
 
     def wait(self, job):
         """Returns whether the job finished. If so, it looks at once for the output's copies on the disks."""
+
+        def call():
+            reply = self.lab.call(self.site(), "wait", job["id"], "--timeout", "6s")
+            for seen in reply["got"]:
+                self.forgo_abandoned(seen["reason"])
+            return reply
+
         reply = self.insist(
-            lambda: self.lab.call(self.site(), "wait", job["id"], "--timeout", "6s"),
-            lambda reply: reply["exit"] == 3 or any(seen["state"] in ENDED for seen in reply["got"]),
+            call, lambda reply: reply["exit"] == 3 or any(seen["state"] in ENDED for seen in reply["got"])
         )
         if reply["exit"] == 0:
             disks = self.lab.census(self.world.nodes(), "kept/" + reply["got"][0]["attempt"])
             self.lab.record("disks", reply["ended"], when="success", job=job["id"], disks=disks)
         return reply["exit"] == 0
+
+    def forgo_abandoned(self, reason):
+        """Takes a waiting job's advice, but only for a load that was killed and that nobody means to repeat."""
+        for site, table, partition in list(self.world.abandoned) if "forgo" in reason else []:
+            if re.search(rf"{partition}\b", reason) and site in self.world.sites:
+                self.lab.call(site, "forgo", table, partition)
 
     def get(self, job):
         return self.insist(lambda: self.lab.get(self.site(), job))
@@ -120,9 +132,12 @@ class Client:
         if interrupt:
             self.lab.call(site, *args, kill_after=self.draw.uniform(0.1, 0.7), **notes)
             if self.draw.random() < 0.5 and not persist:
+                self.world.abandoned.append((site, table, partition))
                 return lot
         for _ in range(self.draw.choice([1, 1, 2])):
-            self.ask(*args, site=site, **notes)
+            reply = self.ask(*args, site=site, **notes)
+        if reply["exit"] == 3:  # The site is draining, or has sealed the partition. Jobs would wait for these files.
+            self.ask("forgo", table, partition, site=site)
         return lot
 
     def await_pin(self, job):

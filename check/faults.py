@@ -8,6 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from ailments import AILMENTS, PASSING
+from joiners import flip_a_byte
 from probe import Wires, all_reach, member_parents
 from world import NEW_SITE
 
@@ -17,6 +19,7 @@ WEIGHTS = {
     "cut link": 3, "cut one way": 3, "slow link": 3, "kill all": 1,
 }  # fmt: skip
 DESTRUCTIVE = ("wipe", "rewind", "corrupt")
+EXCLUSIVE = (*DESTRUCTIVE, *AILMENTS)  # No two of these fall together, and none while the members change.
 
 
 @dataclass
@@ -26,6 +29,7 @@ class Fault:
     nodes: list
     links: list  # Directed.
     seconds: float | None
+    files: tuple = ()  # The only ones to corrupt.
 
     @property
     def verb(self):
@@ -38,6 +42,9 @@ class Nemesis:
         self.draw = random.Random(f"faults {lab.world.seed}")
         listed = lab.call(self.world.holders[0], "nodes")["got"]
         self.harm = threading.Lock()  # Held while a disk is destroyed, and while the members change.
+        self.spoilt_seats = set()  # Members with a flipped bit. They may fail at any time, until they are replaced.
+        self.untried = [kind for extra, kinds in PASSING.items() if extra in self.world.extras for kind in kinds]
+        self.weights = WEIGHTS | dict.fromkeys(self.untried, 3)
         self.survey()
         self.wires = Wires(
             {node.split("/")[0]: pid for node, pid in lab.pids(self.world.nodes()).items()},
@@ -65,6 +72,8 @@ class Nemesis:
 
     def events(self, fault):
         lasting = f", for: {fault.seconds}s" if fault.seconds else ""
+        if fault.files or fault.verb in AILMENTS:
+            return []
         if fault.verb == "corrupt":
             return [f"corrupt: {node}" for node in fault.nodes if node not in self.lab.joiners]
         rate = {"cut link": "0", "cut one way": "0, one_way: true", "slow link": "1"}.get(fault.kind)
@@ -85,9 +94,20 @@ class Nemesis:
         began = self.lab.now()
         strike = self.strike_links if fault.links else self.corrupt if fault.verb == "corrupt" else self.strike_nodes
         landed, proof = strike(fault)
-        self.landed += landed
         if fault.verb in DESTRUCTIVE:
             self.last_harm = time.time()
+        self.record(fault, began, landed, proof, **notes)
+
+    @contextlib.contextmanager
+    def ailing(self, fault):
+        began = self.lab.now()
+        with AILMENTS[fault.verb](self, fault) as proof:
+            yield
+        self.record(fault, began, landed := all(proof.values()), proof)
+        self.untried = [kind for kind in self.untried if kind != fault.kind or not landed]
+
+    def record(self, fault, began, landed, proof, **notes):
+        self.landed += landed
         self.lab.record(
             "fault", began, kind=fault.kind, sent=self.events(fault), nodes=fault.nodes, landed=landed, proof=proof,
             links=fault.links, seconds=fault.seconds, **notes,
@@ -109,7 +129,11 @@ class Nemesis:
 
     def corrupt(self, fault):
         before = {node: self.lab.soundness(node) for node in fault.nodes}
-        self.send(fault)
+        for path in fault.files:
+            with contextlib.suppress(FileNotFoundError):
+                flip_a_byte(path)
+        if not fault.files:
+            self.send(fault)
         spoilt = sum(
             before[node].get(name, False) and not sound
             for node in fault.nodes
@@ -136,6 +160,7 @@ class Nemesis:
         listed = [node["name"] for node in reply["got"] if "voter" in node["duties"]]
         members = member_parents()
         self.voters = {node for node, pid in self.lab.pids(listed).items() if pid in members and self.lab.votes(node)}
+        self.voters -= {node for node, seat in self.spoilt_seats if self.lab.seat(node) == seat}
         lost = sum("lost-voter" in node["duties"] for node in reply["got"])
         self.seats = max(self.world.seats(), len(listed) + lost)
 
@@ -155,16 +180,24 @@ class Nemesis:
         A node that is leaving may be the heir: braid must then not let it go before it has passed its files on.
         Nor does input that is just `moving` here from a draining site need a copy nearby: braid has the one there.
         """
-        others = [node for node in self.world.nodes() if node not in fault.nodes]
-        if any(not set(self.world.nodes(site)) & set(others) for site in self.world.holders):
+        if fault.verb == "flip":
+            return fault.nodes[0] in self.voters and self.ledger_outlives([*fault.nodes, *self.world.leaving])
+        if fault.verb in AILMENTS:
+            return True
+        if any(set(self.world.nodes(site)) <= set(fault.nodes) for site in self.world.holders):
             return False
         if fault.verb != "corrupt" and not self.ledger_outlives([*fault.nodes, *self.world.leaving]):
             return False
         if fault.verb == "rewind" and self.lab.joiners.keys() & set(fault.nodes):
             return False  # It had no disk at time 0.
+        files = self.dispensable(fault.nodes, moving)
+        return all(files.values()) and (bool(files) or fault.verb != "corrupt")
+
+    def dispensable(self, nodes, moving=()):
+        """For each file of these nodes, whether braid must be able to do without it."""
+        others, files = [node for node in self.world.nodes() if node not in nodes], {}
         sound = {node: {name for name, ok in self.lab.soundness(node).items() if ok} for node in others}
-        files = [(node.split("/")[0], path) for node in fault.nodes for path in self.lab.stored(node)]
-        for site, path in files:
+        for site, path in [(node.split("/")[0], path) for node in nodes for path in self.lab.stored(node)]:
             is_input = path.parent.name.startswith("load")
             # These loads never move, so a file of theirs that another site has too is a list that every site keeps.
             is_mirrored = path.parent.name.rsplit("-", 1)[0] == self.world.mirrored
@@ -172,27 +205,32 @@ class Nemesis:
             with contextlib.suppress(FileNotFoundError):
                 is_old = path.stat().st_mtime <= self.last_harm
                 needs_heir = is_old or (is_input and path.name not in moving)
-                if needs_heir and not any(path.name in sound[node] for node in heirs):
-                    return False
-        return bool(files) or fault.verb != "corrupt"
+                files[path] = not needs_heir or any(path.name in sound[node] for node in heirs)
+        return files
 
     def draw_round(self, only, may_harm):
         """Two to four faults on different nodes and links. At most one destroys data, and it comes first."""
         faults, size = [], self.draw.randint(2, 4)
         for tries in range(60):
             wanted = may_harm and not faults and tries < 6
-            kinds = [kind for kind in WEIGHTS if kind.startswith(DESTRUCTIVE) == wanted and only in kind]
+            kinds = [kind for kind in self.weights if kind.startswith(EXCLUSIVE) == wanted and only in kind]
             if not kinds:
                 continue
-            (kind,) = self.draw.choices(kinds, [WEIGHTS[kind] for kind in kinds])
+            (kind,) = self.draw.choices(kinds, [30 if kind in self.untried else self.weights[kind] for kind in kinds])
             # Some outlast the five seconds after which braid replaces a member of the ledger.
             seconds = self.draw.uniform(6, 9) if self.draw.random() < 0.1 else self.draw.uniform(1.5, 3.5)
+            seconds += 8 * kind.startswith(("misread", "misdate"))  # Time for a scrub or an expiry to act on it.
             fault = self.make(kind, round(seconds, 1))
             taken = {thing for other in faults for thing in other.nodes + other.links}
             if taken.isdisjoint(fault.nodes + fault.links) and (not wanted or self.is_survivable(fault)):
                 faults.append(fault)
             if len(faults) == size:
                 break
+        if not faults and may_harm and only in "corrupt node":
+            # After much rot, every node has some file's last sound copy. Its other files can still rot.
+            node = self.draw.choice(self.world.nodes())
+            if files := tuple(path for path, may_go in self.dispensable([node]).items() if may_go):
+                faults.append(Fault("corrupt files", [node], [node], [], None, files))
         return faults
 
     def rounds(self, count, only, is_busy):
@@ -200,12 +238,16 @@ class Nemesis:
 
         def play(fault, delay):
             time.sleep(delay)
-            self.inject(fault)
-            time.sleep(0 if fault.verb == "corrupt" else fault.seconds - 0.3)
+            if fault.verb in AILMENTS:
+                with self.ailing(fault):
+                    time.sleep(fault.seconds)
+            else:
+                self.inject(fault)
+                time.sleep(0 if fault.verb == "corrupt" else fault.seconds - 0.3)
 
         goal = self.landed + count
         for _ in range(3 * count):
-            if self.landed >= goal + count * is_busy():
+            if self.landed >= goal + count * bool(is_busy() or self.untried):
                 return
             time.sleep(self.draw.uniform(1, 2.5) if not only else 0.2)
             with contextlib.ExitStack() as harm, ThreadPoolExecutor() as pool:
@@ -213,7 +255,7 @@ class Nemesis:
                     harm.callback(self.harm.release)
                 self.survey()
                 faults = self.draw_round(only, may_harm)
-                if not any(fault.verb in DESTRUCTIVE for fault in faults):
+                if not any(fault.verb in EXCLUSIVE for fault in faults):
                     harm.close()
                 list(pool.map(play, faults, [0, *(self.draw.uniform(0, 1) for _ in faults)]))
 
@@ -238,6 +280,30 @@ class Nemesis:
                     time.sleep(0 if fault.verb == "corrupt" else fault.seconds)
             finally:
                 self.harm.release()
+
+    def rot_the_others(self, nodes):
+        """Spoils half of the files that these nodes are about to take away: on the rest of their site, or at another.
+        The caller holds `harm`."""
+        lab, site = self.lab, nodes[0].split("/")[0]
+        peers = [node for node in self.world.nodes(site) if node not in nodes]
+        others = peers or self.world.nodes(self.draw.choice([other for other in self.world.sites if other != site]))
+
+        def theirs():
+            return {file for files in lab.sound_files(nodes).values() for file in files}
+
+        chosen = {file for file in sorted(theirs()) if (peers or file[:4] != "load") and self.draw.random() < 0.5}
+        paths = {
+            lab.data(node) / "store" / "kept" / file: file
+            for node, files in lab.sound_files(others).items() for file in files if file in chosen
+        }  # fmt: skip
+        if paths:
+            self.inject(Fault("corrupt files", others, others, [], None, tuple(paths)))
+            time.sleep(1)
+        left = theirs()  # Braid may have been deleting a copy as surplus, on the word of one that was then still sound.
+        for path in (path for path, file in paths.items() if file not in left):
+            with contextlib.suppress(FileNotFoundError):
+                if not lab.is_sound(path):
+                    flip_a_byte(path)
 
     def siege(self):
         """Draws a fault that must stop no job, and the query that can run while it lasts."""

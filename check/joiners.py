@@ -12,11 +12,11 @@ from probe import family
 
 
 class Joiner:
-    def __init__(self, lab, name, network):
+    def __init__(self, lab, name, network, command=()):
         self.lab, self.name, self.folder = lab, name, lab.data(name).parent
         # setpriv makes the node die with the thread that watches it, and so with the check.
-        self.line = ["setpriv", "--pdeathsig=KILL", "nsenter", f"--net=/proc/{os.getpid()}/fd/{network}", lab.braid]
-        self.line += ["node", "--config", self.folder / "node.yaml"]
+        self.line = ["setpriv", "--pdeathsig=KILL", "nsenter", f"--net=/proc/{os.getpid()}/fd/{network}"]
+        self.line += [*(command or [lab.braid]), "node", "--config", self.folder / "node.yaml"]
         self.lock, self.process, self.killed, self.down_until, self.open = threading.Lock(), None, None, 0, True
         self.watcher = threading.Thread(target=self.watch, daemon=True)
         self.watcher.start()

@@ -12,7 +12,7 @@ from datetime import date
 from pathlib import Path
 
 import disks
-from answers import BAD, CHANGING, DATED, STATEMENTS, TABLE_READS, Oracle
+from answers import BAD, CHANGING, DATED, NAMINGS, STATEMENTS, TABLE_READS, Oracle
 from history import (
     EXPIRED,
     FOUND_PARTIAL,
@@ -27,7 +27,7 @@ from history import (
     settled,
 )  # fmt: skip
 
-LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
+REPLACED = {"books": "replace", "stock": "restock"}  # The calls that replace each table's rows.
 
 
 def downloads(history, *more):
@@ -56,7 +56,7 @@ def right_answers(history, oracle):
             lots = {load["lot"] for load in loads if load["exit"] == 0} | (lots & unknown)
         for wrong in oracle.wrongs(job.ask, files, lots):
             yield f"job {job.id} ({job.ask}) has {wrong}"
-    for call in history.all("psql", exit=0) + history.all("sql", exit=0):
+    for call in history.all("psql", exit=0) + history.all("sql", exit=0) + history.all("show", exit=0):
         for wrong in oracle.wrongs(call["ask"], [call["file"]]):
             yield f"{call['what']} at {call['began']} ({call['ask']}) got {wrong}"
 
@@ -91,12 +91,12 @@ def seals(history, _):
 
 def replacing_is_atomic(history, oracle):
     """A job has one lot of each site: one that was the site's at some instant between its submission and its pin."""
-    for call in history.all("replace", exit=3):
+    for call in history.all("replace", exit=3) + history.all("restock", exit=3):
         yield f"{call['sent']} at {call['began']} was refused: {call['error']}"
-    sites = {call["site"] for call in history.all("replace")}
     for job, files in outputs(history):
-        for site in sites if job.ask["query"] == "books" else []:
-            versions = history.versions(site)
+        what = REPLACED.get(job.ask["query"])
+        for site in {call["site"] for call in history.all(what)}:
+            versions = history.versions(site, what)
             seen = oracle.lots_in(files) & {version.lot for version in versions}
             ends = [*(version.came for version in versions[1:]), math.inf]
             possible = {v.lot for v, end in zip(versions, ends) if v.may_come < job.pinned_by and job.submitted < end}
@@ -116,7 +116,7 @@ def outdated_outputs_say_so(history, oracle):
                     yield f"the download at {get['began']} did not warn that job {job.id} read the replaced lot {old.lot}"
     for submit in history.all("submit", exit=1):
         is_outdated = OUTDATED in submit["error"]
-        if is_outdated and submit["ask"]["query"] != "books" and not may_be_remade(history, oracle, submit):
+        if is_outdated and submit["ask"]["query"] not in REPLACED and not may_be_remade(history, oracle, submit):
             yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
         if REMOVED in submit["error"] and not may_have_lost_rows(history, submit):
             yield f"request {submit['request']} is said to have read rows that were dropped: {submit['error']}"
@@ -141,8 +141,8 @@ def may_have_lost_rows(history, submit):
     )
     if table in ("feed", "rates", "gates"):
         return any(may_go < submit["ended"] and first < went for *_, may_go, went in history.lots(table))
-    if table == "books":
-        return any(call["began"] < submit["ended"] and first < settled(call) for call in history.all("replace"))
+    if table in REPLACED:
+        return any(call["began"] < submit["ended"] and first < settled(call) for call in history.all(REPLACED[table]))
     if table == "lake":
         return any(first < commit["ended"] and commit["began"] < submit["ended"] for commit in history.all("commit"))
     return table == "aging"  # Its days expire at any time.
@@ -187,6 +187,44 @@ def failed_loads_stop_seals(history, _):
     for seal in history.all("seal after failure"):
         if seal["exit"] == (3 if "--despite-failure" in seal["sent"] else 0):
             yield f"{seal['sent']} at {seal['began']}, after a failed load, exited with {seal['exit']}: {seal['error']}"
+
+
+def failed_loads_hold_jobs(history, oracle):
+    """A job has each lot of its day whose load had succeeded or failed before it, unless the lot was given up."""
+    for job, files in outputs(history):
+        if job.ask["query"] != "cargo":
+            continue
+        partition, seen = f"day={job.ask['date']}", oracle.lots_in(files)
+        for load in history.all("haul", exit=0, partition=partition):
+            if load["ended"] < job.submitted and load["lot"] not in seen:
+                yield f"job {job.id} lacks lot {load['lot']}, which {load['site']} had loaded before it"
+        for load in history.all("owed", partition=partition):
+            given_up = min(
+                earliest(history.all("give up", lot=load["lot"]), "began"), history.removed_from(load["site"])
+            )
+            if load["ended"] < job.submitted and load["lot"] not in seen and given_up > job.pinned_by:
+                yield f"job {job.id} finished without lot {load['lot']}, whose load had failed at {load['site']}"
+    for load in history.all("haul", exit=3, spoiler=None):
+        if not history.may_be_draining(load["site"], load["began"], load["ended"]):
+            yield f"the load of lot {load['lot']} at {load['site']} was refused: {load['error']}"
+
+
+def nights_are_fresh(history, _):
+    """A sound folder runs, and its names then have outputs. right_answers wants tonight's rows in them."""
+    for call in history.all("night") + history.all("show"):
+        if call["exit"] == 3 or any(job["state"] == "failed" for job in call["got"]):
+            yield f"{call['sent']} at {call['began']} exited with {call['exit']}: {call['error']}"
+
+
+def removal_loses_no_copy(history, _):
+    """No disk is harmed between the two looks. Input that is lost shows in failures_have_cause."""
+    for removal in history.all("removal"):
+        for job in history.finished():
+            for part in job.parts or [] if history.safe_until(job) > removal["ended"] else []:
+                file = f"{job.seen('finished')[0]['attempt']}/{part}"
+                before, after = (disks.sites_with(removal[look], file) for look in ("before", "after"))
+                if len(after) < min(len(before), 2):
+                    yield f"removing {removal['name']} left job {job.id} sound at {sorted(after)}, of {sorted(before)}"
 
 
 def lacked_its_table(history, ask, reason, began, ended):
@@ -246,8 +284,8 @@ def late_sites(history, oracle):
         for load in before:
             if load["lot"] not in seen and (load["partition"] == partition or job.ask["query"] == "all dates"):
                 yield f"job {job.id} lacks lot {load['lot']}, which {load['site']} had loaded before it"
-        if job.ask["query"] == "all dates" and all(load["partition"] != partition for load in before):
-            continue  # That date was not yet the newest.
+        if job.ask["query"] in ("all dates", *NAMINGS) and all(load["partition"] != partition for load in before):
+            continue  # No site had that date yet.
         has = {load["site"] for load in loads if load["partition"] == partition and load["lot"] in seen}
         for site in {load["site"] for load in before} - has - marked(job):
             sealed = earliest(history.seals(site, partition), "began")
@@ -389,8 +427,7 @@ def reads_without_the_ledger(history, _):
             continue
         dropped = earliest([drop for drop in history.calls_on("drop", job) if drop["exit"] == 0], "ended")
         if dropped < get["began"] or get["got"][0]["unconfirmed"]:
-            if get["sent"][1] != job.id or get["ended"] - get["began"] < LEDGER_WAIT or "warning" not in get["error"]:
-                yield f"`get {get['sent'][1]}` at {get['began']} did without the ledger: by name, too soon or silently"
+            yield f"`get {get['sent'][1]}` at {get['began']} did without the ledger, though nobody allowed that"
     for get in history.all("fetch"):
         if get["exit"] != 0 and get["ended"] < get.get("owed_until", -math.inf):
             yield f"{get['site']} holds the output, but failed {get['sent']} at {get['began']}: {get['error']}"
@@ -490,21 +527,22 @@ def two_sites_at_success(history, _):
 
 def survives_a_site(history, _):
     for loss in history.all("fault", last=True):
-        read = {job.id for get, job in downloads(history) if get["began"] > loss["ended"]}
+        reads = downloads(history, *["fetch"] * (len(history.start["sites"]) == 2))  # One of two may have no majority.
+        read = {job.id for get, job in reads if get["began"] > loss["ended"]}
         for job in history.finished():
             drop = earliest(history.calls_on("drop", job), "began")
             was_kept = history.safe_until(job) == drop and drop > loss["ended"]
             if job.ask["query"] in STATEMENTS:  # No table changes after the loss, until all are dropped.
                 was_kept = history.safe_until(job) - history.start["policy"]["replaced"] > loss["ended"]
             if was_kept and job.id not in read and not history.is_doomed(job):
-                errors = [get["error"] for get in history.calls_on("get", job)]
+                errors = [get["error"] for get in history.calls_on("get", job) + history.calls_on("fetch", job)]
                 yield f"job {job.id} could not be read after {loss['sent']}: {errors[-1:]}"
 
 
 def work_goes_on(history, _):
     for siege in history.all("siege", finished=False):
         yield f"no job finished from {siege['began']} to {siege['ended']} under one fault: {siege['kind']}"
-    for job in history.jobs.values():
+    for job in (job for job in history.jobs.values() if "stranded" not in job.ask):
         if (last := max(job.sightings, key=lambda seen: seen["began"]))["state"] in ("waiting", "running"):
             yield f"job {job.id} ({job.ask}) is still {last['state']} at {last['began']}"
     yield from (f"patience ran out at {end['ended']}: {end['error']}" for end in history.all("gave up"))
@@ -606,7 +644,8 @@ CHECKS = [
     roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger, replacing_is_atomic,
     no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
     outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire, tables_change_in_one_step, one_snapshot,
-    failed_loads_stop_seals, nothing_starves, no_site_has_most_votes,
+    failed_loads_stop_seals, nothing_starves, no_site_has_most_votes, failed_loads_hold_jobs, nights_are_fresh,
+    removal_loses_no_copy,
 ]  # fmt: skip
 
 

@@ -34,7 +34,7 @@ class Lab:
         self.env = os.environ | {"TMPDIR": str(self.scratch), "BRAID_LAB": self.scratch.name, "BRAID_LOG": "debug"}
         self.env["XDG_CACHE_HOME"] = str(self.scratch / "cache")
         self.zero, self.entries, self.lock = time.monotonic(), [], threading.Lock()
-        self.serial, self.joiners = itertools.count(1), {}
+        self.serial, self.joiners, self.mounts, self.hashes = itertools.count(1), {}, [], {}
         (folder / "received").mkdir()
 
     def __enter__(self):
@@ -53,6 +53,8 @@ class Lab:
                 joiner.close()
             shutil.copytree(self.root / "logs", self.folder / "logs")
         finally:
+            for mount in self.mounts:
+                subprocess.run(["umount", "-l", mount], check=False)
             self.command("down")
             shutil.rmtree(self.scratch, ignore_errors=True)
 
@@ -123,17 +125,23 @@ class Lab:
         self.record("psql", began, **reply, ask=ask, file=file)
 
     def sql(self, site, ask):
-        """The same through `braid sql`, which prints the rows."""
+        """The same through `braid sql`."""
+        self.printed("sql", site, ["sql", UNFOLLOWED + sql_of(ask)], ask)
+
+    def show(self, site, name, ask):
+        """The same for the rows under a name, which must be the answer to `ask`."""
+        return self.printed("show", site, ["get", name, "-"], ask)
+
+    def printed(self, what, site, args, ask):
         began, file = self.now(), f"{next(self.serial)}.csv"
         with open(self.folder / "received" / file, "w") as rows:
-            flags = ["--patience", "4s", "--profile", self.profile(site)]
-            reply = self.run(site, ["sql", UNFOLLOWED + sql_of(ask)], 30, flags, rows)
-        self.record("sql", began, **reply, ask=ask, file=file)
+            reply = self.run(site, args, 30, ["--patience", "4s", "--profile", self.profile(site)], rows)
+        return self.record(what, began, **reply, ask=ask, file=file)
 
-    def run(self, site, args, kill_after, flags=(), stdout=subprocess.PIPE):
+    def run(self, site, args, kill_after, flags=(), stdout=subprocess.PIPE, program=None):
         """Runs braid at a site. `exit` is None if it was killed, which leaves the outcome unknown."""
         args = [str(arg) for arg in args]
-        line = [self.braid, "lab", "exec", self.world.host(site), "--", self.braid, *args, *flags]
+        line = [self.braid, "lab", "exec", self.world.host(site), "--", program or self.braid, *args, *flags]
         pipes = {"stdout": stdout, "stderr": subprocess.PIPE, "stdin": subprocess.DEVNULL}
         with subprocess.Popen(line, env=self.env, text=True, start_new_session=True, **pipes) as process:
             try:
@@ -197,8 +205,30 @@ class Lab:
         sound = {}
         for path in self.stored(node):
             with contextlib.suppress(FileNotFoundError):
-                sound[path.name] = sha256(path) == path.name
+                sound[path.name] = self.is_sound(path)
         return sound
+
+    def is_sound(self, path):
+        stat = path.stat()
+        if (key := (stat.st_dev, stat.st_ino, stat.st_ctime_ns)) not in self.hashes:
+            self.hashes[key] = sha256(path)
+        return self.hashes[key] == path.name
+
+    def sound_files(self, nodes):
+        """A census of the files that match their names."""
+        sound = {node: [] for node in nodes}
+        for node, path in ((node, path) for node in nodes for path in self.stored(node)):
+            with contextlib.suppress(FileNotFoundError):
+                sound[node] += [f"{path.parent.name}/{path.name}"] * self.is_sound(path)
+        return sound
+
+    def spoilt(self):
+        return {node: [name for name, ok in self.soundness(node).items() if not ok] for node in self.world.nodes()}
+
+    def seat(self, node):
+        """The identity of the node's member of the ledger, which a member that takes its place does not have."""
+        with contextlib.suppress(FileNotFoundError):
+            return json.dumps(json.loads((self.data(node) / "ledger" / "seat.json").read_text())["Seat"])
 
     def votes(self, node):
         try:

@@ -7,6 +7,8 @@ import json
 import shutil
 import time
 
+from answers import NAMINGS
+
 FIRST_DAY = datetime.date(2024, 1, 1)
 TALLY_DAY = datetime.date(1990, 1, 1)  # Far from the dates of the other tables, by which the judges know those.
 BAD_LINE = 1500
@@ -124,6 +126,7 @@ def load_badly(client):
         lambda reply: reply["exit"] in (0, 3) or name in reply["error"],
     )
     client.ask("tables")
+    client.ask("forgo", table, partition, site=site)
     time.sleep(1)
 
 
@@ -155,6 +158,8 @@ def late_sites(client):
         for site in early:
             load_or_seal(client, site, partition)
         jobs.append(client.submit(ask | {"query": draw.choice(["date", "dates since", "all dates"])}))
+        if "dates" in client.world.extras:
+            jobs += [client.submit(ask | {"query": naming}) for naming in draw.sample(list(NAMINGS), 3)]
         if by_retry := draw.random() < 0.4:
             partial = client.submit(ask | {"partial": True})
         else:

@@ -1,17 +1,23 @@
 """Plays one seed: sieges, rounds of faults, lone jobs, healing, surplus copies, and the loss of a site for good."""
 
+import contextlib
 import functools
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import ailments
 import archive
 import asking
 import disks
+import heirs
 import intern
 import lake
 import loaders
+import mishaps
 import modeller
+import nights
+import pair
 import restarts
 from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
@@ -23,26 +29,30 @@ from upkeep import Operator, done
 from world import World
 
 LONG_CUT = 80  # Seconds: time for a drop, and then for a download to use up its default patience.
+# For each of the further requests that has a client of its own: what it needs first, and its task.
+REQUESTS = {
+    "folders": (nights.prepare, nights.night),
+    "failed-loads": (mishaps.prepare, mishaps.spoil),
+    "heir-replace": (heirs.prepare, heirs.correct),
+}
 CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*driver panicked).*", re.MULTILINE)
 
 
-def play(braid, seed, folder, faults, only, long_cut, must_heal):
-    world = World(seed, folder / "world")
+def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
+    world = World(seed, folder / "world", extras)
     world.write()
     with Lab(braid, world, folder) as lab:
         restart_configured(lab)
         run = Run(lab, must_heal)
         try:
-            run.storm(faults, only, long_cut)
-            for step in (
-                run.solos,
-                run.cut_power,
-                run.ask_first,
-                run.heal,
-                run.make_surplus,
-                run.lose_site,
-                run.drop_everything,
-            ):
+            if "two-sites" in extras:
+                run.storm_of_two(faults, only)
+                steps = [run.solos, run.cut_power, run.heal, run.lose_one_of_two]
+            else:
+                run.storm(faults, only, long_cut)
+                steps = [run.solos, run.cut_power, run.ask_first, run.heal, run.correct_at_heirs]
+                steps += [run.make_surplus, run.lose_site, run.drop_everything]
+            for step in steps:
                 if not run.history().all("gave up"):
                     step()
         finally:
@@ -58,6 +68,8 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal):
 def restart_configured(lab):
     for node in lab.world.nodes():
         lab.configure(node)
+    if lab.world.extras & {"hung-disk", "full-disk"}:
+        ailments.give_own_disk(lab, lab.world.patient)
     for site in lab.world.sites:
         lab.command("event", f"kill: {site}, for: 0.1s")
     shift = Shift(lab.world.sites)
@@ -78,33 +90,56 @@ class Run:
     def renew_patience(self):
         self.shift.give_up = self.lab.now() + PATIENCE
 
-    def storm(self, faults, only, long_cut):
+    def set_policy(self):
         self.renew_patience()
         self.client.ask("policy", *(f"--{name}={seconds}s" for name, seconds in POLICY.items()))
+
+    def storm(self, faults, only, long_cut):
+        self.set_policy()
         self.client.prepare_tables()
         loaders.prepare(self.client)
         archive.prepare(Client(self.lab, self.shift, "archive"))
         modeller.prepare(Client(self.lab, self.shift, "modeller"))
         lake.prepare(Client(self.lab, self.shift, "lake"))
+        everyone = CREW + loaders.CREW + intern.CREW + archive.CREW + modeller.CREW
+        everyone += [[lake.read, loaders.seal_after_failure]]
+        for extra in sorted(self.world.extras & REQUESTS.keys()):
+            prepare, task = REQUESTS[extra]
+            self.renew_patience()
+            prepare(Client(self.lab, self.shift, extra))
+            everyone += [[task]]
+        with self.under_load(everyone) as pool:
+            time.sleep(self.client.draw.uniform(1, 3))
+            self.siege(*self.nemesis.siege())
+            cut, blow = self.nemesis.detour()
+            self.siege(cut, "sort", blow, ["priced", "priced,cramped", "hash"])
+            if long_cut:
+                self.long_cut()
+            if "failed-loads" in self.world.extras:
+                mishaps.cut_off(Client(self.lab, self.shift, "cut off"), self.nemesis)
+            for extra in sorted(self.world.extras & ailments.LASTING.keys()):
+                self.sick_siege(self.nemesis.make(ailments.LASTING[extra], None, self.world.patient))
+            operator = self.operator = Operator(self.lab, self.shift, self.nemesis)
+            changes = pool.submit(operator.carry_out)
+            self.nemesis.rounds(faults - 2, only, lambda: not changes.done())
+            self.renew_patience()
+            operator.may_begin = bool(self.world.extras)  # Such a run is there for what those changes meet.
+            changes.result()  # The load stays on: a drain must end while jobs go on.
+
+    def storm_of_two(self, faults, only):
+        self.set_policy()
+        self.client.load("feed", "batch=0", self.world.holders[0])
+        modeller.prepare(Client(self.lab, self.shift, "modeller"))
+        with self.under_load(pair.CREW):
+            self.nemesis.rounds(faults, only, lambda: False)
+
+    @contextlib.contextmanager
+    def under_load(self, everyone):
         self.shift.give_up = float("inf")
-        everyone = (
-            CREW + loaders.CREW + intern.CREW + archive.CREW + modeller.CREW + [[lake.read, loaders.seal_after_failure]]
-        )
         with ThreadPoolExecutor(len(everyone) + 1) as pool:
             crew = [pool.submit(Client(self.lab, self.shift, i).work, *tasks) for i, tasks in enumerate(everyone)]
             try:
-                time.sleep(self.client.draw.uniform(1, 3))
-                self.siege(*self.nemesis.siege())
-                cut, blow = self.nemesis.detour()
-                self.siege(cut, "sort", blow, ["priced", "priced,cramped", "hash"])
-                if long_cut:
-                    self.long_cut()
-                operator = self.operator = Operator(self.lab, self.shift, self.nemesis)
-                changes = pool.submit(operator.carry_out)
-                self.nemesis.rounds(faults - 2, only, lambda: not changes.done())
-                self.renew_patience()
-                operator.may_begin = False
-                changes.result()  # The load stays on: a drain must end while jobs go on.
+                yield pool
             finally:
                 self.shift.open = False
                 self.renew_patience()
@@ -144,6 +179,20 @@ class Run:
         else:
             time.sleep(fault.seconds - 1.5)
 
+    def sick_siege(self, fault):
+        """One node is ill until three jobs that need its site have finished, as they would if it were dead."""
+        shift = Shift(self.world.sites)
+        client, began = Client(self.lab, shift, fault.kind), self.lab.now()
+
+        def run_job(query):
+            job = client.submit(client.salted(query))
+            return job and client.wait(job)
+
+        with self.nemesis.ailing(fault), ThreadPoolExecutor() as pool:
+            shift.give_up = self.lab.now() + PATIENCE
+            finished = all(list(pool.map(run_job, ["join", "sort", "rollup"])))
+        self.lab.record("siege", began, kind=fault.kind, links=[], finished=finished)
+
     def long_cut(self):
         """Cuts off a site that holds an output, drops the output elsewhere, and asks that site for it in every way."""
         shift = Shift(self.world.sites)
@@ -162,7 +211,8 @@ class Run:
         with ThreadPoolExecutor() as pool:
             reads = [
                 pool.submit(fetch, job["name"]),
-                pool.submit(fetch, job["id"], owed_until=until),
+                pool.submit(fetch, job["id"]),
+                pool.submit(fetch, job["id"], "--unconfirmed", owed_until=until),
                 pool.submit(fetch, job["name"], "--unconfirmed", owed_until=until),
             ]
         for read in reads:
@@ -178,6 +228,14 @@ class Run:
                 time.sleep(draw.uniform(0, 1.5))
                 self.nemesis.inject(self.nemesis.make(draw.choice(["kill node", "kill node", "pause node"]), 1))
                 self.client.collect(job)
+
+    def correct_at_heirs(self):
+        for heir in self.world.heirs.values() if "heir-replace" in self.world.extras else []:
+            self.renew_patience()
+            heirs.correct(Client(self.lab, self.shift, "heir"), heir)
+
+    def lose_one_of_two(self):
+        pair.lose_one(self.client, self.nemesis, self.renew_patience)
 
     def cut_power(self):
         restarts.cut_power(Client(self.lab, self.shift, "power"), self.nemesis, self.renew_patience)
@@ -209,7 +267,8 @@ class Run:
         self.renew_patience()
         self.read_all()
         self.await_disks("healed", self.world.nodes(), disks.short_of_copies)
-        self.await_voters()
+        if "two-sites" not in self.world.extras:
+            self.await_voters()
 
     def await_voters(self):
         self.renew_patience()
@@ -231,8 +290,10 @@ class Run:
         if not watch.prepare():
             self.lab.record("gave up", self.lab.now(), error="the outputs that were to be watched could not be made")
             return
-        for absence in (lambda: watch.absent_node(site), watch.dark_site):
-            absence()
+        watch.absent_node(site)
+        self.await_voters()
+        watch.dark_site()
+        if "unguarded" not in self.world.extras:  # A site that was only dark must not leave the ledger any weaker.
             self.await_voters()
         self.await_disks("surplus gone", self.world.nodes(), disks.short_of_copies)
 
@@ -242,9 +303,7 @@ class Run:
         site, seconds = self.client.site(), draw.choice([None, 2])
         if self.must_heal:
             site, seconds = draw.choice(self.world.holders), 2
-        spoilt = {
-            node: [name for name, ok in self.lab.soundness(node).items() if not ok] for node in self.world.nodes()
-        }
+        spoilt = self.lab.spoilt()
         self.renew_patience()
         job = self.client.submit(self.client.salted("sort"), site=draw.choice([site, None]))
         if job:
@@ -287,10 +346,12 @@ class Run:
     def drop_everything(self):
         self.renew_patience()
         modeller.drop_all(Client(self.lab, self.shift, "last"))
+        if "folders" in self.world.extras:
+            nights.drop(self.client)
         jobs = self.client.ask("jobs", "--limit", 0)["got"]
         drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not (job["reason"] or job["table"])]
         tables = ("trips", "trucks", "tolls", "scans", "rates", "feed", "days", "books", "daily", "crates", "aging")
-        drops += [["--table", table] for table in (*tables, "tallies")]
+        drops += [["--table", table] for table in (*tables, "tallies", "cargo", "stock")]
         for site in self.world.attachers:
             self.client.ask("detach", "gates", "--site", site)
         self.client.ask("detach", "lake", "--site", self.world.attachers[0])

@@ -52,9 +52,13 @@ def paused_below(nodes, command):
     return sum(len(stopped.intersection(family(node))) for node in nodes if stopped and stat_of(node)[0] != "T")
 
 
+def member_pids():
+    return {pid for pid, args in processes() if "ledger-member" in args}
+
+
 def member_parents():
     """The nodes that run a member of the ledger, which is a child process."""
-    return {int(stat_of(pid)[1]) for pid, args in processes() if "ledger-member" in args}
+    return {int(stat_of(pid)[1]) for pid in member_pids()}
 
 
 class Wires:

@@ -89,9 +89,7 @@ def reached(history):
         yield from ("jobs that had files when the power was cut" for _ in range(cut["had_files"]))
         yield from ("files torn by a power cut" for _ in range(cut["torn"]))
     yield from (f"jobs {trace['path']}" for trace in history.all("trace") for _ in trace["attempts"])
-    for get in history.all("fetch", exit=0):
-        if get["got"][0]["unconfirmed"]:
-            yield "unconfirmed reads, " + ("asked for" if "--unconfirmed" in get["sent"] else "after the long wait")
+    yield from ("unconfirmed reads" for get in history.all("fetch", exit=0) if get["got"][0]["unconfirmed"])
     yield from ("planner killers refused" for call in history.all("submit", exit=3) if "planner" in call["error"])
     yield from ("hogs' tasks seen paused" for look in history.all("hogs") for _ in range(look["paused"]))
     yield from ("wiped sites healed" for _ in history.all("retry", healed=True, exit=0))
@@ -99,6 +97,7 @@ def reached(history):
     for watch in history.all("surplus"):
         yield from (f"files with a surplus copy after {watch['kind']}" for _ in range(watch["files"]))
         yield from (f"copies that rotted during {watch['kind']}" for _ in range(watch["rotted"]))
+    yield from ("failed loads that jobs tried to slip past" for _ in history.all("owed"))
     yield from changes(history)
 
 

@@ -11,11 +11,26 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
+from ailments import LASTING, PASSING
 from answers import Oracle
 from history import History
 from judge import judge, outputs
 from play import play
 from reach import reached
+
+GROUPS = {
+    "requests": ["folders", "dates", "failed-loads", "heir-replace"],
+    "faults": ["unguarded", "rot-before-removal", "stopped-removal", *PASSING],
+    "sick": list(LASTING),
+}
+EXTRAS = [*(extra for group in GROUPS.values() for extra in group), "two-sites"]
+
+
+def extras(text):
+    chosen = frozenset(extra for word in text.split(",") for extra in GROUPS.get(word, [word]))
+    if unknown := chosen - set(EXTRAS):
+        raise argparse.ArgumentTypeError(f"{', '.join(unknown)}: choose from {', '.join([*GROUPS, *EXTRAS])}")
+    return chosen
 
 
 def tally(history):
@@ -26,6 +41,7 @@ def tally(history):
     counts.update(("outputs compared with DuckDB", job.ask["query"]) for job, _ in outputs(history))
     counts.update(("outputs compared with DuckDB", "through psql") for _ in history.all("psql", exit=0))
     counts.update(("outputs compared with DuckDB", "through braid sql") for _ in history.all("sql", exit=0))
+    counts.update(("outputs compared with DuckDB", "of folders") for _ in history.all("show", exit=0))
     counts.update(("paths provably taken", path) for path in reached(history))
     return counts
 
@@ -37,7 +53,16 @@ def one_seed(seed, options):
     folder, began = options.out / str(seed), time.time()
     folder.mkdir()
     try:
-        play(options.out / "braid", seed, folder, options.faults, options.only, options.long_cut, options.heal)
+        play(
+            options.out / "braid",
+            seed,
+            folder,
+            options.faults,
+            options.only,
+            options.long_cut,
+            options.heal,
+            options.extras,
+        )
         history = History.read(folder)
         counts, problems = tally(history), judge(history, Oracle(folder))
         if (landed := len(history.all("fault", landed=True, absence=None))) < options.faults:
@@ -75,6 +100,8 @@ def main():
     parser.add_argument("--only", default="", help="rounds without rest, of the faults that have this word")
     parser.add_argument("--long-cut", action="store_true", help="also cut a site off until it reads without the ledger")
     parser.add_argument("--heal", action="store_true", help="the site that is wiped has input, and always comes back")
+    more = f"further requests and faults, with commas between: {', '.join([*GROUPS, *EXTRAS])}"
+    parser.add_argument("--with", dest="extras", type=extras, default=frozenset(), help=more)
     parser.add_argument("--minutes", type=float, default=math.inf, help="start no seed after this long")
     parser.add_argument("--keep", action="store_true", help="keep the runs that pass, too")
     options = parser.parse_args()

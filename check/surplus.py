@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import disks
 from joiners import flip_a_byte
-from lab import sha256
 
 ABSENCE = 25  # Seconds: the policy's wait, a change of lead, and time to copy.
 LAST_MOMENT = 4  # Seconds before the return.
@@ -20,7 +19,7 @@ TABLES = ("trips", "trucks", "tolls", "scans", "crates")  # No load of these is 
 class Watch:
     def __init__(self, client, nemesis, patience):
         self.client, self.nemesis, self.patience = client, nemesis, patience
-        self.lab, self.world, self.hashes = client.lab, client.world, {}
+        self.lab, self.world = client.lab, client.world
 
     def prepare(self):
         """Makes an output whose manifest is a file and one that a job will read, and lists the files that must stay."""
@@ -47,16 +46,10 @@ class Watch:
             for path in self.lab.stored(node):
                 if (file := f"{path.parent.name}/{path.name}") in self.parts or path.parent.name in self.owners:
                     with contextlib.suppress(FileNotFoundError):
-                        if self.is_sound(path):
+                        if self.lab.is_sound(path):
                             sound[node].add(file)
                         named[node].add(file)
         return [{node: sorted(files) for node, files in census.items()} for census in (named, sound)]
-
-    def is_sound(self, path):
-        stat = path.stat()
-        if (key := (stat.st_ino, stat.st_ctime_ns)) not in self.hashes:
-            self.hashes[key] = sha256(path)
-        return self.hashes[key] == path.name
 
     def absent_node(self, site):
         named, _ = self.look()
@@ -90,15 +83,16 @@ class Watch:
         lab.record("surplus", since, kind=fault.kind, files=len(surplus), rotted=len(rotted), looks=looks, disks=named)
         for path in rotted:  # Rot that braid had no cause to find must not excuse anything when a site is wiped.
             with contextlib.suppress(FileNotFoundError):
-                if not self.is_sound(path):
+                if not lab.is_sound(path):
                     flip_a_byte(path)
 
     def rot(self, nodes, files):
-        """Spares the output that a job will read: such a job may fail when its copy is bad."""
-        chosen = [file for file in sorted(files) if not file.startswith(self.read) and self.client.draw.random() < 0.5]
+        """Only an unguarded run rots the output that a job will read."""
+        files = [file for file in sorted(files) if "unguarded" in self.world.extras or not file.startswith(self.read)]
+        chosen = [file for file in files if self.client.draw.random() < 0.5]
         rotted = []
         for path in (self.lab.data(node) / "store" / "kept" / file for node in nodes for file in chosen):
-            if path.exists() and self.is_sound(path):
+            if path.exists() and self.lab.is_sound(path):
                 flip_a_byte(path)
                 rotted.append(path)
         return rotted

@@ -351,13 +351,13 @@ class Doctored(unittest.TestCase):
         get |= {"what": "fetch", "sent": [*get["sent"], *flags], "ended": get["began"] + took, "error": error}
         get["got"][0]["unconfirmed"] = True
 
-    def test_dropped_output_only_on_request_or_by_id_late_and_with_a_warning(self):
+    def test_dropped_output_only_on_request(self):
         self.submit()
         self.call("drop", "j")
         for flags, how, *checks in [
             [["--unconfirmed"], {"by": "n"}],
             [["--unconfirmed"], {"sql": f"{RIGHT} LIMIT 9"}, "right_answers"],
-            [[], {"took": 51, "error": "warning"}],
+            [[], {"took": 51, "error": "warning"}, "reads_without_the_ledger"],
             [[], {"took": 51}, "reads_without_the_ledger"],
             [[], {"took": 49, "error": "warning"}, "reads_without_the_ledger"],
             [[], {"took": 51, "error": "warning", "by": "n"}, "reads_without_the_ledger"],

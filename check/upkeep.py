@@ -4,7 +4,10 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import heirs
 from clients import Client
+from faults import Fault
+from history import PATIENCE
 from joiners import Joiner
 from world import NEW_SITE
 
@@ -18,6 +21,7 @@ class Operator(Client):
         for change in self.world.changes:
             time.sleep(self.draw.uniform(0.5, 3))
             if self.may_begin and self.shift.open:
+                self.shift.give_up = max(self.shift.give_up, self.lab.now() + PATIENCE)
                 getattr(self, change.replace(" ", "_"))()
 
     def dispensable(self):
@@ -46,6 +50,8 @@ class Operator(Client):
         site = self.world.retiree
         heir = self.draw.choice([holder for holder in self.world.holders if holder != site])
         if len(self.world.sites) > 3:
+            if "heir-replace" in self.world.extras and self.draw.random() < 0.5:
+                self.think_again(site, heir)
             with ThreadPoolExecutor(1) as pool:
                 self.retiring = True
                 ambush = pool.submit(self.nemesis.ambush, site, heir, lambda: self.retiring)
@@ -55,6 +61,13 @@ class Operator(Client):
                 finally:
                     self.retiring = False
             ambush.result()
+
+    def think_again(self, site, heir):
+        """Drains a site, and takes that back."""
+        for flags in (["--to", heir], ["--undo"]):
+            self.insist(lambda flags=flags: self.lab.call(self.site(), "drain", site, *flags, kill_after=10), done)
+        heirs.repeat_after_undo(self, site)
+        self.shift.give_up = max(self.shift.give_up, self.lab.now() + PATIENCE)
 
     def join(self, site):
         name, host = f"{site}/j{(port := next(self.ports))}", self.world.host(site)
@@ -86,15 +99,30 @@ class Operator(Client):
 
     def retire(self, name, nodes, *flags):
         """Drains and removes. Outages fall at any time, but no disk is destroyed during the removal itself."""
+        extras = self.world.extras
+        troubles = ["rot before the drain", "rot after the drain"] * ("rot-before-removal" in extras)
+        troubles += 2 * ["stop"] * ("stopped-removal" in extras and nodes == [name])
+        trouble = self.draw.choice(troubles) if troubles else None
         with self.nemesis.harm:
             self.world.leaving = set(nodes)
+            if trouble == "stop":
+                self.stop_with_a_last_copy(name)
+            elif trouble == "rot before the drain":
+                self.nemesis.rot_the_others(nodes)
         while self.lab.now() < self.shift.give_up:
             self.insist(lambda: self.lab.call(self.site(), "drain", name, *flags, kill_after=10), done)
             with self.nemesis.harm:
-                if self.hold_the_last_sound_copy(nodes):
+                if trouble == "rot after the drain":
+                    self.nemesis.rot_the_others(nodes)
+                    trouble = None
+                if not extras & {"unguarded", "rot-before-removal"} and self.hold_the_last_sound_copy(nodes):
                     break
+                began, before = self.lab.now(), self.lab.sound_files(self.world.nodes())
                 if done(self.ask("remove", name, nodes=nodes)):
                     self.world.change(left=nodes)
+                    self.lab.record(
+                        "removal", began, name=name, before=before, after=self.lab.sound_files(self.world.nodes())
+                    )
                     self.shift.sites = list(self.world.sites)
                     self.lab.bury(nodes)
                     return True
@@ -104,6 +132,16 @@ class Operator(Client):
         self.insist(lambda: self.lab.call(self.site(), "drain", name, "--undo"), done)
         self.world.leaving = set()
         return False
+
+    def stop_with_a_last_copy(self, node):
+        """The site loads while this node alone is up. The node then stops, and is away as its drain begins."""
+        site = node.split("/")[0]
+        if site in self.world.holders:
+            peers = [peer for peer in self.world.nodes(site) if peer != node]
+            self.nemesis.inject(Fault("kill node", peers, peers, [], 15))
+            self.load("feed", f"batch={next(self.lab.serial)}", site)
+        self.nemesis.inject(self.nemesis.make("kill node", 30, node))
+        self.shift.give_up = max(self.shift.give_up, self.lab.now() + 30 + PATIENCE)
 
     def hold_the_last_sound_copy(self, nodes):
         """Whether the check has corrupted the other copies of a file. Braid cannot know until it reads them."""

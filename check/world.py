@@ -40,10 +40,14 @@ def write_rows(path, kind, ids):
 class World:
     """Three to five sites of one to three nodes. In most worlds, one site holds no input."""
 
-    def __init__(self, seed, folder):
-        self.seed, self.folder = seed, Path(folder)
+    def __init__(self, seed, folder, extras=frozenset()):
+        self.seed, self.folder, self.extras = seed, Path(folder), extras
         draw = random.Random(f"world {seed}")
         sizes = {site: draw.choice([1, 2, 2, 3, 3]) for site in SITES[: draw.randint(3, 5)]}
+        if "two-sites" in extras:
+            sizes = dict(list(sizes.items())[:2])
+        if extras and max(sizes.values()) == 1:
+            sizes[SITES[0]] = 3  # Only such a site can do without a sick node.
         self.members = [f"{site}/{i}" for site, size in sizes.items() for i in range(size)]
         self.holders = sorted(draw.sample(list(self.sites), len(self.sites) - (draw.random() < 0.6)))
         self.toll_site = draw.choice(self.holders)
@@ -56,13 +60,17 @@ class World:
         self.scans = {site: draw.randint(1, 3) for site in self.holders}
         self.scans[draw.choice(self.holders)] = draw.choice([8, 12, 24])
         self.retiree, self.landlord = draw.sample(list(self.sites), 2)
+        if extras and self.retiree not in self.holders:  # Its heir must have something to inherit.
+            self.retiree, self.landlord = self.landlord, self.retiree
         staying = [site for site in self.holders if site != self.retiree]
         self.attachers = draw.sample(staying, min(2, len(staying)))
         self.changes = draw.sample(CHANGES, len(CHANGES))
         if len(sizes) == 3:  # Three sites must stay.
             self.changes.remove("add site")
             self.changes.insert(draw.randint(0, self.changes.index("retire site")), "add site")
+        self.patient = draw.choice([node for node in self.members if sizes[node.split("/")[0]] > 1] or [None])
         self.leaving, self.heirs = set(), {}
+        self.abandoned = []  # The site, table and partition of each load that was killed and not repeated.
         self.models = []  # The last names of the table that is changed in SQL.
         self.mirrored = None  # How the ids begin of the loads that have a list at every site.
 
