@@ -94,8 +94,9 @@ class Client:
 
         def call():
             reply = self.lab.call(self.site(), "wait", job["id"], "--timeout", "6s")
-            for seen in reply["got"]:
-                self.forgo_abandoned(seen["reason"])
+            if reply["exit"] == 5:  # Only a status tells a job that starves from one that waits for its input.
+                for seen in self.lab.call(self.site(), "status", job["id"])["got"]:
+                    self.forgo_abandoned(seen["job"]["reason"])
             return reply
 
         reply = self.insist(

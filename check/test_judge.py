@@ -8,7 +8,7 @@ from pathlib import Path
 
 import duckdb
 
-from answers import BAD, HEAVY, MODEL, STEADY, Oracle, job_of, sql_of
+from answers import BAD, HEAVY, MODEL, NAMINGS, STEADY, Oracle, job_of, sql_of
 from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, History
 from judge import judge
 from lab import POLICY, sha256
@@ -30,6 +30,8 @@ class Doctored(unittest.TestCase):
         for lot, day in [(1, 1), (2, 1), (3, 2), (4, 2)]:
             cls.world.write_lot("daily", f"day=2024-01-0{day}", lot)
             cls.world.write_book(lot)
+            cls.world.write_lot("cargo", "day=2024-01-01", lot)
+            cls.world.write_lot("stock", "shelf=1", lot)
             cls.world.write_lot("lake", "all", lot)
             cls.world.write_lot("aging", f"day=2024-01-0{lot}", lot)
         for lot in (1, 2):
@@ -45,7 +47,7 @@ class Doctored(unittest.TestCase):
         self.add("start", sites={"a": 1, "b": 1, "c": 2}, policy=POLICY)
         for table in ("trips", "trucks", "tolls", "scans"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
-        for table in ("feed", "days", "rates", "gates", "books", "daily", "aging", "lake"):
+        for table in ("feed", "days", "rates", "gates", "books", "daily", "aging", "lake", "cargo", "stock"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/lots/{table}/*/*/*.parquet'")
 
     def add(self, what, *sent, **fields):
@@ -1014,3 +1016,66 @@ class Doctored(unittest.TestCase):
             for began in (10, until):
                 self.call("nodes", got=got, began=began, ended=began + 1)
             self.expect(*checks)
+
+    def test_every_way_of_naming_a_date_waits_for_a_late_site(self):
+        for naming in NAMINGS:
+            for lots, *checks in [[[3, 4]], [[3], "late_sites"]]:
+                with self.subTest(naming=naming, lots=lots):
+                    del self.entries[1:]
+                    self.start_a_day()
+                    self.submit({"query": naming, "date": "2024-01-02"})
+                    if 4 in lots:
+                        self.call("load", "daily", site="b", lot=4, partition="day=2024-01-02")
+                    self.get(
+                        f"SELECT lot, tag, count(*) n, sum(units) units FROM daily WHERE lot IN {lots} GROUP BY ALL"
+                    )
+                    self.expect(*checks)
+
+    def test_a_job_slips_past_a_failed_load(self):
+        for lots, remedy, *checks in [
+            [[1, 2], None],
+            [[1], "give up"],
+            [[1], None, "failed_loads_hold_jobs"],
+            [[2], "give up", "failed_loads_hold_jobs"],
+        ]:
+            del self.entries[1:]
+            self.call("haul", lot=1, site="a", partition="day=2024-01-01")
+            self.add("owed", lot=2, site="a", partition="day=2024-01-01")
+            if remedy:
+                self.call(remedy, lot=2)
+            self.submit({"query": "cargo", "date": "2024-01-01"})
+            self.get(f"SELECT lot, tag, count(*) n, sum(units) units FROM cargo WHERE lot IN {lots} GROUP BY ALL")
+            self.expect(*checks)
+
+    def test_a_replacement_at_an_heir_takes_the_retired_sites_rows(self):
+        for lots, *checks in [["1, 3"], ["3", "replacing_is_atomic"]]:
+            del self.entries[1:]
+            for lot, site in enumerate("abb", 1):
+                self.call("restock", site=site, lot=lot, step=lot)
+            self.read_feed(f"lot IN ({lots})", "stock")
+            self.expect(*checks)
+
+    def test_a_name_gives_last_nights_rows_or_none(self):
+        for night, exit, *checks in [[2, 0], [1, 0, "right_answers"], [2, 3, "nights_are_fresh"]]:
+            del self.entries[1:]
+            self.db.execute(f"COPY ({sql_of({'query': 'night', 'salt': night})}) TO '{self.folder}/received/rows.csv'")
+            self.call("show", exit=exit, ask={"query": "night", "salt": 2}, file="rows.csv")
+            self.expect(*checks)
+
+    def test_a_removal_takes_one_of_the_last_two_sound_copies(self):
+        self.submit()
+        file = f"1/{self.get()}"
+        for before, after, *checks in [["abc", "bc"], ["a", "b"], ["ab", "b", "removal_loses_no_copy"]]:
+            before, after = ({f"{site}/0": [file] for site in sites} for sites in (before, after))
+            self.add("removal", name="a", before=before, after=after)
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_the_other_of_two_sites_must_serve_every_output(self):
+        self.entries[0]["sites"] = {"a": 1, "b": 1}
+        self.submit()
+        self.get()
+        self.lose_site()
+        self.expect("survives_a_site")
+        self.fetch("--unconfirmed")
+        self.expect()
