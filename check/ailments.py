@@ -2,6 +2,7 @@
 dictionary of proofs, all of which must be true by the end of the block for the fault to count."""
 
 import contextlib
+import math
 import os
 import re
 import subprocess
@@ -22,21 +23,29 @@ def shell(*words):
 
 @contextlib.contextmanager
 def stopped(nemesis, node):
-    nemesis.send(nemesis.make("kill node", None, node))
+    """The lab can start a node only as it was, and only at a time that is fixed beforehand. So the check takes it over."""
+    lab = nemesis.lab
+    if node not in lab.joiners:
+        lab.command("event", f"kill: {node}")
+        lab.joiners[node] = Joiner(lab, node, nemesis.wires.networks[node.split("/")[0]], down_until=math.inf)
+    lab.joiners[node].suffer("kill", None)
+    while lab.pids([node]):
+        time.sleep(0.05)
     try:
-        while nemesis.lab.pids([node]):
-            time.sleep(0.05)
-        yield
+        yield lab.joiners[node]
     finally:
-        if node in nemesis.world.nodes():
-            nemesis.send(nemesis.make("kill node", 0.1, node))
+        lab.joiners[node].suffer("kill", 0.1)
 
 
 @contextlib.contextmanager
 def restarted_as(nemesis, node, *command):
-    network = nemesis.wires.networks[nemesis.world.host(node.split("/")[0])]
-    with stopped(nemesis, node), contextlib.closing(Joiner(nemesis.lab, node, network, command)):
+    with stopped(nemesis, node) as joiner:
+        joiner.command = command
+    try:
         yield
+    finally:
+        with stopped(nemesis, node):
+            joiner.command = [nemesis.lab.braid]
 
 
 @contextlib.contextmanager
@@ -45,7 +54,8 @@ def misread(nemesis, fault):
     lab, proof = nemesis.lab, {}
     trace = lab.scratch / f"reads-{next(lab.serial)}"
     pids = {pid for node in lab.pids(fault.nodes).values() for pid in family(node)} - member_pids()
-    line = ["strace", "-f", "-qq", "-o", trace, "-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"]
+    line = ["setpriv", "--pdeathsig=KILL", "strace", "-f", "-qq", "-o", trace]
+    line += ["-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"]
     line += [word for node in fault.nodes for path in lab.stored(node, "**") for word in ("-P", path)]
     line += ["-P", trace, *(f"--attach={pid}" for pid in pids)]  # With no path at all, every read would fail.
     with subprocess.Popen(line, stderr=subprocess.DEVNULL) as tracer:
@@ -61,7 +71,7 @@ def flip(nemesis, fault):
     """One bit changes in a member's database: in the key or the value of a load that no run drops."""
     lab, (node,), draw = nemesis.lab, fault.nodes, nemesis.draw
     loads = lab.call(draw.choice(list(nemesis.world.sites)), "loads", "trips")["got"]
-    loads = [load["id"] for load in loads if load["site"] in nemesis.world.homes()]
+    loads = [load["id"] for load in loads if load["site"] in (nemesis.world.homes() or nemesis.world.holders)]
     with stopped(nemesis, node):
         found = []
         for database in (lab.data(node) / "ledger").glob("**/snap/db") if loads else []:
@@ -91,13 +101,13 @@ def misdate(nemesis, fault):
     proof["its log has that time"] = abs(error) < timedelta(minutes=5)
 
 
-def give_own_disk(lab, node):
-    """Moves a node to a file system of its own, which can be frozen or filled. The node is left stopped."""
-    folder, image = lab.data(node).parent, lab.scratch / "disk"
-    lab.command("event", f"kill: {node}")
-    shell("mkfs.ext4", "-q", "-m", 0, "-d", folder, image, "8G")
-    shell("mount", "-o", "loop,noatime", image, folder)
-    lab.mounts.append(folder)
+def give_own_disk(nemesis, node):
+    """Moves a node to a file system of its own, which can be frozen or filled."""
+    folder, image = nemesis.lab.data(node).parent, nemesis.lab.scratch / "disk"
+    with stopped(nemesis, node):
+        shell("mkfs.ext4", "-q", "-m", 0, "-d", folder, image, "8G")
+        shell("mount", "-o", "loop,noatime", image, folder)
+        nemesis.lab.mounts.append(folder)
 
 
 @contextlib.contextmanager

@@ -79,7 +79,9 @@ class Nemesis:
         rate = {"cut link": "0", "cut one way": "0, one_way: true", "slow link": "1"}.get(fault.kind)
         if rate:
             return [f"link: [{', '.join(fault.targets)}], mbps: {rate}{lasting}"]
-        known = [target for target in fault.targets if target not in self.lab.joiners and target != NEW_SITE]
+        # The lab must not wipe a node that it believes is down, so where the check may have taken one over, it names each.
+        targets = fault.nodes if self.world.extras and fault.nodes else fault.targets
+        known = [target for target in targets if target not in self.lab.joiners and target != NEW_SITE]
         return [f"{fault.verb}: {target}{lasting}" for target in known]
 
     def send(self, fault):

@@ -27,6 +27,11 @@ def settled(call):
     return call["ended"] if call["exit"] in (0, 3) else math.inf
 
 
+def night_failed(call):
+    """A folder also lists as failed, but without an id, each job that it could not submit."""
+    return call["exit"] == 3 or any(job["id"] and job["state"] == "failed" for job in call["got"])
+
+
 def earliest(calls, edge):
     return min((call[edge] for call in calls), default=math.inf)
 
@@ -86,7 +91,7 @@ class History:
         for entry in entries:
             self.by_kind[entry["what"]].append(entry)
         (self.start,) = self.all("start")
-        for entry in entries:
+        for entry in (entry for entry in entries if entry["what"] != "night"):
             for reply in entry.get("got", []):
                 if "attempt" in (job := reply.get("job", reply)) and not job.get("sql", "").startswith(UNFOLLOWED):
                     self.sight(job, entry)

@@ -1,4 +1,4 @@
-"""Nodes that join a running lab. The lab does not know them, so the check is their init system and their nemesis."""
+"""Nodes that join a running lab, or that the check has taken over from it. The check is their init system and nemesis."""
 
 import contextlib
 import os
@@ -12,12 +12,12 @@ from probe import family
 
 
 class Joiner:
-    def __init__(self, lab, name, network, command=()):
+    def __init__(self, lab, name, network, down_until=0):
         self.lab, self.name, self.folder = lab, name, lab.data(name).parent
         # setpriv makes the node die with the thread that watches it, and so with the check.
         self.line = ["setpriv", "--pdeathsig=KILL", "nsenter", f"--net=/proc/{os.getpid()}/fd/{network}"]
-        self.line += [*(command or [lab.braid]), "node", "--config", self.folder / "node.yaml"]
-        self.lock, self.process, self.killed, self.down_until, self.open = threading.Lock(), None, None, 0, True
+        self.command, self.down_until = [lab.braid], down_until
+        self.lock, self.process, self.killed, self.open = threading.Lock(), None, None, True
         self.watcher = threading.Thread(target=self.watch, daemon=True)
         self.watcher.start()
 
@@ -29,7 +29,8 @@ class Joiner:
                 with self.lock:
                     if self.open and time.monotonic() > self.down_until:
                         pipes = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out}
-                        self.process = subprocess.Popen(self.line, env=os.environ | {"BRAID_LOG": "debug"}, **pipes)
+                        line = [*self.line, *self.command, "node", "--config", self.folder / "node.yaml"]
+                        self.process = subprocess.Popen(line, env=os.environ | {"BRAID_LOG": "debug"}, **pipes)
                 if self.process and self.process.wait() is not None and self.process is not self.killed:
                     how = f"exit status {self.process.returncode}"
                     print(f'a node died node={self.name} how="{how}"', file=out, flush=True)

@@ -24,6 +24,7 @@ from history import (
     REMOVED,
     History,
     earliest,
+    night_failed,
     settled,
 )  # fmt: skip
 
@@ -139,6 +140,12 @@ def may_have_lost_rows(history, submit):
         CHANGING.get(submit["ask"]["query"]),
         earliest(history.all("submit", request=submit["request"]), "began"),
     )
+    if "table" in submit["ask"]:  # It was dropped or renamed, or its name is another's by now.
+        return any(
+            job.ask["query"] in ("drop table", "rename table") and job.ask["table"] == submit["ask"]["table"]
+            and job.seen("finished") and job.submitted < submit["ended"] and first < job.finished_by
+            for job in history.statements()
+        )  # fmt: skip
     if table in ("feed", "rates", "gates"):
         return any(may_go < submit["ended"] and first < went for *_, may_go, went in history.lots(table))
     if table in REPLACED:
@@ -212,7 +219,7 @@ def failed_loads_hold_jobs(history, oracle):
 def nights_are_fresh(history, _):
     """A sound folder runs, and its names then have outputs. right_answers wants tonight's rows in them."""
     for call in history.all("night") + history.all("show"):
-        if call["exit"] == 3 or any(job["state"] == "failed" for job in call["got"]):
+        if night_failed(call):
             yield f"{call['sent']} at {call['began']} exited with {call['exit']}: {call['error']}"
 
 

@@ -1,7 +1,7 @@
 """A folder of jobs, night after night. Its readers reach `nightly_rollup` by every way that SQL has, and must each have
 tonight's rows. The jobs are not followed: only the folder's exit code and the rows under each name are judged."""
 
-from history import UNFOLLOWED
+from history import PATIENCE, UNFOLLOWED, night_failed
 
 STEPS = 4  # The rollup ends a chain, so that nothing but its readers' need puts it before them.
 DEFINITIONS = [
@@ -35,8 +35,8 @@ def write(client, jobs):
 def submit(client, *args):
     args = ["submit", *args, "--wait", "--request-id", f"night-{next(client.lab.serial)}"]
     return client.insist(
-        lambda: client.lab.call(client.site(), *args, what="night"),
-        lambda reply: reply["exit"] in (0, 3) or any(job["state"] == "failed" for job in reply["got"]),
+        lambda: client.lab.call(client.site(), *args, kill_after=PATIENCE, what="night"),
+        lambda reply: reply["exit"] == 0 or night_failed(reply),
     )
 
 

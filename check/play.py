@@ -45,6 +45,8 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
         restart_configured(lab)
         run = Run(lab, must_heal)
         try:
+            if extras & {"hung-disk", "full-disk"}:
+                ailments.give_own_disk(run.nemesis, world.patient)
             if "two-sites" in extras:
                 run.storm_of_two(faults, only)
                 steps = [run.solos, run.cut_power, run.heal, run.lose_one_of_two]
@@ -68,8 +70,6 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
 def restart_configured(lab):
     for node in lab.world.nodes():
         lab.configure(node)
-    if lab.world.extras & {"hung-disk", "full-disk"}:
-        ailments.give_own_disk(lab, lab.world.patient)
     for site in lab.world.sites:
         lab.command("event", f"kill: {site}, for: 0.1s")
     shift = Shift(lab.world.sites)
