@@ -44,3 +44,7 @@ func (j *Job) Shortfalls() string {
 	}
 	return strings.Join(whys, "; ")
 }
+
+// CallHeader has a random id that all tries at one request share. Once one of them has been
+// answered, the others change nothing, however late they arrive.
+const CallHeader = "Braid-Call"

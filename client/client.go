@@ -3,7 +3,8 @@
 // A Client talks to one node at a time, and moves to the next of its profile
 // when that one dies, stalls or cannot reach the ledger. Every call is safe to
 // repeat, so the client repeats it until it is answered, its context ends or
-// its patience runs out. After an error that IsUnavailable, a change may or may
+// its patience runs out. Once it is answered, no earlier try can change anything.
+// After an error that IsUnavailable, a change may or may
 // not have been made. Other errors are *connect.Error, or local.
 package client
 
@@ -108,7 +109,10 @@ func newTransport(authority *x509.CertPool, o Options) *http.Transport {
 	}
 }
 
-// bearer adds a token to each request.
+// callKey is for the id that all tries at one call bear.
+type callKey struct{}
+
+// bearer adds a token to each request, and the id of its call.
 type bearer struct {
 	token string
 	next  http.RoundTripper
@@ -117,6 +121,9 @@ type bearer struct {
 func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set("Authorization", "Bearer "+b.token)
+	if id, ok := r.Context().Value(callKey{}).(string); ok {
+		r.Header.Set(api.CallHeader, id)
+	}
 	return b.next.RoundTrip(r)
 }
 
@@ -171,6 +178,7 @@ func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func
 	if _, err := proto.Marshal(req); err != nil { // as for text that is not UTF-8; no node would do better
 		return res, err
 	}
+	ctx = context.WithValue(ctx, callKey{}, fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()))
 	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
 		res, err = method(node, ctx, req)
 		return err

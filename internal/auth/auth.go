@@ -203,10 +203,13 @@ func (g *Gate) Users(ctx context.Context) ([]User, error) {
 // Set adds, replaces or revokes a user. It refuses to demote or revoke the only
 // administrator, and to give one token to two users.
 func (g *Gate) Set(ctx context.Context, u User) error {
-	others, err := g.Users(ctx)
-	if err != nil {
-		return err
-	}
+	// One write checks and sets, or else two administrators could revoke each other.
+	return g.shelf.PutIf(ctx, u.Name, u, func(users map[string]User) error {
+		return checkAmong(slices.Collect(maps.Values(g.believed(users))), u)
+	})
+}
+
+func checkAmong(others []User, u User) error {
 	known := len(others)
 	others = slices.DeleteFunc(others, func(o User) bool { return o.Name == u.Name })
 	switch {
@@ -217,5 +220,5 @@ func (g *Gate) Set(ctx context.Context, u User) error {
 	case !slices.ContainsFunc(append(others, u), func(o User) bool { return o.May(Administer) }):
 		return fmt.Errorf("%w: %s is the only administrator; add another first", ledger.ErrInvalid, u.Name)
 	}
-	return g.shelf.Put(ctx, u.Name, u)
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 
 	"braid/client"
@@ -101,6 +102,31 @@ func TestARequestNeedsATokenWithTheRoleAtThisSite(t *testing.T) {
 			if loading.ServeHTTP(answer, r); answer.Code != want || want == http.StatusOK && answer.Body.String() != token {
 				t.Errorf("%q got %d %s, want %d", r.Header.Get("Authorization"), answer.Code, answer.Body, want)
 			}
+		}
+	}
+}
+
+func TestOfTwoAdministratorsWhoRevokeEachOtherOneStays(t *testing.T) {
+	g, authority := open(t)
+	revoked := func(name string) User {
+		u := User{Name: name}
+		u.Warrant = authority.Warrant(u.Statement())
+		return u
+	}
+	names := []string{"ada", "bob"}
+	for round := range 30 {
+		for _, name := range names {
+			must(0, g.Set(t.Context(), warranted(authority, User{Name: name, Roles: []Role{Administer}})))
+		}
+		must(0, g.Set(t.Context(), revoked(Founder)))
+		var both sync.WaitGroup
+		for _, name := range names {
+			u := revoked(name)
+			both.Go(func() { _ = g.Set(t.Context(), u) }) // one is refused
+		}
+		both.Wait()
+		if !slices.ContainsFunc(must(g.Users(t.Context())), func(u User) bool { return u.May(Administer) }) {
+			t.Fatalf("no administrator is left in round %d", round)
 		}
 	}
 }

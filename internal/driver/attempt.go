@@ -44,12 +44,13 @@ type attempt struct {
 	inquiry   *inquiry
 
 	// These are set once it is admitted.
-	driver    *job.Driver
-	overtook  bool // it has one of the small jobs' places
-	stirred   bool // something has happened since it last decided
-	checkedAt time.Duration
-	heldUp    bool // the last check found it waiting for something other than disk space
-	late      int  // checks in a row that expected it to miss its deadline
+	driver     *job.Driver
+	overtook   bool // it has one of the small jobs' places
+	stirred    bool // something has happened since it last decided
+	checkedAt  time.Duration
+	heldUp     bool          // the last check found it waiting for something other than disk space
+	late       int           // checks in a row that expected it to miss its deadline
+	strandedAt time.Duration // see failIfStranded
 	// slowToPublish says that a try ran out of time. The next go without the account of each group,
 	// which may be far larger than the manifest, and must never keep a job from finishing.
 	slowToPublish bool
@@ -190,6 +191,7 @@ func (a *attempt) check() {
 	a.checkedAt, a.heldUp = a.term.now(), a.driver.Stalled()
 	a.watchDeadline()
 	a.rereadIfDue()
+	a.failIfStranded()
 }
 
 // lateChecks in a row must agree, since the first estimates go by links not yet measured.

@@ -133,7 +133,7 @@ func (t *term) stop(e *entry) {
 
 // startOver drives every job afresh, from the pieces that exist. A driver knows
 // only the sites that there were when it began, and may find none of them fit
-// for a second copy once a site has left, or a lone site has been joined.
+// for a second copy. So it is replaced whenever a site leaves, or comes into service.
 func (t *term) startOver() {
 	for _, e := range t.cases {
 		if e.attempt != nil {

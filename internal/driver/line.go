@@ -30,11 +30,13 @@ type line struct {
 func (t *term) connect() (changed <-chan struct{}) {
 	changed = t.Mesh.Changed()
 	sites := t.Mesh.Sites()
+	serving := slices.DeleteFunc(slices.Clone(sites), t.isLeaving)
 	t.with(func() {
 		t.atlas.Rules = t.Mesh.Rules()
-		if len(t.lines) == 1 && len(sites) > 1 {
+		if len(t.lines) == 1 && len(sites) > 1 || slices.ContainsFunc(serving, func(s piece.Site) bool { return !slices.Contains(t.serving, s) }) {
 			t.startOver()
 		}
+		t.serving = serving
 		for site, l := range t.lines {
 			if !slices.Contains(sites, site) {
 				t.startOver()

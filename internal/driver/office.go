@@ -53,6 +53,7 @@ type term struct {
 	mu      sync.Mutex
 	atlas   *job.Atlas
 	lines   map[piece.Site]*line
+	serving []piece.Site // as connect last found them
 	cases   map[ledger.JobID]*entry
 	running map[piece.Owner]*attempt
 	// outnumbered is when this site last could not hear most others. Silence

@@ -18,6 +18,7 @@ import (
 //	job/over/<job>                 a job that has ended, and has none
 //	named/..., ended/...           indexes of jobs; see job_index.go
 //	unsettled/<job>                a finished job whose record may be at one site; see second_site.go
+//	answered/<call>                a request whose late copies may change nothing; see call.go
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
@@ -58,6 +59,7 @@ const (
 	gonePrefix    = "gone/"
 	shelfPrefix   = "shelf/"
 
+	answeredPrefix    = "answered/"
 	unsettledPrefix   = "unsettled/"
 	interruptedPrefix = "interrupted/"
 	undefinedPrefix   = "undefined/"

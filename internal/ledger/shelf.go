@@ -74,6 +74,19 @@ func (s Shelf[T]) update(t *txn, key string, change func(old *T) (*T, error)) er
 	return err
 }
 
+// PutIf sets a record if a check of all the records passes, and none has changed or been added since. The check may run many times.
+func (s Shelf[T]) PutIf(ctx context.Context, key string, v T, check func(all map[string]T) error) error {
+	return s.ledger.update(ctx, func(t *txn) error {
+		all, err := s.all(t)
+		if err != nil {
+			return err
+		}
+		t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(s.prefix), "<", t.revision+1).WithPrefix())
+		t.put(s.prefix+key, v)
+		return check(all)
+	})
+}
+
 // Put sets a record.
 func (s Shelf[T]) Put(ctx context.Context, key string, v T) error {
 	return s.Update(ctx, key, func(*T) (*T, error) { return &v, nil })

@@ -187,6 +187,9 @@ func (l *Ledger) update(ctx context.Context, change func(*txn) error) error {
 		err := l.try(ctx, func(ctx context.Context, client *clientv3.Client) error {
 			t := &txn{Ledger: l, ctx: ctx, client: client, fresh: fresh, unsure: unsure}
 			err := change(t)
+			if err == nil {
+				err = t.fenceCall()
+			}
 			if errors.As(err, new(unanswered)) {
 				return err
 			}

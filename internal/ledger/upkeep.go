@@ -57,6 +57,9 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 			}
 		}
 	}
+	if err := l.updateIfDue(ctx, (*txn).forgetOldAnswers); err != nil {
+		return cleared, fmt.Errorf("clear away the ids of old requests: %w", err)
+	}
 	owners, err := view(ctx, l.Local(), (*txn).doubtfulOwners)
 	if err != nil {
 		return cleared, err

@@ -67,3 +67,18 @@ func TestTidyClearsAProgramThatCameAfterItsJob(t *testing.T) {
 	}
 	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named + 2})
 }
+
+func TestAnAnsweredCallChangesNothingMore(t *testing.T) {
+	f := setUp(t)
+	notes := ledger.NewShelf[string](f.Ledger, "note")
+	done, refused := ledger.CallOf("ada", "1"), ledger.CallOf("ada", "2")
+	f.is(notes.Put(done.Within(f.ctx), "days", "9"), nil)
+	f.is(f.Answer(f.ctx, refused, true), nil)
+
+	// A copy that is already on its way to the leader is stopped too.
+	other := f.near()
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.Answer(f.ctx, done, false), nil) })))
+	f.is(notes.Put(done.Within(f.ctx), "days", "late"), nil)
+	f.is(notes.Put(refused.Within(f.ctx), "days", "later"), ledger.ErrInvalid)
+	f.same(ok(notes.Get(f.ctx, "days")), "9")
+}

@@ -18,16 +18,11 @@ const (
 	longestRetry = time.Hour
 )
 
-// renewalTime leaves two thirds of a certificate's life for finding a signer.
-func renewalTime(cert *x509.Certificate) time.Time {
-	return cert.NotBefore.Add(cert.NotAfter.Sub(cert.NotBefore) / 3)
-}
-
 func (d *Desk) keepRenewed(ctx context.Context) {
 	retry := firstRetry
 	for wait := time.Duration(0); sleep(ctx, wait); {
 		cert := d.Mesh.Identity().Certificate().Leaf
-		if wait = longestRetry; time.Now().Before(renewalTime(cert)) {
+		if wait = longestRetry; time.Now().Before(pki.RenewalTime(cert)) {
 			continue
 		}
 		if err := d.renew(ctx, cert); err != nil {
@@ -64,7 +59,7 @@ func (d *Desk) signRenewal(ctx context.Context, der *[]byte) (*[]byte, error) {
 	if _, err := d.Mesh.Identity().Verify([]*x509.Certificate{old}); err != nil || pki.NodeOf(old) != mesh.Caller(ctx) {
 		return nil, refuse("%s may renew only its own certificate", mesh.Caller(ctx))
 	}
-	cert, err := d.authority.Sign(pki.NodeOf(old), old.PublicKey, time.Now())
+	cert, err := d.authority.Renew(old, time.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -319,3 +319,14 @@ func TestDisksReturnToInputAndKeptOutputs(t *testing.T) {
 	awaitFiles(input + 2)
 	c.Check(kept)
 }
+
+func TestAJobFailsIfItsInputIsAtASiteThatHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	loadRows(c, "t", "a", "c")
+	c.Fault("kill: c")
+	job := c.Submit("a", rollup)
+	awaitHoldUp(t, c, "a", job, "site c has been dark for")
+	c.Do("a", "remove", "c", "--force")
+	wantFailure(t, c.Wait(job), "site c, which has been removed")
+}

@@ -18,5 +18,5 @@ func Restore(c Config, backup io.Reader) error {
 		return err
 	}
 	defer lock.Close()
-	return voter.Restore(c.LedgerDir(), c.Name, backup)
+	return voter.Restore(c.LedgerDir(), c.Identity, c.Name, backup)
 }

@@ -82,13 +82,23 @@ func (a *Authority) Certificate() *x509.Certificate { return a.cert }
 
 // Sign certifies that a key is the node's, for a year from now.
 func (a *Authority) Sign(node piece.Node, key crypto.PublicKey, now time.Time) (*x509.Certificate, error) {
+	return a.signFrom(node, key, now.Add(-backdating), now)
+}
+
+// Renew extends a certificate to a year from now. It stays valid from when it was. So a signer whose clock
+// is ahead only makes one that lasts longer, and not one that nobody accepts once the clock has been put right.
+func (a *Authority) Renew(old *x509.Certificate, now time.Time) (*x509.Certificate, error) {
+	return a.signFrom(NodeOf(old), old.PublicKey, old.NotBefore, now)
+}
+
+func (a *Authority) signFrom(node piece.Node, key crypto.PublicKey, from, now time.Time) (*x509.Certificate, error) {
 	if err := CheckName(node); err != nil {
 		return nil, err
 	}
 	cert, err := sign(&x509.Certificate{
 		Subject:     pkix.Name{CommonName: string(node)},
 		DNSNames:    []string{ServerName},
-		NotBefore:   now.Add(-backdating),
+		NotBefore:   from,
 		NotAfter:    now.Add(nodeLifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -98,6 +108,9 @@ func (a *Authority) Sign(node piece.Node, key crypto.PublicKey, now time.Time) (
 	}
 	return cert, nil
 }
+
+// RenewalTime leaves two thirds of a year for finding a signer.
+func RenewalTime(cert *x509.Certificate) time.Time { return cert.NotAfter.Add(-nodeLifetime / 3 * 2) }
 
 // Issue makes a key for the node and signs it.
 func (a *Authority) Issue(node piece.Node) (*Identity, error) {

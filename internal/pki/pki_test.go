@@ -106,3 +106,15 @@ func FuzzSignature(f *testing.F) {
 		}
 	})
 }
+
+func TestARenewalByAClockThatIsAheadIsValidAtOnce(t *testing.T) {
+	authority := must(NewAuthority())
+	id, ahead := must(authority.Issue("a/0")), time.Now().AddDate(0, 5, 0)
+	renewed := must(authority.Renew(id.Certificate().Leaf, ahead))
+	if err := id.Replace(renewed); err != nil {
+		t.Fatal(err)
+	}
+	if due := RenewalTime(renewed); due.Before(ahead.AddDate(0, 3, 0)) {
+		t.Errorf("it is due again at %v", due)
+	}
+}

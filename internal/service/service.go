@@ -106,7 +106,7 @@ func Register(config Config) {
 		case procedure == api.BraidSubmitProcedure && config.Programs:
 			limit += maxProgram
 		}
-		_, handler := api.NewBraidHandler(s, connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}, s.atTwoSites()),
+		_, handler := api.NewBraidHandler(s, connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}, s.atTwoSites(), s.fenceLateCopies()),
 			connect.WithCompression("gzip", nil, nil)) // parts are compressed already
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))
 	}

@@ -172,6 +172,7 @@ func (p Picture) checkLedger(tell tell) string {
 }
 
 func (p Picture) checkCopies(tell tell) string {
+	p.Stranded.tell(tell)
 	if p.Thin.Exposed() {
 		state, next := p.Thin.Describe(p.Now)
 		tell(Warning, next+"; `braid status JOB` tells of one output", "%s short of copies: %s; the newest: %s",

@@ -56,6 +56,7 @@ type Surveyor struct {
 	Config
 	history  memo[history]
 	seats    memo[[]voter.Standing]
+	stranded memo[Stranded]
 	thin     memo[Thin]
 	usage    memo[keep.LedgerUsage]
 	reports  memos[piece.Site, report]
@@ -88,8 +89,9 @@ type Picture struct {
 	// Ledger is zero if no member has answered.
 	Ledger keep.LedgerUsage `json:"ledger"`
 	// Unread says why the list of jobs may be out of date.
-	Unread string `json:"unread"`
-	Thin   Thin   `json:"thin"`
+	Unread   string   `json:"unread"`
+	Thin     Thin     `json:"thin"`
+	Stranded Stranded `json:"-"`
 }
 
 // Thin is the outputs that dark or removed sites leave with one live site or none.
@@ -197,6 +199,9 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 	}
 	if dark := p.dark(); len(dark) > 0 || slices.ContainsFunc(s.Mesh.Decrees(), removed) {
 		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ Thin) (Thin, error) { return s.findThin(ctx, dark) })
+	}
+	if slices.ContainsFunc(s.Mesh.Decrees(), removed) {
+		p.Stranded, _ = s.stranded.get(ctx, oldest.checkup, s.findStranded) // Unread tells of a failure
 	}
 	p.Now, p.Mismatched = time.Now(), s.Mesh.Mismatched()
 	for _, site := range p.Sites {

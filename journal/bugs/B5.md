@@ -1,7 +1,7 @@
 # B5: A late copy of a request brings back a revoked user, a corrected retention policy or a dropped seal
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,19 @@ In the same way a mistyped `retain --days 9` came back after it was corrected to
 It is unlikely: the request must arrive before the news that its client has gone. With a node that was merely paused it did not happen in 6 tries.
 The causes are `Gate.Set` (internal/auth, a plain put), `Ledger.Retain` and `Ledger.seal`. Have each such request carry the revision that its client read first, as drops do, or an id that the ledger remembers.
 Reproduced 2 of 2 times with go/internal/node/bug_B5_test.go, which delays the bytes.
+
+## The fix
+
+The client gives all tries at a call one random id. Before the service answers a change that is not aimed at a version, it records that id in the ledger, and every
+write for such a request is guarded by the record's absence (`ledger/call.go`, `service/late_copies.go`). That covers users, caps, names, policies, `declare`, `retain`,
+`seal`, `forgo`, `revert`, `attach`, `detach` and `lost`, whether the answer was yes or no. The newest 4,096 ids are kept. For `drain`, see [I6](I6.md).
+
+A command that gave up without any answer has said that its change may or may not be made, and that stays so until its copy arrives or its connection dies.
+
+## What it cost
+
+One more write to the ledger for each such command, a header, and a key prefix.
+
+## The test
+
+`TestALateCopyOfARequestUndoesNoLaterOne`, which was the reproduction, and `TestAnAnsweredCallChangesNothingMore`. Both failed without the fix.

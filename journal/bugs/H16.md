@@ -1,7 +1,7 @@
 # H16: A second restore is silently thrown away if the first was made by a clock that is ahead
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ That command says "restored". But when the other nodes start, the restored node 
 Cause: a ledger's era is the minute of its restore, by the local clock, raised only above the node's own seat file (ledger/voter/backup.go:105). The higher era wins.
 Fix: remember the highest era beside the certificates on every node; and let a restored member that meets a higher era stop and say so, not delete itself.
 Evidence: reproduced with H16_second_restore_is_ignored.py.
+
+## The fix
+
+Every node remembers the highest era that it has met, beside its certificates, and a restore goes above that. A node may have been down and missed one. If a restored node meets
+a higher era that was made without knowledge of its own, it stops, keeps its copy, and says how to choose (`voter/era.go`).
+
+## What it cost
+
+A file `ledger-era` beside the certificates, and two more fields in the list of members.
+
+## The test
+
+`TestTheLatestRestoreCountsWhateverTheClocksSay`, which failed without the fix.

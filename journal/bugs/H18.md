@@ -1,7 +1,7 @@
 # H18: `get --unconfirmed` needs the majority after all, once the site's member has restarted
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ So it fails in the case that it is for, a power cut from which one site returns.
 Cause: `tenure.check` (ledger/voter/tenure.go) starts no etcd until most voters have vouched for the disk, and `serveClients` (child.go) waits for a write.
 Fix: while a member is `Checking`, serve unconfirmed reads from its database, opened read-only; or state the limit.
 Evidence: reproduced 2 of 2 times with H18_unconfirmed_get_after_a_restart.py.
+
+## The fix
+
+A member that has waited 5 s for most voters to vouch for its disk runs etcd without any route to the others, and serves only reads that may be behind
+(`voter/alone.go`). It cannot vote or commit. Nodes use it only if no member serves. When enough voters are back, it starts again as usual.
+
+## What it cost
+
+Such a member starts etcd twice, which delays its return by the time of one start.
+
+## The test
+
+`TestAMemberThatRestartsAloneServesOnlyLocalReads`, which failed without the fix.

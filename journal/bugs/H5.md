@@ -1,7 +1,7 @@
 # H5: A signer whose clock is months ahead for a moment can never start again
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,16 @@ Cause: `keepRenewed` and `signRenewal` (membership/renew.go:30, 67) use one cloc
 A cluster that was switched off until all its certificates expired has no way back for the same reason.
 Fix: give a renewed certificate the old one's `NotBefore` (and count the renewal time back from `NotAfter`); or let a signer issue its own afresh when it finds it invalid at start.
 Evidence: reproduced with H5_clock_ahead_locks_the_signer_out.py.
+
+## The fix
+
+A renewed certificate is valid from when the old one was, and the time to renew is counted back from its end. So a clock that is ahead only makes it last longer.
+A cluster that was switched off until its certificates had expired is another matter, and is unchanged.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestARenewalByAClockThatIsAheadIsValidAtOnce`, which failed without the fix.

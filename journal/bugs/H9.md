@@ -1,7 +1,7 @@
 # H9: After a restore from before a site was retired, every job on its tables runs for ever
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,16 @@ The only way on is `remove d --force`, which drops the rows. If d was only drain
 Cause: nothing reconciles the mesh's decrees with a restored ledger, and job/permit.go:79 waits for a removed site as for a dark one.
 Fix: fail a job whose input is at a removed site, with the reason and the remedy; let the doctor name such loads; and have `drain` and `remove` advise a new backup.
 Evidence: reproduced with H9_restore_after_a_retirement.py.
+
+## The fix
+
+A job that is held up for 10 s while its input has rows at a removed site fails, and says so. `braid doctor` names such tables, with the remedy. The help of `restore` and
+docs/ledger.md say to make a new backup after a site has left. The rows at the heir are not found again: the restored ledger has no record of them.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAJobFailsIfItsInputIsAtASiteThatHasBeenRemoved`, which failed without the fix, and `TestTheDoctorNamesRowsAtARemovedSite`.

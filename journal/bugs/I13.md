@@ -1,7 +1,7 @@
 # I13: A job that waits for a second site does not use one that joins
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ New jobs now finish, but the old one still says "no second site can be reached".
 Cause: a driver fixes its sites when it begins (internal/job/job.go:123), and `connect` (internal/driver/line.go:31) starts drivers over only when a lone site is joined or a site leaves. By reading, a site whose drain is undone is missed too.
 Fix: start a stalled job over whenever the set of sites in service grows.
 Evidence: reproduced 1 of 1 times with I13_running_job_ignores_a_new_site.py.
+
+## The fix
+
+Drivers start over, from the pieces that exist, whenever a site comes into service: when it joins, and when its drain is undone.
+
+## What it cost
+
+Running jobs are planned again at such a moment.
+
+## The test
+
+The reproduction, which failed without the fix. It needs a site that joins a running cluster, which the lab cannot do.

@@ -6,3 +6,5 @@
   the fault in [B10](../bugs/B10.md). They now ask with `--unconfirmed`, and demand the same output from the same survivor.
 - `H8_two_sites_lose_one.py` broke in its set-up on a busy machine, where fewer than the 30 jobs that it wants finished in 12 s. It now lets the same load run on until
   they have, and then cuts the link as before. Its verdict and its control are unchanged.
+- `K1`, `K2` and `K3` broke in their set-up when another reproduction started a lab beside them, since its copy of the mounts kept their dead file system alive.
+  They now mount in a namespace of their own. Nothing else in them has changed.

@@ -80,8 +80,8 @@ func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 // Restore makes a stopped node the one voter of a ledger with a backup's records,
 // or, if that is nil, with those of its own copy. Other nodes give up their seats
 // when they hear of it, and are given new ones. A backup that is not whole
-// changes nothing.
-func Restore(dir string, self piece.Node, backup io.Reader) error {
+// changes nothing. The folders are those of its Config.
+func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	work, err := os.MkdirTemp(filepath.Dir(dir), "restore-")
 	if err != nil {
 		return err
@@ -102,7 +102,8 @@ func Restore(dir string, self piece.Node, backup io.Reader) error {
 		return fmt.Errorf("restore the ledger: %w", err)
 	}
 	_, last, _ := readSeat(dir, self) // there may be none
-	roll := Roll{Era: max(uint64(time.Now().Unix()/60), last.Era+1), Members: []Member{member}}
+	after := max(last.Era, readEra(memoDir))
+	roll := Roll{Origin: Origin{max(uint64(time.Now().Unix()/60), after+1), after, self}, Members: []Member{member}}
 	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, roll)); err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ type childOrders struct {
 	Self      Member
 	Roll      Roll
 	Heartbeat time.Duration
+	Alone     bool // see alone.go
 }
 
 // RunChildIfAsked must come first in main and in TestMain. In a process that a
@@ -74,7 +75,7 @@ func runChild(text string) error {
 	if err := json.Unmarshal([]byte(text), &orders); err != nil {
 		return err
 	}
-	control := &Control{era: orders.Roll.Era, started: make(chan struct{})}
+	control := &Control{origin: orders.Roll.Origin, started: make(chan struct{})}
 	calls := rpc.NewServer()
 	if err := calls.Register(control); err != nil {
 		return err
@@ -98,8 +99,10 @@ func runChild(text string) error {
 	close(control.started)
 	failed := make(chan error, 2)
 	go func() { failed <- keepScrubbing(etcd.Server) }()
-	go keepMaintaining(etcd.Server)
-	go func() { failed <- serveClients(etcd.Server) }()
+	if !orders.Alone {
+		go keepMaintaining(etcd.Server)
+	}
+	go func() { failed <- serveClients(etcd.Server, orders.Alone) }()
 	select {
 	case err = <-failed:
 	case err = <-etcd.Err():
@@ -130,6 +133,9 @@ func (o childOrders) config() *embed.Config {
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir = o.Self.name(), o.Dir
 	cfg.ListenPeerUrls = []url.URL{{Scheme: "unix", Host: peerSocket}}
+	if o.Alone {
+		cfg.ListenPeerUrls[0].Host = aloneSocket
+	}
 	cfg.AdvertisePeerUrls = []url.URL{{Scheme: "unix", Host: o.Self.Seat.socket()}}
 	cfg.ListenClientUrls = []url.URL{}
 	cfg.AdvertiseClientUrls = []url.URL{{Scheme: "unix", Host: clientSocket}}
@@ -158,13 +164,22 @@ func (o childOrders) config() *embed.Config {
 
 // serveClients waits until the member has applied a write of its own, and so has
 // caught up. It leaves out etcd's interceptors, which let learners only read.
-func serveClients(s *etcdserver.EtcdServer) error {
-	<-s.ReadyNotify()
+// A member that is alone can write nothing, and waits only until it has applied its log.
+func serveClients(s *etcdserver.EtcdServer, alone bool) error {
+	intercept := endWithLeader(s)
+	if alone {
+		intercept = onlyLocalReads
+		for applied := false; !applied; applied = s.AppliedIndex() >= s.CommittedIndex() {
+			time.Sleep(hurry) // first, since it learns what is committed as it reads the log
+		}
+	} else {
+		<-s.ReadyNotify()
+	}
 	listener, err := net.Listen("unix", clientSocket)
 	if err != nil {
 		return err
 	}
-	server := grpc.NewServer(grpc.MaxRecvMsgSize(2*maxRequest), grpc.UnaryInterceptor(endWithLeader(s)))
+	server := grpc.NewServer(grpc.MaxRecvMsgSize(2*maxRequest), grpc.UnaryInterceptor(intercept))
 	pb.RegisterKVServer(server, v3rpc.NewKVServer(s))
 	pb.RegisterWatchServer(server, v3rpc.NewWatchServer(s))
 	pb.RegisterMaintenanceServer(server, v3rpc.NewMaintenanceServer(s, nil))
@@ -193,7 +208,7 @@ func endWithLeader(s *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
 type Control struct {
 	server  *etcdserver.EtcdServer
 	started chan struct{}
-	era     uint64
+	origin  Origin
 }
 
 // A Report is what a child knows.
@@ -226,7 +241,7 @@ func (c *Control) Report(_ struct{}, r *Report) error {
 		member.Learner = m.IsLearner
 		members = append(members, member)
 	}
-	r.Roll = newRoll(c.era, index, members)
+	r.Roll = newRoll(c.origin, index, members)
 	return nil
 }
 
@@ -247,7 +262,10 @@ func (c *Control) Reach(revision int64, r *Report) error {
 	for began := time.Now(); c.server.KV().Rev() < revision && time.Since(began) < reportEvery; {
 		time.Sleep(reachPoll)
 	}
-	return c.Report(struct{}{}, r)
+	err := c.Report(struct{}{}, r)
+	// Its log has the write, but may not say yet that it is committed, and `restore --own-copy` reads only the database.
+	c.server.Backend().ForceCommit()
+	return err
 }
 
 // differs leaves out the revision and the roll's index, which every write raises.

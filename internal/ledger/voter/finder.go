@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -147,6 +148,7 @@ func (f *finder) circleOf(node piece.Node) int {
 func (f *finder) look(abroad bool) (node piece.Node, well bool) {
 	roll, _ := f.known()
 	lead, _ := f.mesh.Lead(f.mesh.Self().Site())
+	var alone piece.Node
 	var circles [circleCount][]piece.Node
 	for _, n := range append(roll.nodes(), f.informants()...) {
 		if i := f.circleOf(n); i < restAbroad || lead == f.mesh.Self() {
@@ -175,9 +177,12 @@ func (f *finder) look(abroad bool) (node piece.Node, well bool) {
 			if answers[n].Phase == Serving && node == "" {
 				node = n
 			}
+			if answers[n].Alone && alone == "" {
+				alone = n
+			}
 		}
 	}
-	return node, false
+	return cmp.Or(node, alone), false
 }
 
 // informants are nodes that are likely to know the roll.

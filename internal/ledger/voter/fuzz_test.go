@@ -31,7 +31,7 @@ func FuzzBackup(f *testing.F) {
 	f.Add([]byte(backupHeader))
 	f.Fuzz(func(t *testing.T, damaged []byte) {
 		dir := filepath.Join(t.TempDir(), "ledger")
-		err := Restore(dir, "a/0", bytes.NewReader(damaged))
+		err := Restore(dir, "", "a/0", bytes.NewReader(damaged))
 		seat, _, _ := readSeat(dir, "a/0")
 		if left, _ := os.ReadDir(filepath.Dir(dir)); err == nil && seat == 0 || err != nil && len(left) > 0 {
 			t.Errorf("after %v, the node has seat %v and the files %v", err, seat, left)

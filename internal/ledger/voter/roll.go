@@ -41,17 +41,25 @@ func parseName(name string) (Member, error) {
 	return Member{Seat: Seat(n), Node: piece.Node(node)}, nil
 }
 
+// An Origin tells apart the ledgers that restores have made. It is zero for a cluster's first.
+type Origin struct {
+	// Era is the minute of the restore, or more if that is needed to be above After.
+	Era uint64 `cbor:",omitempty"`
+	// After is the highest era that the restored node knew of.
+	After      uint64     `cbor:",omitempty"`
+	RestoredAt piece.Node `cbor:",omitempty"`
+}
+
 // A Roll lists the members, in order of seat, as of an index in the log.
 type Roll struct {
-	// Era is 0 until the ledger is restored, and then the minute of that.
-	Era     uint64 `cbor:",omitempty"`
+	Origin
 	Index   uint64
 	Members []Member
 }
 
-func newRoll(era, index uint64, members []Member) Roll {
+func newRoll(origin Origin, index uint64, members []Member) Roll {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Seat, b.Seat) })
-	return Roll{era, index, members}
+	return Roll{origin, index, members}
 }
 
 // edition rises with each newer roll. It is 0 for none.
@@ -76,7 +84,7 @@ func foundingRoll(founders []piece.Node) Roll {
 		id := piece.Name(node)
 		members = append(members, Member{Seat: Seat(binary.BigEndian.Uint64(id[:])), Node: node})
 	}
-	return newRoll(0, 0, members)
+	return newRoll(Origin{}, 0, members)
 }
 
 const maxVoters = 7

@@ -69,7 +69,7 @@ func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
 	return nil
 }
 
-// reach says whether this node's member has applied a revision, which it does only once that is in its log on disk.
+// reach says whether this node's member has a revision in its database, on disk.
 func (v *Voter) reach(ctx context.Context, m *milestone) (*bool, error) {
 	var child *process
 	if _, t := v.known(); t != nil {

@@ -55,6 +55,7 @@ type tenure struct {
 	marks  marks // its own is the one on disk
 	led    time.Time
 	leader bool
+	alone  bool     // see readAlone
 	child  *process // nil while none runs
 	// marking is when the write of its mark began, while one is under way.
 	marking time.Time
@@ -101,7 +102,7 @@ func (t *tenure) hear(g greeting, roll Roll) answer {
 	if g.Seat != t.seat && slices.Contains(roll.voters(), Member{Seat: g.Seat, Node: g.from}) {
 		t.marks[g.Seat] = max(t.marks[g.Seat], g.Mark)
 	}
-	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat]}
+	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat], Alone: t.alone}
 	if t.phase == Learning {
 		a.Copied = t.copied.Load()
 	}
@@ -158,6 +159,9 @@ func (t *tenure) check(ctx context.Context) error {
 			return fmt.Errorf("%w: it has mark %d, and %s has %d", errOld, mark, memo, last)
 		}
 	}
+	if mark > 0 { // or else it has never run, and has nothing to read
+		defer t.readAlone(ctx)()
+	}
 	for ; ctx.Err() == nil; sleep(ctx, 2*hurry) {
 		roll, answers := t.round(ctx)
 		if clear, err := judge(t.seat, mark, roll, answers); clear || err != nil {
@@ -203,6 +207,10 @@ func (t *tenure) round(ctx context.Context) (Roll, map[Seat]answer) {
 	return roll, answers
 }
 
+func (t *tenure) orders(roll Roll) childOrders {
+	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), Self: Member{Seat: t.seat, Node: t.mesh.Self()}, Roll: roll, Heartbeat: t.config.Heartbeat}
+}
+
 // run runs etcd until something goes wrong.
 func (t *tenure) run(ctx context.Context) error {
 	sockets := filepath.Join(t.config.Dir, socketDir)
@@ -215,8 +223,7 @@ func (t *tenure) run(ctx context.Context) error {
 	if err := proxy.route(roll); err != nil {
 		return err
 	}
-	self := Member{Seat: t.seat, Node: t.mesh.Self()}
-	child, err := startProcess(childOrders{filepath.Join(t.config.Dir, etcdDir), self, roll, t.config.Heartbeat}, sockets, t.log)
+	child, err := startProcess(t.orders(roll), sockets, t.log)
 	if err != nil {
 		return err
 	}

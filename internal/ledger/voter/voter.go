@@ -58,6 +58,7 @@ type Voter struct {
 	tasks  sync.WaitGroup
 	// learned tells the tenure of a newer roll.
 	learned chan struct{}
+	failed  chan error
 
 	seating sync.Mutex // held while one tenure gives way to the next
 
@@ -85,10 +86,11 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		config.Log.Warn("ledger: giving up this node's seat", "err", err)
 	}
-	v := &Voter{config: config, mesh: m, roll: roll, learned: make(chan struct{}, 1)}
+	v := &Voter{config: config, mesh: m, roll: roll, learned: make(chan struct{}, 1), failed: make(chan error, 1)}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
 	m.AddSitesOf(roll.nodes())
+	v.rememberEra(roll.Era)
 	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
 	if seat != 0 {
 		v.sit(seat, false)
@@ -129,6 +131,9 @@ func (v *Voter) known() (Roll, *tenure) {
 }
 
 func (v *Voter) learn(roll Roll) {
+	if v.checkRival(roll.Origin) != nil {
+		return
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if roll.edition() > v.roll.edition() {
@@ -175,6 +180,8 @@ type answer struct {
 	Roll  *Roll  `cbor:",omitempty"` // if newer than the caller's
 	// Copied is the most bytes of any one snapshot that it has received, while it catches up.
 	Copied int64 `cbor:",omitempty"`
+	// Alone says that it is still Checking, but serves reads that may be behind.
+	Alone bool `cbor:",omitempty"`
 	// Uses is the member that a lead has chosen, for the nodes of its site.
 	Uses piece.Node `cbor:",omitempty"`
 }
@@ -292,6 +299,9 @@ type invitation struct {
 func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 	v.seating.Lock()
 	defer v.seating.Unlock()
+	if err := v.checkRival(in.Roll.Origin); err != nil {
+		return nil, err
+	}
 	roll, old := v.known()
 	if v.ctx.Err() != nil || !in.Roll.has(in.Seat) || roll.edition() > in.Roll.edition() && !roll.has(in.Seat) {
 		return nil, fmt.Errorf("the invitation to seat %v is out of date", in.Seat)

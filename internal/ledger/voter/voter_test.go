@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -215,10 +217,10 @@ func TestABackupOutlivesTheQuorum(t *testing.T) {
 	c.kill(nodes...)
 	c.check(errors.Join(os.RemoveAll(c.data("a/0")), os.RemoveAll(c.data("b/0"))))
 
-	if Restore(c.data("c/0"), "c/0", bytes.NewReader(backup.Bytes()[:backup.Len()-9])) == nil {
+	if Restore(c.data("c/0"), "", "c/0", bytes.NewReader(backup.Bytes()[:backup.Len()-9])) == nil {
 		t.Fatal("a backup that was cut short was restored")
 	}
-	c.check(Restore(c.data("a/0"), "a/0", &backup))
+	c.check(Restore(c.data("a/0"), "", "a/0", &backup))
 	c.start(nodes...)
 	c.settle("a/0", 3)
 	c.kill("a/0")
@@ -260,7 +262,7 @@ func TestTheLastCopyCanGoOnAlone(t *testing.T) {
 	c.write("b/0", "note")
 	c.awaitDatabase("a/0")
 	c.kill("a/0", "b/0", "c/0")
-	c.check(Restore(c.data("a/0"), "a/0", nil))
+	c.check(Restore(c.data("a/0"), "", "a/0", nil))
 	c.start("a/0")
 	c.read("a/0", "note")
 }
@@ -287,4 +289,67 @@ func TestThreeSitesOutliveTwoDisks(t *testing.T) {
 	c.settle("c/0", 5)
 	c.kill("a/0", "a/1")
 	c.read("b/0", "before")
+}
+
+func TestAMemberThatRestartsAloneServesOnlyLocalReads(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.write("a/0", "before")
+	_, held := c.voters["a/0"].known()
+	c.awaitDatabase("a/0")
+	c.until("the member has a mark", func() bool { return held.mark() > 0 })
+	c.kill("a/0", "b/0", "c/0")
+	c.start("a/0")
+	_, err := ledger.NewShelf[string](c.voters["a/0"].Ledger().Local(), "note").Get(c.ctx, "before")
+	c.check(err)
+	brief, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if _, err := c.shelf("a/0").Get(brief, "before"); !errors.Is(err, ledger.ErrUnavailable) {
+		t.Fatalf("a read that must be current gave %v", err)
+	}
+	c.start("b/0")
+	c.write("a/0", "after")
+}
+
+// restoreAhead restores a node's own copy as a machine would whose clock is a day ahead.
+func (c *cluster) restoreAhead(node piece.Node) {
+	c.check(Restore(c.data(node), "", node, nil))
+	seat, roll, err := readSeat(c.data(node), node)
+	roll.Era += 24 * 60
+	c.check(errors.Join(err, writeSeat(c.data(node), seat, roll)))
+}
+
+func TestTheLatestRestoreCountsWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a/0", "b/0")
+	c.memo = true
+	c.start("a/0")
+	c.write("a/0", "saved")
+	var backup bytes.Buffer
+	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
+	c.kill("a/0")
+	c.restoreAhead("a/0")
+	c.start("a/0")
+	c.write("a/0", "only in the first")
+
+	// Node b/0 has been down all along, so its restore cannot know of the first.
+	memo := filepath.Dir(c.data("b/0"))
+	c.check(os.MkdirAll(memo, 0o700))
+	c.check(Restore(c.data("b/0"), memo, "b/0", bytes.NewReader(backup.Bytes())))
+	c.start("b/0")
+	if err := c.voters["b/0"].Watch(c.ctx); err == nil {
+		t.Fatal("the restored node did not stop for the operator")
+	}
+
+	c.kill("a/0", "b/0")
+	c.check(os.RemoveAll(c.data("b/0")))
+	c.check(Restore(c.data("b/0"), memo, "b/0", &backup))
+	c.start("b/0", "a/0")
+	c.until("the first restore has given way", func() bool {
+		roll, _ := c.voters["a/0"].known()
+		return roll.RestoredAt == "b/0"
+	})
+	if _, err := c.shelf("b/0").Get(c.ctx, "only in the first"); !errors.Is(err, ledger.ErrNotFound) {
+		t.Fatalf("the second restore was thrown away: %v", err)
+	}
 }

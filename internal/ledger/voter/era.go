@@ -1,0 +1,69 @@
+package voter
+
+// This file makes the latest restore the one that counts.
+//
+// Of two ledgers the one with the higher era wins, and the other's members delete their copies. A clock cannot be
+// trusted to order restores, so every node remembers the highest era that it has met, and a restore goes above that.
+// A node may have missed one. If it then meets a higher era that was made without knowledge of its own restore,
+// only the operator can say which is wanted.
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+// eraFile lies beside MemoFile, so that it outlives the node's data.
+const eraFile = "ledger-era"
+
+// readEra gives 0 for a file that is absent or damaged.
+func readEra(memoDir string) uint64 {
+	if memoDir == "" {
+		return 0
+	}
+	text, _ := os.ReadFile(filepath.Join(memoDir, eraFile))
+	era, err := strconv.ParseUint(string(text), 10, 28) // see Roll.edition
+	if err != nil {
+		return 0
+	}
+	return era
+}
+
+func (v *Voter) rememberEra(era uint64) {
+	if dir := v.config.MemoDir; dir != "" && era > readEra(dir) {
+		if err := replace(filepath.Join(dir, eraFile), strconv.AppendUint(nil, era, 10)); err != nil {
+			v.config.Log.Warn("ledger: cannot remember that the ledger was restored", "err", err)
+		}
+	}
+}
+
+// checkRival refuses a ledger that would replace one which was restored at this node, and which it did not know of.
+func (v *Voter) checkRival(other Origin) error {
+	own, _ := v.known()
+	if other.Era <= own.Era {
+		return nil
+	}
+	v.rememberEra(other.Era)
+	if own.RestoredAt != v.mesh.Self() || other.After >= own.Era {
+		return nil
+	}
+	err := fmt.Errorf("the ledger was restored both here and at %s, and other nodes follow that one; this node's copy is untouched. "+
+		"To use this node's, stop every node and restore here again; to use the other, delete %s", other.RestoredAt, v.config.Dir)
+	select {
+	case v.failed <- err:
+	default:
+	}
+	return err
+}
+
+// Watch returns when the context ends, or with an error if the node must stop for an operator to decide.
+func (v *Voter) Watch(ctx context.Context) error {
+	select {
+	case err := <-v.failed:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
