@@ -176,3 +176,12 @@ func TestKeysReadBackAsDuckDBWroteThem(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDoctorNamesRowsAtARemovedSite(t *testing.T) {
+	p := Picture{Stranded: Stranded{"d": {"scans"}}}
+	if !slices.ContainsFunc(p.Findings(), func(f Finding) bool {
+		return f.Level == Failure && strings.Contains(f.Text, "scans") && strings.Contains(f.Advice, "braid remove d --force")
+	}) {
+		t.Errorf("it finds only %v", p.Findings())
+	}
+}

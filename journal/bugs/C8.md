@@ -20,7 +20,8 @@ failure as a member that did not answer. The scrub walks the database's own entr
 rotted, a deletion whose key has rotted, and an entry whose revision is not that of its place (`voter/scrub.go`). As a second fence, the write that buries an
 open load guards that load's record, so the sound members refuse it.
 
-No member compares its database with another's. So a whole page that is lost without a trace is met only by the second fence.
+Entries that vanish without a trace, as with a lost page, are found in two ways. Since the last compaction no revision may be missing. And each scrub leaves a digest of all records, which
+the next must find again at that revision. It cannot if the ledger was compacted past that revision in between; no member compares its database with another's.
 
 ## What it cost
 
@@ -28,4 +29,4 @@ Four bytes for each record, and a new disk format.
 
 ## The test
 
-`TestARottenKeyCostsTheSeat`, `TestARecordUnderAnotherKeyIsNotRead` and `TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted`. Each failed without the fix.
+`TestARottenKeyCostsTheSeat`, `TestAScrubFindsAnEntryThatHasVanished`, `TestARecordUnderAnotherKeyIsNotRead` and `TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted`. Each failed without the fix.

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -92,13 +93,14 @@ func runChild(text string) error {
 	if err != nil {
 		return err
 	}
-	if err := scrub(etcd.Server); err != nil {
+	digestPath := filepath.Join(filepath.Dir(orders.Dir), digestFile)
+	if err := scrub(etcd.Server, digestPath); err != nil {
 		return err
 	}
 	control.server = etcd.Server
 	close(control.started)
 	failed := make(chan error, 2)
-	go func() { failed <- keepScrubbing(etcd.Server) }()
+	go func() { failed <- keepScrubbing(etcd.Server, digestPath) }()
 	if !orders.Alone {
 		go keepMaintaining(etcd.Server)
 	}

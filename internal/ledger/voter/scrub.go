@@ -1,9 +1,10 @@
 package voter
 
 import (
-	"bytes"
-	"errors"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -28,70 +29,131 @@ const (
 //
 // It reads the database itself, where each entry is one revision of one key, or a deletion. Etcd
 // builds its index from those entries, so going by the index would miss what has dropped out of it.
-func scrub(s *etcdserver.EtcdServer) error {
+// The last scrub's digest is kept in a file, to find entries that have vanished without a trace, as with a lost page.
+func scrub(s *etcdserver.EtcdServer, digestPath string) error {
 	// A read with a limit takes what is still buffered first, so it must end before that.
-	end := mvcc.RevToBytes(mvcc.Revision{Main: s.KV().Rev() + 1}, mvcc.NewRevBytes())
+	latest := s.KV().Rev()
+	end := mvcc.RevToBytes(mvcc.Revision{Main: latest + 1}, mvcc.NewRevBytes())
 	s.Backend().ForceCommit()
 	read := s.Backend().ConcurrentReadTx()
 	read.RLock()
 	defer read.RUnlock()
-	walk := entryWalk{keys: map[string]bool{}}
-	walk.compacted, _ = mvcc.UnsafeReadScheduledCompact(read)
-	for from := []byte{0}; ; {
+	compacted, _ := mvcc.UnsafeReadScheduledCompact(read)
+	if compacted > latest { // it has just been given a snapshot, which the next scrub checks
+		return nil
+	}
+	walk := newEntryWalk(compacted, readDigest(digestPath))
+	for from, more := []byte{0}, true; more; {
 		places, entries := read.UnsafeRange(schema.Key, from, end, scrubBatch)
 		for i, place := range places {
 			if err := walk.check(place, entries[i]); err != nil {
 				return fmt.Errorf("the ledger's database is corrupt on this disk, at entry %x: %w", place, err)
 			}
 		}
-		if len(places) < scrubBatch {
-			return nil
+		if more = len(places) == scrubBatch; more {
+			from = append(slices.Clone(places[scrubBatch-1]), 0)
 		}
-		from = append(slices.Clone(walk.last), 0)
 	}
+	now, err := walk.end()
+	if err != nil {
+		return fmt.Errorf("the ledger's database is corrupt on this disk: %w", err)
+	}
+	if now != walk.earlier {
+		_ = replace(digestPath, now.encode()) // if the disk is full, the earlier one still holds
+	}
+	return nil
+}
+
+// A digest sums up the records that existed at a revision. Compaction up to that revision does not change it.
+type digest struct {
+	revision int64
+	sum      uint64
+}
+
+func (d digest) encode() []byte {
+	return []byte(ledger.Stored(digestFile, fmt.Appendf(nil, "%d %d ", d.revision, d.sum)))
+}
+
+// readDigest gives zero, which any database matches, for a file that is absent or damaged.
+func readDigest(path string) (d digest) {
+	text, _ := os.ReadFile(path)
+	if _, err := fmt.Sscanf(string(text), "%d %d ", &d.revision, &d.sum); err != nil || !ledger.Intact([]byte(digestFile), text) {
+		return digest{}
+	}
+	return d
 }
 
 // An entryWalk checks a database's entries, oldest first.
 type entryWalk struct {
-	// Entries up to the revision compacted may have been cleared away.
+	// Entries up to the revision compacted may have been cleared away. After it, none may be missing.
 	compacted int64
-	last      []byte
-	keys      map[string]bool
+	earlier   digest
+	last      mvcc.Revision
+	// live has a hash of each record that exists as of the last entry, and 0 for one that was deleted. The sum is of those.
+	live map[string]uint64
+	sum  uint64
+}
+
+func newEntryWalk(compacted int64, earlier digest) *entryWalk {
+	// Etcd's first write has the revision 2.
+	return &entryWalk{compacted: compacted, earlier: earlier, last: mvcc.Revision{Main: 1}, live: map[string]uint64{}}
 }
 
 func (w *entryWalk) check(place, entry []byte) error {
-	if bytes.Compare(place, w.last) <= 0 {
-		return errors.New("it is out of order")
+	at := mvcc.BytesToRev(place)
+	sameWrite, nextWrite := mvcc.Revision{Main: w.last.Main, Sub: w.last.Sub + 1}, mvcc.Revision{Main: max(w.last.Main, w.compacted) + 1}
+	if !at.GreaterThan(w.last) || at.Main > w.compacted && at != sameWrite && at != nextWrite {
+		return fmt.Errorf("it cannot follow revision %d", w.last.Main)
 	}
-	w.last = place
-	revision := mvcc.BytesToRev(place).Main
-	if len(entry) == 0 && revision <= w.compacted { // a restore leaves this to raise the revision
+	if err := w.compare(at.Main - 1); err != nil {
+		return err
+	}
+	if w.last = at; len(entry) == 0 && at.Main > revisionJump && at.Main <= w.compacted { // a restore leaves this to raise the revision
 		return nil
 	}
 	var kv mvccpb.KeyValue
 	if err := proto.Unmarshal(entry, &kv); err != nil {
 		return err
 	}
+	key := string(kv.Key)
+	old, existed := w.live[key]
+	w.sum -= old
 	switch {
 	case mvcc.IsTombstone(place):
 		// A deletion has no checksum. If its key has rotted, the record that it deleted is back.
-		if revision > w.compacted && !w.keys[string(kv.Key)] {
-			return fmt.Errorf("it deletes %q, which was never written", kv.Key)
+		if w.live[key] = 0; at.Main > w.compacted && !existed {
+			return fmt.Errorf("it deletes %q, which was never written", key)
 		}
 	case !ledger.Intact(kv.Key, kv.Value):
-		return fmt.Errorf("the record %q fails its checksum", kv.Key)
-	case kv.ModRevision != revision || kv.CreateRevision > revision:
-		return fmt.Errorf("the record %q has the wrong revisions", kv.Key)
+		return fmt.Errorf("the record %q fails its checksum", key)
+	case kv.ModRevision != at.Main || kv.CreateRevision > at.Main:
+		return fmt.Errorf("the record %q has the wrong revisions", key)
+	default:
+		hash := sha256.Sum256(entry)
+		w.live[key] = binary.BigEndian.Uint64(hash[:])
+		w.sum += w.live[key]
 	}
-	w.keys[string(kv.Key)] = true
 	return nil
 }
 
-func keepScrubbing(s *etcdserver.EtcdServer) error {
+// compare checks the earlier digest, if that is of a revision from the last entry's up to one that has no later entry.
+func (w *entryWalk) compare(upTo int64) error {
+	if r := w.earlier.revision; r >= max(w.compacted, w.last.Main) && r <= upTo && w.sum != w.earlier.sum {
+		return fmt.Errorf("the records of revision %d are not what they were", r)
+	}
+	return nil
+}
+
+func (w *entryWalk) end() (digest, error) {
+	now := digest{max(w.last.Main, w.compacted), w.sum}
+	return now, w.compare(now.revision)
+}
+
+func keepScrubbing(s *etcdserver.EtcdServer, digestPath string) error {
 	for rest := scrubEvery; ; {
 		time.Sleep(rest)
 		began := time.Now()
-		if err := scrub(s); err != nil {
+		if err := scrub(s, digestPath); err != nil {
 			return err
 		}
 		rest = min(max(scrubEvery, scrubShare*time.Since(began)), time.Hour)
