@@ -23,6 +23,9 @@ open load guards that load's record, so the sound members refuse it.
 Entries that vanish without a trace, as with a lost page, are found in two ways. Since the last compaction no revision may be missing. And each scrub leaves a digest of all records, which
 the next must find again at that revision. It cannot if the ledger was compacted past that revision in between; no member compares its database with another's.
 
+The first version of that walk ended sound members: etcd may repeat entries from a copy of its write buffer, and the walk took them to be out of order.
+`TestAScrubPassesEverySoundDatabase` plays random writes, reads and compactions, and showed it.
+
 ## What it cost
 
 Four bytes for each record, and a new disk format.

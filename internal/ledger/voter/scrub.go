@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,7 +20,6 @@ const (
 	scrubEvery = time.Minute
 	// scrubShare spaces out the scrubs of a large ledger, to take one part in so many of a core.
 	scrubShare = 1000
-	scrubBatch = 256
 )
 
 // scrub checks every record of this member. A member that fails it ends, fails it
@@ -31,7 +29,6 @@ const (
 // builds its index from those entries, so going by the index would miss what has dropped out of it.
 // The last scrub's digest is kept in a file, to find entries that have vanished without a trace, as with a lost page.
 func scrub(s *etcdserver.EtcdServer, digestPath string) error {
-	// A read with a limit takes what is still buffered first, so it must end before that.
 	latest := s.KV().Rev()
 	end := mvcc.RevToBytes(mvcc.Revision{Main: latest + 1}, mvcc.NewRevBytes())
 	s.Backend().ForceCommit()
@@ -43,15 +40,11 @@ func scrub(s *etcdserver.EtcdServer, digestPath string) error {
 		return nil
 	}
 	walk := newEntryWalk(compacted, readDigest(digestPath))
-	for from, more := []byte{0}, true; more; {
-		places, entries := read.UnsafeRange(schema.Key, from, end, scrubBatch)
-		for i, place := range places {
-			if err := walk.check(place, entries[i]); err != nil {
-				return fmt.Errorf("the ledger's database is corrupt on this disk, at entry %x: %w", place, err)
-			}
-		}
-		if more = len(places) == scrubBatch; more {
-			from = append(slices.Clone(places[scrubBatch-1]), 0)
+	// Without a limit, since etcd would fill that from its write buffer first. The entries stay in the mapped file.
+	places, entries := read.UnsafeRange(schema.Key, []byte{0}, end, 0)
+	for i, place := range places {
+		if err := walk.check(place, entries[i]); err != nil {
+			return fmt.Errorf("the ledger's database is corrupt on this disk, at entry %x: %w", place, err)
 		}
 	}
 	now, err := walk.end()
@@ -101,8 +94,13 @@ func newEntryWalk(compacted int64, earlier digest) *entryWalk {
 
 func (w *entryWalk) check(place, entry []byte) error {
 	at := mvcc.BytesToRev(place)
+	if !at.GreaterThan(w.last) {
+		// Etcd may repeat its latest entries at the end, from a copy of its write buffer. If this
+		// is instead an entry whose place has rotted, it is missed where it should have been.
+		return nil
+	}
 	sameWrite, nextWrite := mvcc.Revision{Main: w.last.Main, Sub: w.last.Sub + 1}, mvcc.Revision{Main: max(w.last.Main, w.compacted) + 1}
-	if !at.GreaterThan(w.last) || at.Main > w.compacted && at != sameWrite && at != nextWrite {
+	if at.Main > w.compacted && at != sameWrite && at != nextWrite {
 		return fmt.Errorf("it cannot follow revision %d", w.last.Main)
 	}
 	if err := w.compare(at.Main - 1); err != nil {

@@ -74,7 +74,7 @@ func TestAScrubPassesEverySoundDatabase(t *testing.T) {
 		for range 20 {
 			key := fmt.Sprint(rapid.IntRange(0, 9).Draw(t, "key"))
 			deleteFrom := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte("8")}}}
-			switch rapid.IntRange(0, 5).Draw(t, "act") {
+			switch rapid.IntRange(0, 6).Draw(t, "act") {
 			case 0:
 				must(d.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteFrom, deleteFrom}}))
 			case 1:
@@ -83,6 +83,8 @@ func TestAScrubPassesEverySoundDatabase(t *testing.T) {
 				if err := d.scrub(); err != nil {
 					t.Fatal(err)
 				}
+			case 3: // which leaves etcd a copy of its write buffer
+				must(d.Range(ctx, &pb.RangeRequest{Key: []byte(key)}))
 			default:
 				d.put(key)
 			}
