@@ -70,7 +70,6 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer seat.Close()
 	book := seat.Ledger()
-
 	places, err := origin.Open(c.Attach)
 	if err != nil {
 		return err

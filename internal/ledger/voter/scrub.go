@@ -144,6 +144,9 @@ func (w *entryWalk) compare(upTo int64) error {
 
 func (w *entryWalk) end() (digest, error) {
 	now := digest{max(w.last.Main, w.compacted), w.sum}
+	if now.revision < w.earlier.revision {
+		return now, fmt.Errorf("it ends at revision %d, and had reached %d", now.revision, w.earlier.revision)
+	}
 	return now, w.compare(now.revision)
 }
 
