@@ -63,25 +63,47 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 		t.replaced = nil
 		return nil
 	}
-	if time.Since(t.released) >= min(tidyEvery, policy.InterruptedLoad/10) {
-		if err := t.Ledger.ExpireInterrupted(ctx, time.Now().Add(-policy.InterruptedLoad)); err != nil {
-			return err
-		}
-		t.released = time.Now()
-	}
 	// Looking goes through every record, which was measured at 40 ms with ninety nights kept. So while
 	// nothing changes it is done once a minute, or as often as the policy's shortest time calls for.
-	local, now, changes := t.Ledger.Local(), time.Now(), t.changes.Load()
+	now, changes := time.Now(), t.changes.Load()
+	release := now.Sub(t.released) >= min(tidyEvery, policy.InterruptedLoad/10)
 	tidy := now.Sub(t.tidied) >= min(tidyEvery, policy.Replaced) // old rows go as promptly as old outputs
-	due := tidy || now.Sub(t.expired.at) >= min(policy.Outputs, policy.Unnamed, policy.History)
-	if !due && changes == t.expired.changes && len(t.replaced) == 0 {
+	due := tidy || now.Sub(t.expired.at) >= min(policy.Outputs, policy.Unnamed, policy.History) || changes != t.expired.changes || len(t.replaced) > 0
+	if !release && !due {
 		return nil
 	}
+	// This node's own clock only measures spells. Without an agreed time, the zero one makes nothing old.
+	agreed, err := Now(ctx, t.Mesh, t.Ledger)
+	if err != nil && !errors.Is(err, ErrNoTime) {
+		return err
+	}
+	if release {
+		if err := t.Ledger.ExpireInterrupted(ctx, agreed.At.Add(-policy.InterruptedLoad)); err != nil {
+			return err
+		}
+		t.released = now
+	}
+	if !due {
+		return nil
+	}
+	if err := t.expireJobs(ctx, policy, agreed.At); err != nil {
+		return err
+	}
+	if t.expired = (look{changes, now}); !tidy {
+		return nil
+	}
+	t.tidied = now
+	return t.tidy(ctx, agreed)
+}
+
+// expireJobs drops the outputs and the records that are too old at an agreed time, and the outputs that have been replaced.
+func (t *term) expireJobs(ctx context.Context, policy Policy, agreed time.Time) error {
+	local, now := t.Ledger.Local(), time.Now()
 	kept, err := local.KeptJobs(ctx)
 	if err != nil {
 		return err
 	}
-	old, err := local.JobsWithoutOutput(ctx, now.Add(-policy.History))
+	old, err := local.JobsWithoutOutput(ctx, agreed.Add(-policy.History))
 	if err != nil {
 		return err
 	}
@@ -97,7 +119,7 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 	var writing errgroup.Group
 	writing.SetLimit(writesAtOnce)
 	for _, j := range kept {
-		if reason := policy.expiry(j, now, t.replaced.length(now, j.ID)); reason != "" {
+		if reason := policy.expiry(j, agreed, t.replaced.length(now, j.ID)); reason != "" {
 			writing.Go(func() error {
 				slog.Info("dropping an output", "job", j.ID, "why", reason)
 				_, err := t.Ledger.DropOutput(ctx, j.ID, reason)
@@ -109,29 +131,24 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 		}
 	}
 	for _, j := range old {
-		if policy.forgets(j, now) && !outdates(j, kept, names) {
+		if policy.forgets(j, agreed) && !outdates(j, kept, names) {
 			writing.Go(func() error { return t.Ledger.Forget(ctx, j.Attempt) })
 		}
 	}
-	if err := writing.Wait(); err != nil {
-		return err
-	}
-	if t.expired = (look{changes, now}); !tidy {
-		return nil
-	}
-	return t.tidy(ctx, now)
+	return writing.Wait()
 }
 
-// tidy does the part of expiring that concerns loaded tables and dead owners' blobs.
-func (t *term) tidy(ctx context.Context, now time.Time) error {
-	t.tidied = now
-	if err := t.Ledger.ReleaseReplaced(ctx, now.Add(-ledger.RevertFor)); err != nil {
-		return err
-	}
-	expired, err := t.Ledger.Expire(ctx, now)
-	for table, sum := range expired {
-		slog.Info("dropped the partitions that a table's retention policy no longer keeps", "table", table, "rows", sum.Rows, "bytes", sum.Bytes)
+// tidy does the part of expiring that concerns loaded tables and dead owners' blobs, and sets the ledger's clock.
+func (t *term) tidy(ctx context.Context, agreed ledger.Clock) error {
+	var unexpired error
+	if !agreed.At.IsZero() {
+		unexpired = errors.Join(t.Ledger.SetClock(ctx, agreed), t.Ledger.ReleaseReplaced(ctx, agreed.At.Add(-ledger.RevertFor)))
+		expired, err := t.Ledger.Expire(ctx, agreed.At)
+		for table, sum := range expired {
+			slog.Info("dropped the partitions that a table's retention policy no longer keeps", "table", table, "rows", sum.Rows, "bytes", sum.Bytes)
+		}
+		unexpired = errors.Join(unexpired, err)
 	}
 	_, untidy := t.Ledger.Tidy(ctx)
-	return errors.Join(err, untidy)
+	return errors.Join(unexpired, untidy)
 }

@@ -9,6 +9,7 @@
 //	sites.go     which other sites are dark, which are lost, and what they lack
 //	repair.go    what to copy where, and which copies are surplus
 //	mend.go      doing that
+//	clock.go     the time by which things expire
 //	exposure.go  telling people what is short of copies meanwhile
 //
 // A Keeper deletes no file. It only writes to the ledger that an owner is dead or that a
@@ -60,8 +61,9 @@ type Config struct {
 // A Keeper is a node's readiness to keep its site.
 type Keeper struct {
 	Config
-	site piece.Site
-	term atomic.Pointer[term]
+	site  piece.Site
+	clock func() time.Time // the machine's
+	term  atomic.Pointer[term]
 }
 
 // A term is one unbroken spell as the lead.
@@ -99,7 +101,8 @@ var errNotLead = errors.New("this node does not lead its site now; ask again")
 
 // New offers the keeper's services on the node's port.
 func New(config Config) *Keeper {
-	k := &Keeper{Config: config, site: config.Mesh.Self().Site()}
+	k := &Keeper{Config: config, site: config.Mesh.Self().Site(), clock: time.Now}
+	mesh.Serve(k.Mesh, clockMethod, func(context.Context, *struct{}) (*time.Time, error) { return new(k.clock()), nil })
 	mesh.Serve(k.Mesh, reportMethod, k.report)
 	mesh.Serve(k.Mesh, confirmMethod, k.confirm)
 	mesh.Serve(k.Mesh, renewMethod, func(_ context.Context, load *piece.Owner) (*struct{}, error) {

@@ -207,6 +207,9 @@ func (t *term) dropSurplus(ctx context.Context, j ledger.Job, all ledger.Content
 		hash := all.Files[s.File].Hash
 		return !slices.Contains(sound[s.Survivors[0]], hash) || !slices.Contains(sound[s.Survivors[1]], hash)
 	})
+	for i := range surplus {
+		surplus[i].Read = j.Output.Manifest
+	}
 	if len(surplus) > 0 {
 		writing, cancel := context.WithTimeout(ctx, dropWithin)
 		defer cancel()

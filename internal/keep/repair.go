@@ -40,6 +40,8 @@ type peer struct {
 	// room is the share of its disks that is free.
 	room  float64
 	lacks map[ledger.JobID]fileSet
+	// cut lists the sites to which its own direct link is down.
+	cut []piece.Site
 }
 
 // A fileSet has a bit for each of an output's files.
@@ -136,29 +138,35 @@ func (r review) shortfall(file int, named []piece.Site) (trusted []piece.Site, s
 	return trusted, short, relocate
 }
 
-// receivers lists the sites to which this one must send a file. The sender is the first of its
-// holders that has it and answers.
+// receivers lists the sites to which this one must send a file. A file goes only over a direct link, so
+// the sender is the first of its holders that has it, answers, and has a link to a site that can take it.
 func (r review) receivers(file int, hash piece.Hash, h ledger.Holders) ([]piece.Site, task) {
 	trusted, short, t := r.shortfall(file, h.Sites)
-	sender := slices.IndexFunc(trusted, func(site piece.Site) bool { return r.sites[site].answers() })
-	if sender < 0 || trusted[sender] != r.self {
+	place := slices.Index(trusted, r.self)
+	if place < 0 || !r.sites[r.self].answers() {
 		return nil, t
 	}
 	able := slices.Clone(r.open)
 	if short <= 0 {
 		// There are enough copies. But a holder that lacks the file can be taken off the list only
-		// if two others may survive, and otherwise it must have the file back.
-		if len(slices.DeleteFunc(slices.Clone(trusted), func(site piece.Site) bool { return !h.MaySurvive(site) })) >= 2 {
+		// if two others survive, and otherwise it must have the file back.
+		if len(trusted) >= 2 {
 			return nil, t
 		}
 		able, short = slices.DeleteFunc(able, func(site piece.Site) bool { return !slices.Contains(h.Sites, site) }), 1
 	}
 	able = slices.DeleteFunc(able, func(site piece.Site) bool {
 		p := r.sites[site]
-		return !p.answers() || p.rate == 0 || p.room < cramped || slices.Contains(trusted, site)
+		return !p.answers() || p.room < cramped || slices.Contains(trusted, site)
 	})
+	for _, earlier := range trusted[:place] {
+		if p := r.sites[earlier]; p.answers() && slices.ContainsFunc(able, func(site piece.Site) bool { return !slices.Contains(p.cut, site) }) {
+			return nil, t
+		}
+	}
+	able = slices.DeleteFunc(able, func(site piece.Site) bool { return r.sites[site].rate == 0 })
 	// A site that should have the file comes first, as the ledger then need not change. One that
-	// has dropped it comes last, as its new copy would never count as a survivor.
+	// has dropped it comes last, as its new copy counts as a survivor only while the manifest does not change.
 	class := func(site piece.Site) int {
 		if slices.Contains(h.Sites, site) {
 			return 0
@@ -182,13 +190,15 @@ func (p peer) lot(file piece.Hash, site piece.Site) float64 {
 }
 
 // surplus lists the copies of a file that this site should have the ledger drop, if their
-// survivors confirm. Those are the first two holders that can, and the first of them acts.
+// survivors confirm. Those are the first two holders that can, those that once dropped it last, and the first of them acts.
 // The copy at a dark site is left alone: it costs nothing that anyone could use, and may yet
 // turn out to be the last.
 func (r review) surplus(file int, h ledger.Holders) (surplus []ledger.Surplus) {
 	survivors := slices.DeleteFunc(slices.Clone(h.Sites), func(site piece.Site) bool {
-		return r.sites[site].condition != steady || r.lacks(site, file) || !slices.Contains(r.open, site) || !h.MaySurvive(site)
+		return r.sites[site].condition != steady || r.lacks(site, file) || !slices.Contains(r.open, site)
 	})
+	neverDropped := slices.DeleteFunc(slices.Clone(survivors), func(site piece.Site) bool { return !h.MaySurvive(site) })
+	survivors = append(neverDropped, slices.DeleteFunc(survivors, h.MaySurvive)...)
 	if len(survivors) < 2 || survivors[0] != r.self {
 		return nil
 	}
@@ -207,7 +217,7 @@ func (s *situation) sameAs(other *situation) bool {
 	}
 	for name, p := range s.sites {
 		q, known := other.sites[name]
-		if !known || p.condition != q.condition || (p.rate == 0) != (q.rate == 0) || (p.room < cramped) != (q.room < cramped) ||
+		if !known || p.condition != q.condition || (p.rate == 0) != (q.rate == 0) || (p.room < cramped) != (q.room < cramped) || !slices.Equal(p.cut, q.cut) ||
 			s.rules.Ask(permit.Data{}, name, permit.Output) != other.rules.Ask(permit.Data{}, name, permit.Output) {
 			return false
 		}

@@ -3,6 +3,7 @@ package keep
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -31,6 +32,7 @@ func sitesOf(letters string) (sites []piece.Site) {
 func TestWhatIsCopiedAndWhatIsDropped(t *testing.T) {
 	away, late, lost := peer{condition: dark}, peer{condition: overdue}, peer{condition: gone}
 	returned, cut, full := peer{condition: back, rate: 1, room: 1}, peer{condition: steady, room: 1}, peer{condition: steady, rate: 1, room: 0.01}
+	spoke := peer{condition: steady, rate: 1, room: 1, cut: sitesOf("c")}
 	for name, c := range map[string]struct {
 		sites                           peers
 		named, former, draining, barred string
@@ -45,6 +47,8 @@ func TestWhatIsCopiedAndWhatIsDropped(t *testing.T) {
 		"a holder was wiped":            {sites: peers{"a": lacking, "b": well, "c": well, "d": well}, named: "ab", want: "b>a!"},
 		"a second site has joined":      {sites: peers{"a": well, "b": well}, named: "a", want: "a>b!"},
 		"the nearest link is cut":       {sites: peers{"a": late, "b": well, "c": cut, "d": well}, named: "ab", want: "b>d"},
+		"the first holder has no link":  {sites: peers{"a": spoke, "b": well, "c": well}, named: "ab", draining: "a", want: "b>c"},
+		"it has one to another site":    {sites: peers{"a": spoke, "b": well, "c": well, "d": well}, named: "ab", draining: "a", want: "a>d"},
 		"a site is nearly full":         {sites: peers{"a": late, "b": well, "c": well, "d": full}, named: "ab", want: "b>c"},
 		"a rule bars a site":            {sites: peers{"a": late, "b": well, "c": well, "d": well}, named: "ab", barred: "c", want: "b>d"},
 		"a rule bars another":           {sites: peers{"a": late, "b": well, "c": well, "d": well}, named: "ab", barred: "d", want: "b>c"},
@@ -62,7 +66,9 @@ func TestWhatIsCopiedAndWhatIsDropped(t *testing.T) {
 		"it has returned empty":         {sites: peers{"a": lacking, "b": well, "c": well}, named: "abc", want: "b-a"},
 		"it has been removed":           {sites: peers{"b": well, "c": well}, named: "abc", want: "b-a"},
 		"a drained site never survives": {sites: peers{"a": well, "b": well, "c": well}, named: "abc", draining: "a", want: "b-a"},
-		"nor does a former holder":      {sites: peers{"a": lacking, "b": well, "c": well}, named: "abc", former: "c", want: "b>a"},
+		"a former holder goes first":    {sites: peers{"a": well, "b": well, "c": well}, named: "abc", former: "a", want: "b-a"},
+		"but survives if it must":       {sites: peers{"a": lacking, "b": well, "c": well}, named: "abc", former: "c", want: "b-a"},
+		"all have dropped it before":    {sites: peers{"a": well, "b": well, "c": well}, named: "abcd", former: "abc", want: "a-c a-d"},
 	} {
 		bar := func(data permit.Data, site piece.Site, _ permit.Use) permit.Verdict {
 			return map[bool]permit.Verdict{true: permit.No}[slices.Contains(data.Tables, "cards") && slices.Contains(sitesOf(c.barred), site)]
@@ -71,7 +77,11 @@ func TestWhatIsCopiedAndWhatIsDropped(t *testing.T) {
 		j := ledger.Job{ID: "job", Spec: ledger.Spec{Tables: []string{"cards"}}, Output: ledger.Output{Spread: []ledger.Spread{{Sites: h.Sites, Files: 1}}}}
 		var got []string
 		for self := range c.sites {
-			r := (&situation{self, c.sites, permit.Rules{permit.Membership(sitesOf(c.draining), nil), bar}}).review(j)
+			seen := maps.Clone(c.sites)
+			for _, site := range c.sites[self].cut {
+				seen[site] = peer{condition: steady, room: 1}
+			}
+			r := (&situation{self, seen, permit.Rules{permit.Membership(sitesOf(c.draining), nil), bar}}).review(j)
 			to, kind := r.receivers(0, piece.Hash{}, h)
 			for _, site := range to {
 				if r.concerns(j.Output, kind) {
@@ -91,7 +101,7 @@ func TestWhatIsCopiedAndWhatIsDropped(t *testing.T) {
 }
 
 func TestReceiversShareTheFilesByLinkAndSpace(t *testing.T) {
-	s := situation{self: "a", sites: peers{"a": well, "fast": {steady, 6, 0.5, nil}, "slow": {steady, 1, 0.5, nil}, "tight": {steady, 6, roomy / 2, nil}}}
+	s := situation{self: "a", sites: peers{"a": well, "fast": {steady, 6, 0.5, nil, nil}, "slow": {steady, 1, 0.5, nil, nil}, "tight": {steady, 6, roomy / 2, nil, nil}}}
 	const files = 10_000
 	got := map[piece.Site]float64{}
 	for i := range files {

@@ -29,6 +29,7 @@ type rig struct {
 	book   *ledger.Ledger
 	terms  map[piece.Site]*term
 	policy Policy
+	ahead  map[piece.Site]*atomic.Int64 // by how much each clock is
 
 	records, located, shipped atomic.Int64 // read from the ledger; files looked for; files sent
 	onShip                    func()
@@ -73,7 +74,7 @@ func (t countingTxn) Commit() (*clientv3.TxnResponse, error) {
 func newRig(t testing.TB) *rig {
 	r := &rig{
 		t: t, meshes: meshtest.Start(t, "a/0", "b/0", "c/0"), terms: map[piece.Site]*term{}, policy: defaults, onShip: func() {},
-		stock: map[piece.Owner]int{}, version: 1, lost: map[piece.Hash]bool{},
+		ahead: map[piece.Site]*atomic.Int64{}, stock: map[piece.Owner]int{}, version: 1, lost: map[piece.Hash]bool{},
 	}
 	member := ledgertest.Client(t)
 	member.KV = countingKV{member.KV, &r.records}
@@ -100,6 +101,8 @@ func (r *rig) start(site piece.Site) {
 			return nil
 		},
 	})
+	ahead := new(atomic.Int64)
+	r.ahead[site], k.clock = ahead, func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 	r.terms[site] = k.newTerm()
 	k.term.Store(r.terms[site])
 }
@@ -274,4 +277,40 @@ func TestAKeeperDoesNotReportAllWellBeforeItHasLooked(t *testing.T) {
 	expect("between a loss and its next round", Shortage{Counting: true})
 	r.play(1, "a")
 	expect("after that round", Shortage{Files: 1})
+}
+
+func TestAnOutputExpiresOnlyWhenMostSitesClocksSaySo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	j := r.publish(1, 1, 1)
+	expect := func(when, ahead string, dropped bool) {
+		t.Helper()
+		for _, site := range sitesOf(ahead) {
+			r.ahead[site].Store(int64(40 * day))
+		}
+		r.terms["a"].tidied = time.Time{}
+		r.must(r.terms["a"].expire(t.Context(), r.policy))
+		if j, err := r.book.Job(t.Context(), j.ID); err != nil || (j.Output.Dropped != "") != dropped {
+			t.Errorf("%s, the output is %+v (%v)", when, j.Output, err)
+		}
+	}
+	expect("with the clock of the site in charge ahead", "a", false)
+	r.must(r.book.SetClock(t.Context(), ledger.Clock{Sites: sitesOf("abcde")}))
+	expect("with two of five ahead, of which two have not been heard of", "b", false)
+	expect("with three of five", "c", true)
+}
+
+// The ledger's time is ahead of this machine's, as it is of one whose clock is behind.
+func TestWhatANodeWithASlowClockWritesDoesNotExpireOnArrival(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, ahead := range r.ahead {
+		ahead.Store(int64(40 * day))
+	}
+	r.play(1, "a")
+	j := r.publish(1, 1, 1)
+	r.play(1, "a")
+	if j, err := r.book.Job(t.Context(), j.ID); err != nil || j.Output.Dropped != "" {
+		t.Errorf("the output is %+v (%v)", j.Output, err)
+	}
 }

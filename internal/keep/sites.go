@@ -158,7 +158,8 @@ func (t *term) survey(ctx context.Context, policy Policy, recorded map[string]Ab
 			if reports[i].Holdings.Version != w.heard[site].Version {
 				w.heard[site] = reports[i].Holdings
 			}
-			p, answering = peer{back, rates[site], reports[i].Room, w.heard[site].Lacks}, append(answering, site)
+			cut := slices.DeleteFunc(slices.Clone(names), func(to piece.Site) bool { return to == site || slices.Contains(reports[i].Reaches, to) })
+			p, answering = peer{back, rates[site], reports[i].Room, w.heard[site].Lacks, cut}, append(answering, site)
 			if w.answering.length(now, site) >= steadyAfter {
 				p.condition = steady
 			}

@@ -4,16 +4,16 @@ package ledger
 // lets a site delete a surplus copy.
 //
 // A site deletes its copy of a kept file only after the ledger lists the site as Unwanted for
-// it. That is written by Copies.Drop, which demands two survivors that are named as holders and
-// whose copy has never been dropped. The write is a compare-and-swap, so of two keepers that
+// it. That is written by Copies.Drop, which demands two survivors that are named as holders, and
+// whose copies no earlier order can delete. The write is a compare-and-swap, so of two keepers that
 // each drop the other's survivor, the second is refused.
 //
 // A site that is Unwanted can be asked to hold the file again, since a small cluster has no other
 // to ask. An order to delete cannot be called back, and a paused lead or node may carry it out at any
 // later time. So the deletion is fenced at each node (store/surplus.go): it never takes a copy that has
 // been made or confirmed since the site was asked again. Whoever relies on such a copy must first read
-// the manifest and then have it confirmed, as a drain does. Drop does not rely on one at all, since
-// the site could be dropped and named again between its confirmation and the write.
+// the manifest and then have it confirmed, as a drain does. Drop relies on one only if the manifest is still the one
+// that was read, since the site could otherwise have been dropped and named again between its confirmation and the write.
 //
 // Drop also refuses a survivor that is leaving the cluster, and guards the record that would say so. A
 // drain writes that record before it counts copies, so it sees every Drop that relies on its site.
@@ -42,7 +42,7 @@ type Holders struct {
 	Unwanted []piece.Site `cbor:"3,keyasint,omitempty"`
 }
 
-// MaySurvive reports whether a site's copy can be one of the two for which another is given up.
+// MaySurvive reports whether a site's copy can be one of the two for which another is given up, however the manifest has changed since it was confirmed.
 func (h Holders) MaySurvive(site piece.Site) bool {
 	return slices.Contains(h.Sites, site) && !slices.Contains(h.Former, site)
 }
@@ -102,6 +102,8 @@ type Copy struct {
 type Surplus struct {
 	Copy
 	Survivors [2]piece.Site
+	// Read is the output's manifest as it was before they were asked to.
+	Read Blob
 }
 
 // Copies changes where the ledger says that outputs are.
@@ -112,7 +114,7 @@ func (l *Ledger) Copies() Copies { return Copies{l} }
 
 // Expect comes before a file is sent to a site where it is Unwanted, which would delete it on arrival.
 func (c Copies) Expect(ctx context.Context, id JobID, copies []Copy) error {
-	return c.amend(ctx, id, nil, func(files []Holders) {
+	return c.amend(ctx, id, nil, func(files []Holders, _ Blob) {
 		for _, copy := range copies {
 			files[copy.File].Unwanted = withoutSite(files[copy.File].Unwanted, copy.Site)
 		}
@@ -121,7 +123,7 @@ func (c Copies) Expect(ctx context.Context, id JobID, copies []Copy) error {
 
 // Add records that sites have synced some files. It passes over a site that is Unwanted by now.
 func (c Copies) Add(ctx context.Context, id JobID, copies []Copy) error {
-	return c.amend(ctx, id, nil, func(files []Holders) {
+	return c.amend(ctx, id, nil, func(files []Holders, _ Blob) {
 		for _, copy := range copies {
 			if h := &files[copy.File]; !slices.Contains(h.Unwanted, copy.Site) {
 				h.Sites = withSite(h.Sites, copy.Site)
@@ -138,10 +140,13 @@ func (c Copies) Drop(ctx context.Context, id JobID, surplus []Surplus) error {
 	for _, s := range surplus {
 		survivors = withSite(withSite(survivors, s.Survivors[0]), s.Survivors[1])
 	}
-	return c.amend(ctx, id, survivors, func(files []Holders) {
+	return c.amend(ctx, id, survivors, func(files []Holders, manifest Blob) {
 		for _, s := range surplus {
 			h, a, b := &files[s.File], s.Survivors[0], s.Survivors[1]
-			if a != b && s.Site != a && s.Site != b && h.MaySurvive(a) && h.MaySurvive(b) {
+			survives := func(site piece.Site) bool {
+				return h.MaySurvive(site) || s.Read == manifest && slices.Contains(h.Sites, site)
+			}
+			if a != b && s.Site != a && s.Site != b && survives(a) && survives(b) {
 				h.Sites, h.Former, h.Unwanted = withoutSite(h.Sites, s.Site), withSite(h.Former, s.Site), withSite(h.Unwanted, s.Site)
 			}
 		}
@@ -168,7 +173,7 @@ func (c Copies) CheckUnread(ctx context.Context, id JobID) error {
 }
 
 // amend replaces an output's catalog by one with other holders. A change that takes a copy away names its survivors.
-func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, change func([]Holders)) error {
+func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, change func(files []Holders, manifest Blob)) error {
 	for {
 		read, err := c.l.Job(ctx, id)
 		if err != nil {
@@ -179,7 +184,7 @@ func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, cha
 			return err
 		}
 		files, next := old.holders(), old
-		change(files)
+		change(files, read.Output.Manifest)
 		if next.setHolders(files); slices.Equal(encode(next), encode(old)) {
 			return nil
 		}

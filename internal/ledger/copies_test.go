@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -48,7 +49,24 @@ func TestKeepersCannotDropEachOthersSurvivors(t *testing.T) {
 	}
 }
 
-func TestACopyThatWasOnceDroppedNeverCountsAsASurvivor(t *testing.T) {
+func TestACopyThatWasMadeAgainSurvivesOnlyIfTheManifestIsAsItWasRead(t *testing.T) {
+	f := setUp(t)
+	j := f.thrice("1")
+	dropAndName := func() ledger.Blob {
+		again := []ledger.Copy{{Site: "c"}}
+		f.is(errors.Join(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), f.Copies().Expect(f.ctx, j.ID, again), f.Copies().Add(f.ctx, j.ID, again)), nil)
+		return ok(f.Job(f.ctx, j.ID)).Output.Manifest
+	}
+	for i, read := range []ledger.Blob{dropAndName(), dropAndName()} {
+		s := surplus("a", "b", "c")
+		s[0].Read = read
+		f.is(f.Copies().Drop(f.ctx, j.ID, s), nil)
+		named, _ := f.whereIs(j)
+		f.same(named, []string{"[a b c]", "[b c]"}[i])
+	}
+}
+
+func TestACopyThatWasOnceDroppedDoesNotCountAsASurvivorByItself(t *testing.T) {
 	f := setUp(t)
 	j, again := f.thrice("1"), []ledger.Copy{{Site: "c"}}
 	blobs := f.blobs()

@@ -73,7 +73,9 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 		}
 		if keep && load.Pending != nil && load.Pending.Resumable {
 			kept := interruptionOf(load)
-			kept.At = time.Now().UTC()
+			if kept.At, err = t.stamp(time.Now()); err != nil {
+				return err
+			}
 			t.put(interruptedKey(table, id), kept)
 		}
 		if load.Healed { // jobs that need the lost rows fail anyway, and those may turn up

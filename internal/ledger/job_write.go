@@ -121,8 +121,11 @@ func (l *Ledger) change(ctx context.Context, id JobID, step func(*txn, Job) (Job
 			t.writes = nil
 			return err
 		}
+		if after.State.Ended() && !before.State.Ended() {
+			after.Ended, err = t.stamp(after.Ended)
+		}
 		t.putJob(before, after)
-		return nil
+		return err
 	})
 	return after, err
 }

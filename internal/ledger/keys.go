@@ -35,6 +35,7 @@ import (
 //	seal/<table>/<site>/<part>     a seal
 //	blob/<owner>/<hash>/<chunk>    a short list of sources, a manifest or a story
 //	gone/<job or load>             proof that a record was deleted on purpose
+//	clock                          the last time that most sites agreed on; see clock.go
 //	shelf/<kind>/<key>             other packages' records
 const (
 	jobPrefix     = "job/"
@@ -58,6 +59,7 @@ const (
 	blobPrefix    = "blob/"
 	gonePrefix    = "gone/"
 	shelfPrefix   = "shelf/"
+	clockKey      = "clock"
 
 	answeredPrefix    = "answered/"
 	unsettledPrefix   = "unsettled/"

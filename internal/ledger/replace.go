@@ -321,7 +321,11 @@ func (t *txn) swapReplaced(h history, load Load, replace []string) error {
 	if err := now.checkReplace(load, replace); err != nil {
 		return err
 	}
-	at, going := time.Now().UTC(), now.within(load.Site, replaced)
+	at, err := t.stamp(time.Now())
+	if err != nil {
+		return err
+	}
+	going := now.within(load.Site, replaced)
 	holders := holdersOf(going)
 	for _, old := range going {
 		record, _ := h.load(old.ID)

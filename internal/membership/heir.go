@@ -27,7 +27,7 @@ import (
 
 const (
 	inheritMethod = "membership.Inherit"
-	// inheritLimit allows for copying and reading a large load inside the heir's site.
+	// inheritLimit allows for spreading a load inside the heir's site, apart from the time that its bytes take.
 	inheritLimit = time.Hour
 	handOverGap  = 2 * time.Second
 	// Four large loads fill a long link. Small ones mostly wait, for the seconds that
@@ -178,7 +178,7 @@ func (d *Desk) bequeath(ctx context.Context, b bequest, splits []piece.Split, he
 	if !ok {
 		return fmt.Errorf("site %s has no lead", heir)
 	}
-	ctx, cancel := context.WithTimeout(ctx, inheritLimit)
+	ctx, cancel := context.WithTimeout(ctx, timeToInherit(splits))
 	defer cancel()
 	go func() {
 		for sleep(ctx, handOverGap) {
@@ -189,6 +189,15 @@ func (d *Desk) bequeath(ctx context.Context, b bequest, splits []piece.Split, he
 	}()
 	_, err := mesh.Call[bequest, struct{}](ctx, d.Mesh, heirsLead, inheritMethod, &b)
 	return err
+}
+
+// timeToInherit lets one slow disk take in all the splits, and read them back, as each does at a small site.
+func timeToInherit(splits []piece.Split) time.Duration {
+	var bytes int64
+	for _, split := range splits {
+		bytes += split.Size
+	}
+	return inheritLimit + 2*timeToRead(bytes)
 }
 
 // A bequest asks an heir to take the rows of one load as another, its own.
@@ -237,21 +246,34 @@ func (d *Desk) commitIfCopied(ctx context.Context, from ledger.Load, to piece.Ow
 		return false, err
 	}
 	defer d.writes.Release(1)
-	copies := map[piece.Hash]int{}
-	for node, holds := range byNode {
-		sound, err := store.Vouch(ctx, d.Mesh, node, holds)
-		if err != nil {
-			return false, err
-		}
-		for _, h := range sound {
-			copies[h.Hash]++
-		}
+	copies, err := countVouched(ctx, d.Mesh, byNode)
+	if err != nil {
+		return false, err
 	}
 	if slices.ContainsFunc(splits, func(s piece.Split) bool { return copies[s.Hash] < need }) {
 		return false, nil
 	}
 	err = d.Ledger.CommitMove(ctx, from, to)
 	return err == nil, err
+}
+
+// countVouched has all nodes read their files at the same time, and counts the sound copies of each.
+func countVouched(ctx context.Context, m *mesh.Mesh, byNode map[piece.Node][]store.Hold) (map[piece.Hash]int, error) {
+	var mu sync.Mutex
+	copies := map[piece.Hash]int{}
+	asking, ctx := errgroup.WithContext(ctx)
+	for node, holds := range byNode {
+		asking.Go(func() error {
+			sound, err := store.Vouch(ctx, m, node, holds)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, h := range sound {
+				copies[h.Hash]++
+			}
+			return err
+		})
+	}
+	return copies, asking.Wait()
 }
 
 // spread says how many copies a split needs, and which staying nodes should have

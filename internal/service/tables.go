@@ -6,10 +6,10 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"braid/api"
 	"braid/internal/auth"
+	"braid/internal/keep"
 	"braid/internal/ledger"
 	"braid/internal/outbox"
 	"braid/internal/piece"
@@ -83,7 +83,9 @@ func (s *Service) Retain(ctx context.Context, req *api.RetainRequest) (*api.Done
 	defer cancel()
 	err := s.Ledger.Retain(ctx, req.Table, int(req.Days), req.DropNow)
 	if auth.Audit(ctx, "set a table's retention", err, "table", req.Table, "days", req.Days, "drop_now", req.DropNow); err == nil {
-		_, err = s.Ledger.Expire(ctx, time.Now())
+		if now, unknown := keep.Now(ctx, s.Mesh, s.Ledger); unknown == nil { // or else the keeper does, once most sites answer
+			_, err = s.Ledger.Expire(ctx, now.At)
+		}
 	}
 	return new(api.Done), err
 }

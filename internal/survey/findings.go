@@ -219,7 +219,7 @@ func (p Picture) checkDisks(tell tell) string {
 }
 
 func (p Picture) checkClocks(tell tell) string {
-	const advice = "run NTP there; answers stay right, but deadlines and expiry go by these clocks"
+	const advice = "run NTP there; answers stay right, but deadlines go by these clocks, and expiry by most of them"
 	for _, s := range p.lit() {
 		if s.Checkup.Ahead.Abs() > clockLimit {
 			tell(Warning, advice, "the clock of %s is %s that of %s", s.Lead, apart(s.Checkup.Ahead), p.Node)

@@ -1,0 +1,51 @@
+package ledger
+
+// This file keeps a machine whose clock is behind from making something expire as soon as it is written.
+//
+// Expiry compares a record's time with one that most sites agree on (keep.Now), so no one clock can be ahead there. But the
+// record's own time comes from whichever node wrote it. So the ledger holds the last time that was agreed on, about a minute
+// old, and no record that expires is given an earlier one.
+
+import (
+	"context"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// A Clock is a time that had surely come when it was written.
+type Clock struct {
+	At time.Time
+	// Sites are all that the cluster had then.
+	Sites []piece.Site
+}
+
+// SetClock may also move the time back, so that one which was wrong does not last.
+func (l *Ledger) SetClock(ctx context.Context, c Clock) error {
+	return l.update(ctx, func(t *txn) error {
+		t.put(clockKey, c)
+		return nil
+	})
+}
+
+// Clock is zero until it has been set.
+func (l *Ledger) Clock(ctx context.Context) (Clock, error) { return view(ctx, l, (*txn).clock) }
+
+// clock guards nothing, since any earlier value is true too.
+func (t *txn) clock() (c Clock, err error) {
+	kvs, err := t.peek(clockKey)
+	if err != nil || kvs[0] == nil {
+		return c, err
+	}
+	err = decode(kvs[0].Value, &c)
+	return c, err
+}
+
+// stamp is the time for a record that will expire by it: this node's, unless the ledger's is later.
+func (t *txn) stamp(own time.Time) (time.Time, error) {
+	c, err := t.clock()
+	if c.At.After(own) {
+		own = c.At
+	}
+	return own.UTC(), err
+}
