@@ -149,8 +149,8 @@ func (r review) receivers(file int, hash piece.Hash, h ledger.Holders) ([]piece.
 	able := slices.Clone(r.open)
 	if short <= 0 {
 		// There are enough copies. But a holder that lacks the file can be taken off the list only
-		// if two others survive, and otherwise it must have the file back.
-		if len(trusted) >= 2 {
+		// if two others may survive, and otherwise it must have the file back.
+		if len(slices.DeleteFunc(slices.Clone(trusted), func(site piece.Site) bool { return !h.MaySurvive(site) })) >= 2 {
 			return nil, t
 		}
 		able, short = slices.DeleteFunc(able, func(site piece.Site) bool { return !slices.Contains(h.Sites, site) }), 1
@@ -197,8 +197,11 @@ func (r review) surplus(file int, h ledger.Holders) (surplus []ledger.Surplus) {
 	survivors := slices.DeleteFunc(slices.Clone(h.Sites), func(site piece.Site) bool {
 		return r.sites[site].condition != steady || r.lacks(site, file) || !slices.Contains(r.open, site)
 	})
-	neverDropped := slices.DeleteFunc(slices.Clone(survivors), func(site piece.Site) bool { return !h.MaySurvive(site) })
-	survivors = append(neverDropped, slices.DeleteFunc(survivors, h.MaySurvive)...)
+	madeAgain := slices.DeleteFunc(slices.Clone(survivors), h.MaySurvive)
+	survivors = slices.DeleteFunc(survivors, func(site piece.Site) bool { return !h.MaySurvive(site) })
+	if !slices.ContainsFunc(h.Sites, func(site piece.Site) bool { return r.lacks(site, file) && slices.Contains(r.open, site) }) {
+		survivors = append(survivors, madeAgain...) // a holder that lacks the file is about to have it back, and may do better
+	}
 	if len(survivors) < 2 || survivors[0] != r.self {
 		return nil
 	}

@@ -66,8 +66,8 @@ func TestWhatIsCopiedAndWhatIsDropped(t *testing.T) {
 		"it has returned empty":         {sites: peers{"a": lacking, "b": well, "c": well}, named: "abc", want: "b-a"},
 		"it has been removed":           {sites: peers{"b": well, "c": well}, named: "abc", want: "b-a"},
 		"a drained site never survives": {sites: peers{"a": well, "b": well, "c": well}, named: "abc", draining: "a", want: "b-a"},
+		"nor does a former holder":      {sites: peers{"a": lacking, "b": well, "c": well}, named: "abc", former: "c", want: "b>a"},
 		"a former holder goes first":    {sites: peers{"a": well, "b": well, "c": well}, named: "abc", former: "a", want: "b-a"},
-		"but survives if it must":       {sites: peers{"a": lacking, "b": well, "c": well}, named: "abc", former: "c", want: "b-a"},
 		"all have dropped it before":    {sites: peers{"a": well, "b": well, "c": well}, named: "abcd", former: "abc", want: "a-c a-d"},
 	} {
 		bar := func(data permit.Data, site piece.Site, _ permit.Use) permit.Verdict {

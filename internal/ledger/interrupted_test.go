@@ -66,3 +66,17 @@ func TestALoadThatLostARaceForItsFilesDoesNotStopTheSeal(t *testing.T) {
 	f.is(seal("b"), nil)
 	f.is(seal("c"), ledger.ErrInvalid) // the table still lacks one of its files
 }
+
+// The ledger's time is ahead of this machine's, as it is of one whose clock is behind.
+func TestWhatASlowClockInterruptsOrReplacesIsKeptForItsWholeTime(t *testing.T) {
+	f := setUp(t)
+	now := time.Now().AddDate(0, 0, 40)
+	f.is(f.SetClock(f.ctx, ledger.Clock{At: now}), nil)
+	killed := ok(f.BeginLoad(f.ctx, "u", "a/0", ledger.Offer{Sources: []ledger.Source{at(1, "day=1", "x")}, Resumable: true}))
+	f.is(f.InterruptLoad(f.ctx, killed.ID), nil)
+	old := f.add("a", plainly, at(2, "day=1", "y"))
+	f.add("a", replacing, at(2, "day=1", "fixed"))
+	f.is(f.ExpireInterrupted(f.ctx, now.Add(-time.Hour)), nil)
+	f.is(f.ReleaseReplaced(f.ctx, now.Add(-time.Hour)), nil)
+	f.same([]ledger.Life{f.life(killed.ID), f.life(old.ID)}, []ledger.Life{ledger.Alive, ledger.Kept})
+}

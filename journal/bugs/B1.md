@@ -1,7 +1,7 @@
 # B1: A node is removed on the word of a rotten copy, and the last sound copy of the input goes with it
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,19 @@ One bad disk and one routine command are enough at two nodes; larger sites need 
 The scrub takes two weeks, so rot is normally unseen. The cause is that `replica.Health` (internal/replica/replica.go:297) counts holders from listings, and
 `nodeObstacles` (internal/membership/obstacles.go:91) believes it. Have the nodes that stay read back each file of the draining node once, as trimming and heirs already do.
 Reproduced 2 of 2 times with B1_node_removed_on_a_rotten_copy.py.
+
+## The fix
+
+A node leaves only on proof (`membership/files.go`, `proof.go`). Its site's lead goes through every load and output that the ledger names there, replaced and pinned rows included.
+Each file that the node has, or has set aside, must be read back by as many staying nodes as should keep it. A rotten copy is thereby found and replaced, and a later check passes.
+The reading goes on in the background. What was read stops counting when its reader restarts or begins to drain, or the drain is undone. A removal has all of it read again,
+unless that would take over a minute, and `braid remove` waits for that.
+
+## What it cost
+
+A drain reads the other copies of the node's files once, at full speed, and a short one twice. After a reading of over a minute, a copy that rots before the removal is not noticed;
+no order of reading can rule that out, since the first file is read long before the last.
+
+## The test
+
+`TestANodeIsNotRemovedOnTheWordOfARottenCopy` and `TestWhenWhatHasBeenReadIsReadAgain`, in `internal/membership`. Both were seen to fail without the fix.

@@ -1,7 +1,7 @@
 # B2: A site is removed on the word of a rotten copy, and the output is then at one site
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,16 @@ The cause is that `heldAt` (internal/membership/outputs.go:192) only asks the le
 every few seconds. But the search now runs in the background and remembers its result, so `keep.Confirm` can be called once for every file, as it is for those made again.
 The reproduction rots the copy after the drain has ended, so the search that `remove` starts must do the reading.
 Reproduced 3 of 3 times with B2_site_removed_on_a_rotten_copy.py.
+
+## The fix
+
+Every site that stays reads back each file that it shares with the leaving site (`membership/outputs.go`), and not only those that it once gave up. The reading is kept and repeated
+as in [B1](B1.md), so a removal reads afresh. Its time limit grows with the output.
+
+## What it cost
+
+A site's drain reads the other copies of its outputs once, and a short one twice.
+
+## The test
+
+`TestASiteIsNotRemovedOnTheWordOfARottenCopy`, in `internal/membership`, which was seen to fail without the fix.

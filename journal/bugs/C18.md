@@ -1,7 +1,7 @@
 # C18: A drain never ends if the leaving site has no direct link to a site that lacks its outputs
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/operators.md: "Open every pair of sites if you can. While a link is down, b
 Cause: keep/repair.go:143 makes the first holder that answers the only sender, and :158 lets it send only over a direct link. Fix: let a holder send if no earlier one has a link to any receiver. Refuse an heir that has no direct link, or name that as the obstacle.
 
 Evidence: reproduced 3 of 3 times with C18_drain_needs_a_direct_link.py.
+
+## The fix
+
+Each keeper's report says which of its links are up. The sender of a file is the first holder that has a link to a site which can take it (`keep/repair.go`). If the link from a draining site
+to its heir is down, `braid drain` now names that as an obstacle, and says to open it or to name another heir.
+
+## What it cost
+
+A list of sites in each keeper's report. Rows still move to an heir only over a direct link.
+
+## The test
+
+The case "the first holder has no link" of `TestWhatIsCopiedAndWhatIsDropped`, in `internal/keep`, which was seen to fail without the fix.

@@ -1,7 +1,7 @@
 # C19: A load of about a terabyte can never be handed to an heir
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/operators.md: a site's input moves "once three nodes there have read their 
 Cause: membership/heir.go:241 (the loop over `byNode`), store/vouch.go:70, and `inheritLimit` at heir.go:31. Fix: ask the nodes side by side, and let the limit grow with the bytes, or run only while there is no progress.
 
 Evidence: by reading.
+
+## The fix
+
+The heir's nodes read their copies at the same time, and the limit of an hour grows by the time in which a disk of 10 MB/s would write and read the whole load (`membership/heir.go`).
+
+## What it cost
+
+An heir that stays its site's lead but makes no progress is waited for longer. No load of that size has been moved; the tests are of the two causes.
+
+## The test
+
+`TestAnHeirsNodesReadTheirCopiesAtTheSameTime` and `TestAnHeirHasTimeToWriteAndReadALoadOfTerabytesOnOneDisk`, in `internal/membership`. Both were seen to fail without the fix.

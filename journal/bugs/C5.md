@@ -1,7 +1,7 @@
 # C5: A node that is down is "drained" and removed without `--force`, though it has the last copy
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ As reported at 99beb76.
 Cause: membership/obstacles.go:81 assumes "no file was on it alone". A file with no live copy is in no listing, so it never counts as short. Fix: before a node that is down may go, hold the site's stock against the ledger, as `loads --lost` and `keep.Missing` do, and refuse while anything lacks a live copy.
 
 Evidence: reproduced 2 of 2 times with C5_node_with_the_last_copy_is_removed.py. H7 is the same bug.
+
+## The fix
+
+What a node that is down holds is unknown, so every file that the ledger names at its site must be read back from nodes that stay, as in [B1](B1.md). The obstacle names the tables
+and jobs, and says what to do. Outputs that only a draining node which is down had are copied from their other site at once, and not after the `absent-node` time.
+
+## What it cost
+
+Removing a node that is down without `--force` reads all of its site's files, which at a large site takes hours. It is refused while the site has any lost load or output.
+
+## The test
+
+`TestANodeThatIsDownWithTheLastCopyIsNotRemoved`, in `internal/membership`, which was seen to fail without the fix.

@@ -1,7 +1,7 @@
 # C6: No site can be removed, even by force, once the cluster has had some tens of tables
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/operators.md: "Give up a site that is lost: `braid remove lagos --force`". 
 Cause: ledger/drop.go:183 makes a round to the leader for each table, in turn, even where it has nothing to write. All that must fit into the request's 15 s (service/nodes.go, `patiently`), and each retry begins at the first table. Fix: pass over the tables that do not name the site in the one consistent read that it already has, and write the rest side by side.
 
 Evidence: reproduced 2 of 2 times with C6_site_cannot_be_removed_with_many_tables.py.
+
+## The fix
+
+`ForgetSite` writes only the tables that name the site, side by side, and a table of many loads in writes of about a megabyte. The site is locked out first, and the leads finish
+the rest however long it takes ([C4](C4.md)). The tables are read as in [C7](C7.md).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAThousandTablesAreListedAndForgetASiteOverALongLink` and `TestASiteOfManyLoadsIsForgottenInSeveralWrites`, in `internal/ledger`. Both were seen to fail without the fix.

@@ -1,7 +1,7 @@
 # C7: `drain SITE --to HEIR` never ends in a cluster of about 100 tables
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/operators.md and promise 31: "A drain ends". A draining site loses its memb
 Cause: ledger/table_store.go:172 (`histories`), within ledger/ledger.go:51; called from membership/heir.go:80. Fix: read all the version keys in one request, and then only the tables that changed, in batches.
 
 Evidence: reproduced 2 of 2 times with C7_drain_hangs_with_many_tables.py.
+
+## The fix
+
+Listing the tables reads all their versions in one request, and then only the tables that have changed since this node last read them, 512 at a time (`ledger/table_store.go`).
+A thousand tables take about two seconds at 240 ms the first time, and one round trip after that.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAThousandTablesAreListedAndForgetASiteOverALongLink`, in `internal/ledger`, which was seen to fail without the fix.

@@ -1,7 +1,7 @@
 # H15: The documented wait between two disks ends before the outputs are back
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,17 @@ Cause: a new lead's keeper answers `Missing` with 0 (`newTerm`, keep/keep.go) un
 Related: the steward removes a dead voter just before it promotes the next. In that moment the doctor passes "2 of 2 voters"; a tighter script hit it in 2 of 3 runs, and the next disk ended the ledger's quorum for good.
 Fix: have the keeper say that it has not yet audited, and have the doctor warn of that, and of a learner that is due to vote.
 Evidence: reproduced with H15_doctor_passes_a_wiped_site.py.
+
+## The fix
+
+A keeper says that it is still counting until its first audit has ended, and again from the moment that its site has fewer files of an output until it has looked (`keep/audit.go`). The doctor
+waits a few seconds for that, and otherwise warns. It asks for that count, and counts lost splits again, after the lead's own audit and not before. It also warns while the ledger has an even
+number of voters beside a learner, which is the moment between two steps of a change.
+
+## What it cost
+
+`braid doctor` may take four seconds longer just after a lead has changed.
+
+## The test
+
+`TestAKeeperDoesNotReportAllWellBeforeItHasLooked`, in `internal/keep`, and a case of `TestEachHarmIsFoundOnceAndHasAdvice`, in `internal/survey`. Both were seen to fail without the fix.

@@ -1,7 +1,7 @@
 # H4: One node's wrong clock deletes the whole cluster's outputs within seconds
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,18 @@ By reading, the same clock ends `revert` (`ReleaseReplaced`) and resumable loads
 Cause: keep/decide.go:23 and keep/expire.go use `time.Now()` of the one site that `inCharge` picks. Retention has a guard against this; outputs have none.
 Fix: expire by the median of the answering leads' clocks (the keeper asks them all every round), and not at all without a majority; stamp or correct `Ended` likewise.
 Evidence: reproduced with H4_clock_ahead_deletes_outputs.py, which shifts `time.Now` in a copy of the binary.
+
+## The fix
+
+Outputs, the history of jobs, replaced rows, interrupted loads and retention all expire by a time that the clocks of most sites' leads have reached (`keep/clock.go`); in a cluster of one site,
+most of up to five nodes. If too few answer, nothing expires by its age. Against a clock that is behind, the agreed time is written to the ledger every minute, and the end of a job, a replacement
+or an interruption is never given an earlier one (`ledger/clock.go`).
+
+## What it cost
+
+A new key, `clock`, and one write a minute. The write that ends a job makes one more read at the nearest voter. With one of two sites dark nothing expires. A cluster of one machine has only its own clock.
+
+## The test
+
+`TestAnOutputExpiresOnlyWhenMostSitesClocksSaySo` and `TestWhatANodeWithASlowClockWritesDoesNotExpireOnArrival`, in `internal/keep`, and
+`TestWhatASlowClockInterruptsOrReplacesIsKeptForItsWholeTime`, in `internal/ledger`. Each was seen to fail without the fix.

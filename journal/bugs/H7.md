@@ -1,7 +1,7 @@
 # H7: `drain` and `remove` of a stopped node give up a file's last copy without `--force`
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ The same holds whenever the stopped node has the last copy, as after two disks o
 Cause: membership/obstacles.go:81 assumes that "no file was on it alone", and counts only files of which some live node has a copy (`view.Short`).
 Fix: for a node that is down, also demand that the site misses no split, list or part that the ledger names, as the doctor's `copies` check does.
 Evidence: reproduced with H7_drain_of_a_stopped_node.py. C5 is the same bug, reached another way.
+
+## The fix
+
+See [C5](C5.md).
+
+## What it cost
+
+See C5.
+
+## The test
+
+See C5.

@@ -1,7 +1,7 @@
 # I6: A waiting `braid drain` begins the drain again after `--undo` has succeeded
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ With the documented `braid drain X && braid remove X`, the removal can follow. `
 Cause: `awaitDrain` (cmd/braid/drain.go:52) polls with the request that begins a drain (internal/membership/leave.go:48).
 Fix: return the decree's count from the first call, and have later calls fail if the decree has changed.
 Evidence: reproduced 2 of 2 times with I6_waiting_drain_defeats_undo.py.
+
+## The fix
+
+After its first request, `braid drain` only asks how the drain stands. That begins none, and fails if the drain has been undone.
+
+## What it cost
+
+A new field, `DrainRequest.watch`.
+
+## The test
+
+`TestACommandThatWaitsForADrainDoesNotBeginItAgain`, in `internal/membership`, which was seen to fail without the fix.
