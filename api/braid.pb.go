@@ -5024,6 +5024,8 @@ type BeginLoadRequest struct {
 	Command *LoadCommand `protobuf:"bytes,25,opt,name=command,proto3" json:"command,omitempty"`
 	// Replaced files may go although only others beside them have a new version among the sources.
 	DropUnmatched bool `protobuf:"varint,17,opt,name=drop_unmatched,json=dropUnmatched,proto3" json:"drop_unmatched,omitempty"`
+	// The command has just healed a load, so the site need not wait again for nodes that may be starting.
+	HasHealed     bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5131,6 +5133,13 @@ func (x *BeginLoadRequest) GetCommand() *LoadCommand {
 func (x *BeginLoadRequest) GetDropUnmatched() bool {
 	if x != nil {
 		return x.DropUnmatched
+	}
+	return false
+}
+
+func (x *BeginLoadRequest) GetHasHealed() bool {
+	if x != nil {
+		return x.HasHealed
 	}
 	return false
 }
@@ -8110,7 +8119,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\"\xeb\x02\n" +
+	"partitions\"\x8a\x03\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -8124,7 +8133,9 @@ const file_braid_proto_rawDesc = "" +
 	"\apresent\x18\x0e \x03(\x06R\apresent\x12\x1c\n" +
 	"\tresumable\x18\x0f \x01(\bR\tresumable\x12/\n" +
 	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
-	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatchedJ\x04\b\x10\x10\x11\"\x9b\x04\n" +
+	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
+	"\n" +
+	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11\"\x9b\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +

@@ -99,6 +99,9 @@ func (c *comparison) repairs(lost map[LoadPartition]bool) (repairs []*repair) {
 // that heals is a restored copy, so its other files with loaded bytes are those files too. All else
 // waits for the next load.
 func (c *comparison) heal(lost map[LoadPartition]bool, h history) (begun Loading, heals []LoadPartition, err error) {
+	if len(c.Replace) > 0 { // the files that it leaves for later would be loaded beside those that they were to replace
+		return begun, nil, nil
+	}
 	repairs, healing := c.repairs(lost), map[LoadPartition]bool{}
 	first := slices.IndexFunc(repairs, func(r *repair) bool { return r.offered == r.files })
 	if first < 0 && len(repairs) > 0 {

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -82,6 +83,19 @@ func TestADropBySiteTakesTheRowsThatTheSiteLoaded(t *testing.T) {
 	f.is(drop("b"), ledger.ErrInvalid)
 	f.is(drop("a"), nil)
 	f.same(f.rows("t"), 0)
+}
+
+func TestAnHeirsReplacementIsNotSplitByAHealOfInheritedRows(t *testing.T) {
+	f := setUp(t)
+	f.add("a", plainly, at(1, "day=1", "of a"))
+	inherited := ledger.LoadPartition{Load: f.handOver(f.add("b", plainly, at(2, "day=1", "of b")), "a"), Partition: "day=1"}
+	begun := ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{
+		Sources: []ledger.Source{at(1, "day=1", "of a, fixed"), at(2, "day=1", "of b")}, Intent: replacing,
+		Lost: func(context.Context, []ledger.Load) ([]ledger.LoadPartition, error) {
+			return []ledger.LoadPartition{inherited}, nil
+		},
+	}))
+	f.same([]any{begun.Heals, len(begun.Sources), begun.Replaces.Rows}, []any{false, 1, 1})
 }
 
 // healAll heals as the loader does, in as many rounds as it takes.

@@ -159,7 +159,7 @@ func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (
 			return l.progress, nil
 		default:
 			sofar = Progress{Notes: sofar.Notes, Skipped: l.progress.Skipped, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
-			sources = pick(sources, l.open.Later)
+			sources, lost = pick(sources, l.open.Later), 0
 			c.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
 		}
 	}
@@ -211,7 +211,7 @@ type loader struct {
 
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
-	offer.Resumable, offer.Command = l.receipts.resumable(), l.announced
+	offer.Resumable, offer.Command, offer.HasHealed = l.receipts.resumable(), l.announced, l.progress.HealedFiles > 0
 	if offer.Present, err = presentBeside(all); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
-	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere}
+	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere(req.HasHealed)}
 	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err

@@ -81,7 +81,7 @@ func (s *Service) onlyLost(ctx context.Context, loads []ledger.Load) (damaged []
 		bySite[load.Site] = append(bySite[load.Site], load)
 	}
 	for site, own := range bySite {
-		units, err := s.lostAt(ctx, site, own, func(map[piece.Hash][]piece.Node) {}) // only a site's own nodes can have its disks read
+		units, err := s.lostAt(ctx, site, own, reportWithin, func(map[piece.Hash][]piece.Node) {}) // only a site's own nodes can have its disks read
 		if err != nil {
 			return nil, fmt.Errorf("%w; --site asks only one site", err)
 		}

@@ -29,13 +29,20 @@ const (
 	reportWithin = time.Second
 )
 
-// lostHere lists the partitions of this site's loads in which some split, or the list of them, has no sound copy on a live node.
-func (s *Service) lostHere(ctx context.Context, loads []ledger.Load) ([]ledger.LoadPartition, error) {
-	return s.lostAt(ctx, s.site, loads, func(holders map[piece.Hash][]piece.Node) { s.verify(ctx, holders) })
+// lostHere gives the search for the partitions of this site's loads in which some split, or the list of them, has no sound copy on
+// a live node. A command searches again for each load that it heals, and need wait for late reports only the first time.
+func (s *Service) lostHere(hasWaited bool) func(context.Context, []ledger.Load) ([]ledger.LoadPartition, error) {
+	wait := reportWithin
+	if hasWaited {
+		wait = 0
+	}
+	return func(ctx context.Context, loads []ledger.Load) ([]ledger.LoadPartition, error) {
+		return s.lostAt(ctx, s.site, loads, wait, func(holders map[piece.Hash][]piece.Node) { s.verify(ctx, holders) })
+	}
 }
 
-// lostAt goes by a site's lead, less the holders that check takes out.
-func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Load, check func(holders map[piece.Hash][]piece.Node)) (lost []ledger.LoadPartition, err error) {
+// lostAt goes by a site's lead, less the holders that check takes out. What is missing, it asks for again after a wait.
+func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Load, wait time.Duration, check func(holders map[piece.Hash][]piece.Node)) (lost []ledger.LoadPartition, err error) {
 	owners, files := map[piece.Hash][]ledger.LoadPartition{}, map[piece.Owner][]piece.Hash{}
 	var hashes []piece.Hash
 	began := time.Now()
@@ -47,7 +54,7 @@ func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Lo
 	}
 	for _, load := range loads {
 		splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
-		if errors.Is(err, ledger.ErrListLost) && sleep(ctx, time.Until(began.Add(reportWithin))) {
+		if errors.Is(err, ledger.ErrListLost) && wait > 0 && sleep(ctx, time.Until(began.Add(wait))) {
 			splits, lists, err = s.Ledger.Lists().Stored(ctx, load)
 		}
 		listed := each(load.Only(func(p ledger.Partition) bool { return p.Splits > 0 }).Partitions, func(p ledger.Partition) string { return p.Name })
@@ -67,7 +74,7 @@ func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Lo
 	missing := func() []piece.Hash {
 		return slices.DeleteFunc(slices.Clone(hashes), func(hash piece.Hash) bool { return len(holders[hash]) > 0 })
 	}
-	if err == nil && len(missing()) > 0 && sleep(ctx, reportWithin) {
+	if err == nil && len(missing()) > 0 && wait > 0 && sleep(ctx, wait) {
 		holders, err = s.LocateOwned(ctx, s.Mesh, site, files)
 	}
 	if err != nil {

@@ -25,4 +25,4 @@ An heir corrects inherited rows by a drop and a load, and no longer by `--replac
 
 ## The test
 
-`TestAnHeirReplacesOnlyTheRowsThatItLoaded`, `TestAnInheritedFileDoesNotStandInForTheHeirsEqualOne` and `TestADropBySiteTakesTheRowsThatTheSiteLoaded` in `internal/ledger`. Each failed without the fix.
+`TestAnHeirReplacesOnlyTheRowsThatItLoaded`, `TestAnInheritedFileDoesNotStandInForTheHeirsEqualOne`, `TestAnHeirsReplacementIsNotSplitByAHealOfInheritedRows` and `TestADropBySiteTakesTheRowsThatTheSiteLoaded` in `internal/ledger`. Each failed without the fix.
