@@ -101,7 +101,11 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 	}
 	standing, since := d.Mesh.Standing(piece.Node(name)), anyDecree
 	switch {
-	case standing == mesh.Removed, drained.Standing == mesh.Removed:
+	case drained.Standing == mesh.Removed:
+	case standing == mesh.Removed: // and the ledger does not know, as after a restore
+		if err := d.checkNoRows(ctx, name); err != nil && !force {
+			return err
+		}
 	case force:
 		if err := d.checkForce(ctx, name); err != nil {
 			return err
@@ -130,6 +134,18 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 		return fmt.Errorf("%s has been removed, but is still being taken out of the tables: %w", name, err)
 	}
 	return nil
+}
+
+// checkNoRows refuses a site that has rows in any table.
+func (d *Desk) checkNoRows(ctx context.Context, name Name) error {
+	if !name.isSite() {
+		return nil
+	}
+	stake, err := d.Ledger.StakeOf(ctx, name.site())
+	if len(stake.Rows) > 0 {
+		return refuse("the ledger still has rows of %v at %s; to give them up, use --force", stake.Rows, name)
+	}
+	return err
 }
 
 // checkDrain refuses a name that is unknown, or the last of its kind.
@@ -243,7 +259,12 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 	} else if err != nil {
 		return fmt.Errorf("record that %s is %v: %w", name, standing, err)
 	}
-	if d.Mesh.Enact(now.Decree); now.Standing != standing {
+	if standing != mesh.Removed { // a late copy of a request writes nothing, and the mesh must hear only what the ledger has
+		if now, err = d.decrees.Get(ctx, string(name)); err != nil {
+			return err
+		}
+	}
+	if d.Mesh.Enact(now.Decree); now.Standing == mesh.Removed && standing != mesh.Removed {
 		return refuse("%s: %w", name, mesh.ErrRemoved)
 	}
 	return nil

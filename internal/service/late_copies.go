@@ -16,7 +16,7 @@ import (
 var unaimed = []string{
 	api.BraidSetUserProcedure, api.BraidRevokeUserProcedure, api.BraidCapPriorityProcedure, api.BraidGiveNameProcedure,
 	api.BraidDeclareProcedure, api.BraidRetainProcedure, api.BraidSealProcedure, api.BraidForgoProcedure, api.BraidRevertProcedure,
-	api.BraidAttachProcedure, api.BraidDetachProcedure, api.BraidKeepProcedure, api.BraidDeclareLostProcedure,
+	api.BraidAttachProcedure, api.BraidDetachProcedure, api.BraidKeepProcedure, api.BraidDeclareLostProcedure, api.BraidDrainProcedure,
 }
 
 // fenceLateCopies makes sure that, once such a request has been answered, no other copy of it changes anything.
@@ -24,7 +24,8 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 			id := req.Header().Get(api.CallHeader)
-			onlyAsks := proto.Size(req.Any().(proto.Message)) == 0 // as for the policy
+			drain, _ := req.Any().(*api.DrainRequest)
+			onlyAsks := drain.GetWatch() || proto.Size(req.Any().(proto.Message)) == 0 // as for the policy
 			if id == "" || onlyAsks || !slices.Contains(unaimed, req.Spec().Procedure) {
 				return next(ctx, req)
 			}

@@ -27,3 +27,6 @@ the tables; a job that is pinned then must be retried, like those that were wait
 ## The test
 
 `TestASitesRemovalAndItsFirstLoadNeverBothSucceed`, in `internal/ledger`, which was seen to fail without the fix.
+
+A sibling: after a restore, the ledger may have rows at a site that the nodes remember as removed. `remove` now drops those only with `--force`
+(`TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce`, which failed without that).

@@ -24,3 +24,5 @@ A new field, `DrainRequest.watch`.
 ## The test
 
 `TestACommandThatWaitsForADrainDoesNotBeginItAgain`, in `internal/membership`, which was seen to fail without the fix.
+
+A late copy of the request that began a drain is fenced out as in [B5](B5.md), which costs that request one more write; see `TestALateCopyOfADrainDoesNotOutdoItsUndo`, which failed without it.

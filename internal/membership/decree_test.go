@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"braid/internal/ledger"
+	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+)
+
+// openDesk gives the desk at a/0, with a real ledger, and the handle on that of a node at b.
+func openDesk(t *testing.T) (*Desk, *ledger.Ledger) {
+	t.Parallel()
+	c, member, disks := meshtest.Start(t, "a/0", "b/0"), ledgertest.Client(t), new(ledgertest.Disks)
+	book := func(node piece.Node) *ledger.Ledger {
+		return ledgertest.Open(member, c.Mesh(node).Identity(), disks.At(node.Site()), 2)
+	}
+	d, err := Open(Config{Mesh: c.Mesh("a/0"), Ledger: book("a/0"), Dir: t.TempDir(), Seats: func(context.Context) []voter.Standing { return nil }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d, book("b/0")
+}
+
+func TestALateCopyOfADrainDoesNotOutdoItsUndo(t *testing.T) {
+	d, _ := openDesk(t)
+	ctx, call := t.Context(), ledger.CallOf("ops", "1")
+	_, err := d.Drain(call.Within(ctx), "b", "")
+	if err := errors.Join(err, d.Ledger.Answer(ctx, call, false), d.Undrain(ctx, "b")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.Drain(call.Within(ctx), "b", ""); d.Mesh.SiteStanding("b") != mesh.Serving {
+		t.Errorf("the late copy gave %v, and the site is %v", err, d.Mesh.SiteStanding("b"))
+	}
+}
+
+// The mesh remembers a removal that a restored ledger does not.
+func TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce(t *testing.T) {
+	d, atB := openDesk(t)
+	ctx := t.Context()
+	begun, err := atB.BeginLoad(ctx, "t", "b/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("file")}}})
+	if err == nil {
+		_, err = atB.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: piece.File{Size: 1}, Rows: 1}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.Mesh.Enact(mesh.Decree{Name: "b", Standing: mesh.Removed, Count: 1})
+	if err := d.Remove(ctx, "b", false); err == nil || !strings.Contains(err.Error(), "--force") {
+		t.Errorf("without force: %v", err)
+	}
+	err = d.Remove(ctx, "b", true)
+	if stake, _ := d.Ledger.StakeOf(ctx, "b"); err != nil || len(stake.Rows) > 0 {
+		t.Errorf("with force: %v, and it has rows of %v", err, stake.Rows)
+	}
+}
