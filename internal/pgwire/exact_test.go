@@ -1,6 +1,9 @@
 package pgwire_test
 
 import (
+	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -26,6 +29,29 @@ func TestClientsGetWhatPostgresWouldGiveOrAnError(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c.For(t), connect(t, c, c.Profile("a"))) })
 	}
+}
+
+func TestOneUserHoldsOnlySoMuchOfANode(t *testing.T) {
+	c := labtest.Start(t, labtest.Sites(1, 1))
+	reader := filepath.Join(t.TempDir(), "reader.yaml")
+	c.Do("a", "user", "add", "reader", "--roles", "read", "--out", reader)
+	conn := connect(t, c, reader)
+	_, err := send(c, conn, "SET application_name = "+strings.Repeat("+", 600_000))
+	wantError(t, err, "22023", "at most 256 bytes")
+	var greedy *pgx.Conn
+	for cursors := 0; ; cursors++ {
+		if cursors%32 == 0 {
+			greedy = connect(t, c, reader)
+		}
+		if _, err = send(c, greedy, fmt.Sprintf("DECLARE c%d CURSOR WITH HOLD FOR SELECT repeat('x', 7000000 + %[1]d)", cursors)); err != nil || cursors == 90 {
+			break
+		}
+	}
+	wantError(t, err, "54000", "hold over 512 MiB")
+	const another = "DECLARE another CURSOR WITH HOLD FOR SELECT 1"
+	mustSend(c, connect(t, c, c.Profile("a")), another)
+	mustSend(c, greedy, "CLOSE ALL")
+	mustSend(c, conn, another)
 }
 
 // send gives the first value of the last row that one message brings.

@@ -62,12 +62,14 @@ type server struct {
 	Config
 	// pool is not the node's, so that results and the catalog never wait behind tasks.
 	pool     *kernel.Pool
+	budgets  budgets
 	sessions sync.Map // by the secret that cancels their query
 }
 
 // Serve answers Postgres clients until the context ends.
 func (c Config) Serve(ctx context.Context) {
 	s := &server{Config: c, pool: kernel.NewPool(kernel.Config{Slots: 4, Memory: 2 << 30, Dir: c.Dir})}
+	s.budgets.held = map[string]int{}
 	defer s.pool.Close()
 	var conns sync.WaitGroup
 	defer conns.Wait()
@@ -108,6 +110,10 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 		return w.fatal(invalidPassword, err)
 	}
 	mesh.VouchFor(conn)
+	defer func() { s.budgets.change(session.user, -session.accounted) }()
+	if err := session.account(); err != nil {
+		return w.fatal(overLimit, err)
+	}
 	profile := client.Profile{Addresses: []string{s.Address}, Authority: string(pki.PEM(s.Identity.Authority())), Token: session.token}
 	if session.client, err = client.New(profile, client.Options{Patience: patience, LateSites: session.warnOfLateSites}); err != nil {
 		return err

@@ -95,6 +95,9 @@ func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Read
 		}
 		q.Relations = append(q.Relations, shown)
 	}
+	if reads.Source == catalog.Catalog {
+		q.Relations = catalog.Shown(q.Relations)
+	}
 	return q, nil
 }
 

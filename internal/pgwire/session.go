@@ -33,6 +33,7 @@ type session struct {
 	transaction    *transaction // nil outside BEGIN and COMMIT
 	skipping       bool         // after an error, until the next Sync
 	caughtUp       bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
+	accounted      int          // the bytes that it has of its user's budget
 	stop           atomic.Pointer[context.CancelFunc]
 }
 
@@ -140,6 +141,7 @@ func (s *session) ready() error {
 		s.closePortals(func(p *portal) bool { return !p.hold })
 	}
 	s.skipping = false
+	_ = s.account() // the next thing that it would keep is refused
 	for _, d := range definitions {
 		if now := s.settings[d.name]; d.reported && (s.reported == nil || s.reported[d.name] != now) {
 			s.wire.send(&pgproto3.ParameterStatus{Name: d.name, Value: now})
@@ -219,6 +221,10 @@ func (s *session) addPortal(name string, p *portal) error {
 		return errorf(cursorExists, "there is already a cursor or portal %q", name)
 	case len(s.portals) >= maxPortals:
 		return errorf(overLimit, "a connection may have %d cursors and portals open; close some", maxPortals)
+	default:
+		if err := s.account(); err != nil {
+			return err
+		}
 	}
 	s.portals[name] = p
 	return nil
@@ -247,6 +253,7 @@ func (s *session) open(ctx context.Context, p *portal) error {
 	r, err := p.run(s, ctx)
 	if err == nil {
 		p.result = r
+		_ = s.account() // as in ready
 	}
 	return err
 }

@@ -36,6 +36,8 @@ type statement struct {
 	foretold bool
 }
 
+func (st *statement) size() int { return len(st.sql) + 4*len(st.declared) }
+
 func (s *session) parse(m *pgproto3.Parse) error {
 	statements, rest := sqltext.Split(m.Query)
 	if rest != "" || len(statements) == 0 {
@@ -46,10 +48,13 @@ func (s *session) parse(m *pgproto3.Parse) error {
 	}
 	st, bytes := &statement{sql: statements[0], declared: slices.Clone(m.ParameterOIDs)}, 0
 	for _, other := range s.statements {
-		bytes += len(other.sql) + 4*len(other.declared)
+		bytes += other.size()
 	}
 	if m.Name != "" && (len(s.statements) >= maxPrepared || bytes > maxPreparedBytes) {
 		return errorf(overLimit, "a connection may prepare %d statements, of %d MiB in all; close some", maxPrepared, maxPreparedBytes>>20)
+	}
+	if err := s.account(); err != nil && m.Name != "" {
+		return err
 	}
 	_, err := sqltext.Bind(st.sql, func(name string) (string, error) {
 		n, err := strconv.Atoi(name)

@@ -116,6 +116,14 @@ func TestOnlyTheOwnerOrAnAdministratorChangesAJob(t *testing.T) {
 	}
 }
 
+func TestALoadsRequestIsWeighedBeforeItIsDecoded(t *testing.T) {
+	c := start(t, "a/0")
+	_, err := c.admin("a").BeginLoad(c.ctx, &api.BeginLoadRequest{Table: "t", Sources: slices.Repeat([]*api.Source{{}}, 2_000_000)})
+	if err == nil || !strings.Contains(err.Error(), "too many parts") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestRequestsHaveLimits(t *testing.T) {
 	c := start(t, "a/0")
 	for what, test := range map[string]struct {

@@ -106,8 +106,12 @@ func Register(config Config) {
 		case procedure == api.BraidSubmitProcedure && config.Programs:
 			limit += maxProgram
 		}
-		_, handler := api.NewBraidHandler(s, connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}, s.atTwoSites(), s.fenceLateCopies()),
-			connect.WithCompression("gzip", nil, nil)) // parts are compressed already
+		options := []connect.HandlerOption{connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}, s.atTwoSites(), s.fenceLateCopies()),
+			connect.WithCompression("gzip", nil, nil)} // parts are compressed already
+		if limit >= maxPageRequest {
+			options = append(options, weighingCodecs())
+		}
+		_, handler := api.NewBraidHandler(s, options...)
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))
 	}
 }

@@ -1,7 +1,7 @@
 # G17: A few large views take the Postgres catalog away from every user
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ After an analyst had made 20 views of 250 kB, other users' catalog queries faile
 Only dropping the views ends that, and the error does not name them. It takes intent, or a great deal of generated SQL.
 The cause is `pgwire/catalog/database.go:126`, which cuts by count and not by bytes, and `pgwire/catalog/catalog.go:112`, which ignores columns. Cut by bytes, shorten the definitions that are shown, and bound a relation's columns.
 Reproduced 3 of 3 times with G17_views_break_everyones_catalog.py.
+
+## The fix
+
+The catalog is filled in batches that are cut by bytes, and its CPU time grows with the columns. Definitions have 4 MiB in all and columns 12 MiB, which go to the smallest relations first (`pgwire/catalog/shown.go`). One that is left out is still listed, and says so in its definition or its comment.
+
+## What it cost
+
+Beyond some 200,000 columns in a cluster, the widest relations are listed without theirs. At about twice that the catalog used to fail for everybody.
+
+## The test
+
+`TestLargeViewsLeaveTheCatalogToEverybody` in `pgwire/catalog`, which failed without the budgets.

@@ -1,7 +1,7 @@
 # G18: A user's small requests take a node's own CPU time and memory without limit
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ A reader's `SET` of 500 kB took 60 s of CPU time, since its value is built by re
 A reader's 32 held cursors of 8 MB kept 350 MB for each connection, and connections are not counted. A loader's `BeginLoad` of 16 MB of empty sources took 750 MB, and the limit is 256 MB.
 Each takes intent. Stop parsing a setting at `maxSetting`, give held rows and connections one budget for each user, and count a request's sources before decoding them.
 The first is reproduced 3 of 3 times with G18_reader_burns_the_nodes_own_cpu.py; the others were measured once.
+
+## The fix
+
+Parsing a setting stops at its limit, and `COPY` builds its table's name in linear time. All of a user's connections to a node share 512 MiB for themselves, their prepared statements and their cursors' rows (`pgwire/budget.go`). A loader's request is weighed before it is decoded, and refused if it would grow more than eightfold, beyond a first 64 MiB (`service/codec.go`).
+
+## What it cost
+
+A user may have at most 512 Postgres connections to one node. A load's request is scanned once more, and if it is written in JSON it has the limit of any other request.
+
+## The test
+
+`TestOneUserHoldsOnlySoMuchOfANode` in `pgwire` and `TestALoadsRequestIsWeighedBeforeItIsDecoded` in `service`, which both failed with their limits taken out. The reproduction has the time of a long `SET`.

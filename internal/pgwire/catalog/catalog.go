@@ -110,8 +110,12 @@ func Run(ctx context.Context, pool *kernel.Pool, q Query) (Answer, error) {
 
 // cpuLimit is far more than any client's question takes, and allows for filling the catalog first (see BenchmarkCatalog).
 func (q Query) cpuLimit() time.Duration {
-	const forQuery, forRelation = 2 * time.Second, time.Millisecond
-	return forQuery + forRelation*time.Duration(len(q.Relations))
+	const forQuery, forRelation, forColumn = 2 * time.Second, time.Millisecond, 50 * time.Microsecond
+	limit := forQuery
+	for _, r := range q.Relations {
+		limit += forRelation + forColumn*time.Duration(len(r.Columns))
+	}
+	return limit
 }
 
 var inspect = kernel.Define("catalog.Inspect", func(db *kernel.Database, sql string) (Reads, error) {

@@ -3,6 +3,8 @@ package catalog
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +54,23 @@ func TestTheCatalogFollowsItsRelations(t *testing.T) {
 	}
 	if before, after := ask(t, pool, two, oid), ask(t, pool, later, oid); before != after {
 		t.Errorf("a table's oid went from %s to %s", before, after)
+	}
+}
+
+func TestLargeViewsLeaveTheCatalogToEverybody(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	long := strings.Repeat("<", 250_000)
+	for _, columns := range [][]piece.Column{slices.Repeat([]piece.Column{{Name: "c", Type: "INTEGER"}}, 33_000), {{Name: long, Type: "INTEGER"}}} {
+		relations := append(manyOutputs(1), Relation{Schema: "public", Name: "small", Kind: View, Definition: "SELECT 1"})
+		for i := range 100 {
+			relations = append(relations, Relation{Schema: "public", Name: fmt.Sprint("large_", i), Kind: View, Definition: long, Columns: columns})
+		}
+		const sql = `SELECT concat_ws(' ', pg_get_viewdef('small'), (SELECT count(*) FROM information_schema.columns WHERE table_name = 'output_0'),
+			(SELECT count(*) FROM information_schema.views WHERE table_schema = 'public'))`
+		if got := ask(t, pool, Shown(relations), sql); got != "SELECT 1 10 101" {
+			t.Errorf("got %s", got)
+		}
 	}
 }
 

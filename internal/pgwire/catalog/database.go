@@ -123,17 +123,20 @@ func (d *database) define() error {
 
 // insert replaces the rows of one of the tables from which refresh.sql fills the catalog.
 func insert[Row any](d *database, table string, rows []Row) error {
-	const atOnce = 5000 // DuckDB needs many times the size of the JSON
-	verb := "CREATE OR REPLACE TABLE given." + table + " AS"
-	for some := range slices.Chunk(rows, atOnce) { // there are some, since the catalog lists itself
-		text, err := json.Marshal(some)
+	const atOnce = 512 << 10 // bytes; DuckDB needs many times the size of the JSON
+	verb, text := "CREATE OR REPLACE TABLE given."+table+" AS", []byte(nil)
+	for i, row := range rows { // there are some, since the catalog lists itself
+		encoded, err := json.Marshal(row)
 		if err != nil {
 			return err
 		}
-		if _, err := d.Query(verb+" SELECT unnest(from_json($1::VARCHAR, given."+table+"_shape()), max_depth := 2)", string(text)); err != nil {
+		if text = append(append(text, ','), encoded...); len(text) < atOnce && i < len(rows)-1 {
+			continue
+		}
+		if _, err := d.Query(verb+" SELECT unnest(from_json($1::VARCHAR, given."+table+"_shape()), max_depth := 2)", "["+string(text[1:])+"]"); err != nil {
 			return err
 		}
-		verb = "INSERT INTO given." + table
+		verb, text = "INSERT INTO given."+table, text[:0]
 	}
 	return nil
 }

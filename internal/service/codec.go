@@ -1,0 +1,77 @@
+package service
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// An empty message takes two bytes in a request, and some hundred once it is decoded. So
+// the requests that may be large, which are a loader's, are weighed before they are decoded.
+const (
+	bytesPerMessage, bytesPerString = 128, 16
+	// A real load's request grows about threefold.
+	mostGrowth, freeGrowth = 8, 64 << 20
+)
+
+var errBloated = errors.New("the request has too many parts for its size, so they cannot be those of real files")
+
+// weighingCodecs take the places of all that a handler has by default.
+func weighingCodecs() connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithCodec(weighingCodec{}),
+		connect.WithCodec(smallJSON("json")), connect.WithCodec(smallJSON("json; charset=utf-8")))
+}
+
+type weighingCodec struct{}
+
+func (weighingCodec) Name() string { return "proto" }
+
+func (weighingCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
+
+func (weighingCodec) Unmarshal(data []byte, into any) error {
+	m := into.(proto.Message)
+	if growth(data, m.ProtoReflect().Descriptor()) > freeGrowth+mostGrowth*len(data) {
+		return errBloated
+	}
+	return proto.Unmarshal(data, m)
+}
+
+// growth is about the bytes that decoding adds. It stops at what is malformed, which decoding then
+// reports. No message of a load's contains its own kind, so the recursion is as deep as the types are.
+func growth(data []byte, of protoreflect.MessageDescriptor) (sum int) {
+	for len(data) > 0 {
+		number, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			break
+		}
+		switch field := of.Fields().ByNumber(number); {
+		case field == nil || kind != protowire.BytesType:
+		case field.Message() != nil:
+			inner, _ := protowire.ConsumeBytes(data[protowire.SizeTag(number):size])
+			sum += bytesPerMessage + growth(inner, field.Message())
+		case field.IsList():
+			sum += bytesPerString
+		}
+		data = data[size:]
+	}
+	return sum
+}
+
+// smallJSON is for requests that are written by hand. Braid's own client sends none.
+type smallJSON string
+
+func (name smallJSON) Name() string { return string(name) }
+
+func (smallJSON) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
+
+func (smallJSON) Unmarshal(data []byte, into any) error {
+	if len(data) > maxRequest {
+		return fmt.Errorf("a request in JSON may have %d bytes; send it as protocol buffers", maxRequest)
+	}
+	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, into.(proto.Message))
+}
