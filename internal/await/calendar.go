@@ -1,11 +1,10 @@
 // Package await decides which sites a job must wait for, on a table that is
-// partitioned by date or time and has no declared seals.
+// partitioned by date or time.
 //
-// Nothing but a seal proves that a site has loaded all it has. Without one, the
-// only evidence is habit: a site that had rows for the days before, and has none
-// for this one, is probably late. The caller builds a Calendar from the table,
-// has the planner try the job's filters on the calendar's Candidates, and gives
-// the outcome to Late. The package is pure.
+// A site that loads a table owes every date of it from its first on, until someone
+// says otherwise. A job needs every date that it cannot be shown not to read. The
+// caller builds a Calendar from the table, has the planner try the job's filters on
+// the calendar's Candidates, and gives the outcome to Late. The package is pure.
 package await
 
 import (
@@ -21,17 +20,20 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// A site has loaded lately if it has a partition from at most this long before.
-	// It spans a holiday week with both its weekends.
+	// A site's hours of the day are compared over so long. It spans a holiday week with both its weekends.
 	lately = 10 * day
-	// A longer silence than this breaks a site's history in two. So one partition
-	// with a mistyped year does not make the site owe all the days since.
+	// A date that is farther than this from the present and from every other is taken for mistyped.
 	longestGap = 90 * day
 	// A job waits for a partition that no site has only if it begins this soon after
 	// the job's clock. Time zones are up to 14 hours ahead of UTC.
 	soon = day
-	// mostUnloaded bounds the partitions that no site has and that are tried on a
-	// filter, in each direction. It is ten days of quarter hours.
+	// A filter that goes on for longer than this after the job's clock asks for whatever has come.
+	// It is more than a month, so that the end of this month is a bound.
+	distant = 40 * day
+	// Periods that no site has are tried on a filter as far back as this from the job's clock.
+	triedBack = 400 * day
+	// mostUnloaded bounds the parts of days that are tried, on each side of the newest period and of the
+	// job's clock. It is ten days of quarter hours. Beyond it, one a day is tried.
 	mostUnloaded = 960
 )
 
@@ -44,113 +46,127 @@ type Site struct {
 	// They show that it loads the table, but only a seal says that there is nothing to wait for.
 	Empty  []string
 	Sealed []string
-	// Failed are the partitions of its loads that have failed, and have not been made good.
-	Failed []string
 	// Declared says that an administrator has named it as one of the table's sites.
 	Declared bool
-	// Excused says that it can load no more. Its partitions still show which exist.
+	// Excused says that it has been removed, or left out of the table's declaration. Its partitions still show which exist.
 	Excused bool
 	// Dark says that it is out of reach, so that a load there could not even begin.
 	Dark bool
 }
 
-// BySecondDate takes the date that a Calendar goes by out of each partition, which leaves any other, as in
-// order_date=.../load_date=... A filter may name that one instead.
-func BySecondDate(sites []Site) []Site {
-	rest := func(partitions []string) (others []string) {
-		for _, name := range partitions {
-			if first, dated := period.Parse(name); dated && first.Name != name {
-				terms := strings.Split(first.Name, "/")
-				others = append(others, strings.Join(slices.DeleteFunc(strings.Split(name, "/"), func(term string) bool { return slices.Contains(terms, term) }), "/"))
-			}
-		}
-		return others
-	}
-	sites = slices.Clone(sites)
-	for i := range sites {
-		sites[i].Loaded, sites[i].Empty, sites[i].Failed = rest(sites[i].Loaded), rest(sites[i].Empty), rest(sites[i].Failed)
-	}
-	return sites
-}
-
 // A Calendar is a table's partitions, in time.
 type Calendar struct {
-	now   time.Time
-	sites []history
+	now     time.Time
+	columns period.Columns
+	sites   []history
 	// loaded are the periods that some site has, the oldest first.
 	loaded []period.Period
-	// unloaded are those around the newest that no site has, the oldest first.
+	// unloaded are some that no site has, the oldest first.
 	unloaded []period.Period
 	// A filter that passes any of longAgo or of farOff has no bound on that side. One that
-	// passes ahead, the first period that cannot be due yet, has none that matters.
-	longAgo, farOff []period.Period
-	ahead           period.Period
-	// step is the least time between two periods, and window is lately for this table.
-	step, window time.Duration
-	// stray has the start of each period that comes long after the one before it, and
-	// that none follows soon. It is probably mistyped, even if it is not in the future.
+	// passes several of ahead has none that matters.
+	longAgo, ahead, farOff []period.Period
+	// step is the least time between two periods, if there are enough to show a rhythm.
+	step time.Duration
+	// stray has the start of each period that is probably mistyped.
 	stray map[time.Time]bool
 }
 
 // A history is one site's periods.
 type history struct {
 	Site
-	// active are the periods that it has loaded or sealed, the oldest first.
+	// active are the periods that it has loaded or sealed, the oldest first, without strays.
 	active []period.Period
 	// starts are those of the periods that it has loaded, and ends their ends.
 	starts, ends []time.Time
 	seals        []period.Period
 	labels       []string
+	// daily says that it has several days, and one period of each, as when it exports at its own midnight.
+	daily bool
 }
 
 // NewCalendar reads a table's partitions, for a job whose clock says now. It
 // reports false unless most of them have a date.
 func NewCalendar(sites []Site, now time.Time) (*Calendar, bool) {
-	periods, undated := map[string]period.Period{}, map[string]bool{}
+	var names []string
 	for _, site := range sites {
-		for _, name := range site.Loaded {
-			if _, seen := periods[name]; seen || undated[name] {
-				continue
-			}
-			if p, ok := period.Parse(name); ok {
-				periods[name] = p
-			} else {
-				undated[name] = true
-			}
+		names = append(names, site.Loaded...)
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	c, periods := &Calendar{now: now, columns: period.ColumnsOf(names)}, map[string]period.Period{}
+	for _, name := range names {
+		if p, dated := c.columns.Parse(name); dated {
+			periods[name] = p
 		}
 	}
-	if len(periods) == 0 || len(periods) < len(undated) {
+	if len(periods) == 0 || 2*len(periods) < len(names) {
 		return nil, false
 	}
-	grain := align(periods)
-	c := &Calendar{now: now}
-	for _, site := range sites {
-		c.sites = append(c.sites, historyOf(site, periods))
-	}
+	grain := align(periods, sites)
 	c.loaded = slices.SortedFunc(maps.Values(periods), byStart)
 	c.loaded = slices.CompactFunc(c.loaded, func(a, b period.Period) bool { return a.Name == b.Name })
+	if c.loaded[0].Start.After(now.Add(soon)) { // the clock is wrong, or the dates are made up
+		c.now = c.loaded[len(c.loaded)-1].Start
+	}
 	c.findRhythm()
+	for _, site := range sites {
+		c.sites = append(c.sites, c.historyOf(site, periods))
+	}
 	c.addUnloaded(grain)
 	return c, true
+}
+
+// BySecondDate gives the calendar of the other date that the partitions have, as in order_date=.../load_date=...
+// It reports false if they have none. A filter may name that one instead.
+func (c *Calendar) BySecondDate() (*Calendar, bool) {
+	rest := func(partitions []string) (others []string) {
+		for _, name := range partitions {
+			terms := slices.DeleteFunc(strings.Split(name, "/"), func(term string) bool { column, _, _ := strings.Cut(term, "="); return c.columns.Has(column) })
+			if len(terms) > 0 {
+				others = append(others, strings.Join(terms, "/"))
+			}
+		}
+		return others
+	}
+	var sites []Site
+	for _, h := range c.sites {
+		h.Loaded, h.Empty, h.Sealed = rest(h.Loaded), rest(h.Empty), rest(h.Sealed)
+		sites = append(sites, h.Site)
+	}
+	second, dated := NewCalendar(sites, c.now)
+	// One value at each site is an identifier that looks like a date.
+	if !dated || second.loaded[0].MayBeAnID() && !slices.ContainsFunc(second.sites, func(h history) bool { return len(slices.Compact(slices.Clone(h.starts))) > 1 }) {
+		return nil, false
+	}
+	// A date of billing may run ahead of the table's own, and its next one is then due as much sooner.
+	if lead := second.loaded[len(second.loaded)-1].Start.Sub(c.loaded[len(c.loaded)-1].Start); lead > 0 && lead <= longestGap {
+		return NewCalendar(sites, c.now.Add(lead))
+	}
+	return second, true
 }
 
 func byStart(a, b period.Period) int {
 	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Name, b.Name))
 }
 
-// align finds how long the table's periods are, up to a day, and stretches those
-// that name only an instant to that length. Timestamps that keep to no beat, such
-// as the times at which each site's export ran, are compared by their day.
-func align(periods map[string]period.Period) (grain time.Duration) {
-	grain = day
-	for _, beat := range []time.Duration{day, time.Hour, 30 * time.Minute, 15 * time.Minute, 5 * time.Minute} {
-		keeps := true
-		for _, p := range periods {
-			keeps = keeps && p.Start.Truncate(beat).Equal(p.Start)
-		}
-		if keeps {
-			grain = beat
-			break
+// align finds how long the table's periods are, up to a day, and stretches those that name only an instant to that length.
+func align(periods map[string]period.Period, sites []Site) (grain time.Duration) {
+	var starts []time.Time
+	for _, p := range periods {
+		starts = append(starts, p.Start)
+	}
+	starts = distinct(starts)
+	if grain = beatOf(starts); grain == 0 {
+		// The times at which each site's export ran are compared by their day or, if it runs many times a day, by their hour.
+		grain = day
+		for _, site := range sites {
+			var times, days []time.Time
+			for _, name := range site.Loaded {
+				times, days = append(times, periods[name].Start), append(days, periods[name].Start.Truncate(day))
+			}
+			if len(distinct(times)) > 2*len(distinct(days)) {
+				grain = time.Hour
+			}
 		}
 	}
 	for name, p := range periods {
@@ -163,7 +179,42 @@ func align(periods map[string]period.Period) (grain time.Duration) {
 	return grain
 }
 
-func historyOf(site Site, periods map[string]period.Period) history {
+func distinct(times []time.Time) []time.Time {
+	return slices.Compact(slices.SortedFunc(slices.Values(times), time.Time.Compare))
+}
+
+// beatOf finds the longest beat that some sorted times keep, or else gives zero. A few odd times, as from a run by hand, do not count.
+func beatOf(starts []time.Time) time.Duration {
+	keeping := func(beat time.Duration) (n int) {
+		for _, at := range starts {
+			if at.Truncate(beat).Equal(at) {
+				n++
+			}
+		}
+		return n
+	}
+	round, inARow := keeping(5*time.Minute), 0
+	for i := 1; i < len(starts); i++ {
+		if starts[i].Sub(starts[i-1]) == time.Minute {
+			inARow++
+		}
+	}
+	switch {
+	case 2*round > len(starts):
+	case 2*inARow >= len(starts):
+		return time.Minute
+	default:
+		return 0
+	}
+	for _, beat := range []time.Duration{day, time.Hour, 30 * time.Minute, 15 * time.Minute} {
+		if keeping(beat) == round {
+			return beat
+		}
+	}
+	return 5 * time.Minute
+}
+
+func (c *Calendar) historyOf(site Site, periods map[string]period.Period) history {
 	h := history{Site: site}
 	for _, name := range site.Loaded {
 		if p, ok := periods[name]; ok {
@@ -172,29 +223,35 @@ func historyOf(site Site, periods map[string]period.Period) history {
 		}
 	}
 	for _, name := range site.Empty {
-		if p, ok := period.Parse(name); ok {
+		if p, ok := c.columns.Parse(name); ok {
 			h.active = append(h.active, p)
 		}
 	}
 	for _, name := range site.Sealed {
-		if p, ok := period.Parse(name); ok {
+		if p, ok := c.columns.Parse(name); ok {
 			h.active, h.seals = append(h.active, p), append(h.seals, p)
 		}
+	}
+	if usual := slices.DeleteFunc(slices.Clone(h.active), func(p period.Period) bool { return c.stray[p.Start] }); len(usual) > 0 {
+		h.active = usual
 	}
 	slices.SortFunc(h.active, byStart)
 	slices.SortFunc(h.starts, time.Time.Compare)
 	slices.SortFunc(h.ends, time.Time.Compare)
 	h.labels = slices.Compact(slices.Sorted(slices.Values(h.labels)))
+	starts := distinct(h.starts)
+	h.daily = len(starts) > 1
+	for i := 1; i < len(starts); i++ {
+		h.daily = h.daily && !starts[i].Truncate(day).Equal(starts[i-1].Truncate(day))
+	}
 	return h
 }
 
-// findRhythm sets step, window and stray.
+// findRhythm sets step and stray.
 func (c *Calendar) findRhythm() {
 	var starts []time.Time
 	for _, p := range c.loaded {
-		if !p.Start.After(c.now) {
-			starts = append(starts, p.Start)
-		}
+		starts = append(starts, p.Start)
 	}
 	starts = slices.Compact(starts)
 	for i := 1; i < len(starts); i++ {
@@ -202,9 +259,13 @@ func (c *Calendar) findRhythm() {
 			c.step = gap
 		}
 	}
-	c.window, c.stray = max(lately, 2*c.step, 2*c.loaded[0].End.Sub(c.loaded[0].Start)), map[time.Time]bool{}
-	for i := 1; i < len(starts); i++ {
-		c.stray[starts[i]] = starts[i].Sub(starts[i-1]) > c.window && (i+1 == len(starts) || starts[i+1].Sub(starts[i]) > c.window)
+	far := max(longestGap, 2*min(c.step, 366*day))
+	c.stray = map[time.Time]bool{}
+	for i, at := range starts {
+		c.stray[at] = len(starts) > 1 && at.Sub(c.now).Abs() > far && (i == 0 || at.Sub(starts[i-1]) > far) && (i+1 == len(starts) || starts[i+1].Sub(at) > far)
+	}
+	if len(starts) < 3 {
+		c.step = min(c.step, day)
 	}
 }
 
@@ -224,50 +285,62 @@ func (c *Calendar) addUnloaded(grain time.Duration) {
 			shortest = p // it shows whether numbers have leading zeros
 		}
 	}
-	length := newest.End.Sub(newest.Start)
-	next := func(start time.Time) time.Time {
-		if length > day { // months and years differ in length
-			return shortest.At(start).End
+	length, fine := newest.End.Sub(newest.Start), min(distant, mostUnloaded*grain)
+	next := func(at time.Time) time.Time {
+		switch {
+		case length > day: // months and years differ in length
+			return shortest.At(at).End
+		case at.Sub(newest.Start) > longestGap+day && c.now.Sub(at) > triedBack+day:
+			return c.now.Add(-triedBack).Truncate(day)
+		case at.Sub(newest.Start.Add(-day)).Abs() > fine+day && at.Sub(c.now.Add(-day)).Abs() > fine+day:
+			return at.Add(day)
 		}
-		return start.Add(grain)
+		return at.Add(grain)
 	}
-	start, last := newest.Start, newest.Start.Add(c.window)
+	start := newest.Start
 	if length <= day {
-		start, last = start.Add(-min(lately, mostUnloaded*grain)), start.Add(min(c.window, mostUnloaded*grain))
+		start = slices.MaxFunc([]time.Time{c.loaded[0].Start, start.Add(-longestGap)}, time.Time.Compare).Truncate(day)
 	}
-	for ; !start.After(last) && !start.After(c.now.Add(soon)); start = next(start) {
+	for ; !start.After(c.now.Add(soon)); start = next(start) {
 		if !taken[start] {
 			c.unloaded = append(c.unloaded, shortest.At(start))
 		}
-		if !start.After(c.now) {
-			c.ahead = shortest.At(next(start))
-		}
 	}
-	c.longAgo, c.farOff = samplesOf(1900, shortest, grain), samplesOf(2199, shortest, grain)
+	newYear := func(year int) time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
+	c.longAgo, c.farOff = samplesFrom(newYear(1900), shortest, grain), samplesFrom(newYear(2199), shortest, grain)
+	if ahead := c.now.Add(distant).Truncate(day); length <= day {
+		c.ahead = slices.Concat(samplesFrom(ahead, shortest, grain), samplesFrom(ahead.Add(day), shortest, grain))
+	} else {
+		c.ahead = samplesFrom(ahead, shortest, grain)
+	}
+	c.ahead = sortedSet(c.ahead)
 }
 
-// samplesOf lists periods of a year with every month, day of the month, day of the week and time of day. A filter
+// samplesFrom lists periods with every month, day of the month, day of the week and time of day. A filter
 // such as hour = 6 passes some of them, and is then not taken to name each six o'clock up to tomorrow's.
-func samplesOf(year int, like period.Period, grain time.Duration) (samples []period.Period) {
-	first := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
+func samplesFrom(first time.Time, like period.Period, grain time.Duration) (samples []period.Period) {
 	for i := range 31 {
 		samples = append(samples, like.At(first.AddDate(0, 0, i)), like.At(first.AddDate(0, i%12, 0)))
 	}
 	for since := grain; since < day; since += grain {
 		samples = append(samples, like.At(first.Add(since)))
 	}
-	slices.SortFunc(samples, byStart)
-	return slices.CompactFunc(samples, func(a, b period.Period) bool { return a.Name == b.Name })
+	return sortedSet(samples)
+}
+
+func sortedSet(periods []period.Period) []period.Period {
+	slices.SortFunc(periods, byStart)
+	return slices.CompactFunc(periods, func(a, b period.Period) bool { return a.Name == b.Name })
 }
 
 // Candidates lists the partitions that the job's filters must be tried on. Each
 // gives only some of the columns: a filter passes it unless it rules those values out.
 func (c *Calendar) Candidates() (partitions []string) {
-	for _, p := range slices.Concat(c.loaded, c.unloaded, c.longAgo, c.farOff, []period.Period{c.ahead}) {
+	for _, p := range slices.Concat(c.loaded, c.unloaded, c.longAgo, c.ahead, c.farOff) {
 		partitions = append(partitions, p.Name)
 	}
 	for _, site := range c.sites {
-		partitions = slices.Concat(partitions, site.labels, site.Failed)
+		partitions = append(partitions, site.labels...)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(partitions)))
 }

@@ -3,39 +3,34 @@ package await
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"braid/internal/period"
 )
 
-// Doubts describes the missing data for which Late does not make a job wait, because it
-// may well never come. The job's user can tell a closed depot from a broken loader, and
-// braid cannot, so each is a sentence for a warning. Scans is as for Late.
-func (c *Calendar) Doubts(scans [][]string) (doubts []string) {
-	for _, passed := range scans {
-		filter := filterOf(passed)
-		loaded, unloaded := c.needed(filter)
-		newest := c.newestOf(slices.Concat(loaded, unloaded))
+// Doubts describes the rows that may be missing, and for which Late does not make a job wait because nothing
+// shows that they exist. Each is a sentence for a warning.
+func (c *Calendar) Doubts(filters Filters) (doubts []string) {
+	needs := c.needs(filters)
+	overdue, isOverdue := c.overdue()
+	isOverdue = isOverdue && !slices.ContainsFunc(needs, func(n need) bool { return n.filter[overdue.Name] && len(n.unloaded) > 0 })
+	for _, n := range needs {
+		skipped := keep(c.unloaded, func(p period.Period) bool {
+			expected := len(n.loaded) == 0 || c.step <= day && p.End.Sub(p.Start) >= day || c.isUsualHour(p)
+			return n.named && n.filter[p.Name] && expected
+		})
 		for _, site := range c.sites {
-			if site.Excused || !site.mayHaveRowsFor(filter) {
+			if site.Excused || !site.mayHaveRowsFor(n.filter) {
 				continue
 			}
-			for _, p := range slices.Concat(loaded, unloaded) {
-				if c.current(p) && !site.has(p) && c.beganBefore(site, p) && !c.skipsHour(site, p) && !c.owes(site, p, newest) {
-					doubts = append(doubts, fmt.Sprintf("site %s seems to have stopped loading it after %s", site.Name, c.lastOf(site).Name))
-					break
-				}
+			if i := slices.IndexFunc(skipped, func(p period.Period) bool { return site.beganBy(p) && !site.has(p) && c.hasGoneOn(site, p) }); i >= 0 {
+				doubts = append(doubts, "no site has loaded "+skipped[i].Name)
 			}
-			for _, p := range unloaded {
-				if !site.has(p) && c.beganBefore(site, p) && c.hasGoneOn(site, p) {
-					doubts = append(doubts, "no site has loaded "+p.Name)
-					break
-				}
+			if len(n.loaded) > 0 {
+				doubts = append(doubts, c.halfLoaded(site, n.loaded[len(n.loaded)-1], n.filter)...)
 			}
-			if len(loaded) > 0 {
-				doubts = append(doubts, c.halfLoaded(site, loaded[len(loaded)-1], filter)...)
-			}
-			if p, ok := c.overdue(); ok && len(unloaded) == 0 && filter[p.Name] && !site.has(p) && c.owes(site, p, newest) {
-				doubts = append(doubts, fmt.Sprintf("no site has loaded %s yet", p.Name))
+			if isOverdue && n.filter[overdue.Name] && c.owes(site, overdue, time.Time{}) {
+				doubts = append(doubts, fmt.Sprintf("no site has loaded %s yet", overdue.Name))
 			}
 		}
 	}
@@ -91,22 +86,12 @@ func (c *Calendar) missingLabels(site history, p period.Period, filter filter) (
 	return missing, len(missing) > 0 && !reads && !c.hasGoneOn(site, p)
 }
 
-// lastOf is the site's newest period that is not in the future. It must have one.
-func (c *Calendar) lastOf(site history) (last period.Period) {
-	for _, p := range site.active {
-		if !p.Start.After(c.now) {
-			last = p
-		}
-	}
-	return last
-}
-
 // overdue finds the period that should have followed the newest by now, on a table
 // that has a rhythm and has kept to it until lately.
 func (c *Calendar) overdue() (period.Period, bool) {
 	newest := c.newestOf(c.loaded)
 	i := slices.IndexFunc(c.unloaded, func(p period.Period) bool { return !p.Start.Before(c.nextDue(newest)) })
-	if i < 0 || c.step == 0 || c.unloaded[i].End.After(c.now) || c.now.Sub(newest) > c.window {
+	if i < 0 || c.step == 0 || c.unloaded[i].End.After(c.now) || c.now.Sub(newest) > max(longestGap, 2*c.step) {
 		return period.Period{}, false
 	}
 	return c.unloaded[i], true

@@ -216,7 +216,7 @@ var doubtful = []story{
 }
 
 // judge tries real filters, since what a filter names is half of the decision.
-func judge(t *testing.T, stories []story, verdict func(*await.Calendar, [][]string) []string) {
+func judge(t *testing.T, stories []story, verdict func(*await.Calendar, await.Filters) []string) {
 	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
 	defer pool.Close()
 	for _, s := range stories {
@@ -227,11 +227,11 @@ func judge(t *testing.T, stories []story, verdict func(*await.Calendar, [][]stri
 		}
 		for filter, want := range s.waits {
 			query := plan.Query{SQL: "SELECT count(*) FROM t WHERE " + filter, Now: now, Tables: []plan.Table{{Name: "t", Columns: columns}}}
-			answers, err := plan.Partitions(t.Context(), pool, query, []plan.PartitionQuestion{{Table: "t", Partitions: calendar.Candidates()}})
+			answers, err := plan.Partitions(t.Context(), pool, query, []plan.PartitionQuestion{{Table: "t", Partitions: calendar.Candidates()}, {Table: "t", Partitions: calendar.Candidates(), Asked: true}})
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got := strings.Join(verdict(calendar, answers[0]), "; "); got != want {
+			if got := strings.Join(verdict(calendar, await.Filters{Read: answers[0], Asked: answers[1]}), "; "); got != want {
 				t.Errorf("%s, WHERE %s: got %q, want %q", s.name, filter, got, want)
 			}
 		}
@@ -239,7 +239,7 @@ func judge(t *testing.T, stories []story, verdict func(*await.Calendar, [][]stri
 }
 
 func TestLate(t *testing.T) {
-	judge(t, stories, func(calendar *await.Calendar, scans [][]string) (waits []string) {
+	judge(t, stories, func(calendar *await.Calendar, scans await.Filters) (waits []string) {
 		late := calendar.LateLabels(scans)
 		maps.Copy(late, calendar.Unreached(scans))
 		maps.Copy(late, calendar.Late(scans))
@@ -272,6 +272,6 @@ func BenchmarkNinetiethNight(b *testing.B) {
 	}
 	for b.Loop() {
 		calendar, _ := await.NewCalendar(sites, now)
-		calendar.Late([][]string{calendar.Candidates()[1:]})
+		calendar.Late(await.Filters{Asked: [][]string{calendar.Candidates()[1:]}})
 	}
 }

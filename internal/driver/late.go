@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -53,8 +54,8 @@ func (d delay) String() string {
 		return fmt.Sprintf("the rows of table %s up to %s have expired, and the job's filter names some of their dates", d.table, d.partitions[0])
 	}
 	what := strings.Join(d.partitions[:min(len(d.partitions), namedAtMost)], ", ")
-	if d.lack == unfinished && what == "" {
-		what = "its files"
+	if len(d.partitions) > 0 && d.partitions[0] == "" { // which stands for any partition
+		return fmt.Sprintf("site %s %s its files of table %s", d.site, d.lack, d.table)
 	}
 	if more := len(d.partitions) - namedAtMost; more > 0 {
 		what += fmt.Sprintf(" and %d more partitions", more)
@@ -71,8 +72,8 @@ type Verdict struct {
 	delays  []delay
 	// open are the loads under way that add to partitions which the job may read.
 	open []ledger.AwaitedLoad
-	// setbacks has, by table, those in such partitions.
-	setbacks map[string][]ledger.Setback
+	// advice has a further remedy for some tables and sites that have not loaded.
+	advice map[ledger.Shortfall]string
 }
 
 // Why says which sites are behind. It is empty if none is.
@@ -96,20 +97,27 @@ func (v Verdict) Remedy(id ledger.JobID) string {
 		atSite = "raise the filter's lower bound; "
 	case unloaded, partly:
 		atSite = fmt.Sprintf("if site %s has nothing to load, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
+		atSite = v.advice[ledger.Shortfall{Table: d.table, Site: d.site}] + atSite
 	case unsealed:
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case unfinished:
 		atSite = fmt.Sprintf("let their writer finish or, if the files are complete as they are, repeat `braid attach` at %s; ", d.site)
 	case abandoned:
-		atSite = fmt.Sprintf("at site %s, repeat that `braid load` until it succeeds or, to do without its files, run `braid forgo %s %s`; ", d.site, d.table, shellWords(d.partitions))
+		atSite = fmt.Sprintf("at site %s, repeat that `braid load` until it succeeds or, to do without its files, run `braid forgo %s`; ", d.site, strings.TrimSpace(d.table+" "+shellWords(d.partitions)))
 	}
 	return fmt.Sprintf("%sto go on without it, run `braid retry %s --allow-partial`, or submit with that flag", atSite, id)
 }
 
-// shellWords spells the first few partitions for a command line.
+// remediedAtOnce is how many partitions a remedy names: a quarter's days.
+const remediedAtOnce = 92
+
+// shellWords spells partitions for a command line. It names none if one of them stands for all.
 func shellWords(partitions []string) string {
+	if slices.Contains(partitions, "") {
+		return ""
+	}
 	var words []string
-	for _, p := range partitions[:min(len(partitions), namedAtMost)] {
+	for _, p := range partitions[:min(len(partitions), remediedAtOnce)] {
 		if strings.Contains(p, " ") {
 			p = "'" + p + "'"
 		}
@@ -144,16 +152,12 @@ func (q *questionnaire) ask(question plan.PartitionQuestion, judge func(plan.Par
 	q.asked, q.judges = append(q.asked, question), append(q.judges, judge)
 }
 
-// gaps has, by site, old dates of a table that lack rows, and that the job's filters on the partition do not name.
-type gaps struct{ skipped, failed map[piece.Site][]string }
-
 // judgePartitions finds the partitions that sites have not loaded or sealed.
 func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table) (v Verdict, err error) {
 	var q questionnaire
-	old := make([]gaps, len(tables))
-	v.setbacks = map[string][]ledger.Setback{}
-	for i, table := range tables {
-		in.askAbout(&q, &v, table, &old[i])
+	v.advice = map[ledger.Shortfall]string{}
+	for _, table := range tables {
+		in.askAbout(&q, &v, table)
 	}
 	if len(q.asked) == 0 {
 		return v, nil
@@ -162,57 +166,29 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 	for i, answer := range answers {
 		q.judges[i](answer)
 	}
-	for i, table := range tables {
-		if err == nil && len(old[i].skipped)+len(old[i].failed) > 0 {
-			err = in.judgeGaps(ctx, &v, tables, table, old[i])
-		}
-		v.doubt(table, v.describeSetbacks(table))
-	}
 	return v, err
 }
 
-// askAbout adds one table's questions. Their answers go into the verdict, and into old.
-func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table, old *gaps) {
-	bySeals := len(table.SealBy) > 0
-	if bySeals {
+// askAbout adds one table's questions. Their answers go into the verdict.
+func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) {
+	if len(table.SealBy) > 0 {
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: table.Begun(), Naming: table.SealBy}, func(passed plan.PartitionAnswer) {
 			v.add(table, unsealed, missingSeals(table, passed))
 		})
 	}
-	// This holds under seals too, which alone know nothing of a date that no site has begun.
-	var bounded []bool // by scan: its filter has a lower bound on the date
-	sites := in.sitesOf(table)
-	if calendar, dated := await.NewCalendar(sites, in.Now); dated {
-		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()}, func(passed plan.PartitionAnswer) {
-			for _, scan := range passed {
-				bounded = append(bounded, calendar.HasLowerBound(scan))
-			}
-			var failed map[piece.Site][]string
-			failed, old.failed = calendar.Failed(passed)
-			if v.add(table, abandoned, failed); table.Irregular {
-				return
-			}
-			if v.add(table, unloaded, calendar.Late(passed)); !bySeals {
-				v.add(table, partly, calendar.LateLabels(passed))
-				v.noteUnreached(table, calendar.Unreached(passed), in.Spec.AllowPartial)
-				old.skipped = calendar.Gaps(passed)
-				v.doubt(table, calendar.Doubts(passed))
-			}
-		})
-	}
-	if calendar, dated := await.NewCalendar(await.BySecondDate(sites), in.Now); dated {
-		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()}, func(passed plan.PartitionAnswer) {
-			passed = slices.DeleteFunc(passed, func(scan []string) bool { return !calendar.HasLowerBound(scan) })
-			failed, _ := calendar.Failed(passed)
-			if v.add(table, abandoned, failed); !table.Irregular {
-				v.add(table, unloaded, calendar.Late(passed))
-			}
-		})
-	}
 	if setbacks := table.OpenSetbacks(); len(setbacks) > 0 {
-		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: datedAmong(setbacks)}, func(passed plan.PartitionAnswer) { v.noteSetbacks(table, setbacks, passed) })
+		var partitions []string
+		for _, s := range setbacks {
+			partitions = append(partitions, s.Partitions...)
+		}
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) { in.noteSetbacks(v, table, setbacks, passedByAny(passed)) })
 	}
-	if gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(gone) > 0 {
+	var bounded []bool // by scan: its filter has a lower bound on the date
+	gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 })
+	if !table.Irregular || len(gone) > 0 {
+		in.askAboutDates(q, v, table, &bounded)
+	}
+	if len(gone) > 0 {
 		question := plan.PartitionQuestion{Table: table.Name, StandIns: gone}
 		if still, someAreBack := table.Retention.StillGone(); someAreBack {
 			question = plan.PartitionQuestion{Table: table.Name, Partitions: still}
@@ -227,12 +203,62 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table, 
 			})
 		}
 	}
-	if bySeals {
-		return // a seal comes after its site's loads
-	}
-	v.doubt(table, undatedLoads(table))
-	if partitions := beingLoaded(table); len(partitions) > 0 {
+	if partitions := partitionsOf(table.Loading...); len(partitions) > 0 {
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) { v.open = append(v.open, openLoads(table, passed)...) })
+	}
+}
+
+// askAboutDates finds the dates that sites owe. That holds under seals too, which alone know nothing of a date that no site has begun.
+func (in Inspection) askAboutDates(q *questionnaire, v *Verdict, table ledger.Table, bounded *[]bool) {
+	sites := in.sitesOf(table)
+	calendar, dated := await.NewCalendar(sites, in.Now)
+	if !dated {
+		return
+	}
+	askOf := func(calendar *await.Calendar, judge func(await.Filters)) {
+		var read plan.PartitionAnswer
+		candidates := calendar.Candidates()
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(passed plan.PartitionAnswer) { read = passed })
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true}, func(asked plan.PartitionAnswer) { judge(await.Filters{Read: read, Asked: asked}) })
+	}
+	askOf(calendar, func(filters await.Filters) {
+		for _, scan := range filters.Read {
+			*bounded = append(*bounded, calendar.HasLowerBound(scan))
+		}
+		if table.Irregular {
+			return
+		}
+		late := calendar.Late(filters)
+		v.advise(table, sites, late, in.Now)
+		if v.add(table, unloaded, late); len(table.SealBy) == 0 {
+			v.add(table, partly, calendar.LateLabels(filters))
+			v.noteUnreached(table, calendar.Unreached(filters), in.Spec.AllowPartial)
+			v.doubt(table, calendar.Doubts(filters))
+		}
+	})
+	if second, dated := calendar.BySecondDate(); dated && !table.Irregular {
+		askOf(second, func(filters await.Filters) {
+			v.add(table, unloaded, second.Late(await.Filters{Asked: slices.DeleteFunc(filters.Asked, func(passed []string) bool { return !second.HasBound(passed) })}))
+		})
+	}
+}
+
+// advise notes the remedy for a site's lack where a seal is not the likely one.
+func (v *Verdict) advise(table ledger.Table, sites []await.Site, late map[piece.Site][]string, now time.Time) {
+	for site, partitions := range late {
+		var others []string
+		for _, other := range sites {
+			if other.Name != site && !other.Excused {
+				others = append(others, string(other.Name))
+			}
+		}
+		last, _ := period.Parse(partitions[len(partitions)-1])
+		switch key := (ledger.Shortfall{Table: table.Name, Site: site}); {
+		case len(partitions) > 1 && last.Start.After(now):
+			v.advice[key] = fmt.Sprintf("the job's filter reaches %s, which has not begun in UTC, so end the filter sooner if that is not meant; ", last.Name)
+		case len(partitions) > namedAtMost && len(others) > 0 && len(table.SealBy) == 0:
+			v.advice[key] = fmt.Sprintf("if site %s no longer loads the table, run `braid declare %s --sites %s`; ", site, table.Name, strings.Join(slices.Sorted(slices.Values(others)), ","))
+		}
 	}
 }
 
@@ -250,61 +276,6 @@ func (v *Verdict) askAboutColumns(q *questionnaire, table ledger.Table) {
 			}
 		})
 	}
-}
-
-// judgeGaps deals with old dates that some sites have skipped or failed to load. A filter on a timestamp may name them, though
-// no filter on the partition does. That shows in the rows which they have: it passes those of the gap, and rules out the table's oldest.
-// The job waits for such a gap, and is warned of any other that it reads.
-func (in Inspection) judgeGaps(ctx context.Context, v *Verdict, tables []ledger.Table, table ledger.Table, old gaps) error {
-	standIns, oldest := timesOf(table, slices.Concat(slices.AppendSeq(slices.Collect(maps.Values(old.skipped)), maps.Values(old.failed))...))
-	answers, err := plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), []plan.PartitionQuestion{{Table: table.Name, StandIns: standIns}})
-	if err != nil {
-		return err
-	}
-	read := passedByAny(answers[0])
-	named := passedByAny(slices.DeleteFunc(answers[0], func(passed []string) bool { return slices.Contains(passed, oldest) }))
-	among := func(dates, some []string) []string {
-		return slices.DeleteFunc(slices.Clone(dates), func(name string) bool { return !slices.Contains(some, name) })
-	}
-	for site, dates := range old.failed {
-		old.failed[site] = among(dates, named)
-	}
-	v.add(table, abandoned, old.failed)
-	var doubts []string
-	for _, site := range slices.Sorted(maps.Keys(old.skipped)) {
-		if late := among(old.skipped[site], named); len(late) > 0 {
-			v.add(table, unloaded, map[piece.Site][]string{site: late})
-		} else if skipped := among(old.skipped[site], read); len(skipped) > 0 {
-			doubts = append(doubts, fmt.Sprintf("site %s has neither loaded nor sealed %s", site, skipped[len(skipped)-1]))
-		}
-	}
-	v.doubt(table, doubts)
-	return nil
-}
-
-// timesOf has a stand-in for each load of the periods, and of the table's oldest period. It has only the bounds of
-// dates and timestamps, since a filter on any other column might rule out the oldest rows by chance.
-func timesOf(table ledger.Table, periods []string) (standIns []piece.Split, oldest string) {
-	isTime := map[string]bool{}
-	for _, c := range table.Columns {
-		isTime[c.Name] = c.Type == "DATE" || strings.HasPrefix(c.Type, "TIMESTAMP")
-	}
-	var first time.Time
-	for _, load := range table.Loads {
-		for _, p := range load.Partitions {
-			if whole, dated := period.Parse(p.Name); dated && p.Rows > 0 {
-				if oldest == "" || whole.Start.Before(first) {
-					oldest, first = whole.Name, whole.Start
-				}
-				standIns = append(standIns, piece.Split{Rows: 1, Partition: whole.Name, Stats: load.Stats})
-			}
-		}
-	}
-	standIns = slices.DeleteFunc(standIns, func(s piece.Split) bool { return s.Partition != oldest && !slices.Contains(periods, s.Partition) })
-	for i, s := range standIns {
-		standIns[i].Stats = slices.DeleteFunc(slices.Clone(s.Stats), func(bounds piece.Stats) bool { return !isTime[bounds.Column] })
-	}
-	return standIns, oldest
 }
 
 // noteExpired warns a job whose filters do not rule out all that has expired. A scan without a lower bound asks for
@@ -371,7 +342,8 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 		i := slices.IndexFunc(sites, func(s await.Site) bool { return s.Name == name })
 		if i < 0 {
 			declared := slices.Contains(table.Sites, name)
-			mayLoad := slices.Contains(members, name) && in.Mesh.SiteStanding(name) == mesh.Serving && (declared || len(table.Sites) == 0)
+			// A drain says nothing of the rows that the site has yet to load, and may be undone.
+			mayLoad := slices.Contains(members, name) && in.Mesh.SiteStanding(name) != mesh.Removed && (declared || len(table.Sites) == 0)
 			i, sites = len(sites), append(sites, await.Site{Name: name, Declared: declared, Excused: !mayLoad, Dark: !in.Mesh.Reachable(name)})
 		}
 		return &sites[i]
@@ -397,10 +369,9 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 		site := at(seal.Site)
 		site.Sealed = append(site.Sealed, seal.Partition)
 	}
-	for _, s := range table.OpenSetbacks() {
-		if !s.Dropped {
-			site := at(s.Site)
-			site.Failed = append(site.Failed, s.Partitions...)
+	for name, partition := range table.Retention.Began {
+		if site := at(name); len(site.Loaded)+len(site.Empty) > 0 {
+			site.Empty = append(site.Empty, partition)
 		}
 	}
 	return sites
@@ -427,75 +398,55 @@ func missingSeals(table ledger.Table, passed plan.PartitionAnswer) map[piece.Sit
 	return missing
 }
 
-// beingLoaded lists the dated partitions of a table's open loads.
-func beingLoaded(table ledger.Table) (partitions []string) {
-	for _, load := range table.Loading {
+func partitionsOf(loads ...ledger.Load) (partitions []string) {
+	for _, load := range loads {
 		for _, p := range load.Partitions {
-			if _, dated := period.Parse(p.Name); dated {
-				partitions = append(partitions, p.Name)
-			}
+			partitions = append(partitions, p.Name)
 		}
 	}
 	return partitions
 }
 
-func datedAmong(setbacks []ledger.Setback) (partitions []string) {
-	for _, setback := range setbacks {
-		for _, name := range setback.Partitions {
-			if _, dated := period.Parse(name); dated {
-				partitions = append(partitions, name)
-			}
+// mostAwaited bounds the partitions of one load in a job's record. With more, the job waits for all of that load.
+const mostAwaited = 100
+
+// datesAmong keeps the partitions that are in a sorted list, and reduces each to its date if it has
+// one, so that a thousand depots of one day are one entry.
+func datesAmong(partitions, sorted []string) (dates []string) {
+	for _, name := range partitions {
+		if _, found := slices.BinarySearch(sorted, name); found {
+			whole, _ := period.Parse(name)
+			dates = append(dates, cmp.Or(whole.Name, name))
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(partitions)))
+	return slices.Compact(slices.Sorted(slices.Values(dates)))
 }
 
-// noteSetbacks keeps those that touch a partition which the job may read.
-func (v *Verdict) noteSetbacks(table ledger.Table, setbacks []ledger.Setback, passed plan.PartitionAnswer) {
-	read := passedByAny(passed)
+// noteSetbacks holds the job for each failed load into a partition that it may read. That is a fact and no habit, so
+// only the site's removal excuses it. A drop may be meant, and only warns.
+func (in Inspection) noteSetbacks(v *Verdict, table ledger.Table, setbacks []ledger.Setback, read []string) {
+	var doubts []string
+	failed := map[piece.Site][]string{}
 	for _, s := range setbacks {
-		if s.Partitions = slices.DeleteFunc(s.Partitions, func(name string) bool { return !slices.Contains(read, name) }); len(s.Partitions) > 0 {
-			v.setbacks[table.Name] = append(v.setbacks[table.Name], s)
+		dates := datesAmong(s.Partitions, read)
+		if !s.Dropped && in.Mesh.SiteStanding(s.Site) != mesh.Removed {
+			failed[s.Site] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(failed[s.Site], dates))))
+		} else if i := slices.IndexFunc(dates, func(name string) bool { _, dated := period.Parse(name); return dated }); s.Dropped && i >= 0 {
+			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", s.Site, dates[i]))
 		}
 	}
-}
-
-// describeSetbacks tells of those that the job does not wait for. A warning stays with the job, and would be untrue after the wait.
-func (v Verdict) describeSetbacks(table ledger.Table) (doubts []string) {
-	for _, s := range v.setbacks[table.Name] {
-		awaited := slices.ContainsFunc(v.delays, func(d delay) bool {
-			return d.table == table.Name && d.site == s.Site && d.lack == abandoned && slices.ContainsFunc(d.partitions, s.Touches)
-		})
-		if s.Dropped {
-			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", s.Site, s.Partitions[0]))
-		} else if !awaited {
-			doubts = append(doubts, fmt.Sprintf("site %s's load into %s failed, and it has not loaded those files since", s.Site, s.Partitions[0]))
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(doubts)))
-}
-
-// undatedLoads tells of the open loads that no job waits for, since they have no date.
-func undatedLoads(table ledger.Table) (doubts []string) {
-	for _, load := range table.Loading {
-		if slices.ContainsFunc(load.Partitions, func(p ledger.Partition) bool { _, dated := period.Parse(p.Name); return !dated }) {
-			doubts = append(doubts, fmt.Sprintf("site %s was still loading it", load.Site))
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(doubts)))
+	v.add(table, abandoned, failed)
+	v.doubt(table, slices.Compact(slices.Sorted(slices.Values(doubts))))
 }
 
 func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.AwaitedLoad) {
 	reached := passedByAny(passed)
 	for _, load := range table.Loading {
 		awaited := ledger.AwaitedLoad{Table: table.Name, Site: load.Site, ID: load.ID, Files: load.Files}
-		for _, p := range load.Partitions {
-			if _, found := slices.BinarySearch(reached, p.Name); found {
-				whole, _ := period.Parse(p.Name) // so that a thousand depots of one day are one entry in the job's record
-				awaited.Partitions = append(awaited.Partitions, whole.Name)
-			}
+		if awaited.Partitions = datesAmong(partitionsOf(load), reached); len(awaited.Partitions) > mostAwaited {
+			awaited.Partitions = []string{""}
 		}
-		if awaited.Partitions = slices.Compact(slices.Sorted(slices.Values(awaited.Partitions))); len(awaited.Partitions) > 0 {
+		if len(awaited.Partitions) > 0 {
 			open = append(open, awaited)
 		}
 	}

@@ -51,6 +51,9 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 	j, book := g.record, g.term.Ledger
 	for from := book.Local(); j.State == ledger.Waiting; {
 		tables, without, w, err := g.input(ctx, from)
+		if err == nil && w.why == "" {
+			err = g.warnAtLast(ctx, from)
+		}
 		var pinned ledger.Job
 		if err == nil && w.why == "" {
 			pinned, err = book.Pin(ctx, j.Attempt, j.Epoch, tables, without...)
@@ -180,17 +183,8 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 		}
 		g.judged = state
 	}
-	// The submission has warned of what had expired by then, if it could judge the input. It cannot judge an attached
-	// table, so the other warnings are given here too, once there is nothing to wait for that could make them untrue.
-	due := g.partitions.expired
-	if len(g.partitions.delays) == 0 && slices.ContainsFunc(tables, func(t ledger.Table) bool { return len(t.Attachments) > 0 }) {
-		due = g.partitions.Warnings
-	}
-	if slices.ContainsFunc(due, func(w string) bool { return !slices.Contains(g.record.Warnings, w) && !slices.Contains(g.warned, w) }) {
-		if _, err := g.term.Ledger.Warn(ctx, g.record.Attempt, g.record.Epoch, due); err != nil {
-			return Verdict{}, err
-		}
-		g.warned = due
+	if err := g.warn(ctx, g.partitions.expired); err != nil {
+		return Verdict{}, err
 	}
 	if first {
 		if g.awaited, err = g.await(ctx, g.partitions.open); err != nil {
@@ -199,6 +193,29 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 		g.looked = true
 	}
 	return g.partitions.withLoads(g.awaited, tables, g.term.Mesh.SiteStanding), nil
+}
+
+// warnAtLast records the warnings of the input that the job is about to pin, and of the jobs whose outputs it reads.
+// Any that it gave sooner might have been made untrue by the wait.
+func (g *gate) warnAtLast(ctx context.Context, from *ledger.Ledger) error {
+	warnings := slices.Clone(g.partitions.Warnings)
+	for _, id := range g.record.Inputs {
+		j, err := from.Job(ctx, id)
+		if err != nil {
+			return err
+		}
+		warnings = append(warnings, j.Warnings...)
+	}
+	return g.warn(ctx, warnings)
+}
+
+func (g *gate) warn(ctx context.Context, warnings []string) (err error) {
+	if slices.ContainsFunc(warnings, func(w string) bool { return !slices.Contains(g.record.Warnings, w) && !slices.Contains(g.warned, w) }) {
+		if _, err = g.term.Ledger.Warn(ctx, g.record.Attempt, g.record.Epoch, warnings); err == nil {
+			g.warned = append(g.warned, warnings...)
+		}
+	}
+	return err
 }
 
 // await gives the loads to wait for: those that an earlier driver recorded, or else the open ones.

@@ -54,7 +54,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 		return nil, fmt.Errorf("the columns came out as %s", rel.Stub(q.Columns))
 	}
 	applied := rewrite.Query(typist, q)
-	plan := &Plan{Columns: b.columns}
+	plan := &Plan{tree: b.tree, Columns: b.columns}
 	q.Walk(func(n *rel.Node) {
 		if n.Op == rel.Scan {
 			plan.scans = append(plan.scans, n)

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"braid/internal/kernel"
-	"braid/internal/period"
 	"braid/internal/piece"
+	"braid/internal/plan/reach"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/split"
 	"braid/internal/plan/syntax"
@@ -33,6 +33,9 @@ type PartitionQuestion struct {
 	StandIns []piece.Split
 	// Column, if set, leaves out the scans that do not read it.
 	Column string
+	// Asked is for the partitions that the query asks for, and not for those that it may read. The answer then has a list for
+	// each filter that can be followed down to the table, and for each scan whose filter none of those says more exactly.
+	Asked bool
 }
 
 // A PartitionAnswer lists, for each scan of the table, the partitions that its filter may pass.
@@ -53,11 +56,11 @@ var answerAll = contained("plan.Partitions", func(d *duck, in partitionQuestions
 	if err != nil {
 		return nil, err
 	}
-	return rel.Each(in.Asked, func(q PartitionQuestion) PartitionAnswer { return q.answer(d, plan.scans) }), nil
+	return rel.Each(in.Asked, func(q PartitionQuestion) PartitionAnswer { return q.answer(d, plan) }), nil
 })
 
-func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
-	scans = rel.Keep(scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(q.Table) })
+func (q PartitionQuestion) answer(d *duck, plan *Plan) PartitionAnswer {
+	scans := rel.Keep(plan.scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(q.Table) })
 	partitionOf := func(s piece.Split) string { return s.Partition }
 	if len(scans) == 0 { // a program has no filter
 		return PartitionAnswer{slices.Concat(q.Partitions, rel.Each(q.StandIns, partitionOf))}
@@ -65,15 +68,36 @@ func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
 	scans = rel.Keep(scans, func(n *rel.Node) bool {
 		return q.Column == "" || slices.ContainsFunc(n.Out, func(c *rel.Column) bool { return syntax.Fold(c.Label) == syntax.Fold(q.Column) })
 	})
-	return rel.Each(scans, func(n *rel.Node) []string {
-		passed := append(rel.Each(slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions)), func(partition string) piece.Split {
-			return withSourceBounds(PartitionAsSplit(partition), n.Table.Columns)
-		}), q.StandIns...)
-		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(passed) > 0 {
-			passed = passing(passed, questionOf(scan).judge(d.ask, passed))
+	read := rel.Each(scans, func(n *rel.Node) []string {
+		standIns := q.StandIns
+		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(standIns) > 0 {
+			standIns = passing(standIns, questionOf(scan).judge(d.ask, standIns))
 		}
-		return rel.Each(passed, partitionOf)
+		tried := slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions))
+		return append(reach.OfScan(d.ask, n).Passing(d.ask, n.Table.Columns, tried), rel.Each(standIns, partitionOf)...)
 	})
+	if !q.Asked || len(scans) == 0 {
+		return read
+	}
+	var asked PartitionAnswer
+	tables := rel.Each(plan.scans, func(n *rel.Node) *rel.Table { return n.Table })
+	for _, filter := range reach.Trace(d.ask, plan.tree, tables, q.Table) {
+		passed := filter.Passing(d.ask, scans[0].Table.Columns, q.Partitions)
+		// Of "month = 1 AND day IN (VALUES (4))" only the month reaches the scan, but the query asks for one day.
+		if asked = append(asked, passed); filter.TakesValuesFromElsewhere() && len(passed) > 0 {
+			read = rel.Keep(read, func(scan []string) bool { return !isSubsequence(passed, scan) })
+		}
+	}
+	return append(asked, read...)
+}
+
+func isSubsequence(some, all []string) bool {
+	for _, name := range all {
+		if len(some) > 0 && some[0] == name {
+			some = some[1:]
+		}
+	}
+	return len(some) == 0
 }
 
 // PartitionAsSplit describes a partition as a split of one row.
@@ -86,22 +110,6 @@ func PartitionAsSplit(partition string) piece.Split {
 		}
 		if value != "NULL" && value != "__HIVE_DEFAULT_PARTITION__" {
 			s.Stats = append(s.Stats, piece.Stats{Column: column, Min: value, Max: value})
-		}
-	}
-	return s
-}
-
-// withSourceBounds reads a term of Iceberg's hidden partitioning, such as ts_day=2027-01-04. No filter
-// can name that, since the table has no such column. It says that ts lies within that day, in UTC.
-func withSourceBounds(s piece.Split, columns []piece.Column) piece.Split {
-	has := func(name string) bool {
-		return slices.ContainsFunc(columns, func(c piece.Column) bool { return syntax.Fold(c.Name) == syntax.Fold(name) })
-	}
-	for i, term := range s.Stats {
-		source := term.Column[:max(0, strings.LastIndex(term.Column, "_"))]
-		if p, dated := period.Parse(term.Column + "=" + term.Min); dated && !has(term.Column) && has(source) {
-			const layout = "2006-01-02 15:04:05.999999-07"
-			s.Stats[i] = piece.Stats{Column: source, Min: p.Start.Format(layout), Max: p.End.Add(-time.Microsecond).Format(layout)}
 		}
 	}
 	return s

@@ -64,7 +64,9 @@ type Plan struct {
 	// Demands has a guess for each stage of a query.
 	Demands []piece.Demand
 
-	scans []*rel.Node // only in the child that made the plan
+	// These are only in the child that made the plan.
+	scans []*rel.Node
+	tree  syntax.Node
 }
 
 // A Refusal is an error in the user's SQL, in words for that user.

@@ -1,0 +1,292 @@
+// Package reach finds which partitions of a table a query's filters reach, so that a job can wait for them.
+//
+// It answers two questions, and errs in both towards more waiting. OfScan gives what a scan may read: a partition is
+// let off only if a condition that holds for all of the scan's rows is seen to fail on it. Trace gives the dates that the
+// query asks for, wherever its filters stand and whether or not they could be pushed down. Those are needed even if
+// no site has them yet.
+//
+// A filter is tried as the user wrote it, on the values in a partition's name. Any part of it that reads
+// something else, or that DuckDB cannot evaluate, counts as true.
+package reach
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"braid/internal/period"
+	"braid/internal/piece"
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
+)
+
+// A Filter is some conditions that one reading of a table must all meet.
+type Filter struct {
+	// conds read the table's columns by rowColumn, those of constants, and unknown.
+	conds     []syntax.Node
+	constants []constant
+}
+
+// A constant is a part of a FROM that reads no table, such as a WITH entry of parameters.
+type constant struct {
+	prefix string // of its columns' names
+	sql    string // with an alias that gives them those names
+}
+
+const rowPrefix = "row:"
+
+func rowColumn(name string) syntax.Node { return columnRef(rowPrefix + syntax.Fold(name)) }
+
+// unknown stands for any value that cannot be followed to a partition's name.
+func unknown() syntax.Node { return columnRef("unknown") }
+
+func columnRef(name string) syntax.Node {
+	return syntax.Node{"class": "COLUMN_REF", "type": "COLUMN_REF", "alias": "", "column_names": []any{name}}
+}
+
+// OfScan gives the filter that a scan applies.
+func OfScan(ask syntax.Ask, scan *rel.Node) (f Filter) {
+	for _, cond := range scan.Conds {
+		named := cond.Replace(func(e *rel.Expr) *rel.Expr {
+			if e.Column == nil {
+				return nil
+			}
+			return rel.Form("", sqltext.Name(rowPrefix+syntax.Fold(e.Column.Label)))
+		})
+		if query, err := syntax.Parse(ask, "SELECT "+named.String()); err == nil {
+			f.conds = append(f.conds, query.Children("select_list")...)
+		}
+	}
+	return f
+}
+
+// TakesValuesFromElsewhere reports whether the filter has a subquery or a joined constant, which the optimizer
+// may have left above the scan.
+func (f Filter) TakesValuesFromElsewhere() bool {
+	return slices.ContainsFunc(f.conds, func(cond syntax.Node) bool {
+		return cond.Any(func(n syntax.Node) bool { return n.Text("class") == "SUBQUERY" }) ||
+			slices.ContainsFunc(columnsOf(cond), func(name string) bool { return strings.HasPrefix(name, constantPrefix) })
+	})
+}
+
+// columnsOf lists the names that an expression reads, apart from those within its subqueries.
+func columnsOf(e syntax.Node) (names []string) {
+	e.Walk(func(n syntax.Node) bool {
+		switch n.Text("class") {
+		case "COLUMN_REF":
+			names = append(names, strings.Join(n.Texts("column_names"), "."))
+		case "SUBQUERY":
+			names = append(names, columnsOf(n.Child("child"))...)
+			return false
+		}
+		return true
+	})
+	return names
+}
+
+// A fact is what a partition's name says of one column.
+type fact struct {
+	column piece.Column
+	// values has the one value or, under Iceberg's hidden partitioning, the start, the middle and the end of a range.
+	values []string
+	// length is that of the range.
+	length time.Duration
+}
+
+// factsOf reads a partition's name. A NULL gives no fact, which errs towards reading it.
+func factsOf(partition string, columns map[string]piece.Column) (facts []fact) {
+	for term := range strings.SplitSeq(partition, "/") {
+		name, value, _ := strings.Cut(term, "=")
+		if plain, err := url.PathUnescape(value); err == nil {
+			value = plain
+		}
+		c, known := columns[syntax.Fold(name)]
+		source, hidden := columns[syntax.Fold(name[:max(0, strings.LastIndex(name, "_"))])]
+		const layout = "2006-01-02 15:04:05.999999-07"
+		switch {
+		case value == "NULL" || value == "__HIVE_DEFAULT_PARTITION__":
+		case known && c.Type == "TIMESTAMP WITH TIME ZONE": // the loader has read it as UTC, whatever the job's zone
+			if p, dated := period.Parse("ts=" + strings.ReplaceAll(value, "/", "%2F")); dated {
+				facts = append(facts, fact{column: c, values: []string{p.Start.Format(layout)}})
+			}
+		case known:
+			facts = append(facts, fact{column: c, values: []string{value}})
+		case hidden: // ts_day=2027-01-04 says that ts lies within that day, in UTC
+			if p, dated := period.Parse(term); dated {
+				length := p.End.Sub(p.Start)
+				values := []string{p.Start.Format(layout), p.Start.Add(length / 2).Format(layout), p.End.Add(-time.Microsecond).Format(layout)}
+				facts = append(facts, fact{source, values, min(length, 2*day)})
+			}
+		}
+	}
+	return facts
+}
+
+// A batch is the partitions whose names give the same columns.
+type batch struct {
+	facts  map[string]fact // of the first, by rowColumn
+	places []int
+	rows   [][]string
+	// selected makes columns of a row's values.
+	selected, names []string
+}
+
+func (b *batch) add(place int, facts []fact) {
+	var row []string
+	for _, f := range facts {
+		name := rowPrefix + syntax.Fold(f.column.Name)
+		_, repeated := b.facts[name]
+		for i, value := range f.values {
+			if row = append(row, value); !repeated {
+				b.names = append(b.names, sample(name, i))
+				b.selected = append(b.selected, fmt.Sprintf("TRY_CAST(facts[%d] AS %s) AS %s", len(row), f.column.Type, sample(name, i)))
+			}
+		}
+		if !repeated {
+			b.facts[name] = f
+		}
+	}
+	b.places, b.rows = append(b.places, place), append(b.rows, row)
+}
+
+// sample names one of a fact's values in SQL.
+func sample(column string, i int) string {
+	return sqltext.Name(column + strings.Repeat("'", i))
+}
+
+// Passing keeps the partitions that the filter is not seen to rule out. A name may give only some of the table's partition columns.
+func (f Filter) Passing(ask syntax.Ask, columns []piece.Column, partitions []string) (passed []string) {
+	if len(f.conds) == 0 {
+		return slices.Clone(partitions)
+	}
+	byName, batches := map[string]piece.Column{}, map[string]*batch{}
+	for _, c := range columns {
+		byName[syntax.Fold(c.Name)] = c
+	}
+	for place, partition := range partitions {
+		facts := factsOf(partition, byName)
+		shape := strings.Join(rel.Each(facts, func(f fact) string { return sqltext.Name(f.column.Name) + f.length.String() }), "")
+		if batches[shape] == nil {
+			batches[shape] = &batch{facts: map[string]fact{}}
+		}
+		batches[shape].add(place, facts)
+	}
+	ruledOut := map[int]bool{}
+	for _, shape := range slices.Sorted(maps.Keys(batches)) {
+		for _, place := range (trial{ask, f, batches[shape]}).ruledOut() {
+			ruledOut[place] = true
+		}
+	}
+	for place, partition := range partitions {
+		if !ruledOut[place] {
+			passed = append(passed, partition)
+		}
+	}
+	return passed
+}
+
+// A trial tries a filter on a batch.
+type trial struct {
+	ask syntax.Ask
+	Filter
+	*batch
+}
+
+// ruledOut gives the places of the partitions that fail the filter. If DuckDB cannot evaluate all of
+// it, it goes without just the conditions that are at fault.
+func (t trial) ruledOut() (places []int) {
+	all := syntax.Node{"type": "CONJUNCTION_AND", "children": rel.Each(t.conds, func(n syntax.Node) any { return map[string]any(n) })}
+	rows, err := t.evaluate(t.mayHold(all, func(string) bool { return true }))
+	if err != nil {
+		rows, err = t.evaluate(t.mayHold(all, func(test string) bool { _, err := t.evaluate(test); return err == nil }))
+	}
+	for _, row := range rows {
+		if i, notNumber := strconv.Atoi(row[0]); err == nil && notNumber == nil {
+			places = append(places, t.places[i-1])
+		}
+	}
+	return places
+}
+
+// evaluate lists, counting from 1, the rows for which a test fails with every row of the constants. A
+// value that does not fit its column's type proves nothing.
+func (t trial) evaluate(test string) ([][]string, error) {
+	if test == "true" {
+		return nil, nil
+	}
+	from := fmt.Sprintf(`(SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]')) WITH ORDINALITY partitions(facts, place))`,
+		strings.Join(append([]string{"place AS " + sqltext.Name(rowPrefix)}, t.selected...), ", "))
+	for _, c := range t.constants {
+		if strings.Contains(test, `"`+c.prefix) {
+			from += ", " + c.sql
+		}
+	}
+	unfit := rel.Keep(t.names, func(name string) bool { return strings.Contains(test, name) })
+	rows, _ := json.Marshal(rel.Each(t.rows, func(row []string) []string { return append(row, "") })) // strings cannot fail
+	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR FROM %s GROUP BY %[1]s HAVING NOT bool_or(%[3]s)", sqltext.Name(rowPrefix), from,
+		strings.Join(append(unfit, "("+test+")"), " IS NULL OR ")), string(rows))
+}
+
+// mayHold writes a test that is false only if no row of a partition meets a condition. It has only the parts that are usable.
+func (t trial) mayHold(cond syntax.Node, usable func(test string) bool) string {
+	parts := func() []string {
+		return rel.Each(cond.Children("children"), func(part syntax.Node) string { return t.mayHold(part, usable) })
+	}
+	switch cond.Text("type") {
+	case "CONJUNCTION_AND":
+		if known := rel.Without(parts(), []string{"true"}); len(known) > 0 {
+			return "(" + strings.Join(known, " AND ") + ")"
+		}
+		return "true"
+	case "CONJUNCTION_OR":
+		if all := parts(); !slices.Contains(all, "true") {
+			return "(" + strings.Join(all, " OR ") + ")"
+		}
+		return "true"
+	}
+	var ranges []string
+	for _, name := range rel.Merge(columnsOf(cond)) {
+		if f, given := t.facts[name]; !given && !strings.HasPrefix(name, constantPrefix) {
+			return "true"
+		} else if f.length > 0 {
+			ranges = append(ranges, name)
+		}
+	}
+	if len(ranges) > 1 {
+		return "true"
+	} else if len(ranges) == 1 && !showsAtSamples(cond, ranges[0], t.facts[ranges[0]].length) {
+		if bounds := asBounds(cond, ranges[0]); bounds != nil {
+			return t.mayHold(bounds, usable)
+		}
+		return "true"
+	}
+	if test := t.holds(cond, ranges); usable(test) {
+		return test
+	}
+	return "true"
+}
+
+// holds tries a condition on a partition's values, and on each sample of its range if it has one. An error counts as true.
+func (t trial) holds(cond syntax.Node, ranges []string) string {
+	sql, err := syntax.PrintExpression(t.ask, cond)
+	if err != nil {
+		return "true"
+	}
+	sql = "((" + sql + ") IS TRUE)"
+	if !cond.Any(func(n syntax.Node) bool { return n.Text("class") == "SUBQUERY" }) { // which try does not take
+		sql = "coalesce(try" + sql + ", true)"
+	}
+	tests := []string{sql}
+	for _, name := range ranges {
+		for i := 1; i < len(t.facts[name].values); i++ {
+			tests = append(tests, strings.ReplaceAll(sql, sample(name, 0), sample(name, i)))
+		}
+	}
+	return "(" + strings.Join(tests, " OR ") + ")"
+}

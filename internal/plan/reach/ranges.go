@@ -1,0 +1,109 @@
+package reach
+
+// This file tries a condition on a range of times, as a partition of an Iceberg table is, by a few samples of the range.
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/internal/plan/syntax"
+)
+
+const day = 24 * time.Hour
+
+var (
+	ofTheDay    = syntax.Set("date year month day dayofmonth dayofweek dayofyear isodow isoyear week weekday weekofyear yearweek quarter dayname monthname last_day")
+	byPart      = syntax.Set("date_trunc datetrunc date_part datepart")
+	partsOfDate = syntax.Set("year quarter month week day dow isodow doy")
+	dateFormat  = regexp.MustCompile(`^([^%]|%-?[YymdjaAbB])*$`)
+)
+
+// operands lists those of a cast or a call.
+func operands(e syntax.Node) (all []syntax.Node) {
+	if e.Text("class") == "CAST" {
+		return []syntax.Node{e.Child("child")}
+	}
+	for _, argument := range e.Children("arguments") {
+		all = append(all, argument.Child("expression"))
+	}
+	return all
+}
+
+func reads(e syntax.Node, column string) bool { return slices.Contains(columnsOf(e), column) }
+
+func isColumn(e syntax.Node, column string) bool {
+	return e.Text("class") == "COLUMN_REF" && reads(e, column)
+}
+
+func castsTo(e syntax.Node) string { return strings.ToUpper(e.Child("type_expr").Text("type_name")) }
+
+func literal(e syntax.Node) string { return e.Child("literal").Text("text") }
+
+// showsAtSamples reports whether a condition that holds anywhere in a range must hold at its start, its middle or its end.
+func showsAtSamples(cond syntax.Node, column string, length time.Duration) bool {
+	switch cond.Text("type") {
+	case "COMPARE_LESSTHAN", "COMPARE_LESSTHANOREQUALTO", "COMPARE_GREATERTHAN", "COMPARE_GREATERTHANOREQUALTO":
+		left, right := cond.Child("left"), cond.Child("right")
+		if keepsOrder(left, column) && !reads(right, column) || keepsOrder(right, column) && !reads(left, column) {
+			return true
+		}
+	}
+	// A day in UTC overlaps at most three local ones, and a sample falls in each.
+	steady := length <= day
+	cond.Walk(func(e syntax.Node) bool {
+		steady = steady && !isColumn(e, column)
+		return steady && !isSteady(e, column, length)
+	})
+	return steady
+}
+
+// isSteady reports whether an expression is a function of the column's date or, within an hour, of its hour.
+func isSteady(e syntax.Node, column string, length time.Duration) bool {
+	name, args := syntax.Fold(e.Text("function_name")), operands(e)
+	switch {
+	case len(args) == 1 && isColumn(args[0], column):
+		return castsTo(e) == "DATE" || ofTheDay[name] || name == "hour" && length <= time.Hour
+	case len(args) == 2 && byPart[name] && isColumn(args[1], column):
+		return partsOfDate[syntax.Fold(literal(args[0]))] || syntax.Fold(literal(args[0])) == "hour" && length <= time.Hour
+	}
+	return len(args) == 2 && name == "strftime" && isColumn(args[0], column) && literal(args[1]) != "" && dateFormat.MatchString(literal(args[1]))
+}
+
+// keepsOrder reports whether an expression never falls as the column rises.
+func keepsOrder(e syntax.Node, column string) bool {
+	name, args := syntax.Fold(e.Text("function_name")), operands(e)
+	switch {
+	case len(args) == 1 && (castsTo(e) == "DATE" || strings.HasPrefix(castsTo(e), "TIMESTAMP") || name == "date" || name == "year"):
+		return keepsOrder(args[0], column)
+	case len(args) == 2 && (name == "date_trunc" || name == "datetrunc" || name == "time_bucket" || name == "timezone"):
+		return !reads(args[0], column) && keepsOrder(args[1], column)
+	case len(args) == 2 && (name == "+" || name == "-"):
+		return keepsOrder(args[0], column) && !reads(args[1], column)
+	}
+	return isColumn(e, column)
+}
+
+// asBounds writes =, IN or BETWEEN as bounds, of which each may hold at another end of a range. It gives nil for any other condition.
+func asBounds(cond syntax.Node, column string) syntax.Node {
+	compare := func(how string, left, right syntax.Node) any {
+		return map[string]any{"class": "COMPARISON", "type": how, "alias": "", "left": map[string]any(left), "right": map[string]any(right)}
+	}
+	between := func(x, low, high syntax.Node) map[string]any {
+		return map[string]any{"type": "CONJUNCTION_AND", "children": []any{compare("COMPARE_GREATERTHANOREQUALTO", x, low), compare("COMPARE_LESSTHANOREQUALTO", x, high)}}
+	}
+	switch children := cond.Children("children"); {
+	case cond.Text("type") == "COMPARE_EQUAL":
+		return between(cond.Child("left"), cond.Child("right"), cond.Child("right"))
+	case cond.Text("type") == "COMPARE_BETWEEN":
+		return between(cond.Child("input"), cond.Child("lower"), cond.Child("upper"))
+	case cond.Text("type") == "COMPARE_IN" && keepsOrder(children[0], column):
+		var branches []any
+		for _, value := range children[1:] {
+			branches = append(branches, between(children[0], value, value))
+		}
+		return syntax.Node{"type": "CONJUNCTION_OR", "children": branches}
+	}
+	return nil
+}
