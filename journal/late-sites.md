@@ -5,6 +5,8 @@ All distances are measured between partitions, not by a clock. The planner tries
 parses no date filters itself. A pin is refused only by a change that takes something away, since loads that never stop starved it.
 [docs/sql.md](../docs/sql.md#what-a-job-waits-for) has the rules.
 
+The ten days, and the rule that a filter without a lower bound needs only the newest date, have since gone: see [Waiting by default](waiting-by-default.md).
+
 ## The problem
 
 Sites a, b and c had loaded yesterday. Site c was dark while a and b loaded today. A job on today waited for c, because c held rows of the

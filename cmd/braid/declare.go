@@ -19,7 +19,7 @@ of them has sealed every partition that the job's filter names, or that any site
 has begun and the filter does not exclude. See "braid seal".
 
 Without --seal-by, a job on a table that is partitioned by date waits for a site
-that has loaded lately and lacks a date. --sites limits that to the sites named,
+that loads it and lacks a date. --sites limits that to the sites named,
 and extends it to one that has never loaded. --irregular ends it, for a table
 that sites do not load date by date; jobs then wait only for loads under way.
 

@@ -22,11 +22,12 @@ A query may read another job's output as a table, by that job's name. It waits
 for that job, and fails if that one does. A job cannot have a table's name.
 
 On a table that is partitioned by date or time, a job waits for each site that
-has lately loaded the table and lacks a date that the job reads, and for loads
+loads the table and lacks a date that the job may read, and for loads
 that have begun. "braid seal" at that site says that it has nothing to load.
 --allow-partial runs on what is there; the output, and any made from it, is then
 marked as partial. Only a seal shows that a site's rows for a date are complete,
-and on a table without a date no job waits unless "braid declare" says so.
+and on a table without a date a job waits only for loads that are open or have
+failed, unless "braid declare" says more.
 
 Given a folder, it submits every .sql file in it and waits for them all. The exit
 code is 0 if all finished, else that of the first that did not. A file may have

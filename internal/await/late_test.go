@@ -54,6 +54,7 @@ func only(partitions ...string) []string { return partitions }
 var columns = []piece.Column{
 	{Name: "day", Type: "DATE"}, {Name: "hour", Type: "BIGINT"}, {Name: "dt", Type: "BIGINT"}, {Name: "ts", Type: "TIMESTAMP"}, {Name: "ym", Type: "VARCHAR"},
 	{Name: "year", Type: "BIGINT"}, {Name: "month", Type: "BIGINT"}, {Name: "d", Type: "BIGINT"}, {Name: "region", Type: "VARCHAR"}, {Name: "kg", Type: "BIGINT"},
+	{Name: "seen", Type: "TIMESTAMP WITH TIME ZONE"},
 }
 
 // A story is two sites, a and c, and for each of some filters whom a job waits for.
@@ -66,6 +67,9 @@ type story struct {
 var (
 	punctual = loaded(days(date, -40, 4))
 	cLacks4  = "c: day=2027-01-04"
+	// A filter with an upper bound needs today and tomorrow too.
+	restOfMonth = "a: day=2027-01-05 day=2027-01-06; c: day=2027-01-04 day=2027-01-05 day=2027-01-06"
+	cStopped    = "c: " + strings.Join(days(date, -19, 4), " ")
 )
 
 var stories = []story{
@@ -76,12 +80,12 @@ var stories = []story{
 		"day = current_date - 1":              cLacks4,
 		"day IN ('2027-01-03', '2027-01-04')": cLacks4,
 		"day BETWEEN '2027-01-01' AND '2027-01-04'": cLacks4,
-		"day BETWEEN '2027-01-01' AND '2027-01-31'": cLacks4,
+		"day BETWEEN '2027-01-01' AND '2027-01-31'": restOfMonth,
 		"day >= current_date - 7":                   cLacks4,
 		"day <= '2027-01-04'":                       cLacks4,
 		"day::VARCHAR = '2027-01-04'":               cLacks4,
 		"day >= TIMESTAMP '2027-01-03 12:00:00'":    cLacks4,
-		"strftime(day, '%Y-%m') = '2027-01'":        cLacks4,
+		"strftime(day, '%Y-%m') = '2027-01'":        restOfMonth,
 		"day = (SELECT max(day) FROM t)":            cLacks4,
 		"day = '2027-01-02' OR kg > 5":              cLacks4,
 		"day = '2027-01-03'":                        "",
@@ -123,13 +127,13 @@ var stories = []story{
 		"day >= '2020-01-01'": "",
 	}},
 	{"c has a gap", punctual, loaded(days(date, -40, -21), days(date, -19, 4)), map[string]string{
-		"day = '2026-12-11'": "c: day=2026-12-11", "day >= '2026-12-01'": "c: day=2026-12-11", "day >= '2026-12-12'": "", "true": "",
+		"day = '2026-12-11'": "c: day=2026-12-11", "day >= '2026-12-01'": "c: day=2026-12-11", "day >= '2026-12-12'": "", "true": "c: day=2026-12-11",
 	}},
 	{"c is back after two weeks", punctual, loaded(days(date, -40, -11), days(date, 4, 4)), map[string]string{"day = '2027-01-03'": "c: day=2027-01-03"}},
 	{"c stopped weeks ago", punctual, loaded(days(date, -40, -20)), map[string]string{
-		"true": "", "day = '2027-01-04'": "", "day >= '2026-12-01'": "",
+		"true": cStopped, "day = '2027-01-04'": cLacks4, "day >= '2026-12-01'": cStopped,
 	}},
-	{"c stopped weeks ago, after a mistyped year", punctual, loaded(days(date, -40, -20), only("day=2072-01-04")), map[string]string{"true": ""}},
+	{"c stopped weeks ago, after a mistyped year", punctual, loaded(days(date, -40, -20), only("day=2072-01-04")), map[string]string{"true": cStopped}},
 	{"c is retired", punctual, await.Site{Loaded: days(date, -40, 3), Excused: true}, map[string]string{"true": ""}},
 	{"c is declared and has never loaded", punctual, await.Site{Declared: true}, map[string]string{"day >= '2027-01-01'": cLacks4}},
 	{"a mistyped years, and c is late", loaded(punctual.Loaded, only("day=2072-01-04", "day=2017-01-04", "day=NULL")), loaded(days(date, -40, 3)), map[string]string{
@@ -139,10 +143,10 @@ var stories = []story{
 		"true": "", "day >= '2027-01-01'": "", "day = '2027-01-06'": "c: day=2027-01-06",
 	}},
 	{"the data is years old", loaded(only("day=2020-03-01", "day=2020-03-02")), loaded(only("day=2020-03-01")), map[string]string{
-		"true": "c: day=2020-03-02", "year(day) = 2020": "c: day=2020-03-02", "day = current_date": "",
+		"true": "c: day=2020-03-02", "year(day) = 2020": "c: day=2020-03-02", "day = current_date": "a: day=2027-01-05; c: day=2027-01-05",
 	}},
 	{"the data is years old, and a mistyped a later year", loaded(only("day=2020-03-01", "day=2020-03-02", "day=2022-03-02")), loaded(only("day=2020-03-01")), map[string]string{
-		"true": "c: day=2020-03-02", "day >= '2020-03-01'": "c: day=2020-03-02", "day = '2022-03-02'": "",
+		"true": "c: day=2020-03-02", "day >= '2020-03-01'": "c: day=2020-03-02", "day = '2022-03-02'": "c: day=2022-03-02",
 		"day = '2020-03-03'": "a: day=2020-03-03; c: day=2020-03-03",
 	}},
 	{"the clock is years behind", loaded(only("day=2040-03-01", "day=2040-03-02")), loaded(only("day=2040-03-01")), map[string]string{
@@ -174,7 +178,7 @@ var stories = []story{
 		"ts::DATE = '2027-01-03'": "", "true": "c: ts=2027-01-04 01:07:00",
 	}},
 	{"c stopped in the middle of a day", loaded(hours("2027-01-04", 0, 3)), loaded(hours("2027-01-04", 0, 1)), map[string]string{
-		"day = '2027-01-04'": "c: day=2027-01-04/hour=02 day=2027-01-04/hour=03", "day = '2027-01-04' AND hour < 2": "", "true": "c: day=2027-01-04/hour=03",
+		"day = '2027-01-04'": "c: day=2027-01-04/hour=02 day=2027-01-04/hour=03", "day = '2027-01-04' AND hour < 2": "", "true": "c: day=2027-01-04/hour=02 day=2027-01-04/hour=03",
 		"hour = 1": "", "hour = 3": "c: day=2027-01-04/hour=03",
 		"day = '2027-01-04' AND hour = 4": "a: day=2027-01-04/hour=04; c: day=2027-01-04/hour=04",
 	}},
@@ -182,7 +186,7 @@ var stories = []story{
 		"day = '2027-01-04'": "a: day=2027-01-04/hour=13 day=2027-01-04/hour=14; c: day=2027-01-04/hour=13 day=2027-01-04/hour=14", "day = '2027-01-03'": "", "true": "",
 	}},
 	{"each site exports at its own hour, and c is late", loaded(hours("2027-01-02", 1, 1), hours("2027-01-03", 1, 1), hours("2027-01-04", 1, 1)), loaded(hours("2027-01-02", 9, 9), hours("2027-01-03", 9, 9)), map[string]string{
-		"day = '2027-01-03'": "", "true": "c: day=2027-01-04/hour=01",
+		"day = '2027-01-03'": "", "day = '2027-01-02'": "", "true": "c: day=2027-01-04/hour=01",
 	}},
 	{"a day's seal covers its hours", loaded(hours("2027-01-04", 0, 3)), await.Site{Loaded: hours("2027-01-04", 0, 1), Sealed: only("day=2027-01-04")}, map[string]string{
 		"day = '2027-01-04'": "",
@@ -200,9 +204,6 @@ var doubtful = []story{
 	{"all is there", punctual, punctual, map[string]string{"true": "", "day = '2027-01-04'": "", "day >= '2026-01-01'": ""}},
 	{"c is late, which is no doubt", punctual, loaded(days(date, -40, 3)), map[string]string{"true": ""}},
 	{"c's history begins later", punctual, loaded(days(date, 2, 4)), map[string]string{"day >= '2026-12-01'": ""}},
-	{"c stopped weeks ago", punctual, loaded(days(date, -40, -11)), map[string]string{
-		"day BETWEEN '2026-12-01' AND '2026-12-31'": "site c seems to have stopped loading it after day=2026-12-20", "day = '2026-12-20'": "",
-	}},
 	{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), map[string]string{
 		"day = (SELECT max(day) + 1 FROM t)": "no site has loaded day=2027-01-04 yet", "day >= current_date - 7": "no site has loaded day=2027-01-04 yet",
 		"day = '2027-01-04'": "", "day < '2027-01-04'": "",
@@ -211,12 +212,16 @@ var doubtful = []story{
 		"day = '2027-01-04'": "site c usually has region=us, but not in day=2027-01-04", "day = '2027-01-04' AND region = 'eu'": "", "day = '2027-01-03'": "",
 	}},
 	{"every site skipped a day", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2), days(date, 4, 4)), map[string]string{
-		"day = '2027-01-03'": "no site has loaded day=2027-01-03", "day >= '2027-01-01'": "",
+		"day = '2027-01-03'": "no site has loaded day=2027-01-03", "day BETWEEN '2027-01-01' AND '2027-01-04'": "no site has loaded day=2027-01-03", "day >= '2027-01-01'": "",
 	}},
 }
 
 // judge tries real filters, since what a filter names is half of the decision.
 func judge(t *testing.T, stories []story, verdict func(*await.Calendar, await.Filters) []string) {
+	judgeIn(t, "", stories, verdict)
+}
+
+func judgeIn(t *testing.T, zone string, stories []story, verdict func(*await.Calendar, await.Filters) []string) {
 	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
 	defer pool.Close()
 	for _, s := range stories {
@@ -226,7 +231,10 @@ func judge(t *testing.T, stories []story, verdict func(*await.Calendar, await.Fi
 			t.Fatalf("%s: the table is not taken for dated", s.name)
 		}
 		for filter, want := range s.waits {
-			query := plan.Query{SQL: "SELECT count(*) FROM t WHERE " + filter, Now: now, Tables: []plan.Table{{Name: "t", Columns: columns}}}
+			query := plan.Query{SQL: filter, Now: now, TimeZone: zone, Tables: []plan.Table{{Name: "t", Columns: columns}}}
+			if !strings.HasPrefix(filter, "SELECT") && !strings.HasPrefix(filter, "WITH") {
+				query.SQL = "SELECT count(*) FROM t WHERE " + filter
+			}
 			answers, err := plan.Partitions(t.Context(), pool, query, []plan.PartitionQuestion{{Table: "t", Partitions: calendar.Candidates()}, {Table: "t", Partitions: calendar.Candidates(), Asked: true}})
 			if err != nil {
 				t.Fatal(err)
@@ -238,16 +246,16 @@ func judge(t *testing.T, stories []story, verdict func(*await.Calendar, await.Fi
 	}
 }
 
-func TestLate(t *testing.T) {
-	judge(t, stories, func(calendar *await.Calendar, scans await.Filters) (waits []string) {
-		late := calendar.LateLabels(scans)
-		maps.Copy(late, calendar.Unreached(scans))
-		maps.Copy(late, calendar.Late(scans))
-		for _, site := range slices.Sorted(maps.Keys(late)) {
-			waits = append(waits, fmt.Sprintf("%s: %s", site, strings.Join(late[site], " ")))
-		}
-		return waits
-	})
+func TestLate(t *testing.T) { judge(t, stories, waits) }
+
+func waits(calendar *await.Calendar, scans await.Filters) (waits []string) {
+	late := calendar.LateLabels(scans)
+	maps.Copy(late, calendar.Unreached(scans))
+	maps.Copy(late, calendar.Late(scans))
+	for _, site := range slices.Sorted(maps.Keys(late)) {
+		waits = append(waits, fmt.Sprintf("%s: %s", site, strings.Join(late[site], " ")))
+	}
+	return waits
 }
 
 func TestDoubts(t *testing.T) { judge(t, doubtful, (*await.Calendar).Doubts) }

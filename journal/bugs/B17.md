@@ -1,7 +1,7 @@
 # B17: A site whose loader has been broken for ten days is left out, and the output is not marked
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ Site c is up and in service, and nobody has said that it has stopped. After nine
 The journal's reason is that no job may wait for ever, and that a closed depot would mark every output. But a job already fails after six hours, and `declare --sites`, `drain` or a seal each say that a depot has closed.
 So keep waiting until someone has said so, and name those commands in the reason.
 Reproduced 2 of 2 times with B17_site_that_is_silent_for_ten_days_is_left_out.py.
+
+## The fix
+
+A site owes every date from its first on. The remedy of a job that waits for many dates spells out the `braid declare` that ends it. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Availability: a site that has closed holds jobs until someone says so.
+
+## The test
+
+`TestNoPauseEndsTheWait`, seen to fail without the fix.

@@ -1,7 +1,7 @@
 # B4: Jobs finish, unmarked, although braid knows that rows which they read are missing
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,15 @@ skipped a day, and the job reads all days, or names it above a window. A load in
 Nor does a job wait for an open load into such a table. The causes are internal/await/late.go:86, internal/driver/late.go:274 and :475, and internal/ledger/setback.go:141.
 A failed or open load is a fact and no guess, and `forgo` now ends the wait. So hold every job that may read such a partition, dated or not. For skipped dates, wait or mark the output partial.
 Reproduced 2 of 2 times with B4_known_missing_rows_only_warn.py.
+
+## The fix
+
+Every gap, failed load and open load holds each job that may read its partition, of any age and with a date or without. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Availability: such jobs wait until the rows come, or until `braid seal` or `braid forgo`.
+
+## The test
+
+`TestAGapHoldsEveryJobThatMayReadIt` and `TestAFailedLoadHoldsEveryJobThatMayReadItsPartition`, seen to fail without the fix.

@@ -1,7 +1,7 @@
 # E10: A job that had to wait gives none of the warnings of missing rows
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ docs/sql.md: "Where braid does not wait but rows may well be missing, `wait`, `g
 Cause: internal/driver/pin.go:185-188 records the verdict's warnings only for attached tables. Fix: when the job is about to be pinned, record the last verdict's warnings for every table. A job that reads this one's output copies its warnings at submission (internal/service/prepare.go, `read`), so it must take them again at its own pin.
 
 Evidence: reproduced 3 of 3 times with E10_no_warning_after_a_wait.py. The part about a reader of the output is by reading.
+
+## The fix
+
+Just before it pins, a job records the warnings of its last verdict, and those of the jobs whose outputs it reads. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+One more write to the ledger, if there is a new warning.
+
+## The test
+
+`TestAJobThatHadToWaitIsWarnedToo`, seen to fail without the fix.

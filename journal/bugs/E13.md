@@ -1,7 +1,7 @@
 # E13: One partition off the five-minute beat ends the wait for hours in the whole table
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ compared by its day alone. A site with one hour of a day then has all of it, and
 Cause: `align` in internal/await/calendar.go:144 demands that *every* period keep the beat, and otherwise takes a day. Fix: take the beat that most periods keep, and put the others into the period in which they fall. Use an hour, not a day, for names that have `hour=` or come many times a day.
 
 Evidence: reproduced 3 of 3 times with E13_one_odd_timestamp_ends_hourly_wait.py.
+
+## The fix
+
+The beat is that of the times which keep the five-minute beat, if most do, and the others fall into its periods. Folders for each minute are compared by the minute, and times without a beat by the hour if they come many times a day. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAnOddTimeDoesNotEndTheWaitForHours`, seen to fail without the fix.

@@ -1,7 +1,7 @@
 # E16: A job's time zone shifts the hours that it waits for
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ same job with `--time-zone America/New_York` waits for hours that are five too e
 Cause: `PartitionAsSplit` (internal/plan/partitions.go:80) passes the folder's text on without an offset, and internal/plan/prune.go casts it in the job's zone. The loader guards against just this (internal/kernel/partition.go:80). Fix: read a partition's value as UTC wherever its name stands in for statistics.
 
 Evidence: reproduced 3 of 3 times with E16_zone_shifts_awaited_hours.py.
+
+## The fix
+
+`plan/reach` reads a folder's value for a TIMESTAMPTZ column as UTC, as the loader does. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestATimeZoneDoesNotShiftPartitions`, seen to fail without the fix.

@@ -1,7 +1,7 @@
 # E6: A job does not wait if its date is text, or if its OR has a constant branch
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,15 @@ Cause: internal/plan/split/pruning.go:104 writes `=` as `min <= x AND max >= x`,
 for a partition's single value try the user's own condition. If the question still fails, ask it condition by condition, and warn.
 
 Evidence: reproduced 3 of 3 times with E6_no_wait_for_text_date.py (seven cases).
+
+## The fix
+
+`plan/reach` tries the user's own condition on a partition's values. If DuckDB cannot evaluate the whole, it goes without only the parts at fault. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestADateMayBeTextOrOptional`, seen to fail without the fix.

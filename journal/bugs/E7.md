@@ -1,7 +1,7 @@
 # E7: A job does not wait for a named date unless the optimizer moved that filter to the scan
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,15 @@ Cause: internal/plan/partitions.go:59 reads only `Scan.Conds`; see rewrite/inlin
 date is compared with something that cannot be followed, warn.
 
 Evidence: reproduced 3 of 3 times with E7_no_wait_if_filter_stays_above.py (eleven cases).
+
+## The fix
+
+`reach.Trace` follows a table's columns through the syntax tree, apart from pushdown, and evaluates the constants that are joined to them. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+A second walk of the query when its input is judged.
+
+## The test
+
+`TestAFilterNamesItsDatesWhereverItStands`, seen to fail without the fix.

@@ -1,7 +1,7 @@
 # E8: A list or range of dates that reaches tomorrow needs neither tomorrow nor today
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ today either, if no site has it yet. There is no warning. Tomorrow by UTC is tod
 Cause: internal/await/late.go:176 calls a filter open if it passes `c.ahead`, the first period after now, and lines 177-196 then drop every date that is in the future or that no site has. Fix: call a filter open only if it passes `farOff`. With an upper bound, need every date that it passes up to `now + soon`.
 
 Evidence: reproduced 3 of 3 times with E8_no_wait_for_range_to_tomorrow.py (three cases).
+
+## The fix
+
+A filter is open only if it goes on for 40 days after the job's clock. Any other needs each date that it passes, up to tomorrow. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Availability: a month to date that is written with the month's end waits for today and tomorrow, until its filter is ended sooner. The job's status says so.
+
+## The test
+
+`TestAnUpperBoundNeedsEveryDateUpToTomorrow`, seen to fail without the fix.

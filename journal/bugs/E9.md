@@ -1,7 +1,7 @@
 # E9: After a pause of over ten days, a job neither waits nor warns
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ loads the first day back and the other is late: `day = that day` finishes with h
 Cause: internal/await/calendar.go:207 marks the first day back as stray, and doubts.go:23 skips what is not `current`. calendar.go:236 makes up no date over ten days past the newest. late.go:190 drops an unloaded date below the newest one. Fix: a date that a bounded filter names and that is not in the future is never stray. Make candidates up to now, and give `Doubts` all of them.
 
 Evidence: reproduced 3 of 3 times with E9_silent_after_a_pause.py. F17 has the second case too.
+
+## The fix
+
+Candidates now go up to tomorrow however old the table's newest date is. A date within 90 days of the present is never a stray, and a date that every site skipped inside a range is warned of. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+A job that names a recent date of a table that is no longer loaded waits. More candidates are tried on each filter.
+
+## The test
+
+`TestNoPauseEndsTheWait` and `TestDoubts`, seen to fail without the fix.

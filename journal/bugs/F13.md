@@ -1,7 +1,7 @@
 # F13: On an Iceberg table, `ts::DATE = day` does not wait for late sites
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/table-formats.md says that a filter on the source column "names the periods
 A period becomes a range of `ts` (plan/partitions.go:96), and an expression is judged only on a single value. So the filter seems to pass every period, and to have no lower bound. Judge expressions that keep order at both ends of the range.
 
 Reproduced 3 of 3 times with F13_iceberg_day_is_not_awaited.py.
+
+## The fix
+
+A condition on an Iceberg period is tried at the period's start, middle and end, if it keeps order or depends only on the date (`reach/ranges.go`). See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAFilterNamesIcebergsDaysByAnyFunctionOfTheDate`, seen to fail without the fix.

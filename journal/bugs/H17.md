@@ -1,7 +1,7 @@
 # H17: Beginning a drain makes jobs that wait for that site's rows finish without them, unmarked
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ docs/sql.md admits this ("it is being drained"), though docs/operators.md says t
 Cause: `sitesOf` (driver/late.go:370) excuses a draining site, and await/doubts.go:19 leaves out the warning too.
 Fix: excuse only a removed site; a draining one can still seal. Or mark such outputs partial, naming the site.
 Evidence: reproduced with H17_drain_releases_waiting_jobs.py.
+
+## The fix
+
+Only a site's removal, or a declaration that leaves it out, excuses it. A draining site can still seal. See [Waiting by default](../waiting-by-default.md).
+
+## What it cost
+
+Availability: during a long drain, jobs wait for the site's seals or for `braid declare --sites`, and the drain waits for the jobs that were submitted before it.
+
+## The test
+
+`TestADrainDoesNotExcuseALateSite`, seen to fail without the fix.

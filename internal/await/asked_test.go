@@ -1,0 +1,108 @@
+package await_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+const bothLack4 = "a: day=2027-01-04; c: day=2027-01-04"
+
+// nobodyHas4 shows what a query asks for: no site has the day, so only a filter that names it makes the job wait.
+func nobodyHas4(queries ...string) []story {
+	waits := map[string]string{}
+	for _, query := range queries {
+		waits[query] = bothLack4
+	}
+	return []story{{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), waits}}
+}
+
+func TestADateMayBeTextOrOptional(t *testing.T) {
+	judge(t, nobodyHas4(
+		"day = strftime(current_date - 1, '%Y-%m-%d')", "day = '2027-01-04'::VARCHAR", "day = '2027-01-04' AND kg = '1'::VARCHAR",
+		"'x' IS NULL OR day = '2027-01-04'", "'some' = 'all' OR day = '2027-01-04'", "day = '2027-01-04' AND region::INT = 3",
+	), waits)
+}
+
+func TestAFilterNamesItsDatesWhereverItStands(t *testing.T) {
+	const params, daily = "WITH params(wanted) AS (VALUES (DATE '2027-01-04')) ", "WITH daily AS (SELECT day AS d, sum(kg) AS kg FROM t GROUP BY day) "
+	judge(t, nobodyHas4(
+		"day = ANY ([DATE '2027-01-04'])", "day IN (SELECT unnest(generate_series(DATE '2027-01-01', DATE '2027-01-04', INTERVAL 1 DAY)))",
+		params+"FROM t WHERE day IN (SELECT wanted FROM params)", params+"FROM t LEFT JOIN params ON true WHERE day = wanted",
+		params+"FROM t JOIN params p(day) USING (day)", params+"SELECT json_group_array(kg) FROM t, params WHERE day = wanted",
+		params+"SELECT (SELECT max(kg) FROM t WHERE day = wanted) FROM params",
+		"SELECT eu FROM t PIVOT (sum(kg) FOR region IN ('eu') GROUP BY day) WHERE day = '2027-01-04'",
+		"SELECT count(*) FROM t x FULL JOIN t y USING (day, kg) WHERE day = '2027-01-04'",
+		daily+"FROM daily new JOIN daily old ON old.d = new.d - 1 WHERE new.d = '2027-01-04'",
+		daily+"FROM (SELECT d + 1 AS due, kg - lag(kg) OVER (ORDER BY d) AS change FROM daily) WHERE due = '2027-01-05'",
+		"SELECT * FROM (SELECT day, count(*) OVER () FROM t WHERE day BETWEEN '2027-01-01' AND '2027-01-04') WHERE day = '2027-01-02'",
+	), waits)
+	all := loaded(days(fields, -5, 4))
+	judge(t, []story{{"only a part of the filter reaches the scan", all, all, map[string]string{
+		"year = 2027 AND month = 1 AND d IN (VALUES (4))":    "",
+		"d IN (SELECT max(range) FROM range(1000000000000))": "",
+	}}}, waits)
+}
+
+func TestAnUpperBoundNeedsEveryDateUpToTomorrow(t *testing.T) {
+	judge(t, []story{
+		{"a is already in tomorrow", loaded(days(date, 1, 6)), loaded(days(date, 1, 5)), map[string]string{
+			"day IN ('2027-01-05', '2027-01-06')": "c: day=2027-01-06", "day <= '2027-01-09'": "c: day=2027-01-06", "day < '2030-01-01'": "",
+		}},
+		{"nobody has today", punctual, punctual, map[string]string{
+			"day BETWEEN '2027-01-01' AND '2027-01-06'": "a: day=2027-01-05 day=2027-01-06; c: day=2027-01-05 day=2027-01-06",
+			"year(day) = 2027":                          "", "day < current_date": "",
+		}},
+	}, waits)
+}
+
+func TestNoPauseEndsTheWait(t *testing.T) {
+	judge(t, []story{
+		{"the first day after a shutdown", loaded(days(date, -15, -12), days(date, 4, 4)), loaded(days(date, -15, -12)), map[string]string{
+			"day = '2027-01-04'": cLacks4, "true": cLacks4,
+		}},
+		{"every loader broke long ago", loaded(days(date, -203, -200)), loaded(days(date, -203, -200)), map[string]string{"day = '2027-01-04'": bothLack4, "true": ""}},
+		{"c's loader broke long ago", punctual, loaded(days(date, -203, -200)), map[string]string{"day = '2027-01-04'": cLacks4}},
+	}, waits)
+}
+
+func TestAGapHoldsEveryJobThatMayReadIt(t *testing.T) {
+	const gap = "c: day=2027-01-02"
+	judge(t, []story{{"c skipped a day", punctual, loaded(days(date, -40, 1), days(date, 3, 4)), map[string]string{
+		"true": gap, "ts::DATE = '2027-01-02'": gap, "day <> '2027-01-02'": "",
+	}}}, waits)
+}
+
+func TestAnOddTimeDoesNotEndTheWaitForHours(t *testing.T) {
+	var hourly, minutes []string
+	for hour := range 6 {
+		hourly = append(hourly, fmt.Sprintf("ts=2027-01-04 %02d:00:00", hour))
+		minutes = append(minutes, fmt.Sprintf("day=2027-01-04/hour=%d/minute=%d", 4+hour/3, hour%3))
+	}
+	judge(t, []story{
+		{"a once loaded by hand", loaded(hourly, only("ts=2027-01-04 02:37:00")), loaded(hourly[:5]), map[string]string{
+			"ts = '2027-01-04 05:00:00'": "c: ts=2027-01-04 05:00:00", "ts < '2027-01-04 05:00:00'": "",
+		}},
+		{"a folder for each minute", loaded(minutes), loaded(minutes[:5]), map[string]string{"true": "c: day=2027-01-04/hour=5/minute=2"}},
+	}, waits)
+}
+
+func TestATimeZoneDoesNotShiftPartitions(t *testing.T) {
+	hourly := only("seen=2027-01-04 09:00:00", "seen=2027-01-04 10:00:00", "seen=2027-01-04 11:00:00")
+	judgeIn(t, "America/New_York", []story{{"c lacks the last hour", loaded(hourly), loaded(hourly[:2]), map[string]string{
+		"seen = TIMESTAMPTZ '2027-01-04 11:00:00+00'": "c: seen=2027-01-04 11:00:00", "seen = '2027-01-04 05:00:00'": "",
+	}}}, waits)
+}
+
+func TestAFilterNamesIcebergsDaysByAnyFunctionOfTheDate(t *testing.T) {
+	const hidden, both = "seen_day=2006-01-02", "a: seen_day=2027-01-04; c: seen_day=2027-01-04"
+	judge(t, []story{{"c skipped a day, and nobody has yesterday", loaded(days(hidden, 0, 3)), loaded(days(hidden, 0, 1), days(hidden, 3, 3)), map[string]string{
+		"seen::DATE = '2027-01-04'": both, "date_trunc('day', seen) = '2027-01-04'": both, "strftime(seen, '%Y%m%d') = '20270104'": both,
+		"seen = '2027-01-04 03:04:05'": both, "seen::DATE IN ('2027-01-01', '2027-01-03')": "", "hour(seen) = 5": "c: seen_day=2027-01-02",
+	}}}, waits)
+}
+
+func TestAnIdentifierIsNotADate(t *testing.T) {
+	judge(t, []story{{"c is late", loaded(days(fields, 1, 4), only("year=2027/month=1/d=4/depot=20100315")), loaded(days(fields, 1, 3)), map[string]string{
+		"true": "c: year=2027/month=1/d=4",
+	}}}, waits)
+}
