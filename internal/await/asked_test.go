@@ -29,6 +29,8 @@ func TestAFilterNamesItsDatesWhereverItStands(t *testing.T) {
 		"day = ANY ([DATE '2027-01-04'])", "day IN (SELECT unnest(generate_series(DATE '2027-01-01', DATE '2027-01-04', INTERVAL 1 DAY)))",
 		params+"FROM t WHERE day IN (SELECT wanted FROM params)", params+"FROM t LEFT JOIN params ON true WHERE day = wanted",
 		params+"FROM t JOIN params p(day) USING (day)", params+"SELECT json_group_array(kg) FROM t, params WHERE day = wanted",
+		params+"FROM t, params WHERE day = ANY ([wanted])", params+"FROM t, params WHERE day IN (VALUES (wanted))",
+		params+"FROM t WHERE EXISTS (FROM params WHERE wanted = day)",
 		params+"SELECT (SELECT max(kg) FROM t WHERE day = wanted) FROM params",
 		"SELECT eu FROM t PIVOT (sum(kg) FOR region IN ('eu') GROUP BY day) WHERE day = '2027-01-04'",
 		"SELECT count(*) FROM t x FULL JOIN t y USING (day, kg) WHERE day = '2027-01-04'",

@@ -39,12 +39,12 @@ type constant struct {
 	sql    string // with an alias that gives them those names
 }
 
-const rowPrefix = "row:"
+const rowPrefix, unknownName = "row:", "unknown:"
 
 func rowColumn(name string) syntax.Node { return columnRef(rowPrefix + syntax.Fold(name)) }
 
 // unknown stands for any value that cannot be followed to a partition's name.
-func unknown() syntax.Node { return columnRef("unknown") }
+func unknown() syntax.Node { return columnRef(unknownName) }
 
 func columnRef(name string) syntax.Node {
 	return syntax.Node{"class": "COLUMN_REF", "type": "COLUMN_REF", "alias": "", "column_names": []any{name}}
@@ -75,14 +75,16 @@ func (f Filter) TakesValuesFromElsewhere() bool {
 	})
 }
 
-// columnsOf lists the names that an expression reads, apart from those within its subqueries.
+// columnsOf lists the names that an expression reads, apart from its subqueries' own.
 func columnsOf(e syntax.Node) (names []string) {
 	e.Walk(func(n syntax.Node) bool {
 		switch n.Text("class") {
 		case "COLUMN_REF":
 			names = append(names, strings.Join(n.Texts("column_names"), "."))
 		case "SUBQUERY":
-			names = append(names, columnsOf(n.Child("child"))...)
+			names = slices.Concat(names, columnsOf(n.Child("child")), rel.Keep(columnsOf(n.Child("subquery")), func(name string) bool {
+				return name == unknownName || strings.HasPrefix(name, rowPrefix) || strings.HasPrefix(name, constantPrefix)
+			}))
 			return false
 		}
 		return true

@@ -329,7 +329,7 @@ func (t *tracer) filter(r relation, cond syntax.Node, s scope, applies func(view
 			}
 		}
 		for _, c := range conds {
-			if value := t.resolve(c, r.fields, v, s); applies(i) && len(rel.Without(columnsOf(value), columnsOf(unknown()))) > 0 {
+			if value := t.resolve(c, r.fields, v, s); applies(i) && len(rel.Without(columnsOf(value), []string{unknownName})) > 0 {
 				r.views[i].conds = append(r.views[i].conds, value)
 			}
 		}

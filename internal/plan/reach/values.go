@@ -4,6 +4,7 @@ package reach
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +20,7 @@ const (
 	mostConstantRows = 3660
 )
 
-func isKnown(value syntax.Node) bool { return !reads(value, "unknown") }
+func isKnown(value syntax.Node) bool { return !reads(value, unknownName) }
 
 func readsRow(value syntax.Node) bool {
 	return slices.ContainsFunc(columnsOf(value), func(name string) bool { return strings.HasPrefix(name, rowPrefix) })
@@ -27,6 +28,14 @@ func readsRow(value syntax.Node) bool {
 
 // resolve copies an expression, with a view's values in place of the columns that it reads.
 func (t *tracer) resolve(e syntax.Node, fields []field, v view, s scope) syntax.Node {
+	valueOf := func(path []string) syntax.Node {
+		if i := lookup(fields, path); i >= 0 {
+			return v.values[i]
+		} else if i := lookup(s.outer, path); i >= 0 {
+			return s.values[i]
+		}
+		return nil
+	}
 	var rewrite func(any) any
 	rewrite = func(part any) any {
 		if list, isList := part.([]any); isList {
@@ -39,10 +48,8 @@ func (t *tracer) resolve(e syntax.Node, fields []field, v view, s scope) syntax.
 		n, copied := syntax.Node(object), map[string]any{}
 		switch class, name := n.Text("class"), syntax.Fold(n.Text("function_name")); {
 		case class == "COLUMN_REF":
-			if i := lookup(fields, n.Texts("column_names")); i >= 0 {
-				return map[string]any(v.values[i])
-			} else if i := lookup(s.outer, n.Texts("column_names")); i >= 0 {
-				return map[string]any(s.values[i])
+			if value := valueOf(n.Texts("column_names")); value != nil {
+				return map[string]any(value)
 			}
 			return map[string]any(unknown())
 		case class == "WINDOW" || class == "STAR" || class == "POSITIONAL_REFERENCE" || rel.Aggregators[name] || rel.Expanders[name]:
@@ -52,6 +59,7 @@ func (t *tracer) resolve(e syntax.Node, fields []field, v view, s scope) syntax.
 			if query == nil {
 				return map[string]any(unknown())
 			}
+			t.correlate(query, nil, valueOf)
 			copied["subquery"] = map[string]any(query)
 		}
 		for key, value := range object {
@@ -69,6 +77,34 @@ func (t *tracer) resolve(e syntax.Node, fields []field, v view, s scope) syntax.
 		return unknown()
 	}
 	return value
+}
+
+// correlate puts values in place of the outer columns that a standalone subquery reads, as that of "day = ANY ([first, last])" does.
+// Inner has the names that hide those.
+func (t *tracer) correlate(query syntax.Node, inner []field, valueOf func(path []string) syntax.Node) {
+	isOuter := func(n syntax.Node) bool {
+		return n.Text("class") == "COLUMN_REF" && lookup(inner, n.Texts("column_names")) < 0 && valueOf(n.Texts("column_names")) != nil
+	}
+	if !query.Any(isOuter) {
+		return
+	}
+	if query.Text("type") == "SELECT_NODE" {
+		inner = slices.Concat(inner, t.from(query.Child("from_table"), scope{}.with(query)).fields)
+	}
+	atTop := true
+	query.Walk(func(n syntax.Node) bool {
+		nested := !atTop && n.Text("type") == "SELECT_NODE"
+		if atTop = false; nested {
+			t.correlate(n, inner, valueOf)
+		} else if isOuter(n) {
+			value, alias := valueOf(n.Texts("column_names")), n.Text("alias")
+			clear(n)
+			maps.Copy(n, value.Clone())
+			n["alias"] = alias
+			return false
+		}
+		return !nested
+	})
 }
 
 // constant makes a relation of a part of a FROM that reads no table.
