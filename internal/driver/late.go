@@ -181,7 +181,9 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) 
 		for _, s := range setbacks {
 			partitions = append(partitions, s.Partitions...)
 		}
-		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) { in.noteSetbacks(v, table, setbacks, passedByAny(passed)) })
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) {
+			v.noteSetbacks(table, setbacks, passedByAny(passed), in.Mesh.SiteStanding)
+		})
 	}
 	var bounded []bool // by scan: its filter has a lower bound on the date
 	gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 })
@@ -424,12 +426,12 @@ func datesAmong(partitions, sorted []string) (dates []string) {
 
 // noteSetbacks holds the job for each failed load into a partition that it may read. That is a fact and no habit, so
 // only the site's removal excuses it. A drop may be meant, and only warns.
-func (in Inspection) noteSetbacks(v *Verdict, table ledger.Table, setbacks []ledger.Setback, read []string) {
+func (v *Verdict) noteSetbacks(table ledger.Table, setbacks []ledger.Setback, read []string, standing func(piece.Site) mesh.Standing) {
 	var doubts []string
 	failed := map[piece.Site][]string{}
 	for _, s := range setbacks {
 		dates := datesAmong(s.Partitions, read)
-		if !s.Dropped && in.Mesh.SiteStanding(s.Site) != mesh.Removed {
+		if !s.Dropped && standing(s.Site) != mesh.Removed {
 			failed[s.Site] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(failed[s.Site], dates))))
 		} else if i := slices.IndexFunc(dates, func(name string) bool { _, dated := period.Parse(name); return dated }); s.Dropped && i >= 0 {
 			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", s.Site, dates[i]))
@@ -456,26 +458,24 @@ func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.A
 // withLoads adds the awaited loads that have not arrived. One has arrived once
 // the site has committed the same files, in that load or in another try at it, or
 // has sealed its partitions. Other files, however much later, prove nothing.
-// One that has ended without arriving left a failure in the same write, and holds the job for as long as that stands.
+// One that has ended without arriving left a failure in the same write, which the verdict has already.
 // The load of a site that has been removed can never arrive, and nobody is left to give it up.
 func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, standing func(piece.Site) mesh.Standing) Verdict {
 	v.delays = slices.Clone(v.delays)
 	for _, load := range awaited {
 		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
 		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Brings(load.Files) && loadedAt(l) == load.Site }
+		i := slices.IndexFunc(table.Loading, same)
+		if i >= 0 && table.Loading[i].Announces { // its search may since have shown that it has nothing which the job reads
+			load.Partitions = nil
+			if now := slices.IndexFunc(v.open, func(l ledger.AwaitedLoad) bool { return l.ID == table.Loading[i].ID }); now >= 0 {
+				load.Partitions = v.open[now].Partitions
+			}
+		}
 		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Clone(load.Partitions), table.SealedAt(load.Site))}
 		d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired) // which took the load and the seal with it
-		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
+		if i < 0 || len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue
-		}
-		if !slices.ContainsFunc(table.Loading, same) {
-			failures := table.Failures(load.Site)
-			d.lack, d.partitions = abandoned, slices.DeleteFunc(d.partitions, func(name string) bool {
-				return !slices.ContainsFunc(failures, func(s ledger.Setback) bool { return s.Touches(name) })
-			})
-			if len(d.partitions) == 0 {
-				continue
-			}
 		}
 		// What the load brings need not be told twice.
 		v.delays = slices.DeleteFunc(v.delays, func(known delay) bool {

@@ -48,6 +48,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		want  lack
 	}{
 		"it is open":                    {ledger.Table{Loading: []ledger.Load{{ID: "awaited"}}}, loading},
+		"it has found nothing to read":  {ledger.Table{Loading: []ledger.Load{{ID: "awaited", Announces: true}}}, ""},
 		"it is committed":               {ledger.Table{Loads: []ledger.Load{{ID: "awaited"}}}, ""},
 		"its files are loading again":   {ledger.Table{Loading: load(1, day)}, loading},
 		"its files were loaded again":   {ledger.Table{Loads: load(1, day)}, ""},
@@ -61,7 +62,10 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		c.table.Name = "t"
 		var got lack
 		delays := func(s mesh.Standing) []delay {
-			return Verdict{}.withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}, func(piece.Site) mesh.Standing { return s }).delays
+			var v Verdict
+			standing := func(piece.Site) mesh.Standing { return s }
+			v.noteSetbacks(c.table, c.table.OpenSetbacks(), failed[0].Partitions, standing)
+			return v.withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}, standing).delays
 		}
 		if late := delays(mesh.Removed); len(late) > 0 {
 			t.Errorf("%s, and the site was removed: got %v", name, late)

@@ -10,3 +10,11 @@ All of these are stories in `internal/await/late_test.go`. Each expected a job t
 | the data is years old: `day = current_date` | no wait | E9 |
 | a mistyped a later year: `day = '2022-03-02'` | no wait for a date that the filter names and a has | E9 |
 | c stopped weeks ago, among the doubts | a warning | It is now a wait, which the story of that name checks, so this one is deleted |
+
+## Scripts and other tests
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `late.txtar` | A site that stopped weeks ago must hold the job, where it gave a warning (B17). The warning that a reader inherits is now that of a day which every site skipped | A wait is stricter than a warning, and the inheritance is still checked |
+| `files.txtar`, `types.txtar` | `braid forgo` follows loads that fail on purpose in tables without dates, which now hold jobs (B4) | Every check of the table's rows is unchanged, and `files.txtar` also checks the hold |
+| `TestWhatBecomesOfAnAwaitedLoad` | It calls `noteSetbacks` before `withLoads`, as the driver does, since failures are now found only there | Its expectations are unchanged, and it has one more case |
