@@ -102,10 +102,11 @@ var mistakes = map[string]func(o operator){
 		for _, folder := range []string{"old", "typo", "stray"} {
 			o.says("load spared ./"+folder, "line 2")
 		}
+		o.answer("SELECT sum(n) FROM spared WHERE day = '2024-03-03'", "3")
+		o.heldByFailure("FROM spared WHERE day >= '2024-03-03'", true)
+		o.says("forgo spared day=2042-03-03 day=2025-03-03", "^jobs no longer wait")
 		o.answer("SELECT sum(n) FROM spared WHERE day >= '2024-03-03'", "3")
-		if job := o.heldByFailure("SELECT sum(n) FROM spared", false); !strings.Contains(fmt.Sprint(job.Warnings), "load into day=2024-03-02 failed") {
-			o.t.Errorf("a job on the whole table was warned of %q", job.Warnings)
-		}
+		o.heldByFailure("SELECT sum(n) FROM spared", true)
 		o.heldByFailure("FROM spared WHERE day >= '2024-03-01'", true)
 		o.heldByFailure("FROM spared WHERE seen::DATE = '2024-03-02'", true)
 	},
@@ -217,6 +218,7 @@ var mistakes = map[string]func(o operator){
 		o.says("load formats ./in", "^loaded 2 rows")
 		o.write("in/a.jsonl", "{\"n\": 1}\n{\"n\": 2}\n")
 		o.says("load formats ./in", "a.jsonl lies beside, and may be another format of")
+		o.says("forgo formats", "")
 		o.answer("SELECT count(*) FROM formats", "2")
 	},
 	"a repeated request whose rows were dropped": func(o operator) {
@@ -244,14 +246,15 @@ var mistakes = map[string]func(o operator){
 		for filter, want := range map[string]string{
 			"seen::DATE = '2024-03-03'":        "site c has not loaded day=2024-03-03",
 			"day = (SELECT DATE '2024-03-03')": "site c has not loaded day=2024-03-03",
-			"site = 'a'":                       "site c has neither loaded nor sealed day=2024-03-03",
+			"site = 'a'":                       "site c has not loaded day=2024-03-03",
+			"seen >= '2024-03-04'":             "site c has not loaded day=2024-03-03",
 		} {
 			job := o.Submit("a", "SELECT count(*) FROM gaps WHERE "+filter)
-			if said := fmt.Sprint(job.Reason, job.Warnings); !strings.Contains(said, want) {
+			if said := job.Reason; !strings.Contains(said, want) {
 				o.t.Errorf("a job with %s was told %q, not %q", filter, said, want)
 			}
 		}
-		if job := o.Submit("a", "SELECT count(*) FROM gaps WHERE seen >= '2024-03-04'"); job.Reason != "" || len(job.Warnings) > 0 {
+		if job := o.Submit("a", "SELECT count(*) FROM gaps WHERE day >= '2024-03-04'"); job.Reason != "" || len(job.Warnings) > 0 {
 			o.t.Errorf("a job that does not read the gap was told %q and %q", job.Reason, job.Warnings)
 		}
 	},

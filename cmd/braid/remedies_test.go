@@ -67,6 +67,8 @@ func TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays(t *testing.T) {
 	o.write("growing/half.csv", "n\n20\n300\n")
 	o.Must(syscall.Kill(load.node, syscall.SIGCONT))
 	load.failsWith(t, "half.csv changed while it was loaded; load it again once it is complete")
+	o.isHeld(total, "gave up a load")
+	o.says("forgo t", "^jobs no longer wait")
 	o.answer(total, "1,1")
 	o.says("load t ./growing", "^loaded 3 rows")
 	o.answer(total, "4,331")

@@ -218,6 +218,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	}
 	w.refused("a", "(?s)has rows in common with a file that site a had in.*put it in that one's place", "load", "t", loadable("grown", text(1, 101)))
 	w.refused("a", "has the name, but not the bytes, of a file that site a had in", "load", "t", loadable("a", text(201, 300)))
+	w.Do("a", "forgo", "t")
 	w.write(day+"hour=6/a.csv", text(1, 101))
 	w.Do("a", "load", "t", loadable("b", text(501, 600)))
 	count("401")

@@ -17,4 +17,7 @@ All of these are stories in `internal/await/late_test.go`. Each expected a job t
 |---|---|---|
 | `late.txtar` | A site that stopped weeks ago must hold the job, where it gave a warning (B17). The warning that a reader inherits is now that of a day which every site skipped | A wait is stricter than a warning, and the inheritance is still checked |
 | `files.txtar`, `types.txtar` | `braid forgo` follows loads that fail on purpose in tables without dates, which now hold jobs (B4) | Every check of the table's rows is unchanged, and `files.txtar` also checks the hold |
+| `reload.txtar`, `replace.txtar`, `strict_test.go` in `attach`, "a converted file beside its original", `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` | The same, after loads that are refused on purpose | Every check of the rows is unchanged, and the last also checks the hold |
+| "failed loads that a job does not need" | A failure in an older date, or in a mistyped one, must hold a job that may read it, where it gave a warning or nothing (B4) | It still checks that a job which rules them out runs |
+| "a skipped date that a timestamp names" | A filter that is not on the partition must wait for the gap, where it gave a warning or nothing (B4, J3) | It still checks that a job which rules the gap out, now by `day`, is neither held nor warned |
 | `TestWhatBecomesOfAnAwaitedLoad` | It calls `noteSetbacks` before `withLoads`, as the driver does, since failures are now found only there | Its expectations are unchanged, and it has one more case |
