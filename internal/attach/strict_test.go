@@ -226,7 +226,6 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
-
 	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay} {
 		story(text)
 	}
