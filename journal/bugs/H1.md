@@ -1,7 +1,7 @@
 # H1: A job starves for as long as any older job is running
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,3 +16,17 @@ That would explain the check's sort that took over 90 s while other jobs finishe
 
 Fix: give the sixteenth to the job that has been passed over for longest, among those that hold no slot and have work to start; charge by time used; bound the debt. By reading, `driver.admit` has no such quota either, so a queued job waits for as long as 32 more urgent ones run.
 Evidence: TestBugH1, deterministic. It passes if `starvingAmong` picks, among jobs that hold no slot, the one with the longest `passedOver`; that shifts the shares in two tests and four transcripts of the package.
+
+## The fix
+
+A second quota, of a sixteenth, goes to the jobs that have wanted a slot and held none for ten seconds, the longest wait first (`neglectedTurns`). A task on it is not paused for one time slice, and then leaves it, so its debt is bounded.
+
+The report's remark on `driver.admit` is not dealt with: a queued job still waits for as long as 32 more urgent ones of its driver's site run.
+
+## What it cost
+
+Urgent jobs can lose up to an eighth of a site's slots to starving ones, where it was a sixteenth. Three expectations changed ([which](../changed-tests/scheduler.md)).
+
+## The test
+
+`TestNoJobStarvesBehindAnOlderOne` and `TestNoJobStarvesInRandomMixes`; both failed before.

@@ -1,7 +1,7 @@
 # H2: A paused job does not get a slot that a job of lower priority holds on another node
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ while a job of priority 0 was resumed and started again on the site's other node
 Cause: `preempt` (lead/schedule/preempt.go:61) lets paused work claim a slot only on its own node, and `otherNode` takes only free ones, and only once.
 Fix: once paused work has waited a few seconds, let it claim a slot on any node, as new work does; or add the exception to the document.
 Evidence: TestBugH2, deterministic.
+
+## The fix
+
+When a job has no slot and its task has been paused for four seconds, that work claims a slot on any node, as new work does (`wantsStandIn`). The paused task keeps what it has done, unless the older rule lets it move.
+
+## What it cost
+
+Some work is done twice.
+
+## The test
+
+`TestAPausedJobGetsTheSlotOfALowerPriority`, which failed before.

@@ -105,8 +105,10 @@ func (d *dispatcher) occupy(w *work, paused *task, n *lead.Node) *task {
 	switch {
 	case paused == nil:
 	case paused.Node() != n:
-		d.propose.Stop(paused.TaskRun)
-		w.moved = true
+		if w.mayMove(d.now) {
+			d.propose.Stop(paused.TaskRun)
+			w.moved = true
+		}
 	case d.propose.Resume(paused.TaskRun):
 		return paused
 	}

@@ -17,7 +17,7 @@ import (
 //
 // A paused task still holds memory, so its node ends it if that runs short, and says that
 // it was Evicted. Then it runs again from its start. It finishes all the same, however many
-// urgent jobs arrive: its job in time becomes the oldest, and so gets the starving jobs'
+// urgent jobs arrive: its job then gets the starving jobs'
 // quota (turns.go); a task is not paused during its time slice while it is on that quota;
 // and the slice doubles each time that it proves too short.
 
@@ -60,7 +60,7 @@ func (d *dispatcher) preempt(free []*lead.Node) {
 			switch paused := w.pausedTask(); {
 			case t.pass == 0 && paused != nil:
 				victim = c.victimOn(paused.Node())
-			case t.pass == 1 && !w.isUnderWay() && len(free) == 0:
+			case t.pass == 1 && (!w.isUnderWay() || t.held == 0 && w.wantsStandIn(d.now)) && len(free) == 0:
 				victim = c.victimFor(w, first)
 			case t.pass == 2 && t.quota == nil && first.job().lendsToRacesOf(t.job) && w.straggles(d.now):
 				victim = c.victimAwayFrom(w, first.job())
@@ -98,7 +98,7 @@ type claim struct {
 // mayTakeFrom reports whether the claim is good against some of the job's tasks. A starving
 // job needs none against a job that finishes tasks, as it is offered the next free slot.
 func (c claim) mayTakeFrom(b *job, hadTurn bool) bool {
-	if c.turn.quota == &c.shares.forStarving {
+	if c.turn.quota == &c.shares.forStarving || c.turn.quota == &c.shares.forNeglected {
 		return c.turn.held == 0 && b.isStalled() && hadTurn
 	}
 	return c.turn.outranks(b, hadTurn)
@@ -106,7 +106,7 @@ func (c claim) mayTakeFrom(b *job, hadTurn bool) bool {
 
 // yields reports whether a task that holds a slot must give it to the claim.
 func (c claim) yields(r *task) bool {
-	if r.IsCancelled() || c.IsSpared(r.Node()) {
+	if r.IsCancelled() || c.IsSpared(r.Node()) || r.quota == &c.shares.forNeglected { // which it leaves after one slice
 		return false
 	}
 	// Even a task with no time slice keeps a slot that it got in this very decision, as its node has yet to hear of that.
@@ -196,13 +196,26 @@ func (d *dispatcher) ownNode(w *work, _ []*lead.Node) *lead.Node {
 	return nil
 }
 
-// otherNode picks any free node for a paused task that has waited for its own longer than
-// it would take to catch up. Work moves only once, so that moving cannot keep it from finishing.
+// otherNode picks any free node for a paused task that may move, or that wants a stand-in while its job has no slot.
 func (d *dispatcher) otherNode(w *work, free []*lead.Node) *lead.Node {
-	if r := w.pausedTask(); r == nil || w.moved || w.Runs().Len() > 1 || d.now-r.Since() < r.ranBefore() {
-		return nil
+	if w.mayMove(d.now) || w.job.held == 0 && w.wantsStandIn(d.now) {
+		return d.idlest(free, nil)
 	}
-	return d.idlest(free, nil)
+	return nil
+}
+
+// mayMove reports whether the work's paused task has waited for its node longer than it would take
+// to catch up. Work moves only once, so that moving cannot keep it from finishing.
+func (w *work) mayMove(now time.Duration) bool {
+	r := w.pausedTask()
+	return r != nil && !w.moved && w.Runs().Len() == 1 && now-r.Since() >= r.ranBefore()
+}
+
+// wantsStandIn reports whether the work should be begun again on another node, while its paused task keeps what it has
+// done. The node of that task may be held by a more urgent job for any time, though its job is owed a slot elsewhere.
+func (w *work) wantsStandIn(now time.Duration) bool {
+	r := w.pausedTask()
+	return r != nil && w.Runs().Len() == 1 && now-r.Since() >= standInAfter
 }
 
 // shelter spends the starving jobs' quota on a task that has been evicted before and is
@@ -227,6 +240,12 @@ func (d *dispatcher) tidyPreemption() {
 		// A stalled job's task leaves its quota after one turn, so that others can have it.
 		for i := 0; a.isStalled() && i < a.Slotted().Len(); i++ {
 			if r := taskOf(a.Slotted().At(i)); r.hadTurn(d.now) {
+				r.leaveQuota()
+			}
+		}
+		// So does any task leave the neglected jobs' quota, or one long task would shut that for sixteen times as long.
+		for i := 0; d.shares.forNeglected.running > 0 && i < a.Slotted().Len(); i++ {
+			if r := taskOf(a.Slotted().At(i)); r.quota == &d.shares.forNeglected && d.now-r.Since() >= timeSlice {
 				r.leaveQuota()
 			}
 		}

@@ -59,9 +59,10 @@ func (p *pool) wantsSlots() bool { return slices.ContainsFunc(p.jobs, (*job).wan
 
 // shares is the scheduler's account of the site's slots.
 type shares struct {
-	pools       []*pool // the highest priority first
-	byKey       map[poolKey]*pool
-	forStarving quota
+	pools        []*pool // the highest priority first
+	byKey        map[poolKey]*pool
+	forStarving  quota
+	forNeglected quota
 }
 
 // advance sorts the jobs, which are in order of rank, into their pools, and charges
@@ -98,6 +99,7 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 		p.watchSpell(own)
 	}
 	s.forStarving.accrue(starvingShare*float64(slots), elapsed)
+	s.forNeglected.accrue(neglectedShare*float64(slots), elapsed)
 }
 
 // A tenancy is one job's use of the site's slots.

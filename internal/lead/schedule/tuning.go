@@ -20,6 +20,8 @@ const (
 	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled jobs
 	// take turns with it, since one that never ends would be the oldest for ever. Chosen.
 	starvingShare = 1.0 / 16
+	// neglectedShare of them is for the jobs that have wanted a slot and held none for neglectedAfter. Both are chosen.
+	neglectedShare, neglectedAfter = 1.0 / 16, 10 * time.Second
 	// mostCredit is the slot-seconds that a quota can save up. Chosen: what goes unused is lost.
 	mostCredit = 0.5
 	// usageWindow is the time constant of the average that says who has lately held more slots. A user who
@@ -40,6 +42,8 @@ const (
 	// pauseAfter is how long work waits for a free slot before it pauses a task. It spares nine pauses
 	// in ten, each of which might have become an eviction, and twice as long spares few more (preemption.md).
 	pauseAfter = time.Second
+	// standInAfter is how long a paused task waits for its own node before its work is begun on another too. It is within the promised five seconds.
+	standInAfter = 4 * time.Second
 )
 
 // Choosing a node, and trying again.

@@ -49,7 +49,7 @@ func (t *turn) endPass(passes int) {
 // caller must start one task for it or set done, since who is next depends on who holds what.
 func (d *dispatcher) turns() iter.Seq[*turn] {
 	return func(yield func(*turn) bool) {
-		lines := []line{{turns: d.starvingTurns()}}
+		lines := []line{{turns: append(d.neglectedTurns(), d.starvingTurns()...)}}
 		for pools := d.shares.pools; serve(lines, yield) && len(pools) > 0; {
 			lines = lines[:0]
 			for priority := pools[0].priority; len(pools) > 0 && pools[0].priority == priority; pools = pools[1:] {
@@ -87,6 +87,18 @@ func serve(lines []line, yield func(*turn) bool) bool {
 	}
 }
 
+// neglectedTurns offers a slot to each job that has long had none, the longest wait first. The starving jobs' quota would
+// not do: it goes to the oldest job, which may be in no need, and every job behind that one could wait for as long as it lives.
+func (d *dispatcher) neglectedTurns() (turns []turn) {
+	for _, a := range d.jobs {
+		if a.passedOver >= neglectedAfter && !a.needsLongTurns() {
+			turns = append(turns, turn{job: a, quota: &d.shares.forNeglected})
+		}
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(b.passedOver, a.passedOver) })
+	return turns
+}
+
 func (d *dispatcher) starvingTurns() (turns []turn) {
 	waiting := waitingAmong(d.jobs)
 	if len(waiting) < 2 {
@@ -98,11 +110,14 @@ func (d *dispatcher) starvingTurns() (turns []turn) {
 	return turns
 }
 
-// starvingAmong lists the stalled jobs and the oldest other one, beginning with the one that has waited longest for their quota.
+// needsLongTurns reports whether a brief turn would be lost on the job, as it finishes no tasks or they are evicted when paused.
+func (a *job) needsLongTurns() bool { return a.isStalled() || a.longestSlice > 0 }
+
+// starvingAmong lists the jobs that need long turns and the oldest other one, beginning with the one that has waited longest for their quota.
 func starvingAmong(waiting []*job) (starving []*job) {
 	var oldest *job
 	for _, a := range waiting {
-		if a.isStalled() {
+		if a.needsLongTurns() {
 			starving = append(starving, a)
 		} else if oldest == nil || a.Rank().Seq < oldest.Rank().Seq {
 			oldest = a

@@ -171,7 +171,9 @@ func TestTheLargestJobHasItsShareOfAnySite(t *testing.T) {
 		r.enter("medium", piece.Rank{Work: 25, Seq: 2}, lead.Tick)
 		r.enterWith("large", piece.Rank{Work: 28, Seq: 3}, time.Second, slots)
 		r.enterWith("largest", piece.Rank{Work: 31, Seq: 4}, time.Second, 3*slots)
-		r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "largest": 2.0 / 3})
+		// The two between them get only a turn every ten seconds, which on one slot is all of the neglected jobs' sixteenth.
+		neglected := 1.0 / 16 / float64(slots)
+		r.expect(t, map[piece.Owner]float64{"small": 1.0/3 - neglected, "large": neglected, "largest": 2.0 / 3})
 	}
 }
 
