@@ -3,4 +3,4 @@
 - `TestTheLargestJobHasItsShareOfAnySite` expected two of its four jobs to get nothing for a minute, which is the starvation of H1. It now expects them to have the
   neglected jobs' quota, at the small job's cost. The largest job's two thirds and the tolerance are as before.
 - The transcripts `slots/starving` and `slots/urgent` were written again. In the first, the patient job now has the second quota too, so it finishes twice as many tasks, and the urgent job has
-  0.91 and 0.89 of the slot where it had 0.94. In the second, the urgent job finishes 1,144 tasks where it finished 1,148, which shifts the moment at which it is cancelled.
+  0.91 and 0.89 of the slot where it had 0.94, and the evicted task finishes at 520 s, not 515. In the second, the urgent job finishes 1,144 tasks where it finished 1,148, which shifts the moment at which it is cancelled.
