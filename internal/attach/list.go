@@ -89,17 +89,19 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	}
 	// A share that is not mounted looks empty, and so does a folder that is about to be written anew. The site would then
 	// have no history, and nothing would show that it is late.
-	if len(listed) == 0 && len(records) > 0 && q.New == nil {
+	if len(listed) == 0 && len(records)+len(at.Unfinished)+len(at.Vanished) > 0 && q.New == nil {
 		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, table.Name)
 	}
-	before := at.Unfinished
+	before := at
 	if q.New == nil {
+		noteVanished(&at, table, listed, records)
 		listed = noteMarkers(&at, listed, records)
 	} else { // the user says that the files are as they should be
-		at.Unfinished, at.Emptied = nil, nil
+		at.Unfinished, at.Emptied, at.Vanished = nil, nil, nil
 	}
 	change, kept, unread := compare(listed, records, l.holders, q.New != nil)
-	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || !slices.Equal(before, at.Unfinished) {
+	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !slices.Equal(before.Vanished, at.Vanished)
+	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || remarked {
 		if err := l.addKeptSplits(ctx, records, kept); err != nil {
 			return Answer{}, err
 		}

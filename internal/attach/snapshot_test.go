@@ -2,6 +2,7 @@ package attach_test
 
 import (
 	"archive/tar"
+	"bytes"
 	"compress/bzip2"
 	"crypto/rand"
 	"encoding/json"
@@ -142,6 +143,7 @@ func TestIcebergAndDeltaTables(t *testing.T) {
 			"odd files":                   lakeWorld.failsOnOddFiles,
 			"beside loaded rows":          lakeWorld.joinsLoadedRows,
 			"NaN in plain files":          lakeWorld.keepsNaN,
+			"a cut list of manifests":     lakeWorld.waitsForACutList,
 			"refusals":                    lakeWorld.refusesByName,
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -215,6 +217,25 @@ func (w lakeWorld) readsSparksTables() {
 	}
 	w.Do("b", "attach", "copied", dir+"/spark/delta_parts")
 	w.refused("c", "the deletion vector of .*parquet is damaged", "sql", "SELECT count(*) FROM copied")
+}
+
+func (w lakeWorld) waitsForACutList() {
+	w.create("Iceberg", "cut", w.shared+"/cut")
+	w.py("tables['cut'].append(few(1, 1))")
+	w.Do("b", "attach", "cut", w.shared+"/cut", "--trust-newest")
+	before, _ := filepath.Glob(w.shared + "/cut/metadata/snap-*.avro")
+	w.py("tables['cut'].append(few(100, 1))")
+	lists, _ := filepath.Glob(w.shared + "/cut/metadata/snap-*.avro")
+	list := slices.DeleteFunc(lists, func(name string) bool { return slices.Contains(before, name) })[0]
+	whole, err := os.ReadFile(list)
+	w.Must(err)
+	const sync = 16 // bytes, with which an Avro file's header ends, and each of its blocks
+	w.Must(os.WriteFile(list, whole[:bytes.Index(whole, whole[len(whole)-sync:])+sync], 0o644))
+	job := w.Submit("c", "SELECT count(*) FROM cut")
+	w.waits(job, "is damaged: it leads to 0 files")
+	w.Must(os.WriteFile(list, whole, 0o644))
+	w.expect("cut", "cut")
+	w.Check(job)
 }
 
 func (w lakeWorld) joinsSites() {

@@ -32,6 +32,8 @@ type listing struct {
 	// first and last are the counts of listings in the site's answers.
 	first, last int64
 	trouble     string
+	// failed says that the last listing which has ended did not succeed.
+	failed bool
 }
 
 // vouches reports whether the files were as the ledger has them at some time since
@@ -68,6 +70,16 @@ func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []ledger.
 	return strings.Join(missing, "; "), err
 }
 
+// remedy is empty unless a listing has failed. A job that has one waits only for so long.
+func (all listings) remedy() string {
+	for _, l := range all {
+		if l.failed {
+			return "mend that at its site, and the job goes on by itself; or, to do without those files, `braid detach` them"
+		}
+	}
+	return ""
+}
+
 // Relist has the sites that are in reach list a table's files, and returns when each has done so or has failed to.
 func Relist(ctx context.Context, m *mesh.Mesh, table ledger.Table) {
 	var all sync.WaitGroup
@@ -91,8 +103,11 @@ func sealsOf(table ledger.Table, site piece.Site) []ledger.Seal {
 func (l *listing) ask(ctx context.Context, m *mesh.Mesh, table string, at ledger.Attachment) error {
 	answer, err := attach.Ask(ctx, m, at.Site, attach.Question{Table: table, Ticket: l.ticket})
 	if err != nil {
-		l.trouble = fmt.Sprintf("site %s cannot be asked to list table %s: %v", at.Site, table, err)
+		l.trouble, l.failed = fmt.Sprintf("site %s cannot be asked to list table %s: %v", at.Site, table, err), true
 		return nil
+	}
+	if answer.Ticket == 0 {
+		l.failed = answer.Why != ""
 	}
 	switch l.ticket, l.trouble = answer.Ticket, ""; {
 	case answer.Refused:

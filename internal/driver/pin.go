@@ -119,7 +119,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 		reachable = tables
 	}
 	if w.why, err = g.listed.unlisted(ctx, g.term.Mesh, reachable); err != nil || w.why != "" {
-		if len(dark) > 0 && !g.record.AllowPartial {
+		if w.remedy = g.listed.remedy(); len(dark) > 0 && !g.record.AllowPartial {
 			w.remedy = Verdict{delays: dark}.Remedy(g.record.ID)
 		}
 		return nil, nil, w, err

@@ -35,7 +35,8 @@ type icebergTable struct {
 	location     string
 	schema       *piece.Schema
 	specs        []partitionSpec
-	manifestList string // empty if there is no snapshot
+	manifestList string         // empty if there is no snapshot
+	summary      map[string]any // of the snapshot
 
 	// Delete files are kept by the one data file that they are for, or else by their partition.
 	byPath, byPartition map[string][]deleteFile
@@ -69,10 +70,10 @@ func (t *icebergTable) files(ctx context.Context, each func(File) error) error {
 	}
 	t.byPath, t.byPartition = map[string][]deleteFile{}, map[string][]deleteFile{}
 	t.deletesKept = listingAllowance()
-	if err := t.entries(ctx, byContent[false], t.addDeletes); err != nil {
+	if err := t.entries(ctx, byContent[false], "total-delete-files", t.addDeletes); err != nil {
 		return err
 	}
-	return t.entries(ctx, byContent[true], func(spec partitionSpec, entry iceberg.ManifestEntry) error {
+	return t.entries(ctx, byContent[true], "total-data-files", func(spec partitionSpec, entry iceberg.ManifestEntry) error {
 		file, err := t.file(spec, entry)
 		if err != nil || file.Rows == 0 {
 			return err
@@ -104,8 +105,10 @@ func readManifestList(name string, data []byte) (manifests []iceberg.ManifestFil
 	return manifests, nil
 }
 
-// entries gives those of some manifests that are not marked as removed, in order.
-func (t *icebergTable) entries(ctx context.Context, manifests []iceberg.ManifestFile, each func(partitionSpec, iceberg.ManifestEntry) error) error {
+// entries gives those of some manifests that are not marked as removed, in order. They must be at least as many as a total
+// in the snapshot's summary says, since nothing else shows that the list of manifests was cut between two blocks.
+func (t *icebergTable) entries(ctx context.Context, manifests []iceberg.ManifestFile, total string, each func(partitionSpec, iceberg.ManifestEntry) error) error {
+	found := 0
 	for some := range slices.Chunk(manifests, logFilesAtOnce) {
 		fetched, held := make([][]byte, len(some)), &allowance{of: "manifests at a time; rewrite them as smaller ones", limit: mostFetched}
 		all, fetching := errgroup.WithContext(ctx)
@@ -124,7 +127,7 @@ func (t *icebergTable) entries(ctx context.Context, manifests []iceberg.Manifest
 				return fmt.Errorf("the metadata of %s is damaged: it lacks the partition spec %d", t.location, m.PartitionSpecID())
 			}
 			if err := readManifest(ctx, m, fetched[i], func(entry iceberg.ManifestEntry) error {
-				if len(entry.DataFile().KeyMetadata()) > 0 {
+				if found++; len(entry.DataFile().KeyMetadata()) > 0 {
 					return unimplemented(t.location, "encryption", "")
 				}
 				return each(t.specs[spec], entry)
@@ -132,6 +135,9 @@ func (t *icebergTable) entries(ctx context.Context, manifests []iceberg.Manifest
 				return err
 			}
 		}
+	}
+	if want, err := strconv.Atoi(fmt.Sprint(t.summary[total])); err == nil && found < want {
+		return fmt.Errorf("%s is damaged: it leads to %d files, and its snapshot's %s is %d; restore it, or roll the table back", t.manifestList, found, total, want)
 	}
 	return nil
 }

@@ -43,6 +43,7 @@ type icebergSnapshot struct {
 	ID           int64  `json:"snapshot-id"`
 	ManifestList string `json:"manifest-list"`
 	KeyID        string `json:"key-id"`
+	Summary      map[string]any
 }
 
 type partitionSpec struct {
@@ -79,10 +80,23 @@ func (r Reader) openIceberg(ctx context.Context, location string) (*Snapshot, er
 			return nil, unimplemented(location, "a snapshot without a manifest list", "commit to it once more")
 		default:
 			t.manifestList, snapshot.Name = m.Snapshots[i].ManifestList, fmt.Sprint("snapshot ", *m.SnapshotID)
+			t.summary = m.Snapshots[i].Summary
 		}
 	}
-	snapshot.ID = piece.Name(t.manifestList, t.schema.Version)
-	return snapshot, nil
+	list, err := t.statList(ctx)
+	snapshot.ID = piece.Name(list, t.schema.Version) // with its version, so that a list which was damaged and is restored is read again
+	return snapshot, err
+}
+
+func (t *icebergTable) statList(ctx context.Context) (origin.File, error) {
+	if t.manifestList == "" {
+		return origin.File{}, nil
+	}
+	name, err := nameOf(t.location, t.manifestList)
+	if err != nil {
+		return origin.File{}, err
+	}
+	return t.Places.Stat(ctx, name)
 }
 
 func (r Reader) findMetadata(ctx context.Context, location string) (*icebergMetadata, error) {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/period"
 	"braid/internal/piece"
 	"braid/internal/pki"
 	"braid/internal/textfile"
@@ -34,8 +36,10 @@ type Attachment struct {
 	// Unfinished are the partitions that had a _SUCCESS file, and at the last listing had files but not that. Jobs that may
 	// read them wait. The one without a name stands for all.
 	Unfinished []string `cbor:",omitempty"`
-	// Emptied are the newest few that had one, and have no files now. They hold no job, but are unfinished if files come without it.
+	// Emptied are the newest few that had one, and have no files now. They are unfinished if files come without it.
 	Emptied []string `cbor:",omitempty"`
+	// Vanished are the partitions, or whole dates, that had rows and have no files now. The one without a name stands for all.
+	Vanished []string `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
@@ -227,4 +231,26 @@ func (h history) refuseAttached(s Selection) error {
 		}
 	}
 	return nil
+}
+
+// AgedOut divides vanished partitions into those that are older than every date which any site still has, oldest first, and the others.
+func (t Table) AgedOut(vanished []string) (aged, others []string) {
+	var oldest time.Time
+	for i := 0; i < len(t.Loads) && len(vanished) > 0; i++ {
+		for _, partition := range t.Loads[i].Partitions {
+			if p, dated := period.Parse(partition.Name); dated && partition.Rows > 0 && (oldest.IsZero() || p.Start.Before(oldest)) {
+				oldest = p.Start
+			}
+		}
+	}
+	starts := map[string]time.Time{}
+	for _, name := range vanished {
+		if p, dated := period.Parse(name); dated && !p.End.After(oldest) {
+			aged, starts[name] = append(aged, name), p.Start
+		} else {
+			others = append(others, name)
+		}
+	}
+	slices.SortStableFunc(aged, func(a, b string) int { return starts[a].Compare(starts[b]) })
+	return aged, others
 }

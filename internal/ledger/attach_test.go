@@ -57,3 +57,11 @@ func TestAnAttachmentThatHasEndedTakesNoListing(t *testing.T) {
 		f.same([]any{len(table.Loads), len(table.Attachments)}, []any{0, 0})
 	}
 }
+
+func TestAPartitionWhoseNameIsNotUTF8IsRefused(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "city=Oslo"})
+	listing := ledger.Listing{Attachment: ledger.Attachment{Site: "a", Location: "/lake"}, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: numbers}
+	listing.Sources = []ledger.Source{{ID: piece.Name("y"), Partition: "city=Z\xfcrich"}}
+	f.is(errOf(f.CommitListing(f.ctx, listing)), ledger.ErrInvalid)
+}

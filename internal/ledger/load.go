@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -362,6 +363,11 @@ func (l *Ledger) sourcesToRecord(ctx context.Context, h history, open Load, sour
 
 // stageLoad sums up an open load and secures its sources. The write that commits it must include the blobs.
 func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, listed Listed) (load Load, blobs []clientv3.Op, err error) {
+	for _, p := range partitionsOf(sources, listed.Splits) {
+		if !utf8.ValidString(p.Name) { // no answer that lists the table could be sent
+			return load, nil, fmt.Errorf("%w: the name of the partition %q is not UTF-8; write those rows again with a value that is", ErrInvalid, p.Name)
+		}
+	}
 	draft := draftSources(open.ID, sources)
 	load = Load{
 		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,

@@ -1,11 +1,14 @@
 package origin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -73,11 +76,38 @@ func (s Store) open(keys *credentials.Credentials) (*Bucket, error) {
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("endpoint: write it like https://s3.example.net:9000")
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: s.Region, MaxRetries: requestTries})
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, fmt.Errorf("endpoint: %w", err)
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: secure, Region: s.Region, MaxRetries: requestTries, Transport: pagesOnly{transport}})
 	if err != nil {
 		return nil, fmt.Errorf("endpoint: %w", err)
 	}
 	return &Bucket{client, top}, nil
+}
+
+// pagesOnly fails a request for a page of a listing that is answered with status 200 and some other document, as a
+// gateway or a proxy may do. The client library would take that for an empty last page, and the listing for complete.
+type pagesOnly struct{ http.RoundTripper }
+
+func (p pagesOnly) RoundTrip(req *http.Request) (*http.Response, error) {
+	res, err := p.RoundTripper.RoundTrip(req)
+	if err != nil || res.StatusCode != http.StatusOK || !req.URL.Query().Has("list-type") {
+		return res, err
+	}
+	defer res.Body.Close()
+	body, err := io.ReadAll(res.Body)
+	if err != nil {
+		return nil, err
+	}
+	var page struct{ IsTruncated *bool } // only a page that says that it is the last may end the listing
+	if xml.Unmarshal(body, &page) != nil || page.IsTruncated == nil {
+		return nil, fmt.Errorf("the answer is no page of a listing, but begins %q; look at the store, and at any proxy before it", body[:min(len(body), 100)])
+	}
+	res.Body = io.NopCloser(bytes.NewReader(body))
+	return res, nil
 }
 
 func bucketAndKey(name string) (bucket, key string) {

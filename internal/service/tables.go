@@ -42,7 +42,7 @@ func tableOf(t ledger.Table) *api.Table {
 	for _, h := range t.Holdings() {
 		site := at(h.Site)
 		site.Rows, site.Bytes, site.EmptiedRows = h.Rows, h.Bytes, t.EmptiedRows(h.Site)
-		site.Partitions = slices.DeleteFunc(t.PartitionsAt(h.Site), func(name string) bool { return name == "" })
+		site.Partitions = slices.DeleteFunc(each(t.PartitionsAt(h.Site), legible), func(name string) bool { return name == "" })
 	}
 	for _, a := range t.Attachments {
 		at(a.Site).Attached = a.Location

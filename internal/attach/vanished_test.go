@@ -1,0 +1,96 @@
+package attach_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// rewrite leaves just some files in a folder of site b. Each has one row.
+func (w *world) rewrite(folder string, names ...string) {
+	folder = filepath.Join(w.shared, folder)
+	w.Must(os.RemoveAll(folder))
+	w.Must(os.MkdirAll(folder, 0o755))
+	for _, name := range names {
+		w.Must(os.WriteFile(filepath.Join(folder, name), fmt.Appendf(nil, "note\n%s/%s\n", folder, name), 0o644))
+	}
+}
+
+// holds demands that a job wait for some reason, and cancels it.
+func (w *world) holds(sql, pattern string) {
+	w.t.Helper()
+	job := w.Submit("c", sql)
+	w.waits(job, pattern)
+	w.Do("c", "cancel", job.Id)
+}
+
+func TestAFolderThatIsEmptiedAfterAFailedRewriteStillHoldsJobs(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const count = "SELECT count(*) AS n FROM stock"
+	w.rewrite("stock", "part-0.csv", "_SUCCESS")
+	w.Do("b", "attach", "stock", w.shared+"/stock")
+	w.rewrite("stock", "part-1.csv")
+	w.holds(count, "has lost the _SUCCESS file")
+	w.rewrite("stock")
+	w.holds(count, "had files and now has none")
+	w.rewrite("stock", "part-2.csv")
+	w.holds(count, "has lost the _SUCCESS file")
+	w.rewrite("stock", "part-2.csv", "part-3.csv", "_SUCCESS")
+	if got := w.Do("c", "sql", count); got != "n\n2\n" {
+		t.Errorf("got %q", got)
+	}
+}
+
+// Only a wait that has a remedy is ended after six hours.
+func TestAJobWhoseListingFailsIsGivenARemedy(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	w.rewrite("stock", "part-0.csv")
+	w.Do("b", "attach", "stock", w.shared+"/stock")
+	w.Must(os.RemoveAll(w.shared + "/stock"))
+	w.holds("FROM stock", "(?s)site b cannot list table stock.*mend that at its site")
+}
+
+func TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const count = "SELECT count(*) AS n FROM scans"
+	gives := func(filter, want string) []string {
+		t.Helper()
+		job := w.Wait(w.Submit("c", count+filter))
+		if got := w.Do("c", "get", job.Id, "-"); got != "n\n"+want+"\n" {
+			t.Fatalf("%s gives %q, want %s", filter, got, want)
+		}
+		return job.Warnings
+	}
+	for day := 1; day <= 3; day++ {
+		for depot := range 2 {
+			w.rewrite(fmt.Sprintf("scans/day=2024-03-0%d/depot=%d", day, depot), "rows.csv")
+		}
+	}
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+
+	// The oldest day goes, as by a lifecycle rule. A job without a lower bound is about the table as it stands.
+	w.rewrite("scans/day=2024-03-01")
+	w.holds(count+" WHERE day BETWEEN '2024-03-01' AND '2024-03-02'", "site b no longer has the files of day=2024-03-01 ")
+	if warnings := gives("", "4"); !strings.Contains(fmt.Sprint(warnings), "day=2024-03-01") {
+		t.Errorf("a job on the whole table was warned of %q", warnings)
+	}
+
+	w.rewrite("scans/day=2024-03-02/depot=1")
+	gives(" WHERE day = '2024-03-03'", "2")
+	job := w.Submit("c", count)
+	w.waits(job, "no longer has the files of day=2024-03-02/depot=1")
+	w.rewrite("scans/day=2024-03-02/depot=1", "again.csv")
+	if got := w.Do("c", "get", w.Wait(job).Id, "-"); got != "n\n4\n" {
+		t.Errorf("once the files were back, the job gave %q", got)
+	}
+
+	w.rewrite("scans/day=2024-03-03/depot=1")
+	w.holds(count, "repeat `braid attach` at b")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	gives("", "3")
+}
