@@ -78,6 +78,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Manifests](manifests.md): the list of parts is a file and their sites are in the ledger; the story was larger than the manifest
 - [Where data may go](permit.md): one function, asked by all that choose a site
 - [Late sites](late-sites.md): a site is late by its own partitions and not by a clock; loads that never stopped starved the pin
+- [A load is owed from the moment that it begins](owed-loads.md): a failure held jobs only if it was reported; now it is success that must be
 - [Reading the ledger on the ninetieth night](history.md): mirror records and fetch only what changed; loads and seals commute, and other writers queue; retention
 - [A full ledger](full-ledger.md): the quota is braid's own and refuses only new work, since etcd's also refuses the writes that would make room
 - [Checking a copy](checking-a-copy.md): a wrong answer under faults, and why verifying after the read was not enough

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -208,5 +209,17 @@ func TestALateCopyOfADropSparesWhatWasLoadedSince(t *testing.T) {
 	}
 	if must(0, c.admin("a").Drop(c.ctx, drop)); c.rows("scans") != 2 {
 		t.Errorf("the table has %d rows", c.rows("scans"))
+	}
+}
+
+func TestALoadOfVeryManyFilesCanBeAnnounced(t *testing.T) {
+	c := start(t, "a/0")
+	must(c.load("a", "t", days(t, 1)))
+	at, began := c.admin("a"), time.Now()
+	id := must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t"}, began)).Load.Id
+	found := &api.FoundPartition{Name: "day=7", Files: make([]uint32, 500_000)}
+	must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t", Command: &api.LoadCommand{Id: id}, Stage: api.LoadStage_GAVE_UP, Found: []*api.FoundPartition{found}}, began))
+	if failures := must(c.ledger.Table(c.ctx, "t")).Failures("a"); len(failures) != 1 || !slices.Equal(failures[0].Partitions, []string{"day=7"}) {
+		t.Errorf("the failures are %+v", failures)
 	}
 }

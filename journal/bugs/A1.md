@@ -1,7 +1,7 @@
 # A1: A load that a full ledger refuses leaves no trace, so jobs finish without its rows and a seal passes
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ A site has loaded one file of a day. Its next load is refused, as the ledger is 
 The ledger can free room by itself, so a short spell at night is enough, and it strikes every site at once. `AnnounceLoad` (internal/service/load.go:70) refuses for the quota just as `BeginLoad` does, and `announceFailure`
 (internal/load/announce.go:76) passes over a refusal in silence. Let the record of a failure through above the quota, as a seal is. For the whole class (A2, B3, F3, F4, G7), let only an acknowledged record count as "the site has heard".
 Reproduced 3 of 3 times with A1_load_refused_by_a_full_ledger_holds_nothing.py.
+
+## The fix
+
+`AnnounceLoad` is let through above the quota, as a seal is. If etcd itself takes no write, the site's nodes keep the notice. See [the account of owed loads](../owed-loads.md).
+
+## What it cost
+
+A full ledger grows by a proof of about 100 bytes for each refused command, and by a bounded record of its failure.
+
+## The test
+
+`TestAFullLedgerRefusesOnlyNewWorkAndRecovers` in `internal/node` now demands that the refused load is owed, and was seen to fail on the code before the fix.

@@ -1,7 +1,7 @@
 # F11: An Iceberg manifest list that is cut between blocks reads as fewer rows, even after it is mended
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,17 @@ Promise 40b and the brief's second promise are broken. A snapshot's manifest lis
 Manifests are checked against their length for this very reason, and their list against nothing (lake/iceberg.go:58). The snapshot is known by the list's name alone (lake/iceberg_metadata.go:84), so it is not read again. Compare the counts of files with the snapshot's `summary`, and put the list's version in the ID. By reading, a Delta commit that is cut at a line's end passes too.
 
 Reproduced 3 of 3 times with F11_cut_manifest_list.py.
+
+## The fix
+
+The data files and delete files that a snapshot's manifests give are counted against the totals in its summary, and fewer make jobs wait. The list's version is part of the snapshot's ID, so a list that is restored is read again, even where there is no summary.
+
+A Delta commit that is cut at the end of a line still reads as whole, until it is restored. It records no length, and the counts in its `commitInfo` are optional and differ from writer to writer. Delta's protocol demands that a commit appears at once or not at all.
+
+## What it cost
+
+One more request for each listing of an Iceberg table. A table whose writer overstates those totals holds its jobs, with that reason.
+
+## The test
+
+`TestIcebergAndDeltaTables` in `internal/attach`, "a cut list of manifests", seen to fail without the fix.

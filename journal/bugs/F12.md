@@ -1,7 +1,7 @@
 # F12: An attached folder that is emptied after a failed rewrite drops its site from every job
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/operators.md says that a folder which has become empty makes jobs wait "unt
 The first listing retires the old files and records no new ones. The guard then needs `len(records) > 0` (attach/list.go:92), and `Emptied` leaves out the unnamed partition (attach/marker.go:52). Keep "has had files" and "has had a marker" in the attachment itself, until `attach` is repeated.
 
 Reproduced 3 of 3 times with F12_emptied_folder_after_lost_marker.py.
+
+## The fix
+
+An empty folder is refused a listing not only if the last listing had files, but also if the attachment has partitions that are unfinished or have vanished. So no listing erases the note that a marker is missing.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAFolderThatIsEmptiedAfterAFailedRewriteStillHoldsJobs` in `internal/attach`, seen to fail without the fix.

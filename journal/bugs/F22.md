@@ -1,7 +1,7 @@
 # F22: A page of an S3 listing that is answered with status 200 and some other document ends the listing
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ The brief's second promise is broken. The second page of a listing is answered w
 The client library decodes any root element as an empty last page (origin/s3.go:103, and `entries` in origin/logs.go, where it would hide a Delta table's newest commits). Page with `minio.Core`, and accept a page only if it names the bucket.
 
 Reproduced 3 of 3 times with go/internal/origin/bug_F22_test.go.
+
+## The fix
+
+Every answer to a request for a page of a listing is checked before the client library reads it, and fails unless it says whether more pages follow. That is done in the transport, so it covers a folder's files, a log's entries and the search for a log alike.
+
+## What it cost
+
+Each page is parsed twice.
+
+## The test
+
+`TestAListingFailsIfAPageIsSomeOtherDocument` in `internal/origin`, which was the reproduction, and failed before the fix.

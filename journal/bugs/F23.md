@@ -1,7 +1,7 @@
 # F23: A job waits for ever for an attached location that cannot be listed
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/analysts.md says "No job waits for ever. It fails with the reason at its `-
 `input` gives that wait a remedy only if some site is dark (driver/pin.go:119). Without a remedy `lateAt` is never set, and `giveUp` returns nil (line 95). Start the six hours for every wait on a listing that has failed.
 
 By reading; the waits themselves were seen, each ended by a short deadline.
+
+## The fix
+
+A job whose listing has failed, at a site that is in reach too, now has a remedy in its status. That starts the six hours.
+
+## What it cost
+
+Such a job fails after six hours, where it went on once the location was mended, however late.
+
+## The test
+
+`TestAJobWhoseListingFailsIsGivenARemedy` in `internal/attach`, seen to fail without the fix. `TestEveryWaitForALateSiteEnds` in `internal/driver` shows that a wait with a remedy ends.

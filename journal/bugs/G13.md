@@ -1,7 +1,7 @@
 # G13: One partition value that is not UTF-8 stops every table from being listed or dropped
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ so the command line has no way out. It needs a faulty writer, or a loader's own 
 The cause is `lake/values.go:74`, which leaves such bytes as they are, and `service/tables.go`, whose `checkPartition` and `tableOf` do not look.
 Refuse or escape such names wherever they enter the ledger, and pass all stored text through `legible` on its way out.
 Reproduced 3 of 3 times with G13_partition_value_blocks_every_drop.py.
+
+## The fix
+
+The ledger refuses to commit a load or a listing with a partition whose name is not UTF-8, wherever that came from. So the attachment is refused, or the jobs on that one table fail with the name. `Tables` also makes the names legible on their way out.
+
+## What it cost
+
+Such a table cannot be attached.
+
+## The test
+
+`TestAPartitionWhoseNameIsNotUTF8IsRefused` in `internal/ledger`, seen to fail without the fix.

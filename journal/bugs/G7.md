@@ -1,7 +1,7 @@
 # G7: A large load is refused for its message's size, and jobs then run without it
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ The failure is announced by the same call, which fails again, and the user is no
 A first backfill will meet the refusal. The cause is `service/service.go:95` and `load/announce.go:55` and `:70`; `SettleLoad` has the same limit, and its error is dropped.
 Give both calls `maxLoadRequest`, or send only the samples that the ledger keeps, and say so whenever a failure could not be recorded. Mend G2 with it.
 Reproduced 3 of 3 times with G7_large_load_is_refused_and_holds_no_job.py.
+
+## The fix
+
+`AnnounceLoad` has the size limit of `BeginLoad`, and `SettleLoad` has become its last stage. What the ledger stores of a notice is bounded, whatever it holds. The first notice has only the arguments, so the load is owed even if a later one is refused. See [the account of owed loads](../owed-loads.md).
+
+## What it cost
+
+With over about 250 dates in one failure, it is recorded by month or year, or as any partition, and holds more jobs than it must.
+
+## The test
+
+`TestALoadOfVeryManyFilesCanBeAnnounced` in `internal/service`, seen to fail with the ordinary limit, and `TestFailuresTakeLittleRoomAndForgetNoPartition` in `internal/ledger`.

@@ -1,0 +1,9 @@
+# Tests that changed when loads became owed
+
+- `TestALoadThatFailsWhileItsSiteIsDarkIsRecordedOrSaysThatItIsNot` (`internal/node`) accepted that a loader which gave up at a cut-off site left no trace (bug B3).
+  `TestALoadThatFailsWhileItsSiteIsCutOffHoldsJobsAndSealsEvenAfterARestart` has the same fault and patience, and demands that this very load holds a job and a seal, after a restart too.
+- `TestASiteThatMayOnlyHealOpensNoOtherLoad` (`internal/ledger`) demanded that a refusal at a draining site left the table's version alone (bug A2). It still demands that no load is
+  opened or committed, and now also that the files are owed until another site loads them.
+- `TestAFullLedgerRefusesOnlyNewWorkAndRecovers` (`internal/node`) ran a job without the rows of a load that the full ledger had refused (bug A1). It now demands that the load is owed, and gives it up first.
+- The list of procedures in `internal/service/access_test.go` has lost `SettleLoad`, which no longer exists.
+- The reproduction of F22 has moved, unchanged, to `internal/origin/s3_pages_test.go`.

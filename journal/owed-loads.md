@@ -1,0 +1,41 @@
+# A load is owed from the moment that it begins
+
+A failed load used to hold jobs only if its loader managed to report the failure. It did not when the search for files failed, when the site
+was cut off or draining, when the ledger was full, when the report was too large, or when the refusal came from one of four places that forgot to
+note it (bugs F3, F4, A1, A2, B3 and G7). Each had been mended by itself before, and each time there were more. So the default is turned round.
+
+## The design
+
+`braid load` first records an *announcement*, an open load without rows, for the partitions that its arguments name, or for all. If nothing more is
+heard, that becomes a failure. Everything later only narrows it:
+
+| When | What is owed |
+|---|---|
+| Before the search | The partitions of the arguments. A plain folder stands for every partition. |
+| After the search | Partitions with a name that the site has not loaded, a file written since their last load, or a path that failed. |
+| Once the bytes are read | Exactly the files that `BeginLoad` finds new, or refuses although the table lacks them. |
+| After success, or a search that finds nothing | Nothing. |
+
+A record that is too large loses columns of its partitions' names, and so holds more jobs. A list of files that is too long becomes a digest, and so is
+harder to make good. No bound errs the other way, as the samples of bug F5 did.
+
+If the ledger does not answer within 3 s, the node syncs the notice on three nodes of its site. They write it to the ledger when they can, in any order and
+any number of times. A seal waits for that. A job does not ask before its pin, which would have put a round trip before every job, and have kept a job from
+starting while a site is dark. It asks while it runs, and publishes only after the answers. If one brings a load that would have held it, it starts again.
+
+## What it cost
+
+- **Speed.** A small load takes five writes to the ledger where it took two. Every job on a loaded table asks each site's lead once, which asks its own nodes,
+  and reads its tables once or twice more. That runs beside the job, and shows only in one that takes less than about three round trips. Neither was measured.
+- **Availability.** Any failed load with new files holds the jobs that may read them, even one with a mistyped path, and its error says so and names `braid forgo`.
+  A job that starts while a whole folder is being searched waits for the search. If three nodes of a site have just died, which may have had every copy of
+  a notice, jobs publish up to 30 s later.
+- **Format and protocol.** A failure's record and an announcement have new fields, and a node's data has the folder `outbox`. `AnnounceLoad` has stages and has taken the place of `SettleLoad`.
+  Each command leaves a proof of its end in the ledger, of about 100 bytes.
+
+## What cannot be known
+
+- A loader that reaches no node of its own site, or is killed before its first request, leaves no sign. In the first case its error says so.
+- A notice is lost if all three nodes that kept it lose their disks, and is late if they stay down for over 30 s while the rest of the site serves.
+- A job does not wait for the answer of a dark site of which it reads no rows, nor of any dark site once another driver has taken it over. The rules for late sites still apply.
+- A file that is changed but keeps an old time, in a load that fails before its bytes have been read, is taken for the file of that name that was loaded.
