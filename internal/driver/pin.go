@@ -251,7 +251,7 @@ func (g *gate) relist(v Verdict, tables []ledger.Table) {
 	for _, table := range tables {
 		for _, at := range table.Attachments {
 			if slices.ContainsFunc(v.delays, func(d delay) bool {
-				return (d.lack == unloaded || d.lack == partly || d.lack == unfinished) && d.table == table.Name && d.site == at.Site
+				return (d.lack == unloaded || d.lack == partly || d.lack == unfinished || d.lack == vanished) && d.table == table.Name && d.site == at.Site
 			}) {
 				delete(g.listed, listingKey{table.Name, at.Since})
 			}

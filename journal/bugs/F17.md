@@ -1,7 +1,7 @@
 # F17: A day that has vanished from an attached site, or that nobody has loaded for eleven days, is neither awaited nor warned of
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,17 @@ The brief says that a job is never finished while a site's data is missing. Two 
 The listing forgets the day, so the site's history seems to begin later (await/late.go:241). Record vanished dates, as a drop at one site does. Candidates end ten days after the newest date (await/calendar.go:234); add the dates that the filter names.
 
 Reproduced 3 of 3 times with F17_vanished_day_goes_unnoticed.py. B17 is related.
+
+## The fix
+
+A listing notes in its attachment the partitions that had rows and have no files now (`attach/vanished.go`). A job that may read one waits until files are back, `braid attach` is repeated, or the site seals it anew. Dates before all that any site still has are treated like expired ones: they hold a job whose filter has a lower bound, and warn any other, so that a store's lifecycle rule needs no operator. A single file that goes from a partition which keeps others still counts as a correction, since nothing tells the two apart.
+
+The second case is mended by [waiting for every date that a job may read](../waiting-by-default.md).
+
+## What it cost
+
+After a partition is removed on purpose, `braid attach` must be repeated. So must it every day where one site's lifecycle rule is shorter than another's, for the jobs that read those days. The attachment's record has a new field.
+
+## The test
+
+`TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt` in `internal/attach`, seen to fail without the fix.
