@@ -259,11 +259,6 @@ func Overlap(a, b string) bool {
 	return true
 }
 
-// Touches reports whether a setback may have rows of a partition.
-func (s Setback) Touches(partition string) bool {
-	return slices.ContainsFunc(s.Partitions, func(own string) bool { return Overlap(own, partition) })
-}
-
 // A repeat is a command that may stand for earlier ones.
 type repeat struct {
 	Run
@@ -309,6 +304,11 @@ func (s Setback) isMadeGoodBy(l Load) bool {
 	}
 	return l.Site == s.Site && s.ByName.equals(l.ByName) || s.ByContent.equals(l.ByContent) ||
 		s.ByContent.isListed() && !slices.ContainsFunc(s.ByContent.Hashes, func(hash uint32) bool { return !slices.Contains(l.Marks, hash) })
+}
+
+// isAttachedBy reports whether the site has attached the folder that it failed to load, as a refused Delta or Iceberg table is.
+func (s Setback) isAttachedBy(a Attachment) bool {
+	return a.Site == s.Site && slices.Equal(s.Roots, []uint32{uint32(xxh3.HashString(a.Location))})
 }
 
 // Forgo says that a site will do without the files of its failed loads, in some partitions or, if none is given, in all.
@@ -421,7 +421,7 @@ func brief(partitions []string) []string {
 // A site that the table's declaration leaves out owes nothing.
 func (t Table) OpenSetbacks() (open []Setback) {
 	for _, s := range t.Setbacks {
-		if !s.Dropped && (len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site) || slices.ContainsFunc(t.Loads, s.isMadeGoodBy)) {
+		if !s.Dropped && (len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site) || slices.ContainsFunc(t.Attachments, s.isAttachedBy) || slices.ContainsFunc(t.Loads, s.isMadeGoodBy)) {
 			continue
 		}
 		sealed := t.SealedAt(s.Site)

@@ -273,7 +273,7 @@ func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string)
 }
 
 func ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables []string) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*callLimit)
+	ctx, cancel := context.WithTimeout(ctx, 3*callLimit) // for the survey that is under way, and then its own
 	defer cancel()
 	node := m.Self()
 	if site != node.Site() {
