@@ -280,6 +280,7 @@ func TestAnInterruptedLoadResumes(t *testing.T) {
 		if done := s.mustLoad(table, dir, nil); done.ResumedFiles < stored-2 || done.ResumedFiles >= files {
 			t.Errorf("%d files were stored, and %d resumed", stored, done.ResumedFiles)
 		}
+		s.Do("a", "forgo", table, "bin=99") // the interrupted loads had it
 		s.wantBins(table, files+1)
 	})
 	step("a new file widens a column", func(table, dir string) {

@@ -8,3 +8,4 @@
 - The list of procedures in `internal/service/access_test.go` has lost `SettleLoad`, which no longer exists.
 - The reproduction of F22 has moved, unchanged, to `internal/origin/s3_pages_test.go`.
 - `TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained` (`internal/attach`) counted rows while two refused loads with new bytes were outstanding (bug B4). It now gives those up first, and demands the same counts.
+- `TestAnInterruptedLoadResumes` (`internal/load`) queried a table after a partition of an interrupted load had been removed from its folder (bug F5). It now gives up that one partition first, and demands the same rows.
