@@ -244,6 +244,7 @@ func (w *world) copyInAnotherDay(text func(from, to int) string) {
 	const counts = "SELECT (SELECT count(*) FROM events) AS events, count(*) AS stock FROM stock"
 	w.refused("c", "(?s)events/day=2024-03-04/x.csv has the same bytes as .*day=2024-03-03/x.csv.*move one of them away", "sql", counts)
 	w.s3.Remove(w.t, "events/day=2024-03-03/x.csv")
+	w.Do("a", "attach", "events", "s3://logs/events") // that day is meant to be gone
 	if got := w.Do("c", "sql", counts); got != "events,stock\n300,400\n" {
 		w.t.Errorf("the counts are %q", got)
 	}

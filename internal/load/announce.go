@@ -96,7 +96,7 @@ func (n *notice) end(ctx context.Context, failure error) error {
 		return failure
 	}
 	_ = n.tell(ctx, api.LoadStage_GAVE_UP) // the failure is the error to tell
-	return fmt.Errorf("%w\nIf table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` here.", failure, n.table)
+	return fmt.Errorf("%w\nif table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` is run here", failure, n.table)
 }
 
 // findings are by partition.

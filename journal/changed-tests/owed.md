@@ -7,5 +7,5 @@
 - `TestAFullLedgerRefusesOnlyNewWorkAndRecovers` (`internal/node`) ran a job without the rows of a load that the full ledger had refused (bug A1). It now demands that the load is owed, and gives it up first.
 - The list of procedures in `internal/service/access_test.go` has lost `SettleLoad`, which no longer exists.
 - The reproduction of F22 has moved, unchanged, to `internal/origin/s3_pages_test.go`.
-- `TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained` (`internal/attach`) counted rows while two refused loads with new bytes were outstanding (bug B4). It now gives those up first, and demands the same counts.
+- `TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained` (`internal/attach`) counted rows while two refused loads with new bytes were outstanding (bug B4). It also let a listed day vanish without a word (bug F17). It now gives those up first, and demands the same counts.
 - `TestAnInterruptedLoadResumes` (`internal/load`) queried a table after a partition of an interrupted load had been removed from its folder (bug F5). It now gives up that one partition first, and demands the same rows.
