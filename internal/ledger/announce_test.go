@@ -112,3 +112,15 @@ func TestFailuresTakeLittleRoomAndForgetNoPartition(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessEndsItsOwnLoadsWhoseBeginningWentUnanswered(t *testing.T) {
+	f := setUp(t)
+	c := f.command(1)
+	offer := ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("x"), Partition: "day=1"}}, Run: c.notice.Run}
+	ok(f.BeginLoad(f.ctx, "t", "a/0", offer))
+	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "a/0", offer)), numbers))
+	another := ok(f.begin("t", "a", file{"y", "day=1"}))
+	c.tell(ledger.Loaded, "day=1")
+	open := ok(f.Table(f.ctx, "t")).Loading
+	f.same([]any{len(open), open[0].ID}, []any{1, another.ID})
+}
