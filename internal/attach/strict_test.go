@@ -221,7 +221,6 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.Do("a", "forgo", "t")
 	w.write(day+"hour=6/a.csv", text(1, 101))
 	w.Do("a", "load", "t", loadable("b", text(501, 600)))
-	w.Do("a", "forgo", "t") // the two that were refused
 	count("401")
 	w.write(day+"hour=6/c.csv", text(501, 601))
 	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
