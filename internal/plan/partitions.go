@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"braid/internal/kernel"
+	"braid/internal/period"
 	"braid/internal/piece"
 	"braid/internal/plan/reach"
 	"braid/internal/plan/rel"
@@ -101,12 +102,18 @@ func isSubsequence(some, all []string) bool {
 }
 
 // PartitionAsSplit describes a partition as a split of one row.
-func PartitionAsSplit(partition string) piece.Split {
+func PartitionAsSplit(partition string, columns []piece.Column) piece.Split {
 	s := piece.Split{Rows: 1, Partition: partition}
 	for part := range strings.SplitSeq(partition, "/") {
 		column, value, _ := strings.Cut(part, "=")
 		if plain, err := url.PathUnescape(value); err == nil {
 			value = plain
+		}
+		isInstant := slices.ContainsFunc(columns, func(c piece.Column) bool {
+			return syntax.Fold(c.Name) == syntax.Fold(column) && c.Type == "TIMESTAMP WITH TIME ZONE"
+		})
+		if p, dated := period.Parse("ts=" + value); dated && isInstant { // the loader has read it as UTC, whatever the job's zone
+			value = p.Start.Format("2006-01-02 15:04:05.999999-07")
 		}
 		if value != "NULL" && value != "__HIVE_DEFAULT_PARTITION__" {
 			s.Stats = append(s.Stats, piece.Stats{Column: column, Min: value, Max: value})
@@ -145,7 +152,7 @@ func named(d *duck, scan *rel.Node, by, begun []string) []string {
 }
 
 func canonical(partition string) string {
-	return fmt.Sprint(rel.Each(PartitionAsSplit(partition).Stats, func(s piece.Stats) string {
+	return fmt.Sprint(rel.Each(PartitionAsSplit(partition, nil).Stats, func(s piece.Stats) string {
 		if n, err := strconv.ParseInt(s.Min, 10, 64); err == nil {
 			return strconv.FormatInt(n, 10)
 		}

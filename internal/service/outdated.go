@@ -11,6 +11,7 @@ import (
 	"braid/internal/ddl"
 	"braid/internal/driver"
 	"braid/internal/ledger"
+	"braid/internal/piece"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 )
@@ -216,7 +217,7 @@ func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, 
 		}
 	}
 	partitions, all := now.RemovedSince(pin.Version)
-	return all || len(partitions) > 0 && s.mayHaveRead(ctx, j, now.Name, each(partitions, plan.PartitionAsSplit)), nil
+	return all || len(partitions) > 0 && s.mayHaveRead(ctx, j, now.Name, each(partitions, func(name string) piece.Split { return plan.PartitionAsSplit(name, now.Columns) })), nil
 }
 
 // wasReplaced knows of replaced rows for as long as they can be brought back.

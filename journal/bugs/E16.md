@@ -16,7 +16,7 @@ Evidence: reproduced 3 of 3 times with E16_zone_shifts_awaited_hours.py.
 
 ## The fix
 
-`plan/reach` reads a folder's value for a TIMESTAMPTZ column as UTC, as the loader does. See [Waiting by default](../waiting-by-default.md).
+`plan/reach` reads a folder's value for a TIMESTAMPTZ column as UTC, as the loader does. So does `PartitionAsSplit`, by which a repeated request is checked against dropped partitions. See [Waiting by default](../waiting-by-default.md).
 
 ## What it cost
 
@@ -24,4 +24,4 @@ Nothing.
 
 ## The test
 
-`TestATimeZoneDoesNotShiftPartitions`, seen to fail without the fix.
+`TestATimeZoneDoesNotShiftPartitions` and `TestAPartitionsInstantIsInUTCWhateverTheJobsZone`, seen to fail without the fix.
