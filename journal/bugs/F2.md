@@ -16,3 +16,5 @@ Reproduced 3 of 3 times with F2_retention_by_an_id.py. C3 is related.
 ## The fix
 
 See [C3](C3.md), which has the same cause, cost and tests. A load also no longer refuses `store=55500001` for having no date beside `store=20100315`.
+
+The wording is not mended: a load whose only new files are passed over as expired, beside files that the table has, still says that the table has them all.

@@ -1,7 +1,7 @@
 # J1: In random worlds, a third of the jobs that lack rows finish unmarked
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -65,3 +65,22 @@ The default is 14 worlds, one for each entry in the list of troubles. It took 11
 
 The judge was itself tried, on two or three worlds each. With tables declared `--irregular`, so that jobs never wait, 18 of 18 safety checks broke. With `--seal-by` and no seals, so that they always wait, 17 of 17 checks of finishing broke.
 With `--allow-partial` on every job, all 97 checks held. In seven more worlds, each of the 31 jobs that passed the safety check was waiting for the right site and period.
+
+## The fix
+
+See [Waiting by default](../waiting-by-default.md), and the bugs in the table above. One more cause showed on the way: a subquery that reads no table may read outer columns, as that of
+`day = ANY ([lo, hi])` does (world 31002). `reach` now follows those.
+
+## What it cost
+
+Jobs wait more often, as that page lists. Judging seven sites' ninety days of hourly partitions takes about 50 ms of processor time, where it took 18.
+
+## The test
+
+The reproduction, which broke 287 checks before, and the tests in `internal/await/asked_test.go`. These fresh seeds have been played. That is far short of the 300 worlds that were aimed at.
+
+| Seeds | How | Broken |
+|---|---|---|
+| 31000 to 31013 | all at once, before failed loads were recorded as they now are | 43: the one above, 9 of F3 and J2, and 33 jobs that had been released but were still running after the 30 s, on an overloaded machine |
+| 31014 to 31028 | five at a time | none |
+| 40000 to 40139 | only the 80 worlds without a failed load, and only whether a job waits, asked of `await` and the planner in one process | none, of 449 jobs that had to wait and 424 that had to be released |
