@@ -19,6 +19,9 @@ const (
 	// A job that is more urgent than some that run, or another user's, does not wait for one of them
 	// to end. Beyond mostRunning, that holds only for each user's first job of each priority.
 	mostRunning = 4 * places
+	// So many more places are for the jobs that have been queued longest, once that is starvedAfter. A stream of
+	// more urgent jobs would otherwise keep them from every site, and so from the quota that each has for starving jobs.
+	starvedPlaces, starvedAfter = places / 16, time.Minute
 	// turnGap is how much later a job's turn for disk space is for each job of its user's that goes
 	// before it. It should be longer than jobs take on average, so that a user with few jobs goes before
 	// one with many. But no job is overtaken for longer than places times this, under three hours.
@@ -43,7 +46,7 @@ func tenantOf(a *attempt) tenant { return tenant{a.config.Rank.User, a.config.Ra
 // none, or they could hold up all others. Those that wait for disk space keep theirs.
 func (t *term) admit() {
 	var entrants []entrant
-	running, queued, smallRoom := 0, 0, smallPlaces
+	running, queued, smallRoom, starvedRoom := 0, 0, smallPlaces, starvedPlaces
 	for _, a := range t.running {
 		switch {
 		case a.config == nil, a.heldUp:
@@ -51,8 +54,11 @@ func (t *term) admit() {
 		case a.overtook:
 			smallRoom--
 			continue
+		case a.starved:
+			starvedRoom--
+			continue
 		case a.driver == nil:
-			queued++
+			queued, a.queuedAt = queued+1, cmp.Or(a.queuedAt, t.now())
 		default:
 			running++
 		}
@@ -73,10 +79,20 @@ func (t *term) admit() {
 		default:
 			continue
 		}
-		e.config.Rank.Turn = t.turn(e.attempt, time.Now())
-		e.query.Rate = t.atlas.UsualRate()
-		e.driver, e.stirred = job.New(*e.config, t.now()), true
+		t.start(e.attempt)
 	}
+	starved := slices.DeleteFunc(entrants, func(e entrant) bool { return e.driver != nil || t.now()-e.queuedAt < starvedAfter })
+	slices.SortStableFunc(starved, func(a, b entrant) int { return cmp.Compare(a.queuedAt, b.queuedAt) })
+	for _, e := range starved[:min(max(starvedRoom, 0), len(starved))] {
+		e.starved = true
+		t.start(e.attempt)
+	}
+}
+
+func (t *term) start(a *attempt) {
+	a.config.Rank.Turn = t.turn(a, time.Now())
+	a.query.Rate = t.atlas.UsualRate()
+	a.driver, a.stirred = job.New(*a.config, t.now()), true
 }
 
 // sortFairly puts higher priorities first, and within one takes each user's next job in turn.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"braid/internal/job"
 	"braid/internal/piece"
@@ -63,5 +64,30 @@ func TestOneUsersThousandsOfJobsDelayNobodyElse(t *testing.T) {
 	}
 	if urgent := submit(1, piece.Rank{User: "ann", Priority: 1})[0]; urgent.driver == nil || forDisk(urgent, flood[0]) > 0 {
 		t.Error("a job of higher priority waits for a place, or for disk")
+	}
+}
+
+func TestAQueuedJobStartsThoughMoreUrgentOnesNeverStopComing(t *testing.T) {
+	office := &term{atlas: job.NewAtlas(), running: map[piece.Owner]*attempt{}, began: time.Now()}
+	submit := func(priority int) *attempt {
+		a := &attempt{config: &job.Config{Atlas: job.NewAtlas(), Rank: piece.Rank{Priority: priority, Seq: int64(len(office.running))}}}
+		office.running[piece.Owner(fmt.Sprint(len(office.running)))] = a
+		office.admit()
+		return a
+	}
+	for range places {
+		submit(1)
+	}
+	patient := submit(0)
+	for range places {
+		submit(1)
+	}
+	if patient.driver != nil {
+		t.Fatal("it did not wait for the more urgent jobs")
+	}
+	office.began = office.began.Add(-time.Minute)
+	last := submit(1)
+	if patient.driver == nil || last.driver != nil {
+		t.Errorf("after a minute it runs: %v; a new urgent job does: %v", patient.driver != nil, last.driver != nil)
 	}
 }

@@ -21,7 +21,7 @@ Evidence: TestBugH1, deterministic. It passes if `starvingAmong` picks, among jo
 
 A second quota, of a sixteenth, goes to the jobs that have wanted a slot and held none for ten seconds, the longest wait first (`neglectedTurns`). A task on it is not paused for one time slice, and then leaves it, so its debt is bounded.
 
-The report's remark on `driver.admit` is not dealt with: a queued job still waits for as long as 32 more urgent ones of its driver's site run.
+The report's remark on `driver.admit` is [M2](M2.md).
 
 ## What it cost
 
