@@ -48,3 +48,7 @@ func (j *Job) Shortfalls() string {
 // CallHeader has a random id that all tries at one request share. Once one of them has been
 // answered, the others change nothing, however late they arrive.
 const CallHeader = "Braid-Call"
+
+// SinceHeader is on the error that turns a try back because another change may be newer. A client that still
+// wants its own sends the header's value with its next try. So a try that arrives after its client has given up undoes nothing.
+const SinceHeader = "Braid-Since"

@@ -4,8 +4,8 @@
 // when that one dies, stalls or cannot reach the ledger. Every call is safe to
 // repeat, so the client repeats it until it is answered, its context ends or
 // its patience runs out. Once it is answered, no earlier try can change anything.
-// After an error that IsUnavailable, a change may or may
-// not have been made. Other errors are *connect.Error, or local.
+// After an error that IsUnavailable, a change may or may not have been made, but it
+// cannot undo a later one. Other errors are *connect.Error, or local.
 package client
 
 import (
@@ -109,7 +109,9 @@ func newTransport(authority *x509.CertPool, o Options) *http.Transport {
 	}
 }
 
-// callKey is for the id that all tries at one call bear.
+// callHeaders are api.CallHeader and api.SinceHeader.
+type callHeaders struct{ id, since string }
+
 type callKey struct{}
 
 // bearer adds a token to each request, and the id of its call.
@@ -121,8 +123,9 @@ type bearer struct {
 func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set("Authorization", "Bearer "+b.token)
-	if id, ok := r.Context().Value(callKey{}).(string); ok {
-		r.Header.Set(api.CallHeader, id)
+	if call, ok := r.Context().Value(callKey{}).(callHeaders); ok {
+		r.Header.Set(api.CallHeader, call.id)
+		r.Header.Set(api.SinceHeader, call.since)
 	}
 	return b.next.RoundTrip(r)
 }
@@ -178,10 +181,16 @@ func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func
 	if _, err := proto.Marshal(req); err != nil { // as for text that is not UTF-8; no node would do better
 		return res, err
 	}
-	ctx = context.WithValue(ctx, callKey{}, fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()))
+	call := callHeaders{id: fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()), since: "0"}
 	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
-		res, err = method(node, ctx, req)
-		return err
+		for {
+			res, err = method(node, context.WithValue(ctx, callKey{}, call), req)
+			turnedBack, ok := errors.AsType[*connect.Error](err)
+			if !ok || turnedBack.Meta().Get(api.SinceHeader) == "" {
+				return err
+			}
+			call.since = turnedBack.Meta().Get(api.SinceHeader)
+		}
 	})
 	return res, err
 }

@@ -5,10 +5,14 @@ package ledger
 // A client repeats a request until it is answered, and an earlier copy may still be on its way, or held up inside a
 // node. Setting a policy twice does no harm, unless someone has corrected it in between. So all copies of a request bear
 // one id, the ledger records that id before the request is answered, and every write for it is guarded by that record's absence.
+//
+// A client may also give up without an answer, and its user then runs another command. So the ledger also notes the latest
+// call about each subject, and turns back a copy that was sent without knowledge of it. A client that is still there sends a new copy.
 
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -18,54 +22,102 @@ import (
 // answersKept is weeks of a cluster's seals and changes of settings, and far outlasts any connection.
 const answersKept = 4096
 
-// A Call is all the copies of one request.
-type Call struct{ key string }
+// A Call is one of the copies of a request.
+type Call struct {
+	// User and ID are the same in all copies.
+	User, ID string
+	// Table and Site are its subject. Without a site that is the whole table, and without a table the cluster's users and settings.
+	Table string
+	Site  piece.Site
+	// Since is the revision of the last OvertakenError that the client had when it sent this copy, or 0.
+	Since int64
+}
 
-// CallOf names the call that a user's client has given an id.
-func CallOf(user, id string) Call { return Call{answeredPrefix + piece.Name(user, id).String()} }
+func (c Call) key() string { return answeredPrefix + piece.Name(c.User, c.ID).String() }
+
+// subjectKey holds the key of the latest call. Each site has its own, so that sites which seal at once do not turn each other back.
+func (c Call) subjectKey(site piece.Site) string {
+	return answeredPrefix + "about/" + piece.Name(strings.ToLower(c.Table), site).String()
+}
+
+// An OvertakenError turns back a copy of a request, since another about its subject may be newer.
+type OvertakenError struct{ Revision int64 }
+
+func (OvertakenError) Error() string {
+	return "another change has been made since this request was sent; send it again"
+}
 
 type callKey struct{}
 
-// Within gives a context whose changes to the ledger are made only while the call has not been answered.
+// Within gives a context whose changes to the ledger are made only while the call is neither answered nor overtaken.
 func (c Call) Within(ctx context.Context) context.Context {
 	return context.WithValue(ctx, callKey{}, c)
+}
+
+// Admit gives an OvertakenError before any work is done. That also covers the work which other nodes do for a call.
+func (l *Ledger) Admit(ctx context.Context, c Call) error {
+	_, err := view(ctx, l, func(t *txn) (struct{}, error) { return struct{}{}, t.checkNotOvertaken(c) })
+	return err
+}
+
+func (t *txn) checkNotOvertaken(c Call) error {
+	keys := []string{c.subjectKey(""), c.subjectKey(c.Site)}
+	kvs, err := t.peek(keys...)
+	for i, kv := range kvs {
+		if t.guard(keys[i], kv.GetModRevision()); kv.GetModRevision() <= c.Since {
+			continue
+		}
+		var latest string
+		if err := decode(kv.Value, &latest); err != nil {
+			return err
+		}
+		if latest != c.key() {
+			return OvertakenError{t.revision}
+		}
+	}
+	return err
 }
 
 // Answer must succeed before the client is told the outcome of a call. Its context is not Within the call.
 func (l *Ledger) Answer(ctx context.Context, c Call, refused bool) error {
 	return l.update(ctx, func(t *txn) error {
-		found, err := t.get(c.key, new(bool))
+		found, err := t.get(c.key(), new(bool))
 		if !found {
-			t.put(c.key, refused)
+			t.put(c.key(), refused)
+			t.put(c.subjectKey(c.Site), c.key()) // even if it changed nothing, as when it set what was set already
 		}
 		return err
 	})
 }
 
-// fenceCall takes a transaction's writes away if its call has been answered.
+// fenceCall takes a transaction's writes away if its call has been answered, and fails it if that has been overtaken.
 func (t *txn) fenceCall() error {
 	c, within := t.ctx.Value(callKey{}).(Call)
 	if !within || len(t.writes) == 0 {
 		return nil
 	}
 	var refused bool
-	answered, err := t.get(c.key, &refused)
-	if answered {
-		t.writes = nil
-	}
-	if refused {
+	switch answered, err := t.get(c.key(), &refused); {
+	case err != nil:
+		return err
+	case refused:
 		return fmt.Errorf("%w: an earlier try at this request was refused, and its answer was lost; run the command again", ErrInvalid)
+	case answered:
+		t.writes = nil
+		return nil
 	}
-	return err
+	t.put(c.subjectKey(c.Site), c.key())
+	return t.checkNotOvertaken(c)
 }
 
 // forgetOldAnswers deletes some of the records beyond answersKept, the oldest first.
 func (t *txn) forgetOldAnswers() error {
-	oldest, err := t.keys(answeredPrefix, clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend), clientv3.WithLimit(buriedAtOnce))
+	oldest, err := t.keys(answeredPrefix, clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend), clientv3.WithLimit(buriedAtOnce))
 	if err != nil {
 		return err
 	}
 	for _, kv := range oldest.Kvs[:min(len(oldest.Kvs), max(0, int(oldest.Count)-answersKept))] {
+		t.guard(string(kv.Key), kv.ModRevision)
 		t.delete(string(kv.Key))
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 //	named/..., ended/...           indexes of jobs; see job_index.go
 //	unsettled/<job>                a finished job whose record may be at one site; see second_site.go
 //	answered/<call>                a request whose late copies may change nothing; see call.go
+//	answered/about/<subject>       the latest such request about a table, or about the settings
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"sync"
 	"testing"
 
@@ -71,7 +72,7 @@ func TestTidyClearsAProgramThatCameAfterItsJob(t *testing.T) {
 func TestAnAnsweredCallChangesNothingMore(t *testing.T) {
 	f := setUp(t)
 	notes := ledger.NewShelf[string](f.Ledger, "note")
-	done, refused := ledger.CallOf("ada", "1"), ledger.CallOf("ada", "2")
+	done, refused := ledger.Call{User: "ada", ID: "1"}, ledger.Call{User: "ada", ID: "2", Table: "other"}
 	f.is(notes.Put(done.Within(f.ctx), "days", "9"), nil)
 	f.is(f.Answer(f.ctx, refused, true), nil)
 
@@ -80,5 +81,24 @@ func TestAnAnsweredCallChangesNothingMore(t *testing.T) {
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.Answer(f.ctx, done, false), nil) })))
 	f.is(notes.Put(done.Within(f.ctx), "days", "late"), nil)
 	f.is(notes.Put(refused.Within(f.ctx), "days", "later"), ledger.ErrInvalid)
+	f.same(ok(notes.Get(f.ctx, "days")), "9")
+}
+
+func TestACallThatWasNeverAnsweredUndoesNoLaterOne(t *testing.T) {
+	f := setUp(t)
+	notes := ledger.NewShelf[string](f.Ledger, "note")
+	abandoned, later := ledger.Call{ID: "1", Table: "t", Site: "a"}, ledger.Call{ID: "2", Table: "t"}
+	f.is(f.Answer(f.ctx, ledger.Call{ID: "3", Table: "t", Site: "b"}, false), nil)
+	f.is(f.Admit(f.ctx, abandoned), nil)
+
+	other := ledger.NewShelf[string](f.near().Ledger, "note")
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.Put(later.Within(f.ctx), "other", "90"), nil) })))
+	overtaken, is := errors.AsType[ledger.OvertakenError](notes.Put(abandoned.Within(f.ctx), "days", "9"))
+	f.same(is, true)
+	_, err := notes.Get(f.ctx, "days")
+	f.is(err, ledger.ErrNotFound)
+
+	abandoned.Since = overtaken.Revision // its client is still there after all
+	f.is(notes.Put(abandoned.Within(f.ctx), "days", "9"), nil)
 	f.same(ok(notes.Get(f.ctx, "days")), "9")
 }
