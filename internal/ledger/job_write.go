@@ -284,6 +284,7 @@ func (l *Ledger) changeOnce(ctx context.Context, attempt piece.Owner, step func(
 			if err := after.checkRetry(t); err != nil {
 				return j, err
 			}
+			t.expectReading(after)
 		}
 		return after, err
 	})

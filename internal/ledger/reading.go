@@ -171,13 +171,13 @@ func (t *txn) beginReading(r *Reading) error {
 	return err
 }
 
-// expectReading marks the outputs that a new job will read, so that a drop looks for their readers though none
-// has pinned them yet. It leaves alone a mark that is there, which may name a pinned manifest.
+// expectReading marks the outputs that a new or retried job will read, so that a drop looks for their readers though none has pinned
+// them yet. A mark that is there keeps its value, which may name a pinned manifest. Its revision rises, so that a drop which has looked does so again.
 func (t *txn) expectReading(j Job) {
 	for _, id := range slices.Compact(slices.Sorted(maps.Values(j.Inputs))) {
 		key := readPrefix + string(id)
-		absent := clientv3.Compare(clientv3.ModRevision(key), "=", 0)
-		t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{absent}, []clientv3.Op{storing(key, content(encode(Blob{})))}, nil))
+		absent, touch := unchanged(key, 0), clientv3.OpPut(key, "", clientv3.WithIgnoreValue())
+		t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{absent}, []clientv3.Op{putting(key, Blob{})}, []clientv3.Op{touch}))
 	}
 }
 

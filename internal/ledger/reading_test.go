@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"sync"
 	"testing"
 
 	"braid/internal/ledger"
@@ -80,4 +81,21 @@ func TestAnOutputWithoutANameStaysForAJobThatWaitsToReadIt(t *testing.T) {
 	f.is(errOf(f.DropOutput(f.ctx, first.ID, "it has expired")), ledger.ErrInvalid)
 	ok(f.Cancel(f.ctx, reader.Attempt, "by ada"))
 	ok(f.DropOutput(f.ctx, first.ID, "it has expired"))
+}
+
+// The drop has read the open jobs before the reader was among them, as it may for long at a site whose member is behind.
+func TestAnOutputThatHasHadAReaderStaysForOneThatOvertakesItsDrop(t *testing.T) {
+	f := setUp(t)
+	first, other := ok(f.publish(f.submit("1", ""))), f.near()
+	cancelled := ok(f.Cancel(f.ctx, f.reader("2", first).Attempt, "by ada"))
+	for _, open := range []func() ledger.Job{
+		func() ledger.Job { return other.reader("3", first) },
+		func() ledger.Job { return ok(other.Retry(f.ctx, cancelled.Attempt, "a")) },
+	} {
+		reader := sync.OnceValue(open)
+		f.kv.overtake.Store(new(func() { reader() }))
+		f.is(errOf(f.DropOutput(f.ctx, first.ID, "it has expired")), ledger.ErrInvalid)
+		f.kv.overtake.Store(nil)
+		ok(other.Cancel(f.ctx, reader().Attempt, "by ada"))
+	}
 }
