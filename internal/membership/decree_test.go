@@ -30,7 +30,7 @@ func openDesk(t *testing.T) (*Desk, *ledger.Ledger) {
 
 func TestALateCopyOfADrainDoesNotOutdoItsUndo(t *testing.T) {
 	d, _ := openDesk(t)
-	ctx, call := t.Context(), ledger.CallOf("ops", "1")
+	ctx, call := t.Context(), ledger.Call{User: "ops", ID: "1"}
 	_, err := d.Drain(call.Within(ctx), "b", "")
 	if err := errors.Join(err, d.Ledger.Answer(ctx, call, false), d.Undrain(ctx, "b")); err != nil {
 		t.Fatal(err)
@@ -58,5 +58,14 @@ func TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce(t *testing.T) {
 	err = d.Remove(ctx, "b", true)
 	if stake, _ := d.Ledger.StakeOf(ctx, "b"); err != nil || len(stake.Rows) > 0 {
 		t.Errorf("with force: %v, and it has rows of %v", err, stake.Rows)
+	}
+}
+
+// The mesh remembers a drain that a restored ledger does not. The site takes no loads until it is undone, so its rows could not be healed.
+func TestADrainFromAfterTheBackupCanBeUndone(t *testing.T) {
+	d, _ := openDesk(t)
+	d.Mesh.Enact(mesh.Decree{Name: "b", Standing: mesh.Draining, Count: 7})
+	if err := d.Undrain(t.Context(), "b"); err != nil || d.Mesh.SiteStanding("b") != mesh.Serving {
+		t.Errorf("the undo gave %v, and the site is %v", err, d.Mesh.SiteStanding("b"))
 	}
 }

@@ -85,7 +85,9 @@ func (d *Desk) otherSites(but piece.Site) []piece.Site {
 
 // Undrain puts a draining node or site back in service.
 func (d *Desk) Undrain(ctx context.Context, name Name) error {
-	if _, err := d.decrees.Get(ctx, string(name)); errors.Is(err, ledger.ErrNotFound) {
+	// A ledger that was restored from a backup may lack a decree that the mesh has.
+	enacted := slices.ContainsFunc(d.Mesh.Decrees(), func(e mesh.Decree) bool { return e.Name == string(name) && e.Standing == mesh.Draining })
+	if _, err := d.decrees.Get(ctx, string(name)); errors.Is(err, ledger.ErrNotFound) && !enacted {
 		return refuse("%s has not been drained", name)
 	}
 	return d.decree(ctx, name, mesh.Serving, "", anyDecree)
