@@ -1,0 +1,4 @@
+# Reproductions that changed once the fixes met
+
+- F8's script queried the table straight after a refused load, and took "no answer" for the bug. Since [B4](../bugs/B4.md) a refused file holds that query, as the second promise demands.
+  The script now runs `braid forgo` after a refusal. It accepts the same two answers, so a load that drops the zero still fails it.
