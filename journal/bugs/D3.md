@@ -29,3 +29,15 @@ One more dependency. A line such as `grep x | sort; next` now fails when nothing
 ## The test
 
 `TestFailureInAnyPipelineFailsTheCommand` in `kernel/confine`, which failed without the fix. `TestShellKeepsItsMeaningAroundPipelines` has what must go on working.
+
+## Attempts to break it
+
+An independent reader moved the same pipelines into a script among the job's files, into `eval` and into `sh -c`. Each finished with rows missing. So did `dies | grep x || true` when nothing matched, and `echo "$(cat | dies)" && next`.
+The fix had also broken ordinary lines: `grep x | sort; next` and `n=$(... | grep -c x)` when nothing matched, a `while read` loop that ends in a test, and `a | b; status=$?`.
+
+All of these are mended. A job's shell scripts are judged as its command line is (`kernel/confine/nested.go`). The status 1 of a command that consists only of `grep`, `test` and the like is an answer, and no failure. A node without bash refuses what it cannot judge; no test covers that, since it takes such a machine.
+
+It cost this: a script with a pipeline runs in bash even if it names sh, the line of its first statement has a few commands added, and the line numbers in its errors are off.
+A pipeline in text that is put together at run time, as by `eval "$line"`, cannot be parsed beforehand, and is still judged by its last command alone.
+
+`TestFailureInAScriptsPipelineFailsTheCommand` and `TestFindingNothingIsNoFailure` failed without these changes. `TestJudgedScriptsKeepTheirMeaning` has what must go on working.

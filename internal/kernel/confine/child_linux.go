@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -67,16 +68,23 @@ func become(control *os.File, asNobody bool) error {
 		}
 	}
 	// Only now is the command parsed, so that a hostile one meets the limits.
-	shell, command := []string{"/bin/sh", "-c"}, b.Command
-	if exists("/bin/bash") { // the options make it treat braces and echo as sh does
-		var err error
-		if command, err = withJudges(command); err != nil {
-			fmt.Fprintf(os.Stderr, "the command line cannot be parsed: %v; correct it, or put it in a script\n", err)
-			os.Exit(2) // as a shell does
-		}
-		shell = []string{"/bin/bash", "--norc", "+B", "-O", "xpg_echo", "-c"}
+	command, err := withJudges(b.Command, b.Files)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "the command line cannot be parsed: %v; correct it, or put it in a script\n", err)
+		os.Exit(2) // as a shell does
 	}
-	return unix.Exec("/bin/sh", slices.Concat([]string{"sh", "-c", keeper, "sh"}, shell, []string{command}), environment)
+	scripts, shell := judgedFiles(b.Files), bashAsSh
+	if !exists("/bin/bash") {
+		if shell = "/bin/sh"; command != b.Command || len(scripts) > 0 {
+			return errNoBash
+		}
+	}
+	for path, script := range scripts {
+		if err := os.WriteFile(path, []byte(script), 0o777); err != nil {
+			return fmt.Errorf("have its scripts judged: %w", err)
+		}
+	}
+	return unix.Exec("/bin/sh", slices.Concat([]string{"sh", "-c", keeper, "sh"}, strings.Fields(shell), []string{"-c", command}), environment)
 }
 
 // keeper is the first process of the namespace, whose end kills all the others. It runs its arguments, and then stays until

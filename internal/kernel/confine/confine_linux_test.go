@@ -92,6 +92,58 @@ func TestShellKeepsItsMeaningAroundPipelines(t *testing.T) {
 	}
 }
 
+func TestFailureInAScriptsPipelineFailsTheCommand(t *testing.T) {
+	const pipeline = "sh -c 'cat; exit 3' | sort > f\ncat f\n"
+	files := map[string][]byte{
+		"plain": []byte("#!/bin/sh\n" + pipeline), "strict": []byte("#!/usr/bin/env bash\n# a comment\nset -eu\n" + pipeline),
+		"bare.sh": []byte(pipeline), "library.sh": []byte("step() {\n" + pipeline + "}"), "dies": []byte("#!/bin/sh\ncat; exit 3"),
+		"grep": []byte("#!/bin/sh\nexit 1"),
+	}
+	for _, command := range []string{
+		"plain", "strict", "sh bare.sh", "bash plain | cat", ". ./library.sh; step", "perl -e 'system q(plain)'",
+		"eval 'dies | sort'", "bash -c 'dies | sort'", `sh -ec "dies | sort; echo \$0"`, `timeout 60 sh -c 'bash -c "dies | sort"'`,
+		"dies | egrep nothing-has-this || true", `echo "$(cat | dies)" && :`, `echo "$(cat | dies)"`, "egrep x < missing | sort", "echo x | grep x | sort",
+	} {
+		_, err := run(t, Box{Command: command, Files: files})
+		if _, own := errors.AsType[*Failure](err); !own || !strings.Contains(err.Error(), "exit status 3") && !strings.Contains(err.Error(), "exit status 1") {
+			t.Errorf("%s: got %v", command, err)
+		}
+	}
+}
+
+func TestJudgedScriptsKeepTheirMeaning(t *testing.T) {
+	files := map[string][]byte{
+		"own":        []byte("#!/bin/sh\n# data\nsed -n '2p;$p' \"$0\" | cat\nexit\n# more\n"),
+		"arguments":  []byte("#!/bin/sh -e\necho \"$1\\t$#\" {a,b} | cat\nfalse\necho on"),
+		"main":       []byte("#!/bin/bash\nmain() { echo {a,b} | cat; }\nif [[ ${BASH_SOURCE[0]} == \"$0\" ]]; then main; fi"),
+		"has":        []byte("#!/bin/sh\necho a | sed -n /$1/q4"),
+		"unparsable": []byte("#!/bin/sh\necho a | cat\nexit\n)))"),
+	}
+	for command, want := range map[string]string{
+		"own": "# data\n# more\n", "arguments 'x y' z || echo stopped": "x y\t2 {a,b}\nstopped\n", "main": "a b\n", ". main; echo sourced": "sourced\n",
+		"has a || echo $?": "4\n", "unparsable": "a\n", `sh -c 'echo "$1\t'\''" | cat' sh x`: "x\t'\n", "echo sh -c 'a | b'": "sh -c a | b\n",
+		`x=1; eval "y=$x"; eval 'echo $y | cat'`: "1\n",
+	} {
+		if out, err := run(t, Box{Command: command, Files: files}); out != want || err != nil {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+}
+
+func TestFindingNothingIsNoFailure(t *testing.T) {
+	for _, command := range []string{
+		"grep nothing-has-this | sort; echo end", "cat | grep nothing-has-this > /dev/null; echo end", "cat <(grep x /dev/null); echo end",
+		"n=$(echo a | grep -c b); echo end", `echo a | while read l; do [ "$l" = b ] && echo "$l"; done; echo end`,
+		"echo a | sed q5 > f; if [ $? = 5 ]; then echo end; fi", "echo a | sed q5 > f\nstatus=$?; echo end",
+		"echo a | grep b > f; cat f; echo end", "cat <(echo a | grep b); echo end",
+		`echo a | while read l; do echo "$l" | cut -c1 | grep b; done | sort; echo end`,
+	} {
+		if out, err := run(t, Box{Command: command}); out != "end\n" || err != nil {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+}
+
 func TestCommandCannotReachOut(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
