@@ -24,8 +24,8 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	} else if statement == nil {
 		return command{}, false, nil
 	}
-	runs := "" // a view or a macro is only stored
-	if statement.Kind == ddl.Table {
+	runs := "" // a macro's types are not known until it is called
+	if statement.Kind == ddl.Table || statement.Kind == ddl.View {
 		runs = withDuckLiterals(statement.Query)
 	}
 	c := command{changes: statement.Tag(), run: func(s *session, ctx context.Context) (*result, error) {

@@ -162,6 +162,8 @@ func untypedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 		}{
 			{"kg > $1", "2.5", refused}, {"kg IN (1, $1)", "2.6", refused}, {"kg BETWEEN 0 AND $1", "25e-1", refused}, {"kg = $1", "3.0", 1},
 			{"price >= $1", 0.251, 0}, {"price = $1", "0.25", 1}, {"$1 <= coalesce(price, 0)", "0.251", 0},
+			{"price >= $1::numeric", "0.2501", 0}, {"price >= CAST($1 AS decimal)", 0.2501, 0}, {"price >= $1::numeric(9, 2)", "0.2501", 1},
+			{"kg IN (VALUES (1), ('2.6')) OR price >= '0.251' AND $1", true, 0}, {"price >= E'0.251' AND $1", true, 0}, {"price >= $$0.251$$ AND $1", true, 0},
 			{"version = $1 AND INTERVAL '1.5' SECOND > INTERVAL 0 SECOND", "2.50", 1}, {"raw = $1", []byte{0, 255}, 1},
 		} {
 			got := refused
@@ -178,6 +180,12 @@ func untypedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 	wantError(t, typed.Err, "22000", "not a whole number")
 	_, err := send(c, conn, "CREATE TABLE heavy (kg) AS SELECT kg FROM crates WHERE kg > '2.5'")
 	wantError(t, err, "22000", "not a whole number")
+	if got := mustSend(c, conn, "CREATE VIEW dear AS FROM crates WHERE price >= '0.251' OR version <> '2.50'", "SELECT count(*) FROM dear"); got != "0" {
+		t.Errorf("a view counts %s rows that cost 0.251 or more", got)
+	}
+	if got, err := send(c, conn, "SELECT count(*) FROM crates WHERE price >= '0.25_1'"); err == nil && got != "0" {
+		t.Errorf("%s rows cost 0.25_1 or more", got)
+	}
 }
 
 func convertedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"braid/client"
 	"braid/internal/kernel"
@@ -28,13 +30,19 @@ func withDuckLiterals(sql string) string {
 			p.words = words
 			literal = timeLiteral(p)
 		}
+		width := ""
 		if literal == "" {
+			p.words = words
+			width = numericWidth(p)
+		}
+		if literal+width == "" {
 			p.words = words[1:]
 			continue
 		}
 		last := words[len(words)-len(p.words)-1]
-		out.WriteString(sql[copied:words[0].offset] + literal)
-		copied = last.offset + len(last.text)
+		end := last.offset + len(last.text)
+		out.WriteString(sql[copied:words[0].offset] + cmp.Or(literal, sql[words[0].offset:end]+width))
+		copied = end
 	}
 	return sqltext.KeepSpaces(out.String() + sql[copied:])
 }
@@ -46,6 +54,30 @@ func blobLiteral(p *parser) string {
 		return "from_hex(" + sqltext.Quote(digits) + ")"
 	}
 	return ""
+}
+
+// numericWidth reads a value up to its cast to a numeric of no stated width, as in $1::numeric. That is exact in
+// Postgres, and has three places in DuckDB. If the value has more, it gives the width that the type needs.
+func numericWidth(p *parser) string {
+	const places, wholeDigits, maxDigits = 3, 15, 38 // DuckDB's
+	text, _ := p.text()
+	scale := value.Scale(text)
+	if scale <= places {
+		return ""
+	}
+	if p.take(": : decimal (") { // the type of a parameter
+		for !p.done() && !p.take(")") {
+			p.next()
+		}
+	} else {
+		p.take(": : double", ": : float")
+	}
+	for p.take(")") {
+	}
+	if !p.take(": : numeric", ": : decimal", "as numeric", "as decimal") || !p.done() && p.words[0].text == "(" {
+		return ""
+	}
+	return fmt.Sprintf("(%d,%d)", min(maxDigits, wholeDigits+scale), min(maxDigits, scale))
 }
 
 var (
@@ -83,26 +115,23 @@ func (p *parser) text() (string, bool) {
 // withExactLiterals gives a type to each string that DuckDB would change as it converted it. For an
 // integer kg, DuckDB reads kg > '2.5' as kg > 3, and Postgres refuses it; it compares a decimal exactly.
 // Drivers send numbers and bytes as such strings, in the SQL or as parameters, which are in the SQL by now.
-// The query is the one that the statement runs, if any.
+// The query is the one that the statement runs or stores, if any.
 func (s *session) withExactLiterals(ctx context.Context, sql, query string) (string, error) {
 	strs, inStatement := changeableStrings(query), changeableStrings(sql)
 	if len(strs) == 0 || len(strs) != len(inStatement) {
 		return sql, nil
 	}
-	forms := make([]string, len(strs))
-	for i := range strs {
-		forms[i] = fmt.Sprintf(" $%d ", i+1)
+	kinds, err := s.kindsOf(ctx, query, strs)
+	if isUsers(err) { // the query is wrong, which running it will show, or one of the strings must be a constant
+		kinds, err = s.kindsOneByOne(ctx, query, strs)
 	}
-	probe := &statement{declared: make([]uint32, len(strs))}
-	if _, err := s.infer(ctx, probe, command{query: replaceWords(query, strs, forms)}); err != nil {
-		if kernel.ClassOf(err) == kernel.Query || connect.IsWireError(err) && !client.IsUnavailable(err) {
-			return sql, nil // it is wrong, which running it will show, or it needs one of the strings as a constant
-		}
+	if err != nil {
 		return "", err
 	}
+	forms := make([]string, len(strs))
 	for i, str := range strs {
 		forms[i] = str.text
-		if kind, text := probe.kind(i), strings.Trim(str.text, "'"); kind.Changes(text) {
+		if kind, text := kinds[i], unquoted(str.text); kind.Changes(text) {
 			literal, err := s.decoder.Literal(kind, []byte(text), false)
 			if err != nil {
 				return "", errorf(badData, "read %.40s: %v", str.text, err)
@@ -113,12 +142,52 @@ func (s *session) withExactLiterals(ctx context.Context, sql, query string) (str
 	return replaceWords(sql, inStatement, forms), nil
 }
 
+// kindsOf gives the types that a query would convert some of its strings to.
+func (s *session) kindsOf(ctx context.Context, query string, strs []word) ([]value.Kind, error) {
+	forms, kinds := make([]string, len(strs)), make([]value.Kind, len(strs))
+	for i := range strs {
+		forms[i] = fmt.Sprintf(" $%d ", i+1)
+	}
+	probe := &statement{declared: make([]uint32, len(strs))}
+	_, err := s.infer(ctx, probe, command{query: replaceWords(query, strs, forms)})
+	for i := range kinds {
+		kinds[i] = probe.kind(i)
+	}
+	return kinds, err
+}
+
+// kindsOneByOne keeps a string whose type cannot be inferred from hiding those of the others.
+func (s *session) kindsOneByOne(ctx context.Context, query string, strs []word) ([]value.Kind, error) {
+	kinds := make([]value.Kind, len(strs))
+	if _, err := s.kindsOf(ctx, query, nil); isUsers(err) {
+		return kinds, nil
+	}
+	for i := range strs {
+		switch found, err := s.kindsOf(ctx, query, strs[i:i+1]); {
+		case err == nil:
+			kinds[i] = found[0]
+		case !isUsers(err):
+			return nil, err
+		case strings.Contains(err.Error(), "Cannot combine types"): // it stands among numbers, as in VALUES (1), ('2.5')
+			kinds[i] = value.KindOf(pgtype.NumericOID)
+		}
+	}
+	return kinds, nil
+}
+
+// isUsers reports whether an error is about the query, and not about the cluster.
+func isUsers(err error) bool {
+	return err != nil && (kernel.ClassOf(err) == kernel.Query || connect.IsWireError(err) && !client.IsUnavailable(err))
+}
+
 // beforeValue lists the words after which a string is a value. After any other it is part of one, as in INTERVAL '1.5' HOUR.
-var beforeValue = syntax.Set("select where on having and or not between from case when then else limit offset")
+var beforeValue = syntax.Set("select where on having and or not between from distinct qualify by case when then else limit offset")
 
 // changeableStrings finds the strings that take their type from what is around them, and that it may change.
-// It leaves out those in VALUES, which may be thousands, and which are compared with nothing.
-func changeableStrings(query string) (found []word) {
+// Each costs a description, so it leaves out those in VALUES if they are many, as in a list of rows to store.
+func changeableStrings(query string) []word {
+	const mostInValues = 32
+	var all, outside []word
 	words := newParser(query).words
 	depth, valuesDepth := 0, -1
 	for i, w := range words {
@@ -131,21 +200,35 @@ func changeableStrings(query string) (found []word) {
 			}
 		case valuesDepth == depth && text != ",":
 			valuesDepth = -1
-		case valuesDepth >= 0:
-		case text == "values":
+		case text == "values" && valuesDepth < 0:
 			valuesDepth = depth
-		case w.text[0] == '$':
+		case w.text[0] == '$' && !strings.HasSuffix(w.text, "$"):
 			if _, err := strconv.Atoi(w.text[1:]); err == nil {
 				return nil // a parameter without a value, for which the query is refused
 			}
-		case i > 0 && w.text[0] == '\'' && value.MayChange(strings.Trim(w.text, "'")):
+		case i > 0 && value.MayChange(unquoted(w.text)):
 			before, after := syntax.Fold(words[i-1].text), &parser{words: words[i+1:]}
 			if isSign := len(before) == 1 && (before < "a" || before > "z"); (isSign || beforeValue[before]) && !after.take(": :", "as") {
-				found = append(found, w)
+				if all = append(all, w); valuesDepth < 0 {
+					outside = append(outside, w)
+				}
 			}
 		}
 	}
-	return found
+	if len(all)-len(outside) > mostInValues {
+		return outside
+	}
+	return all
+}
+
+var quotedText = regexp.MustCompile(`^(?:'([^']*)'|[eE]'([^'\\]*)'|\$\w*\$([^$]*)\$\w*\$)$`)
+
+// unquoted gives the text of a word that is a string without escapes, and otherwise "".
+func unquoted(word string) string {
+	if found := quotedText.FindStringSubmatch(word); found != nil {
+		return found[1] + found[2] + found[3]
+	}
+	return ""
 }
 
 // replaceWords puts a form in the place of each of some words of a query, which are in order.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -18,7 +19,7 @@ var (
 	// so, without a type, and counts on the server to ignore the offset where the type has none.
 	withOffset = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d|(?:\d{4,}-\d\d-\d\d[ T])?\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})$`)
 	decimal    = regexp.MustCompile(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
-	fraction   = regexp.MustCompile(`^\s*[+-]?((\d+\.\d*|\.\d+)([eE][+-]?\d{1,3})?|\d+[eE][+-]?\d{1,3})\s*$`)
+	fraction   = regexp.MustCompile(`^\s*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?\d{1,3})?|\d[\d_]*[eE][+-]?\d{1,3})\s*$`)
 	hexBytes   = regexp.MustCompile(`^\\x([[:xdigit:]]{2})*$`)
 )
 
@@ -33,6 +34,16 @@ func (k Kind) Changes(text string) bool {
 		return fraction.MatchString(text)
 	}
 	return k.OID() == pgtype.ByteaOID && hexBytes.MatchString(text)
+}
+
+// Scale gives the places that a number needs after its point. It is 0 for other text.
+func Scale(text string) int {
+	parts := decimal.FindStringSubmatch(strings.TrimSpace(text))
+	if parts == nil {
+		return 0
+	}
+	exponent, _ := strconv.Atoi(parts[3]) // there may be none
+	return max(0, len(parts[2])-exponent)
 }
 
 // NeedsType reports whether DuckDB might read a text of no stated type otherwise than Postgres.

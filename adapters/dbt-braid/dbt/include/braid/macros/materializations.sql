@@ -12,7 +12,7 @@
 
   {{ run_hooks(pre_hooks, inside_transaction=False) }}
   {{ run_hooks(pre_hooks, inside_transaction=True) }}
-  {# No statement changes a table into a view, or back. So the new one is made first, and the old one is dropped only once the new has its name. #}
+  {# No statement changes a table into a view, or back. So the new one is made first, and the old one is dropped only once the new has its name and the hooks have passed. #}
   {% set changes_kind = existing is not none and existing.type != kind %}
   {% set fresh = make_intermediate_relation(relation) %}
   {% set old = make_backup_relation(relation, existing.type if changes_kind else kind) %}
@@ -20,18 +20,18 @@
   {% call statement('main') -%}
     {{ braid_create(kind, fresh if changes_kind else relation, query) }}
   {%- endcall %}
-  {% do braid_drop_leftover(old) %}
   {% if changes_kind %}
+    {% do braid_drop_leftover(old) %}
     {% do adapter.rename_relation(existing, old) %}
     {% do adapter.rename_relation(fresh, relation) %}
-    {% do adapter.drop_relation(old) %}
   {% endif %}
   {{ run_hooks(post_hooks, inside_transaction=True) }}
   {{ run_hooks(post_hooks, inside_transaction=False) }}
+  {% do adapter.drop_relation(old) if changes_kind else braid_drop_leftover(old) %}
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
-{# What a run left that was stopped between two renamings. #}
+{# What a run left that was stopped between two renamings, or whose hook failed. #}
 {% macro braid_drop_leftover(relation) %}
   {% do drop_relation_if_exists(load_cached_relation(relation)) %}
 {% endmacro %}
