@@ -28,7 +28,7 @@ type callerKey struct{}
 func (m *Mesh) startHTTP() {
 	m.nodeRoutes, m.publicRoutes, m.users = http.NewServeMux(), http.NewServeMux(), m.newListener()
 	m.postgres = m.newListener()
-	m.handshakes, m.strangers = &lobby{capacity: maxHandshakes, limit: strangerLimit}, &lobby{capacity: maxStrangers, limit: strangerLimit}
+	m.handshakes, m.strangers = newLobby(maxHandshakes), newLobby(maxStrangers)
 	m.publicRoutes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Connection", "close") // or it would be cut off as a stranger's, perhaps during a later check
 		fmt.Fprintln(w, "ok")

@@ -2,13 +2,13 @@ package mesh
 
 // This file bounds what someone without credentials can make a node hold. A connection is a stranger's until
 // it has shown a node's certificate or a user's token, which a rightful caller does within milliseconds. So
-// when there are too many, the oldest is closed: refusing the newest would let a few idle ones lock everybody out.
+// when there are too many, the oldest of the address that has the most is closed. Refusing the newest would let a few idle
+// ones lock everybody out, and closing the oldest of all would let one fast caller cut off those who are far away.
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -28,30 +28,37 @@ const (
 // A lobby has the connections of strangers.
 type lobby struct {
 	capacity int
-	limit    time.Duration // of a stay
 
 	mu       sync.Mutex
 	visitors []*visitor // the oldest first
+	byHost   map[string]int
 	requests int
+}
+
+func newLobby(capacity int) *lobby {
+	return &lobby{capacity: capacity, byHost: map[string]int{}}
 }
 
 type visitor struct {
 	lobby    *lobby
-	conn     io.Closer
+	conn     net.Conn
+	host     string
 	timer    *time.Timer
 	requests int // that are being answered
 	left     bool
 }
 
-func (l *lobby) enter(conn io.Closer) *visitor {
-	v := &visitor{lobby: l, conn: conn}
+func (l *lobby) enter(conn net.Conn) *visitor {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // it is a TCP connection's
+	v := &visitor{lobby: l, conn: conn, host: host}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.visitors) == l.capacity {
-		l.expel(l.visitors[0])
+		l.expel(slices.MaxFunc(l.visitors, func(a, b *visitor) int { return cmp.Compare(l.byHost[a.host], l.byHost[b.host]) }))
 	}
 	l.visitors = append(l.visitors, v)
-	v.timer = time.AfterFunc(l.limit, func() {
+	l.byHost[host]++
+	v.timer = time.AfterFunc(strangerLimit, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.expel(v)
@@ -72,6 +79,9 @@ func (l *lobby) remove(v *visitor) {
 		v.timer.Stop()
 		v.left, l.requests = true, l.requests-v.requests
 		l.visitors = slices.DeleteFunc(l.visitors, func(other *visitor) bool { return other == v })
+		if l.byHost[v.host]--; l.byHost[v.host] == 0 {
+			delete(l.byHost, v.host)
+		}
 	}
 }
 

@@ -83,3 +83,28 @@ func TestTheOldestOfTooManyStrangersIsCutOff(t *testing.T) {
 	check(usersEnd.Write([]byte{1}))
 	check(user.Read(make([]byte, 1)))
 }
+
+func TestOneStrangerCannotCrowdOutAUserWhoIsLoggingIn(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0")
+	accept := func(from string) (theirs, ours net.Conn) {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
+		theirs = check(dialer.Dial("tcp", c.Member("a/0").Addr))
+		t.Cleanup(func() { theirs.Close() })
+		check(theirs.Write([]byte{0}))
+		return theirs, check(c.Mesh("a/0").Postgres().Accept())
+	}
+	user, usersEnd := accept("127.0.0.2")
+	first, _ := accept("127.0.0.1")
+	for range 600 {
+		accept("127.0.0.1")
+	}
+	check(0, first.SetReadDeadline(time.Now().Add(30*time.Second)))
+	if _, err := first.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the stranger's first connection got %v", err)
+	}
+	_, _ = usersEnd.Write([]byte{1}) // if it fails, so does the read
+	if _, err := user.Read(make([]byte, 1)); err != nil {
+		t.Errorf("the user got %v", err)
+	}
+}
