@@ -154,6 +154,28 @@ func TestACheckpointOfNoBytesIsPassedOver(t *testing.T) {
 	}
 }
 
+func TestACheckpointThatIsCutShortIsPassedOver(t *testing.T) {
+	const secondCommit, checkpoint = "_delta_log/00000000000000000001.json", "_delta_log/00000000000000000000.checkpoint.parquet"
+	cut, more := "PAR1 and a few pages, with no footer", `{"add": {"path": "1.parquet", "size": 1}}`
+	for _, second := range []string{more, strings.Replace(deltaCommit(`"long"`), "0.parquet", "1.parquet", 1)} { // after the second, only the listing needs the checkpoint
+		if _, files, err := list(t, origin.Delta, map[string]string{firstCommit: deltaCommit(`"long"`), checkpoint: cut, secondCommit: second}); len(files) != 2 || err != nil {
+			t.Errorf("got %v, %v", files, err)
+		}
+	}
+	if _, files, err := list(t, origin.Delta, map[string]string{checkpoint: cut, secondCommit: more}); err == nil || !strings.Contains(err.Error(), "is cut short") {
+		t.Errorf("without the commits before it: got %v, %v", files, err)
+	}
+}
+
+func TestAHugeVectorIsNotRead(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "vector")
+	must(0, os.WriteFile(file, binary.BigEndian.AppendUint32(nil, mostVector+1), 0o600))
+	must(0, os.Truncate(file, mostVector+9))
+	if err := WriteVector(piece.Deletes{Name: "vector"}, file, file+".out"); err == nil || !strings.Contains(err.Error(), "over 256 MiB") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // readAsManifest takes the bytes for a manifest of data and for one of deletes, and gives the error of the first.
 func readAsManifest(t *testing.T, data []byte) (entries int, err error) {
 	schema := &piece.Schema{Fields: []piece.Field{{ID: 1, Name: "a", Type: "BIGINT"}, {ID: 2, Name: "b", Type: "DECIMAL(9,2)"}, {ID: 3, Name: "c", Type: "DATE"}}}

@@ -74,32 +74,30 @@ type vectorDescriptor struct {
 type deltaLog struct {
 	Reader
 	location   string
+	entries    []origin.Entry // of the log's folder, by name
 	version    int64
+	head       string   // the newest of its files
+	whole      []string // the files of checkpoints that have been seen to be so
 	checkpoint []string
 	commits    [][]action // those after the checkpoint, the newest first
 }
 
 func (r Reader) openDelta(ctx context.Context, location string) (*Snapshot, error) {
 	l := &deltaLog{Reader: r, location: location}
-	commits, err := l.list(ctx)
-	if err == nil {
-		err = l.readCommits(ctx, commits)
+	var err error
+	if l.entries, err = r.Places.Entries(ctx, l.folder()); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(l.entries, func(a, b origin.Entry) int { return strings.Compare(a.Name, b.Name) })
+	var last action
+	if err = l.replay(ctx); err == nil {
+		err = l.withWholeCheckpoint(ctx, func() (err error) {
+			last, err = l.lastMetadata(ctx)
+			return err
+		})
 	}
 	if err != nil {
 		return nil, err
-	}
-	var last action
-	note := func(a action) error {
-		last.MetaData, last.Protocol = cmp.Or(last.MetaData, a.MetaData), cmp.Or(last.Protocol, a.Protocol)
-		return nil
-	}
-	for _, a := range slices.Concat(l.commits...) {
-		_ = note(a)
-	}
-	for i := 0; i < len(l.checkpoint) && (last.MetaData == nil || last.Protocol == nil); i++ {
-		if err := l.readCheckpoint(ctx, l.checkpoint[i], []string{"metaData", "protocol"}, note); err != nil {
-			return nil, err
-		}
 	}
 	if last.MetaData == nil || last.Protocol == nil {
 		return nil, fmt.Errorf("version %d of %s has no schema or no protocol, so its log is damaged", l.version, location)
@@ -109,11 +107,62 @@ func (r Reader) openDelta(ctx context.Context, location string) (*Snapshot, erro
 		return nil, err
 	}
 	// A table may be removed, and made again up to the same version.
-	head, err := r.Places.Stat(ctx, slices.Concat(commits, l.checkpoint)[0])
+	head, err := r.Places.Stat(ctx, l.head)
 	return &Snapshot{
 		Table: last.MetaData.ID, Name: fmt.Sprint("version ", l.version), ID: piece.Name(head, table.schema.Version), Schema: table.schema,
 		Files: func(ctx context.Context, each func(File) error) error { return l.files(ctx, table, each) },
 	}, err
+}
+
+func (l *deltaLog) folder() string { return l.location + "/_delta_log" }
+
+// replay chooses the checkpoint, and reads the commits after it.
+func (l *deltaLog) replay(ctx context.Context) error {
+	commits, err := l.list()
+	if err != nil {
+		return err
+	}
+	l.head = slices.Concat(commits, l.checkpoint)[0]
+	return l.readCommits(ctx, commits)
+}
+
+// A cutShort names a checkpoint's file that has no end, since its writer is still at it, or died.
+type cutShort string
+
+func (c cutShort) Error() string { return string(c) + " is cut short" }
+
+// withWholeCheckpoint calls read, and goes back to an earlier checkpoint and more commits for as long as that finds one cut short.
+func (l *deltaLog) withWholeCheckpoint(ctx context.Context, read func() error) error {
+	for {
+		err := read()
+		name, isCut := errors.AsType[cutShort](err)
+		if !isCut {
+			return err
+		}
+		for i, entry := range l.entries {
+			if entry.Name == path.Base(string(name)) {
+				l.entries[i].Size = 0 // so list passes it over
+			}
+		}
+		if err := l.replay(ctx); err != nil {
+			return fmt.Errorf("%v, and %w", name, err)
+		}
+	}
+}
+
+// lastMetadata gives the version's metadata and protocol.
+func (l *deltaLog) lastMetadata(ctx context.Context) (last action, err error) {
+	note := func(a action) error {
+		last.MetaData, last.Protocol = cmp.Or(last.MetaData, a.MetaData), cmp.Or(last.Protocol, a.Protocol)
+		return nil
+	}
+	for _, a := range slices.Concat(l.commits...) {
+		_ = note(a)
+	}
+	for i := 0; err == nil && i < len(l.checkpoint) && (last.MetaData == nil || last.Protocol == nil); i++ {
+		err = l.readCheckpoint(ctx, l.checkpoint[i], []string{"metaData", "protocol"}, note)
+	}
+	return last, err
 }
 
 var (
@@ -124,16 +173,11 @@ var (
 
 // list finds the checkpoint, and returns the commits after it, the newest first. It goes by the
 // folder alone, since _last_checkpoint is only a hint.
-func (l *deltaLog) list(ctx context.Context) (newer []string, err error) {
-	folder := l.location + "/_delta_log"
-	entries, err := l.Places.Entries(ctx, folder)
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(entries, func(a, b origin.Entry) int { return strings.Compare(a.Name, b.Name) })
+func (l *deltaLog) list() (newer []string, err error) {
+	folder := l.folder()
 	commits, parts, whole := map[int64]string{}, map[string][]string{}, int64(-1)
-	l.version = -1
-	for _, entry := range entries {
+	l.version, l.checkpoint = -1, nil
+	for _, entry := range l.entries {
 		name := folder + "/" + entry.Name
 		if found := commitName.FindStringSubmatch(entry.Name); found != nil {
 			l.version, _ = strconv.ParseInt(found[1], 10, 64)
@@ -204,10 +248,42 @@ func readActions(name string, lines io.Reader, each func(action) error) error {
 	}
 }
 
-// readCheckpoint gives at least the actions of the named kinds that one file has.
-func (l *deltaLog) readCheckpoint(ctx context.Context, name string, kinds []string, each func(action) error) error {
+// fetchCheckpoint gives the path of a copy of one of a checkpoint's files.
+func (l *deltaLog) fetchCheckpoint(ctx context.Context, name string) (string, error) {
 	local := filepath.Join(l.Dir, "checkpoint")
 	if _, err := l.Places.Fetch(ctx, name, origin.Latest, local); err != nil {
+		return "", err
+	}
+	file, err := os.Open(local)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	end := make([]byte, 4)
+	if size, _ := file.Seek(0, io.SeekEnd); size > int64(len(end)) { // if either call fails, the end is not seen
+		_, _ = file.ReadAt(end, size-int64(len(end)))
+	}
+	if path.Ext(name) != ".json" && !bytes.HasPrefix(end, []byte("PAR")) { // Parquet ends with PAR1, or PARE if it is encrypted
+		return "", cutShort(name)
+	}
+	l.whole = append(l.whole, name)
+	return local, nil
+}
+
+// checkCheckpoint fetches the checkpoint's files that have not been seen yet, to find any that is cut short.
+func (l *deltaLog) checkCheckpoint(ctx context.Context) (err error) {
+	for _, name := range l.checkpoint {
+		if err == nil && !slices.Contains(l.whole, name) {
+			_, err = l.fetchCheckpoint(ctx, name)
+		}
+	}
+	return err
+}
+
+// readCheckpoint gives at least the actions of the named kinds that one file has.
+func (l *deltaLog) readCheckpoint(ctx context.Context, name string, kinds []string, each func(action) error) error {
+	local, err := l.fetchCheckpoint(ctx, name)
+	if err != nil {
 		return err
 	}
 	if path.Ext(name) != ".json" {
@@ -226,6 +302,9 @@ func (l *deltaLog) readCheckpoint(ctx context.Context, name string, kinds []stri
 
 // files goes from the newest action to the oldest, so that it remembers only those of the commits.
 func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File) error) error {
+	if err := l.withWholeCheckpoint(ctx, func() error { return l.checkCheckpoint(ctx) }); err != nil { // while no file has been given yet
+		return err
+	}
 	type key struct {
 		name, vector string
 		offset       int64

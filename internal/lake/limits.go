@@ -26,6 +26,8 @@ const (
 	// mostListed is for what is kept of a snapshot's files, with bytesPerEntry for each beyond its
 	// names. It allows the five million or so that a list of splits does.
 	mostListed, bytesPerEntry = 4 << 30, 512
+	// mostVector is for one deletion vector. It has room for any choice among two thousand million rows.
+	mostVector = 256 << 20
 	// mostNesting is how deep a schema's fields may lie. It is well within what the codecs of lists and messages take.
 	mostNesting = 40
 )

@@ -63,6 +63,9 @@ func readFramed(path string, offset int64) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %v", ErrDamaged, err)
 	}
 	size := int64(binary.BigEndian.Uint32(head[:]))
+	if size > mostVector {
+		return nil, fmt.Errorf("%w, or has over %d MiB, which is the most that braid reads; compact the table", ErrDamaged, mostVector>>20)
+	}
 	data, err := io.ReadAll(io.NewSectionReader(file, offset+4, size+4))
 	if err == nil && (int64(len(data)) != size+4 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:])) {
 		err = fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
