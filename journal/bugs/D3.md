@@ -37,7 +37,11 @@ The fix had also broken ordinary lines: `grep x | sort; next` and `n=$(... | gre
 
 All of these are mended. A job's shell scripts are judged as its command line is (`kernel/confine/nested.go`). The status 1 of a command that consists only of `grep`, `test` and the like is an answer, and no failure. A node without bash refuses what it cannot judge; no test covers that, since it takes such a machine.
 
+The reader also ran some 70 ordinary lines both in braid and in plain bash. The fix printed the parsed line again and put braces around background commands, which gave wrong answers in silence:
+`cat | wc -l & wait` read no rows, `m[a-b]=1` got the key `a - b`, and a quoted carriage return before a line feed was dropped. The checks are now put into the text as it was written, and such a pipeline keeps its input.
+`TestShellKeepsItsMeaningAroundPipelines` has these lines. A command line that only bash can parse, such as `$((a; b) | c)` without a space, is refused with its reason.
+
 It cost this: a script with a pipeline runs in bash even if it names sh, the line of its first statement has a few commands added, and the line numbers in its errors are off.
-A pipeline in text that is put together at run time, as by `eval "$line"`, cannot be parsed beforehand, and is still judged by its last command alone.
+A pipeline in text that is put together at run time, as by `eval "$line"`, cannot be parsed beforehand, and is still judged by its last command alone. So is one in a script that the parser cannot read.
 
 `TestFailureInAScriptsPipelineFailsTheCommand` and `TestFindingNothingIsNoFailure` failed without these changes. `TestJudgedScriptsKeepTheirMeaning` has what must go on working.

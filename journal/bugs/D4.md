@@ -27,3 +27,7 @@ One more process for each run of a command. A server that is left in the backgro
 ## The test
 
 `TestShellKeepsItsMeaningAroundPipelines` in `kernel/confine`, whose three cases of late lines failed without the fix.
+
+## Attempts to break it
+
+An independent reader compared commands in the background, behind `tee >(...)` and through a named pipe with plain bash. No late line was lost. What broke was the input of a pipeline in the background; see D3.

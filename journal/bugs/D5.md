@@ -26,3 +26,7 @@ Nothing.
 ## The test
 
 `TestLinesKeepTheirCarriageReturns` in `kernel`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader found one sibling: the fix for D3 dropped a carriage return that was written into the command line. See there.

@@ -24,3 +24,8 @@ One more pass over a checkpoint that has floats.
 ## The test
 
 `TestACheckpointOfNoBytesIsPassedOver` in `lake`, which failed without the fix, and `TestAManifestsFieldsMayHaveAnyLetters`. The reproduction has all three tables, from their real writers.
+
+## Attempts to break it
+
+An independent reader added the sibling that was left: a checkpoint in Parquet that is cut short is passed over too, if the log still has the commits before it. A listing therefore fetches once more those parts of a checkpoint that it has not seen yet.
+`TestACheckpointThatIsCutShortIsPassedOver` failed without that. `TestAManifestsFieldsMayHaveAnyLetters` was seen to fail with the renaming taken out.

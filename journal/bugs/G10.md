@@ -25,3 +25,7 @@ See D3.
 ## The test
 
 See D3.
+
+## Attempts to break it
+
+See D3.

@@ -24,3 +24,7 @@ A program that needs shared memory must map a file in `/dev/shm`, as Python's `m
 ## The test
 
 `TestCommandCannotHideItsMemory` in `kernel/confine`, whose anonymous cases were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader gave the command the real `/dev/zero` again, and saw that case of the test fail.

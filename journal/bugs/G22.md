@@ -24,3 +24,7 @@ Nothing.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a read-only session changes nothing", which failed without the fix.
+
+## Attempts to break it
+
+An independent reader tried seven other ways to make a session read-only, among them `set_config` and the connection's options, also after `DISCARD ALL` and `RESET ALL`. Each refused the change, or was itself refused.

@@ -26,3 +26,8 @@ If over 512 nodes join through one node at the same moment, some must try again.
 ## The test
 
 `TestStrangersRequestsAreBoundedAndAUsersAreNot` and `TestTheOldestOfTooManyStrangersIsCutOff` in `mesh`, which both failed with the limits taken out.
+
+## Attempts to break it
+
+An independent reader found that one address could push out a user who was logging in, with 512 connections of one byte each. The oldest of the address that has the most is now closed; `TestOneStrangerCannotCrowdOutAUserWhoIsLoggingIn` failed without that.
+By reading: nodes that start show certificates, so they count only against the 4,096 handshakes. A node already held at most some 300 joins, and told the rest to try again. The memory that oversized headers can hold was not measured again.

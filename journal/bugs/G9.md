@@ -26,3 +26,7 @@ A statement may succeed after its timeout has passed.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a statement that is cancelled has changed nothing", which failed without the fix. `TestRunSaysCancelledOnlyOfAJobThatHasChangedNothing` in `client` has each order of events.
+
+## Attempts to break it
+
+An independent reader replaced a table under 20 timeouts from 5 to 670 ms. The 5 that were cancelled had changed nothing, and the 15 that succeeded had. `TestRunSaysCancelledOnlyOfAJobThatHasChangedNothing` was seen to fail with the two checks for a finished job taken out.

@@ -46,7 +46,7 @@ func judgedFiles(files map[string][]byte) map[string]string {
 		first, copied := file.Stmts[0].Pos().Offset(), fmt.Sprint("/dev/.judged", len(judged))
 		judged[copied] = script
 		judged[path.Join(workDir, path.Clean("/"+name))] = text[:first] + fmt.Sprintf(`[ -n "${BASH_VERSION-}" ] || exec %s ${-:+-$-} "$0" "$@"; `+
-			`eval "$(<%s)"; braid_status=$?; [ "${BASH_SOURCE-}" = "$0" ] || return $braid_status; exit $braid_status; `, bashAsSh, copied) + text[first:]
+			`eval "$(<%s)"; braid_status=$?; [ "${BASH_SOURCE-}" = "$0" ] || return "$braid_status"; exit "$braid_status"; `, bashAsSh, copied) + text[first:]
 	}
 	return judged
 }
@@ -63,13 +63,14 @@ func (j *judging) judgeScriptIn(call *syntax.CallExpr) {
 	}
 	option := slices.IndexFunc(call.Args[shell:], func(w *syntax.Word) bool { return scriptOption.MatchString(w.Lit()) })
 	if script := shell + option + 1; option > 0 && script < len(call.Args) && j.judgeWord(call.Args[script]) && path.Base(call.Args[shell].Lit()) != "bash" {
-		call.Args[shell].Parts = []syntax.WordPart{&syntax.Lit{Value: bashAsSh}}
+		j.replace(call.Args[shell], bashAsSh)
 	}
 }
 
 // judgeWord reports whether the word was a script with something to judge.
 func (j *judging) judgeWord(word *syntax.Word) bool {
-	constant := true
+	written := j.command[word.Pos().Offset():word.End().Offset()]
+	constant := masked(written) == written
 	syntax.Walk(word, func(node syntax.Node) bool {
 		switch node.(type) {
 		case nil, *syntax.Word, *syntax.Lit, *syntax.SglQuoted, *syntax.DblQuoted:
@@ -93,6 +94,6 @@ func (j *judging) judgeWord(word *syntax.Word) bool {
 	if err != nil {
 		return false
 	}
-	word.Parts, j.changed = []syntax.WordPart{&syntax.Lit{Value: quoted}}, true
+	j.replace(word, quoted)
 	return true
 }

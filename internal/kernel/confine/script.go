@@ -7,12 +7,17 @@ package confine
 // line is parsed, and a call of the function judge is put after each pipeline, wherever that stands. A command in the
 // background or in a process substitution is judged too, since the shell never reports those. nested.go does the same
 // for the scripts that the line runs.
+//
+// The calls are put into the text as it was written. To print the parsed script again would change the meaning of some,
+// such as one with m[a-b], which is arithmetic to the parser and may be a key to bash.
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"mvdan.cc/sh/v3/syntax"
 )
@@ -49,50 +54,129 @@ func withJudges(command string, files map[string][]byte) (string, error) {
 	}
 	j := judging{heeded: map[*syntax.Stmt]bool{}, command: command, files: files}
 	j.heedLast(file.Stmts...)
-	var statements []*syntax.Stmt // each before those inside it
+	inner := map[*syntax.Stmt]bool{} // a | b | c is parsed as two pipelines, one inside the other
 	syntax.Walk(file, func(node syntax.Node) bool {
-		if s, ok := node.(*syntax.Stmt); ok {
-			statements = append(statements, s)
-		}
 		j.noteHeeded(node)
+		switch n := node.(type) {
+		case *syntax.CmdSubst:
+			j.noteSubstitution(n)
+		case *syntax.ProcSubst:
+			if j.noteSubstitution(n); len(n.Stmts) > 0 {
+				j.judgeAtExit(n.OpPos.Offset()+2, n.Rparen.Offset(), "", n.Stmts...)
+			}
+		case *syntax.Stmt:
+			j.judgeStatement(n, inner)
+		}
 		return true
 	})
 	syntax.Walk(file, func(node syntax.Node) bool {
-		if substitution, ok := node.(*syntax.ProcSubst); ok && len(substitution.Stmts) > 0 {
-			substitution.Stmts = j.judgedAtExit(substitution.Stmts...)
-		} else if call, ok := node.(*syntax.CallExpr); ok {
+		if call, ok := node.(*syntax.CallExpr); ok {
 			j.judgeScriptIn(call)
 		}
-		return true
+		substitution, ok := node.(*syntax.CmdSubst)
+		return !ok || !substitution.Backquotes // which would take the backslashes out of a script that is quoted anew
 	})
-	inner := map[*syntax.Stmt]bool{} // a | b | c is parsed as two pipelines, one inside the other
-	for _, s := range statements {
-		if commands := commandsOf(s, inner); len(commands) > 1 && !inner[s] {
-			s.Cmd = j.judged(&syntax.Stmt{Cmd: s.Cmd}, commands, j.heeded[s] && !s.Background)
-		}
-		if s.Background && s.Cmd != nil && !strings.Contains(command, "$!") { // with that, its author waits for it, or kills it
-			s.Cmd, s.Negated = &syntax.Block{Stmts: j.judgedAtExit(&syntax.Stmt{Cmd: s.Cmd, Negated: s.Negated})}, false
-		}
-	}
-	if !j.changed {
+	if len(j.edits) == 0 {
 		return command, nil
 	}
+	slices.SortFunc(j.edits, func(a, b edit) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.rank, b.rank)) })
 	var script strings.Builder
 	script.WriteString(judge)
-	err = syntax.NewPrinter().Print(&script, file)
-	return script.String(), err
+	copied, escapes := uint(0), escapesOfBackquotes(file)
+	for _, e := range j.edits {
+		script.WriteString(command[copied:e.from-escapes[e.from]] + e.text)
+		copied = e.to - escapes[e.to]
+	}
+	return script.String() + command[copied:], nil
+}
+
+// escapesOfBackquotes gives, by its place, how many backslashes each backquote has before it for being inside others.
+func escapesOfBackquotes(file *syntax.File) map[uint]uint {
+	escapes := map[uint]uint{}
+	var around []*syntax.CmdSubst
+	syntax.Walk(file, func(node syntax.Node) bool {
+		if c, ok := node.(*syntax.CmdSubst); ok && c.Backquotes {
+			around = slices.DeleteFunc(around, func(other *syntax.CmdSubst) bool { return other.Left.After(c.Left) || c.Left.After(other.Right) })
+			escapes[c.Left.Offset()], escapes[c.Right.Offset()] = 1<<len(around)-1, 1<<len(around)-1
+			around = append(around, c)
+		}
+		return true
+	})
+	return escapes
 }
 
 func parse(script string) (*syntax.File, error) {
-	return syntax.NewParser(syntax.Variant(syntax.LangBash)).Parse(strings.NewReader(script), "")
+	return syntax.NewParser(syntax.Variant(syntax.LangBash)).Parse(strings.NewReader(masked(script)), "")
+}
+
+// masked hides carriage returns and bytes that are not UTF-8. Bash takes them as it does letters, and the parser does not.
+func masked(script string) string {
+	text := []byte(script)
+	for i := 0; i < len(text); {
+		letter, size := utf8.DecodeRune(text[i:])
+		if letter == '\r' || letter == utf8.RuneError && size == 1 {
+			text[i] = '_'
+		}
+		i += size
+	}
+	return string(text)
 }
 
 type judging struct {
 	command string
 	files   map[string][]byte
 	// heeded has the statements whose failure the script acts on, as it does on a condition's.
-	heeded  map[*syntax.Stmt]bool
-	changed bool
+	heeded map[*syntax.Stmt]bool
+	edits  []edit
+	// noSemicolonsBefore is the end of the last substitution that was seen to have a here-document.
+	noSemicolonsBefore uint
+}
+
+// An edit puts a text in the place of some bytes of the command, or of none. Those at one place go by their ranks.
+type edit struct {
+	from, to uint
+	rank     int
+	text     string
+}
+
+// enclose puts texts around a part of the command. It must be called for a part before those inside it.
+func (j *judging) enclose(from, to uint, before, after string) {
+	rank := len(j.edits) + 1
+	j.edits = append(j.edits, edit{from, from, rank, before}, edit{to, to, -rank, after})
+}
+
+func (j *judging) replace(word *syntax.Word, text string) {
+	j.edits = append(j.edits, edit{word.Pos().Offset(), word.End().Offset(), len(j.edits) + 1, text})
+}
+
+// startOf gives the place of a statement's first word, after any "!".
+func startOf(s *syntax.Stmt) uint {
+	if c, ok := s.Cmd.(*syntax.BinaryCmd); ok {
+		return startOf(c.X)
+	}
+	if len(s.Redirs) > 0 && (s.Cmd == nil || s.Cmd.Pos().After(s.Redirs[0].Pos())) {
+		return s.Redirs[0].Pos().Offset()
+	}
+	return s.Cmd.Pos().Offset()
+}
+
+// endOf gives the end of a statement's last word, before any ";", "&" or here-document.
+func endOf(s *syntax.Stmt) (end uint) {
+	switch c := s.Cmd.(type) {
+	case nil:
+	case *syntax.BinaryCmd:
+		end = endOf(c.Y)
+	case *syntax.TimeClause:
+		if end = c.End().Offset(); c.Stmt != nil {
+			end = endOf(c.Stmt)
+		}
+	default:
+		end = c.End().Offset()
+	}
+	for _, r := range s.Redirs {
+		end = max(end, r.Word.End().Offset())
+	}
+	return end
 }
 
 func (j *judging) heedLast(list ...*syntax.Stmt) {
@@ -192,31 +276,65 @@ func (j *judging) allowed(list ...*syntax.Stmt) string {
 	return "0"
 }
 
-// judged gives a block that runs a pipeline of some commands, and then judge.
-func (j *judging) judged(s *syntax.Stmt, commands []*syntax.Stmt, heeded bool) syntax.Command {
-	j.changed = true
+// judgeStatement has a statement judged if it is a pipeline, or is in the background.
+func (j *judging) judgeStatement(s *syntax.Stmt, inner map[*syntax.Stmt]bool) {
+	commands := commandsOf(s, inner)
+	isPipeline := len(commands) > 1 && !inner[s]
+	if s.Background && s.Cmd != nil {
+		j.judgeInBackground(s, isPipeline)
+	}
+	if !isPipeline {
+		return
+	}
 	call := "braid_judge unheeded "
-	if heeded {
+	if j.heeded[s] && !s.Background {
 		call = "braid_judge heeded "
 	}
-	for _, command := range commands {
+	exits := make([]string, len(commands))
+	for i, command := range commands {
 		call += j.allowed(command)
+		exits[i] = fmt.Sprintf(`(exit "${braid_statuses[%d]}")`, i)
 	}
-	call += ` $? "${PIPESTATUS[@]}"`
+	call += ` "$?" "${PIPESTATUS[@]}"`
+	before, after := "{ ", "; "+call
+	if s.Pos().Offset() < j.noSemicolonsBefore {
+		before, after = "{ { ", "; } && "+call+" || "+call
+	}
 	if strings.Contains(j.command, "PIPESTATUS") { // which the call has overwritten
-		exits := make([]string, len(commands))
-		for i := range exits {
-			exits[i] = fmt.Sprintf(`(exit "${braid_statuses[%d]}")`, i)
-		}
-		call += "; " + strings.Join(exits, " | ")
+		after += "; " + strings.Join(exits, " | ")
 	}
-	after, _ := parse(call) // it is this function's own text
-	return &syntax.Block{Stmts: append([]*syntax.Stmt{s}, after.Stmts...)}
+	j.enclose(startOf(s), endOf(s), before, after+"; }")
 }
 
-// judgedAtExit is for statements that have a shell of their own. A trap sees that end, even by exit or set -e.
-func (j *judging) judgedAtExit(list ...*syntax.Stmt) []*syntax.Stmt {
-	j.changed = true
-	trap, _ := parse(`trap 'braid_judge unheeded ` + j.allowed(list...) + ` $? $?' EXIT`) // it is this function's own text
-	return append(trap.Stmts, &syntax.Stmt{Cmd: &syntax.Subshell{Stmts: list}})
+// noteSubstitution looks for a here-document in $(...) or <(...), after which bash 5.2 loses a semicolon.
+func (j *judging) noteSubstitution(substitution syntax.Node) {
+	syntax.Walk(substitution, func(node syntax.Node) bool {
+		if r, ok := node.(*syntax.Redirect); ok && (r.Op == syntax.Hdoc || r.Op == syntax.DashHdoc) {
+			j.noSemicolonsBefore = max(j.noSemicolonsBefore, substitution.End().Offset())
+		}
+		return true
+	})
+}
+
+func (j *judging) judgeInBackground(s *syntax.Stmt, isPipeline bool) {
+	from, to, input := s.Pos().Offset(), endOf(s), ""
+	if s.Negated {
+		from = startOf(s)
+	}
+	switch {
+	case len(s.Redirs) > 0 && !s.Cmd.End().After(s.Redirs[0].Pos()):
+		to = s.Cmd.End().Offset() // so the shell that waits for it is redirected too, and holds no output open
+	case isPipeline, slices.ContainsFunc(s.Redirs, func(r *syntax.Redirect) bool { return r.Op == syntax.RdrIn || r.Op == syntax.DplIn }):
+		input = " <&0" // bash lets these read the standard input, and would give the braces an empty one
+	}
+	if !strings.Contains(j.command, "$!") { // with that, its author waits for it, or kills it
+		j.judgeAtExit(from, to, input, s)
+	} else if isPipeline {
+		j.enclose(from, to, "{ ", "; }"+input)
+	}
+}
+
+// judgeAtExit is for statements that have a shell of their own. A trap sees that end, even by exit or set -e.
+func (j *judging) judgeAtExit(from, to uint, redirection string, list ...*syntax.Stmt) {
+	j.enclose(from, to, `{ trap 'braid_judge unheeded `+j.allowed(list...)+` "$?" "$?"' EXIT; ( `, " ); }"+redirection)
 }
