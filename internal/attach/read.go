@@ -187,6 +187,16 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	}); err != nil {
 		return y, err
 	}
+	y, err = r.readCopies(ctx)
+	for i, local := range r.sources { // before the error, which a bad copy may have caused
+		if err := kernel.CheckFile(local.Path, r.fetched[i]); err != nil {
+			return yield{}, err
+		}
+	}
+	return y, err
+}
+
+func (r reader) readCopies(ctx context.Context) (y yield, err error) {
 	if y.Choice, err = load.Columns(ctx, r.Pool, r.target(), r.sources); err != nil || len(y.Columns) == 0 {
 		return y, err
 	}
@@ -263,11 +273,11 @@ func (r reader) convert(ctx context.Context, i int, chosen load.Choice) (splits 
 	conversion.SplitBytes = r.SplitBytes[i]
 	converted, err := r.Pool.Convert(ctx, conversion)
 	for n, c := range converted {
-		stored, home, err := load.Store(ctx, r.Mesh, r.Store, r.Load, r.First+i+n, c.Path)
+		home, err := load.Store(ctx, r.Mesh, r.Store, r.Load, r.First+i+n, c)
 		if err != nil {
 			return nil, fmt.Errorf("store a split of %s: %w", r.Files[i].Name, err)
 		}
-		split := r.split(i, stored, c)
+		split := r.split(i, c.File, c)
 		split.Home = home
 		splits = append(splits, split)
 	}

@@ -33,6 +33,15 @@ func openAll(paths []string) (files []*lane.File, err error) {
 	return files, nil
 }
 
+// readBack finds the blocks of a file that the task has written and closed. Each is checked as it is read.
+func readBack(w *lane.Writer) ([]lane.Extent, error) {
+	file, err := lane.OpenWritten(w.Path, w.Sums)
+	if err != nil {
+		return nil, err
+	}
+	return file.Blocks, nil
+}
+
 func blocksOf(files []*lane.File, side int) (blocks []lane.Extent) {
 	for _, file := range files {
 		for _, block := range file.Blocks {
@@ -67,7 +76,7 @@ func closeAll(files []*lane.Writer) (result Result, err error) {
 		if err := file.Close(); err != nil {
 			return Result{}, err
 		}
-		result.Outputs = append(result.Outputs, Output{Path: file.Path, Rows: file.Rows})
+		result.Outputs = append(result.Outputs, Output{Path: file.Path, Rows: file.Rows, Checksum: file.Checksum()})
 	}
 	return result, nil
 }

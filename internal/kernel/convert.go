@@ -3,7 +3,6 @@ package kernel
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,7 +15,7 @@ import (
 
 const (
 	// A row group is what a map decodes at a time, and what its filter can skip, however large the split.
-	splitOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}'"
+	splitOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}', OVERWRITE_OR_IGNORE"
 	// A small split, of about half a million rows, is one short task. Few rows are so wide that it reaches the second limit.
 	smallRowGroups, mostSmallBytes = 8, 128 << 20
 	// A large split goes by bytes. Few rows are so narrow that it reaches this limit, of 32 million.
@@ -48,9 +47,11 @@ func (v *Conversion) forgives(column piece.Column) bool {
 	return v.declares(column.Name) || timeField.MatchString(column.Name) && integerType.MatchString(column.Type)
 }
 
-// A Converted is one split, not yet named by its hash.
+// A Converted is one split, not yet stored.
 type Converted struct {
-	Path  string
+	Path string
+	// File, from Convert, has the hash of its bytes, taken before they reached the disk. Store it under no other.
+	File  piece.File
 	Rows  int64
 	Stats []piece.Stats
 	Fixed map[string]string // from Survey, for a Plain
@@ -108,16 +109,21 @@ func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
 		kept = v.Columns
 	}
 	dir := filepath.Join(v.Dir, "splits")
-	if err := v.writeSplits(v.Sources, kept, dir); err != nil {
-		return nil, blame(paths, err, func(path string) error { return v.writeSplits([]Source{{Path: path}}, kept, dir) })
+	splits, err := v.writeSplits(v.Sources, kept, dir)
+	if err != nil {
+		return nil, blame(paths, err, func(path string) error {
+			_, err := v.writeSplits([]Source{{Path: path}}, kept, dir)
+			return err
+		})
 	}
-	return c.measureAll(dir, kept)
+	return c.measureAll(splits, kept)
 }
 
-func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string) error {
+// writeSplits gives the splits in the order of the rows, each with only its path and its hash.
+func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string) (splits []Converted, err error) {
 	all, err := batches(sources)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var queries []string
 	var scans []*duck.Source
@@ -128,62 +134,48 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 		}
 		text, err := v.scanText(b)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer text.close()
 		queries, scans = append(queries, v.castText(b.format, kept, duck.Scan(len(scans)))), append(scans, text.source)
 	}
 	query := strings.Join(queries, " UNION ALL ")
-	return exactly(kept, func(stored []piece.Column) error {
-		write := func(limit string) error {
-			if err := os.RemoveAll(dir); err != nil {
-				return err
-			}
-			return v.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), sqltext.Quote(dir), splitOptions, limit), scans...)
+	err = exactly(kept, func(stored []piece.Column) error {
+		write := func(limit string) (err error) {
+			splits, err = receiveSplits(dir, func(pipes string) error {
+				return v.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), sqltext.Quote(pipes), splitOptions, limit), scans...)
+			})
+			return err
 		}
 		// DuckDB takes one limit at a time, so the rare split that passes the other is written again.
 		if v.SplitBytes > 0 {
 			if err := write(fmt.Sprint("FILE_SIZE_BYTES ", v.SplitBytes)); err != nil {
 				return err
-			} else if groups, err := v.mostRowGroupsIn(dir); err != nil || groups <= mostRowGroups {
+			} else if groups, err := v.mostRowGroupsIn(splits); err != nil || groups <= mostRowGroups {
 				return err
 			}
 			return write(fmt.Sprint("ROW_GROUPS_PER_FILE ", mostRowGroups/2))
 		}
-		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", smallRowGroups)); err != nil || largestFile(dir) <= mostSmallBytes {
+		isLarge := func(split Converted) bool { return split.File.Size > mostSmallBytes }
+		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", smallRowGroups)); err != nil || !slices.ContainsFunc(splits, isLarge) {
 			return err
 		}
 		return write(fmt.Sprint("FILE_SIZE_BYTES ", mostSmallBytes/2))
 	})
+	return splits, err
 }
 
-func (v converter) mostRowGroupsIn(dir string) (int64, error) {
-	paths, err := splitsIn(dir)
-	if err != nil || len(paths) == 0 {
-		return 0, err
+func (v converter) mostRowGroupsIn(splits []Converted) (int64, error) {
+	var paths []string
+	for _, split := range splits {
+		paths = append(paths, split.Path)
+	}
+	if len(paths) == 0 {
+		return 0, nil
 	}
 	rows, err := v.db.Texts("SELECT max(num_row_groups) FROM parquet_file_metadata(" + sqltext.List(literally(paths)) + ")")
 	if err != nil {
 		return 0, err
 	}
 	return number(rows[0][0]), nil
-}
-
-func largestFile(dir string) (size int64) {
-	entries, _ := os.ReadDir(dir) // measureAll reports what cannot be read
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			size = max(size, info.Size())
-		}
-	}
-	return size
-}
-
-// splitsIn lists what writeSplits wrote, in the order of the rows.
-func splitsIn(dir string) (paths []string, err error) {
-	entries, err := os.ReadDir(dir)
-	for i := range entries {
-		paths = append(paths, filepath.Join(dir, fmt.Sprint(i, ".parquet")))
-	}
-	return paths, err
 }

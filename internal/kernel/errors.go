@@ -26,10 +26,12 @@ const (
 	Crash
 	// Input means that an input file is missing or unreadable.
 	Input
+	// Altered means that the disk has changed a file which the task itself wrote. Doing the task again may well work.
+	Altered
 )
 
 func (c Class) String() string {
-	return [...]string{"other", "query", "memory", "disk", "crash", "input"}[c]
+	return [...]string{"other", "query", "memory", "disk", "crash", "input", "altered"}[c]
 }
 
 // An Error is a failure with its class. A Query error's text is DuckDB's own.
@@ -67,6 +69,8 @@ func classify(err error) *Error {
 	case class != Other:
 	case fromDuckDB:
 		class = classifyMessage(string(message))
+	case errors.Is(err, lane.ErrAltered):
+		class = Altered
 	case errors.Is(err, lane.ErrCorrupt):
 		class = Input
 	case errors.Is(err, lane.ErrTooWide):
@@ -89,6 +93,8 @@ func classifyMessage(message string) Class {
 		return Disk
 	case kind == "Out of Memory":
 		return Memory
+	case kind == "Invalid Input" && strings.HasPrefix(rest, "Computed AES tag differs"): // see settings
+		return Altered
 	case kind == "IO" && (strings.Contains(strings.ToLower(rest), syscall.ENOSPC.Error()) || strings.Contains(rest, "Could not write")):
 		return Disk
 	case kind == "IO":

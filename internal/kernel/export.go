@@ -49,10 +49,11 @@ func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column,
 // Spool writes the rows of published parts as a file of lanes, cast from the columns' types to others. Unlike
 // Read, it holds a slot only for as long as DuckDB needs, however slowly the rows are then taken.
 func (p *Pool) Spool(ctx context.Context, parts []string, columns, as []piece.Column, path string) (*lane.File, error) {
-	if _, err := p.ask(ctx, request{Spool: &export{Parts: parts, Columns: columns, Path: path, As: as}}, nil); err != nil {
+	rep, err := p.ask(ctx, request{Spool: &export{Parts: parts, Columns: columns, Path: path, As: as}}, nil)
+	if err != nil {
 		return nil, err
 	}
-	return lane.Open(path)
+	return lane.OpenWritten(path, rep.Spooled)
 }
 
 // eachRow reads a child's block of text. Each column has its NULL flags, and then its strings.
@@ -132,14 +133,14 @@ func (e *engine) read(x *export, send func(reply) error) error {
 	})
 }
 
-func (e *engine) spool(x *export) error {
+func (e *engine) spool(x *export) (sums []uint64, err error) {
 	rows, err := e.admitParts(x)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	types, err := typesOf(e.db, x.As)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	file, block := lane.NewWriter(x.Path, nil), lane.NewBlock(duck.Kinds(types...))
 	err = (&scope{engine: e}).fill(shaped(x.As, InMicroseconds(x.Columns, rows)), types, block, func() error {
@@ -147,9 +148,9 @@ func (e *engine) spool(x *export) error {
 		return file.Write(0, block, lane.Quick)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return file.Close()
+	return file.Sums, file.Close()
 }
 
 var inNanoseconds = regexp.MustCompile(`^(TIME|TIMESTAMP|TIMESTAMPTZ)_NS(\[\d*\])?$`)

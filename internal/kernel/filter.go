@@ -5,6 +5,8 @@ import (
 	"math"
 	"os"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
@@ -15,31 +17,32 @@ const fewKeys = 100
 
 // replaceWithFilter turns a file of distinct hashes into its part of a Bloom filter. The part
 // depends on those hashes alone, so the rows' fingerprint is the filter's too.
-func replaceWithFilter(path string, spec *piece.Filter) error {
+func replaceWithFilter(file *lane.Writer, spec *piece.Filter) (checksum uint64, err error) {
 	var keys int64
 	least, greatest := uint64(math.MaxUint64), uint64(0)
-	err := eachHash(path, func(hash uint64) { keys, least, greatest = keys+1, min(least, hash), max(greatest, hash) })
+	err = eachHash(file, func(hash uint64) { keys, least, greatest = keys+1, min(least, hash), max(greatest, hash) })
 	if err != nil {
-		return err
+		return 0, err
 	}
 	all := float64(keys)
 	if keys > fewKeys { // hashes are spread evenly
 		all *= float64(spec.Hashes) / float64(greatest-least)
 	}
 	part := bloom.NewPart(keys, least, greatest, spec.BitsPerKey(all))
-	if err := eachHash(path, part.Add); err != nil {
-		return err
+	if err := eachHash(file, part.Add); err != nil {
+		return 0, err
 	}
-	return os.WriteFile(path, part.Bytes(), 0o600)
+	data := part.Bytes()
+	return xxh3.Hash(data), os.WriteFile(file.Path, data, 0o600)
 }
 
-func eachHash(path string, use func(uint64)) error {
-	file, err := lane.Open(path)
+func eachHash(file *lane.Writer, use func(uint64)) error {
+	blocks, err := readBack(file)
 	if err != nil {
 		return err
 	}
 	var reader lane.Reader
-	for _, extent := range file.Blocks {
+	for _, extent := range blocks {
 		block, err := reader.Read(extent)
 		if err != nil {
 			return err

@@ -35,7 +35,7 @@ func (e *engine) mapSide(t *Task) (Result, error) {
 	if err := out.close(); err != nil {
 		return Result{}, err
 	}
-	result := Result{Outputs: []Output{{out.file.Path, out.file.Rows, piece.Fingerprint(sum)}}}
+	result := Result{Outputs: []Output{{Path: out.file.Path, Rows: out.file.Rows, Sum: piece.Fingerprint(sum), Checksum: out.file.Checksum()}}}
 	result.Sample, result.Tight = sample.finish()
 	return result, nil
 }

@@ -54,10 +54,10 @@ func (e *engine) pack(t *Task) (Result, error) {
 		block.Reset()
 	}
 	file := lane.NewWriter(t.output(0), label)
-	out := Output{Path: file.Path}
+	var rows int64 // a patch has more
 	err = (&scope{engine: e}).fill(query, types, block, func() error {
 		defer block.Reset()
-		if out.Rows += int64(block.Rows); diff == nil {
+		if rows += int64(block.Rows); diff == nil {
 			return file.Write(0, block, t.linkCoding())
 		}
 		return writePatch(file, diff.Split(block, widths), t.linkCoding())
@@ -65,7 +65,8 @@ func (e *engine) pack(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Outputs: []Output{out}}, file.Close()
+	err = file.Close()
+	return Result{Outputs: []Output{{Path: file.Path, Rows: rows, Checksum: file.Checksum()}}}, err
 }
 
 func writePatch(file *lane.Writer, patch lane.Patch, coding lane.Coding) error {
@@ -172,7 +173,8 @@ func (e *engine) unpack(t *Task) (Result, error) {
 			return (&patcher{&lane.Diff{Base: base, Pairs: label.Pairs}, types, files[0].Blocks}).next
 		}
 	}
-	return Result{Outputs: []Output{{Path: t.part(), Rows: source.Rows}}}, e.publish(source, t.Stage.Columns, t.part())
+	checksum, err := e.publish(source, t.Stage.Columns, t.part())
+	return Result{Outputs: []Output{{Path: t.part(), Rows: source.Rows, Checksum: checksum}}}, err
 }
 
 // A patcher reads a packed part's patches, and gives its rows.

@@ -12,6 +12,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
@@ -42,7 +44,8 @@ type step struct {
 // The lines go by way of a file, so that a command waits for nothing, and any
 // silence is its own.
 func (s *scope) through(t *Task, st step) (*scope, error) {
-	input, size, err := s.writeLines(filepath.Join(t.Dir, "lines"), st.lines)
+	written := xxh3.New()
+	input, size, err := s.writeLines(filepath.Join(t.Dir, "lines"), st.lines, written)
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +61,10 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 		}
 		err = box.Run(input, read)
 	}
+	// This comes before the command's error, which a bad line may have caused.
+	if err := checkLines(io.NewSectionReader(input, 0, size+1), written.Sum64()); err != nil {
+		return nil, err
+	}
 	if _, own := errors.AsType[*confine.Failure](err); own {
 		return nil, errorf(Query, "the %s (%s) %v", st.role, st.command, err)
 	} else if errors.Is(err, confine.ErrUnavailable) {
@@ -65,16 +72,25 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	files, err := openAll([]string{output.Path})
+	blocks, err := readBack(output)
 	if err != nil {
 		return nil, err
 	}
 	after := &scope{engine: s.engine}
-	return after, after.defineRows(st.view, ProgramColumns(), blocksOf(files, 0))
+	return after, after.defineRows(st.view, ProgramColumns(), blocks)
 }
 
-// writeLines gives a file without a name, open for reading only.
-func (s *scope) writeLines(path, query string) (lines *os.File, size int64, err error) {
+func checkLines(lines io.Reader, written uint64) error {
+	sum := xxh3.New()
+	_, err := io.Copy(sum, lines)
+	if err == nil && sum.Sum64() != written {
+		return fmt.Errorf("read a command's input: %w", lane.ErrAltered)
+	}
+	return err
+}
+
+// writeLines gives a file without a name, open for reading only. It writes the same bytes to sum.
+func (s *scope) writeLines(path, query string, sum io.Writer) (lines *os.File, size int64, err error) {
 	types, err := s.engine.db.Types([]string{"VARCHAR"})
 	if err != nil {
 		return nil, 0, err
@@ -92,7 +108,7 @@ func (s *scope) writeLines(path, query string) (lines *os.File, size int64, err 
 			text = append(append(text, block.Lanes[1].At(row)...), '\n')
 		}
 		size += int64(len(text))
-		_, err := f.Write(text)
+		_, err := io.MultiWriter(sum, f).Write(text)
 		return err
 	})
 	if err = errors.Join(err, f.Close()); err != nil {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
@@ -47,20 +49,21 @@ func exactly(columns []piece.Column, write func(stored []piece.Column) error) er
 }
 
 // publish writes a part for users. Its bytes depend on the rows alone.
-func (e *engine) publish(rows *duck.Source, columns []piece.Column, to string) error {
-	return exactly(columns, func(stored []piece.Column) error {
+func (e *engine) publish(rows *duck.Source, columns []piece.Column, to string) (checksum uint64, err error) {
+	err = exactly(columns, func(stored []piece.Column) error {
 		chunks := &chunker{next: rows.Open(nil), from: new(lane.Block), chunk: lane.NewBlock(duck.Kinds(rows.Types...))}
 		if err := chunks.fill(); err != nil {
 			return err
 		}
-		cell, source := e.cell(), &duck.Source{Types: rows.Types, Rows: rows.Rows}
+		pipe, source := e.cell(), &duck.Source{Types: rows.Types, Rows: rows.Rows}
 		source.Open = func([]bool) func() (*lane.Block, error) { return chunks.take }
-		sql := fmt.Sprintf("COPY (%s) TO %s (%s, ROW_GROUP_SIZE %d)", named(stored, duck.Scan(0)), sqltext.Quote(cell), partOptions, rowGroupRows(chunks.chunk))
-		if err := e.db.Run(sql, source); err != nil {
-			return err
-		}
-		return linkOrCopy(cell, to)
+		sql := fmt.Sprintf("COPY (%s) TO %s (%s, USE_TMP_FILE false, ROW_GROUP_SIZE %d)", named(stored, duck.Scan(0)), sqltext.Quote(pipe), partOptions, rowGroupRows(chunks.chunk))
+		sum := xxh3.New()
+		err := receive(pipe, to, sum, func() error { return e.db.Run(sql, source) })
+		checksum = sum.Sum64()
+		return err
 	})
+	return checksum, err
 }
 
 // rowGroupRows sizes row groups by the first chunk, since DuckDB cannot spill one.

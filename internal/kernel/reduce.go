@@ -35,12 +35,14 @@ func (e *engine) reduce(t *Task) (Result, error) {
 	})
 	if err == nil {
 		err = part.file.Close()
+		out.Checksum = part.file.Checksum()
 	}
 	if err == nil && t.Stage.Filter != nil {
-		err = replaceWithFilter(part.file.Path, t.Stage.Filter)
+		out.Checksum, err = replaceWithFilter(part.file, t.Stage.Filter)
 	}
 	if err == nil && t.Publish {
-		out.Path, err = t.part(), e.publishRows(part, types, t)
+		out.Path = t.part()
+		out.Checksum, err = e.publishRows(part, types, t)
 	}
 	return Result{Outputs: []Output{out}}, err
 }
@@ -64,13 +66,13 @@ func (w *partWriter) take(b *lane.Block) error {
 	return nil
 }
 
-func (e *engine) publishRows(part *partWriter, types []*duck.Type, t *Task) error {
+func (e *engine) publishRows(part *partWriter, types []*duck.Type, t *Task) (checksum uint64, err error) {
 	defer os.Remove(part.file.Path)
-	file, err := lane.Open(part.file.Path)
+	blocks, err := readBack(part.file)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	source := newSource(types, file.Blocks)
+	source := newSource(types, blocks)
 	openFile := source.Open
 	for _, b := range part.held {
 		source.Rows += int64(b.Rows)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
@@ -65,6 +67,11 @@ func (r *rig) run(task Task) Result {
 	r.Helper()
 	result, err := r.try(task)
 	check(r, err)
+	if _, isTest := r.TB.(*testing.T); isTest {
+		for _, out := range result.Outputs {
+			equal(r, out.Checksum, xxh3.Hash(r.read(out.Path)))
+		}
+	}
 	return result
 }
 

@@ -43,7 +43,8 @@ type reply struct {
 	Rows     [][]string
 	Splits   []Converted
 	Block    *lane.Block
-	Returned []byte // by a Function
+	Returned []byte   // by a Function
+	Spooled  []uint64 // the checksums of the blocks
 	Result   Result
 	Found    *Findings
 	Inferred *Inference
@@ -131,7 +132,7 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
 	case req.Spool != nil:
-		return w.withEngine(func(e *engine) error { return e.spool(req.Spool) })
+		return w.withEngine(func(e *engine) error { rep.Spooled, err = e.spool(req.Spool); return err })
 	case req.Inspect != nil:
 		return w.withClerk(func(c clerk) error { rep.Found, err = c.inspect(req.Inspect); return err })
 	case req.Infer != nil:
@@ -155,7 +156,11 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 const lockDown = "SET allowed_configs = ['disabled_optimizers', 'TimeZone']; SET enable_external_access = false; SET lock_configuration = true;"
 
 // settings begins every set-up script.
+//
+// DuckDB has no checksum for what it spills, except the tag that encryption adds. Nothing is meant to be kept secret by
+// that, so the built-in cipher will do, which DuckDB calls unsafe for its weak random numbers.
 func (w *worker) settings(spill string) string {
 	return fmt.Sprintf(`SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; SET enable_external_file_cache = false;
+		SET force_mbedtls_unsafe = 'true'; SET temp_file_encryption = true;
 		SET memory_limit = '%dB'; SET temp_directory = %s;`, duckMemory(w.memory), sqltext.Quote(spill))
 }

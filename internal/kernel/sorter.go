@@ -144,8 +144,7 @@ func (m *merger) spill(give func(each func(lane.Sorted) error) error) ([]lane.Ex
 	if err := w.close(); err != nil {
 		return nil, err
 	}
-	files, err := openAll([]string{path})
-	return blocksOf(files, 0), err
+	return readBack(w.file)
 }
 
 func (m *merger) removeSpills() {

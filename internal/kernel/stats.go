@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -15,19 +16,17 @@ import (
 // maxStatLength keeps long strings out of the ledger.
 const maxStatLength = 48
 
-func (c clerk) measureAll(dir string, columns []piece.Column) (splits []Converted, err error) {
-	paths, err := splitsIn(dir)
-	if err != nil {
-		return nil, err
-	}
-	for _, path := range paths {
-		split, err := c.measure(path, columns, nil)
-		if err != nil {
-			return nil, err
+func (c clerk) measureAll(written []Converted, columns []piece.Column) (splits []Converted, err error) {
+	for _, w := range written {
+		split, err := c.measure(w.Path, columns, nil)
+		if err != nil || split.Rows == 0 { // nobody else will check it
+			if err := cmp.Or(CheckFile(w.Path, w.File), err); err != nil {
+				return nil, err
+			}
+			continue
 		}
-		if split.Rows > 0 {
-			splits = append(splits, split)
-		}
+		split.File = w.File
+		splits = append(splits, split)
 	}
 	return splits, nil
 }

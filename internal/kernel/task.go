@@ -108,6 +108,8 @@ type Output struct {
 	Rows int64
 	// Sum, from Map and Reduce, fingerprints all columns but the loose ones.
 	Sum piece.Fingerprint
+	// Checksum is the XXH3 of its bytes, taken before they reached the disk.
+	Checksum uint64
 }
 
 // Run waits for a slot and does the task. Cancelling kills its child.

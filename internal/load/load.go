@@ -28,6 +28,7 @@ import (
 	"braid/api"
 	"braid/client"
 	"braid/internal/kernel"
+	"braid/internal/piece"
 	"braid/internal/textfile"
 )
 
@@ -388,7 +389,7 @@ func (l *loader) convert(ctx context.Context, b *batch) error {
 		}
 	}
 	for _, c := range converted {
-		stored, err := l.put(ctx, c.Path)
+		stored, err := l.put(ctx, c)
 		if err != nil {
 			return fmt.Errorf("store a split of %s: %w", b.sources[0].path, err)
 		}
@@ -397,13 +398,17 @@ func (l *loader) convert(ctx context.Context, b *batch) error {
 	return nil
 }
 
-func (l *loader) put(ctx context.Context, path string) (*api.Split, error) {
-	file, err := os.Open(path)
+func (l *loader) put(ctx context.Context, split kernel.Converted) (*api.Split, error) {
+	file, err := os.Open(split.Path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return l.open.Put(ctx, int(l.dealt.Add(1)), file)
+	stored, err := l.open.Put(ctx, int(l.dealt.Add(1)), file)
+	if err == nil && piece.Hash(stored.File.Hash) != split.File.Hash {
+		return nil, fmt.Errorf("the disk has changed %s since it was written; have the disk checked, and load the files again", split.Path)
+	}
+	return stored, err
 }
 
 func splitOf(c kernel.Converted, partition string, file *api.File, home uint32) *api.Split {

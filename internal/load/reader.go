@@ -5,10 +5,8 @@ package load
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -60,7 +58,7 @@ func (r *Reader) Read(ctx context.Context, req *api.ReadFilesRequest) (*api.Read
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	copies, hashes, err := r.fetch(ctx, req.Files, dir)
+	copies, fetched, err := r.fetch(ctx, req.Files, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +66,12 @@ func (r *Reader) Read(ctx context.Context, req *api.ReadFilesRequest) (*api.Read
 	if req.Conversion != nil {
 		res.Splits, err = r.convert(ctx, req, copies, dir)
 	} else {
-		res.Files, err = r.describe(ctx, req, copies, hashes)
+		res.Files, err = r.describe(ctx, req, copies, fetched)
+	}
+	for i, local := range copies { // before the error, which a bad copy may have caused
+		if err := kernel.CheckFile(local.Path, fetched[i]); err != nil {
+			return nil, err
+		}
 	}
 	if isFilesFault(err) {
 		return &api.ReadFilesResponse{Malformed: true}, nil
@@ -81,7 +84,7 @@ func isFilesFault(err error) bool {
 	return class == kernel.Input || class == kernel.Query || errors.As(err, new(undecodable))
 }
 
-func (r *Reader) fetch(ctx context.Context, files []*api.SharedFile, dir string) (copies []kernel.Source, hashes []piece.Hash, err error) {
+func (r *Reader) fetch(ctx context.Context, files []*api.SharedFile, dir string) (copies []kernel.Source, all []piece.File, err error) {
 	var size int64
 	for _, f := range files {
 		size += f.Size
@@ -101,9 +104,9 @@ func (r *Reader) fetch(ctx context.Context, files []*api.SharedFile, dir string)
 		if len(f.Hash) > 0 && !bytes.Equal(f.Hash, fetched.Hash[:]) {
 			return nil, nil, fmt.Errorf("read %s: %w", f.Path, origin.ErrOtherFile)
 		}
-		copies, hashes = append(copies, kernel.Source{Path: local, Partition: f.Partition}), append(hashes, fetched.Hash)
+		copies, all = append(copies, kernel.Source{Path: local, Partition: f.Partition}), append(all, fetched)
 	}
-	return copies, hashes, nil
+	return copies, all, nil
 }
 
 // formatSuffix is as much of a loadable file's name as says its format, such as .csv.gz.
@@ -113,13 +116,13 @@ func formatSuffix(path string) string {
 }
 
 // describe infers each file's columns by itself, since only the site's answer will show which files are new.
-func (r *Reader) describe(ctx context.Context, req *api.ReadFilesRequest, copies []kernel.Source, hashes []piece.Hash) (all []*api.FileDescription, err error) {
+func (r *Reader) describe(ctx context.Context, req *api.ReadFilesRequest, copies []kernel.Source, fetched []piece.File) (all []*api.FileDescription, err error) {
 	extent, text := textfile.Sample, req.Text.Options()
 	if req.Whole {
 		extent = textfile.Whole
 	}
 	for i, local := range copies {
-		d := &api.FileDescription{Hash: hashes[i][:]}
+		d := &api.FileDescription{Hash: fetched[i].Hash[:]}
 		if _, d.Fingerprint, err = fingerprint(ctx, r.pool, local.Path, !text.Headerless()); err != nil {
 			return nil, err
 		}
@@ -143,30 +146,24 @@ func (r *Reader) convert(ctx context.Context, req *api.ReadFilesRequest, copies 
 		return nil, err
 	}
 	for n, each := range converted {
-		file, home, err := Store(ctx, r.mesh, r.store, piece.Owner(c.Load.GetId()), int(c.Index)+n, each.Path)
+		home, err := Store(ctx, r.mesh, r.store, piece.Owner(c.Load.GetId()), int(c.Index)+n, each)
 		if err != nil {
 			return nil, fmt.Errorf("store a split of %s: %w", req.Files[0].Path, err)
 		}
-		splits = append(splits, splitOf(each, copies[0].Partition, &api.File{Hash: file.Hash[:], Size: file.Size}, home))
+		splits = append(splits, splitOf(each, copies[0].Partition, &api.File{Hash: each.File.Hash[:], Size: each.File.Size}, home))
 		crash.SplitStored.Reach()
 	}
 	slog.Debug("converted files for a load", "load", c.Load.GetId(), "files", len(copies), "splits", len(splits))
 	return splits, nil
 }
 
-// Store deals a local file to the site's nodes, as a load's index'th split. It returns the split's name and its home.
-func Store(ctx context.Context, m *mesh.Mesh, own *store.Store, load piece.Owner, index int, local string) (_ piece.File, home uint32, _ error) {
-	split, err := os.Open(local)
+// Store deals a split to the site's nodes, as a load's index'th, and returns its home. Each node checks it against its hash.
+func Store(ctx context.Context, m *mesh.Mesh, own *store.Store, load piece.Owner, index int, converted kernel.Converted) (home uint32, _ error) {
+	split, err := os.Open(converted.Path)
 	if err != nil {
-		return piece.File{}, 0, err
+		return 0, err
 	}
 	defer split.Close()
-	sum := sha256.New()
-	size, err := io.Copy(sum, split)
-	if err != nil {
-		return piece.File{}, 0, err
-	}
-	hold := store.Hold{Owner: load, File: piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: size}, Durable: true}
-	holders, err := deal.Split(ctx, m, own, hold, uint32(index), split)
-	return hold.File, deal.Home(m, holders), err
+	holders, err := deal.Split(ctx, m, own, store.Hold{Owner: load, File: converted.File, Durable: true}, uint32(index), split)
+	return deal.Home(m, holders), err
 }

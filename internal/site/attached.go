@@ -18,19 +18,19 @@ import (
 // fetchInPlace copies splits from where they lie into a task's folder, which
 // goes when the task ends. Rule 3 holds for them too: the version spares a
 // useless transfer, but it is the hash that decides.
-func (w *Worker) fetchInPlace(ctx context.Context, splits []piece.Split, dir string) ([]kernel.Plain, error) {
+func (w *Worker) fetchInPlace(ctx context.Context, splits []piece.Split, dir string, made *copies) ([]kernel.Plain, error) {
 	files := make([]kernel.Plain, len(splits))
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(fetches)
-	fetchOnce := w.deletesFetcher(ctx, dir)
+	fetchOnce := w.deletesFetcher(ctx, dir, made)
 	for i, split := range splits {
 		files[i] = kernel.Plain{Path: filepath.Join(dir, fmt.Sprint("attached-", i)), Fixed: split.Origin.Fixed}
 		all.Go(func() (err error) {
 			if split.Origin.Table != nil {
-				files[i].Table, err = w.fetchTableFile(ctx, split, files[i].Path, fetchOnce)
+				files[i].Table, err = w.fetchTableFile(ctx, split, files[i].Path, made, fetchOnce)
 				return err
 			}
-			got, err := w.places.Fetch(ctx, split.Origin.Name, split.Origin.Version, files[i].Path)
+			got, err := w.fetchCopy(ctx, split.Origin.Name, split.Origin.Version, files[i].Path, made)
 			if err == nil && got != split.File {
 				err = fmt.Errorf("%s %w", split.Origin.Name, origin.ErrChanged)
 			}
@@ -40,12 +40,33 @@ func (w *Worker) fetchInPlace(ctx context.Context, splits []piece.Split, dir str
 	return files, all.Wait()
 }
 
+// copies has the hashes of a task's local copies of attached files, by path.
+type copies struct{ sync.Map }
+
+func (w *Worker) fetchCopy(ctx context.Context, name, version, to string, made *copies) (piece.File, error) {
+	got, err := w.places.Fetch(ctx, name, version, to)
+	if err == nil {
+		made.Store(to, got)
+	}
+	return got, err
+}
+
+// check finds a copy that this node's disk has changed since it was fetched.
+func (c *copies) check() error {
+	for path, fetched := range c.Range {
+		if err := kernel.CheckFile(path.(string), fetched.(piece.File)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // fetchTableFile copies a data file of an Iceberg or Delta table, and what says which of its rows are deleted. No hash of
 // these is known. They are held to the versions that were pinned, to the store's checksum if it keeps one, and to
 // what the table's log says of them: the size and the count of rows (journal/table-formats.md).
-func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to string, fetchOnce func(piece.Deletes) (string, error)) (*kernel.TableFile, error) {
+func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to string, made *copies, fetchOnce func(piece.Deletes) (string, error)) (*kernel.TableFile, error) {
 	file := &kernel.TableFile{Name: split.Origin.Name, TableFile: *split.Origin.Table}
-	got, err := w.places.Fetch(ctx, file.Name, split.Origin.Version, to)
+	got, err := w.fetchCopy(ctx, file.Name, split.Origin.Version, to, made)
 	if err == nil && got.Size != split.Size {
 		err = fmt.Errorf("%s %w", file.Name, origin.ErrChanged)
 	}
@@ -68,13 +89,13 @@ func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to strin
 }
 
 // deletesFetcher returns a function that gives a local copy of a file of deletes. Many data files may share one.
-func (w *Worker) deletesFetcher(ctx context.Context, dir string) func(piece.Deletes) (string, error) {
+func (w *Worker) deletesFetcher(ctx context.Context, dir string, made *copies) func(piece.Deletes) (string, error) {
 	var begun sync.Map
 	return func(deletes piece.Deletes) (string, error) {
 		id := piece.Name(deletes.Name, deletes.Version)
 		local := filepath.Join(dir, fmt.Sprintf("deletes-%x", id[:]))
 		fetch, _ := begun.LoadOrStore(id, sync.OnceValue(func() error {
-			_, err := w.places.Fetch(ctx, deletes.Name, deletes.Version, local)
+			_, err := w.fetchCopy(ctx, deletes.Name, deletes.Version, local, made)
 			return err
 		}))
 		return local, fetch.(func() error)()

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func faultOf(err error) lead.Fault {
 		return lead.Refused
 	case class == kernel.Disk, errors.Is(err, store.ErrFull):
 		return lead.Full
-	case class == kernel.Memory, class == kernel.Crash, class == kernel.Input:
+	case class == kernel.Memory, class == kernel.Crash, class == kernel.Input, class == kernel.Altered:
 		return lead.Crashed // the inputs matched their hashes, so they will be no better elsewhere
 	}
 	return lead.Lost
@@ -159,7 +160,8 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		}
 		task.Wholes[whole.Stage], read = paths(parts), append(read, parts...)
 	}
-	if task.Plain, err = w.fetchInPlace(ctx, t.InPlace, task.Dir); errors.Is(err, origin.ErrChanged) {
+	var attached copies
+	if task.Plain, err = w.fetchInPlace(ctx, t.InPlace, task.Dir, &attached); errors.Is(err, origin.ErrChanged) {
 		return fmt.Errorf("%w; `braid retry` lists the files again", err)
 	} else if err != nil {
 		return err
@@ -179,7 +181,7 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	}
 	// Checking after the read leaves no moment at which a file can go bad unseen.
 	// It comes before the kernel's error, which a bad file may have caused.
-	if err := w.check(&t, read, result.Read); err != nil {
+	if err := cmp.Or(w.check(&t, read, result.Read), attached.check()); err != nil {
 		return err
 	}
 	for _, x := range excerpts {
@@ -235,7 +237,7 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 	}
 	products := make([]lead.Product, len(t.Outputs))
 	for i, out := range result.Outputs {
-		file, err := w.store.Adopt(t.Owner, t.Durable, out.Path)
+		file, err := w.store.Adopt(t.Owner, t.Durable, out.Path, out.Checksum)
 		if err != nil {
 			return err
 		}

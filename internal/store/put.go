@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/piece"
 )
 
@@ -79,12 +81,15 @@ func (d *Draft) Discard() {
 }
 
 // Adopt takes over a finished file on the store's disk, such as one in a
-// TempDir. The path is gone afterwards, even on failure.
-func (s *Store) Adopt(owner piece.Owner, durable bool, path string) (piece.File, error) {
+// TempDir. The path is gone afterwards, even on failure. The checksum is the XXH3 of what its
+// writer wrote. Without it, a byte that the disk had changed would be given a valid hash.
+func (s *Store) Adopt(owner piece.Owner, durable bool, path string, checksum uint64) (piece.File, error) {
 	defer os.Remove(path)
-	sum := newSummer()
-	if err := readInto(sum, path); err != nil {
+	sum, read := newSummer(), xxh3.New()
+	if err := readInto(io.MultiWriter(sum, read), path); err != nil {
 		return piece.File{}, fmt.Errorf("adopt a file: %w", err)
+	} else if read.Sum64() != checksum {
+		return piece.File{}, fmt.Errorf("adopt a file that the disk has changed since it was written: %w", ErrCorrupt)
 	}
 	s.count.written.Add(sum.size)
 	s.count.hashed.Add(sum.size)

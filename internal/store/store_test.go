@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/piece"
 )
 
@@ -174,7 +176,7 @@ func TestARefusedFileLeavesNothingBehind(t *testing.T) {
 	}
 	path := filepath.Join(s.dir, tmpDir, "made")
 	must(t, os.WriteFile(path, []byte("rows"), 0o600))
-	if _, err := s.Adopt("a", true, path); !errors.Is(err, ErrFull) {
+	if _, err := s.Adopt("a", true, path, xxh3.HashString("rows")); !errors.Is(err, ErrFull) {
 		t.Errorf("adopt on a full disk: %v", err)
 	}
 	requireEmpty(t, s)
@@ -185,11 +187,21 @@ func TestAdoptNamesAFileByItsHash(t *testing.T) {
 	dir, err := s.TempDir()
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(dir, "made"), []byte("rows"), 0o600))
-	file, err := s.Adopt("a", true, filepath.Join(dir, "made"))
+	file, err := s.Adopt("a", true, filepath.Join(dir, "made"), xxh3.HashString("rows"))
 	if err != nil || file != holdOf("a", "rows", true).File {
 		t.Fatalf("got %v, %v", file, err)
 	}
 	must(t, open(t, s.dir).Verify(file.Hash))
+}
+
+func TestAFileThatChangedAfterItWasWrittenIsNotAdopted(t *testing.T) {
+	s := open(t, t.TempDir())
+	path := filepath.Join(s.dir, tmpDir, "made")
+	must(t, os.WriteFile(path, []byte("rowz"), 0o600))
+	if _, err := s.Adopt("a", true, path, xxh3.HashString("rows")); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("got %v", err)
+	}
+	requireEmpty(t, s)
 }
 
 func TestAnotherFormatIsRefused(t *testing.T) {

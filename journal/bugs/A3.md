@@ -1,7 +1,7 @@
 # A3: One flipped bit in a task's spill, or in its result before that is hashed, changes the answer
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,24 @@ It takes a bad disk and a task too large for the page cache, which a night on 1,
 and `Store.Adopt` (internal/store/put.go:83), which hashes what it reads back. By reading, a load's converted splits have the same gap. Take checksums as the bytes are written, and compare them on reading.
 In plain DuckDB, `temp_file_encryption` with `force_mbedtls_unsafe` caught the flips 2 of 2 times, but the query took three times as long.
 All three kinds of file gave a wrong answer in 3 of 3 runs of A3_flipped_bit_in_a_tasks_own_files.py.
+
+## The fix
+
+Every file that a task or a load writes is summed before its bytes reach the disk, and compared when or after it is read.
+
+- A file of rows has a checksum of each block, for a run, a cursor's spool and whatever else is only read back (`lane.OpenWritten`), and one of the whole, which `Store.Adopt` demands.
+- DuckDB writes parts and splits into named pipes, from which braid sums and stores them (`kernel/receive.go`). A split is stored only under that hash.
+- DuckDB's own spills are encrypted, for the sake of the tag that AES-GCM adds.
+- A program's input, and a node's copies of attached and shared files, are read again after use and compared.
+
+A task that meets a changed file is done again. A load fails, and says so. The list of deleted rows that a map writes out from a deletion vector, and reads at once, has no checksum.
+
+## What it cost
+
+A task that makes DuckDB spill is slower: in plain DuckDB a large sort took 1.7 times the processor time, and a large aggregation 3.7 times. Other tasks pay one more pass of XXH3 over
+what they write, and two for the blocks. A file that is attached, or loaded from a shared folder, is hashed twice. A node's disk and a loader's temporary folder must allow named pipes.
+
+## The test
+
+`TestABitThatFlipsInDuckDBsSpillFailsTheQuery` and `TestAnyBitThatFlipsInASortedRunFailsTheTask` in `internal/kernel`, and `TestAFileThatChangedAfterItWasWrittenIsNotAdopted` in `internal/store`, each failed
+with its check taken out. `TestEachSplitComesWithTheHashOfWhatWasWritten` and `TestNoBitOfAFileThatIsReadBackCanFlipUnseen` test the new sums, and the kernel's tests now compare every output with its checksum.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A file is the magic, a label, blocks, and a zero byte. A block is its coding,
@@ -24,6 +26,9 @@ const (
 
 // ErrTooWide means that a block's values are too long for a file.
 var ErrTooWide = errors.New("a few thousand rows take more than 1 GiB; select shorter strings or lists")
+
+// ErrAltered means that a file was read back with other bytes than this process had written.
+var ErrAltered = errors.New("the disk gave back other bytes than were written to it")
 
 // A Coding trades time for size.
 type Coding byte
@@ -90,7 +95,10 @@ func decode(data []byte, rows int, coding Coding, wanted []bool, b *Block) error
 type Writer struct {
 	Path string
 	Rows int64
+	// Sums has the checksum of each block, for OpenWritten.
+	Sums []uint64
 
+	whole   xxh3.Hasher
 	pending []byte
 	flags   int
 }
@@ -117,6 +125,7 @@ func (w *Writer) write(tag int, b *Block, coding Coding, keys []byte) error {
 		return ErrTooWide
 	}
 	w.Rows += int64(b.Rows)
+	w.Sums = append(w.Sums, Extent{Tag: tag, Rows: b.Rows, coding: coding}.checksum(body))
 	w.pending = appendCount(appendCount(appendCount(append(w.pending, byte(coding)), tag), b.Rows), len(body))
 	if len(w.pending)+len(body) < flushBytes {
 		w.pending = append(w.pending, body...)
@@ -132,7 +141,12 @@ func (w *Writer) Close() error {
 	return w.flush(nil)
 }
 
+// Checksum is the XXH3 of a closed file, as it was given to the disk.
+func (w *Writer) Checksum() uint64 { return w.whole.Sum64() }
+
 func (w *Writer) flush(more []byte) error {
+	_, _ = w.whole.Write(w.pending) // hashes never fail
+	_, _ = w.whole.Write(more)
 	f, err := os.OpenFile(w.Path, os.O_WRONLY|w.flags, 0o600)
 	if err != nil {
 		return err
@@ -158,6 +172,29 @@ type Extent struct {
 	coding Coding
 	offset int64
 	size   int
+	// sum is the block's checksum, if hasSum is set. Otherwise the file has a hash, which the task's caller checks.
+	sum    uint64
+	hasSum bool
+}
+
+// checksum covers a block's head as well as its body.
+func (e Extent) checksum(body []byte) uint64 {
+	return xxh3.HashSeed(body, uint64(e.coding)<<56|uint64(e.Tag)<<32|uint64(e.Rows))
+}
+
+// OpenWritten is Open for a file that has no hash, since it is only read back. The sums are its Writer's. A block that
+// differs gives ErrAltered when it is read, so the caller must not pass over any by its tag.
+func OpenWritten(path string, sums []uint64) (*File, error) {
+	file, err := Open(path)
+	if errors.Is(err, ErrCorrupt) || err == nil && len(file.Blocks) != len(sums) {
+		return nil, fmt.Errorf("read %s: %w", path, ErrAltered)
+	} else if err != nil {
+		return nil, err
+	}
+	for i, sum := range sums {
+		file.Blocks[i].sum, file.Blocks[i].hasSum = sum, true
+	}
+	return file, nil
 }
 
 // Open finds the blocks of a file.
@@ -246,7 +283,9 @@ func (r *Reader) Read(e Extent) (*Block, error) {
 	if cap(r.raw) < e.size {
 		r.raw = make([]byte, e.size+e.size/4+8)
 	}
-	if _, err = f.ReadAt(r.raw[:e.size], e.offset); err == nil {
+	if _, err = f.ReadAt(r.raw[:e.size], e.offset); err == nil && e.hasSum && e.checksum(r.raw[:e.size]) != e.sum {
+		err = ErrAltered
+	} else if err == nil {
 		err = decode(r.raw[:e.size], e.Rows, e.coding, r.Wanted, &r.block)
 	}
 	if err != nil {

@@ -1,0 +1,146 @@
+package kernel
+
+// This file takes checksums of the files that DuckDB writes, before they reach the disk (rule 3). DuckDB has no hook
+// for that, so it is given a named pipe in the place of each file.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+// receive makes a pipe, and stores and sums what write puts into it.
+func receive(pipe, to string, sum hash.Hash, write func() error) error {
+	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+		return fmt.Errorf("make the pipe %s: %w", pipe, err)
+	}
+	// With this end open, the reader neither waits for a writer that may never come, nor ends before one has.
+	held, err := os.OpenFile(pipe, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	from, err := os.Open(pipe)
+	if err != nil {
+		return errors.Join(err, held.Close())
+	}
+	var storing errgroup.Group
+	storing.Go(func() error {
+		_, err := drain(from, to, sum)
+		return err
+	})
+	return cmp.Or(write(), held.Close(), storing.Wait())
+}
+
+// drain reads a pipe to its end even if the disk fails, since its writer would otherwise wait for ever.
+func drain(pipe *os.File, to string, sum hash.Hash) (size int64, err error) {
+	defer pipe.Close()
+	file, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err == nil {
+		size, err = io.Copy(io.MultiWriter(sum, file), pipe)
+		err = errors.Join(err, file.Close())
+	}
+	_, _ = io.Copy(io.Discard, pipe) // the first error is the one to tell
+	return size, err
+}
+
+// receiveSplits empties a folder, and stores there the files 0.parquet, 1.parquet and so on that write puts into a folder of pipes.
+func receiveSplits(dir string, write func(pipes string) error) (splits []Converted, err error) {
+	r := &splitReceiver{dir: dir, pipes: filepath.Join(dir, "pipes")}
+	if err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(r.pipes, 0o700), syscall.Mkfifo(r.pipe(0), 0o600)); err != nil {
+		return nil, err
+	}
+	accepted := make(chan error, 1)
+	go func() { accepted <- r.accept() }()
+	err = write(r.pipes)
+	held, problem := r.end()
+	if problem != nil { // DuckDB deletes its files when it fails
+		return nil, cmp.Or(err, problem)
+	}
+	if err := cmp.Or(<-accepted, err, held.Close(), r.storing.Wait()); err != nil {
+		return nil, err
+	}
+	for _, split := range r.splits {
+		if split.File.Size > 0 {
+			splits = append(splits, *split)
+		}
+	}
+	return splits, nil
+}
+
+// A splitReceiver reads one pipe after another, since nobody knows how many files there will be.
+type splitReceiver struct {
+	dir, pipes string
+	splits     []*Converted
+	storing    errgroup.Group
+
+	mu      sync.Mutex
+	awaited int // the pipe that accept waits at
+	ended   bool
+}
+
+func (r *splitReceiver) pipe(i int) string { return filepath.Join(r.pipes, fmt.Sprint(i, ".parquet")) }
+
+// accept makes each pipe before it opens the one before. DuckDB waits for that, and so never finds a pipe missing.
+// It may begin a file before it has ended the last, so they are stored side by side.
+func (r *splitReceiver) accept() error {
+	for i := 0; r.await(i); i++ {
+		unmade := syscall.Mkfifo(r.pipe(i+1), 0o600)
+		from, err := os.Open(r.pipe(i))
+		if err != nil {
+			return err
+		}
+		split, sum := &Converted{Path: filepath.Join(r.dir, filepath.Base(from.Name()))}, sha256.New()
+		r.splits = append(r.splits, split)
+		r.storing.Go(func() (err error) {
+			split.File.Size, err = drain(from, split.Path, sum)
+			split.File.Hash = piece.Hash(sum.Sum(nil))
+			return err
+		})
+		if unmade != nil {
+			return fmt.Errorf("make the pipe %s: %w", r.pipe(i+1), unmade)
+		}
+	}
+	return nil
+}
+
+func (r *splitReceiver) await(i int) (more bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.awaited = i
+	return !r.ended
+}
+
+// end opens the pipe that accept waits at, so that it finds that one empty and returns.
+func (r *splitReceiver) end() (*os.File, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ended = true
+	return os.OpenFile(r.pipe(r.awaited), os.O_RDWR, 0)
+}
+
+// CheckFile reads a file again that was hashed as it was written. Call it after a task has read the file, which leaves no
+// moment at which the disk can change it unseen.
+func CheckFile(path string, written piece.File) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	if _, err = io.Copy(sum, file); err == nil && piece.Hash(sum.Sum(nil)) != written.Hash {
+		return errorf(Altered, "read %s: %v", path, lane.ErrAltered)
+	}
+	return err
+}
