@@ -98,7 +98,7 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 	}
 	// A job has all sites list at once. So a file that has appeared at two of them is seen only by the second to commit.
 	id, _ := parseLoad(load.ID)
-	for compared := map[piece.Owner]bool{}; ; {
+	for compared := map[piece.Owner]int64{}; ; {
 		h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(id) })
 		if err != nil {
 			return after, err
@@ -109,7 +109,7 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 			return after, err
 		}
 		for _, other := range others {
-			compared[other.ID] = true
+			compared[other.ID] = table.Version
 		}
 		if err := l.update(ctx, func(t *txn) (err error) {
 			after, err = t.commitListing(listing, load, blobs, compared)
@@ -122,7 +122,7 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 
 var errUncompared = errors.New("a load has come since the listing's files were compared")
 
-func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, compared map[piece.Owner]bool) (Attachment, error) {
+func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, compared map[piece.Owner]int64) (Attachment, error) {
 	table, _ := parseLoad(load.ID)
 	h, err := t.history(table)
 	after := listing.Attachment
@@ -135,7 +135,7 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 	if now, _ := attachmentAt(h.Attachments, listing.Site); !found || now.Since != listing.Since || now.Listings != listing.Listings {
 		return after, fmt.Errorf("the listing of %s has %w", listing.Location, ErrChanged)
 	}
-	if slices.ContainsFunc(listing.uncompared(h.latest().Loads, compared), listing.isBeside) {
+	if slices.ContainsFunc(listing.uncompared(h.latest().Loads, compared), listing.mayRepeat) {
 		return after, errUncompared
 	}
 	// A seal says that the files are all there, which may be before they are first listed.

@@ -196,15 +196,18 @@ func EqualFiles(sources []Source) (one, other string) {
 }
 
 // uncompared lists the loads, other than the listing's own site's attached ones, that its new files have yet to be compared with.
-func (listing Listing) uncompared(loads []Load, compared map[piece.Owner]bool) []Load {
+// Compared has the version in which each was, since a revert may have given it more files.
+func (listing Listing) uncompared(loads []Load, compared map[piece.Owner]int64) []Load {
 	return slices.DeleteFunc(slices.Clone(loads), func(l Load) bool {
-		return len(listing.New) == 0 || compared[l.ID] || l.Site == listing.Site && l.isAttached()
+		gained := slices.ContainsFunc(l.Partitions, func(p Partition) bool { return max(l.Since, p.Since) > compared[l.ID] })
+		return len(listing.New) == 0 || !gained || l.Site == listing.Site && l.isAttached()
 	})
 }
 
-// isBeside reports whether a load has rows in a partition of one of the listing's new files.
-func (listing Listing) isBeside(load Load) bool {
-	return slices.ContainsFunc(load.Partitions, func(p Partition) bool {
+// mayRepeat reports whether checkListing could find one of the listing's new files in a load. A first listing is compared with
+// all partitions, and a later one with those of its new files.
+func (listing Listing) mayRepeat(load Load) bool {
+	return listing.Since == 0 || slices.ContainsFunc(load.Partitions, func(p Partition) bool {
 		return slices.ContainsFunc(listing.New, func(s Source) bool { return s.Partition == p.Name })
 	})
 }

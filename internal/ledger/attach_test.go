@@ -65,3 +65,27 @@ func TestAPartitionWhoseNameIsNotUTF8IsRefused(t *testing.T) {
 	listing.Sources = []ledger.Source{{ID: piece.Name("y"), Partition: "city=Z\xfcrich"}}
 	f.is(errOf(f.CommitListing(f.ctx, listing)), ledger.ErrInvalid)
 }
+
+func TestAFirstListingSeesACopyThatComesIntoAnotherPartitionAsItCommits(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"loaded", "reverted"} {
+		t.Run(how, func(t *testing.T) {
+			f := setUp(t)
+			f.add("b", plainly, at(1, "day=0", "other"), at(2, "day=1", "x"))
+			fix, other := f.add("b", replacing, at(2, "day=1", "fixed")), f.near()
+			file := at(3, "day=2", "x")
+			listing := ledger.Listing{
+				Attachment: ledger.Attachment{Site: "a", Location: "/shared"}, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: numbers,
+				Sources: []ledger.Source{file}, New: []ledger.Source{file}, Splits: []piece.Split{{File: piece.File{Hash: splitOf("x")}, Rows: 1, Partition: "day=2"}},
+			}
+			f.kv.overtake.Store(new(func() {
+				if f.kv.overtake.Store(nil); how == "loaded" {
+					other.add("b", plainly, at(4, "day=3", "x"))
+				} else {
+					ok(other.at("b").Revert(f.ctx, "t", fix.ID, "b/0", false))
+				}
+			}))
+			f.is(errOf(f.CommitListing(f.ctx, listing)), ledger.ErrInvalid)
+		})
+	}
+}

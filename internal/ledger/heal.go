@@ -190,7 +190,7 @@ func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, err
 		surplus[p.Name] -= p.Rows
 	}
 	load.Healed, load.First, load.Was, load.hidden = true, lost.first(), lost.lineOfIDs(), lost.hidden
-	load.Loader, load.Began, load.Committed = lost.Loader, lost.Began, lost.Committed
+	load.Loader, load.HeldBy, load.Began, load.Committed = lost.Loader, lost.HeldBy, lost.Began, lost.Committed
 	load.StandsFor = h.latest().replacements()[lost.ID]
 	record, _ := h.load(lost.ID)
 	t.dropFrom(h, record, func(p Partition) bool { return lost.has(p.Name) })

@@ -63,7 +63,7 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 	}
 	// Rows that were replaced here cannot come back once those that replaced them may be elsewhere.
 	for _, load := range h.loads {
-		if load.knownAt(old.Site) {
+		if load.Site == old.Site || load.Origin() == old.Site {
 			t.rewrite(load, func(p Partition) Partition {
 				if p.Replaced = nil; load.ID == old.ID && p.Until == 0 {
 					p.Until = h.Version + 1
@@ -73,6 +73,9 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 		}
 	}
 	moved.First, moved.Was = old.first(), old.lineOfIDs()
+	if old.Site != old.Origin() && !slices.Contains(old.HeldBy, old.Site) {
+		moved.HeldBy = append(slices.Clip(old.HeldBy), old.Site)
+	}
 	moved.ID, moved.Site, moved.Since, moved.Splits, moved.Sources = to, open.Site, h.Version+1, from.Splits, from.Sources
 	t.putCommitted(table, moved)
 	t.advance(h.head)

@@ -162,7 +162,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 // markNamesakes finds the inherited files that share a name or a path with one of the heir's own, in one partition. Sites
 // usually name their files alike, so there a name says nothing of the inherited file, and only its bytes and rows do.
 func markNamesakes(files []*loadedFile, site piece.Site) {
-	isInherited := func(f *loadedFile) bool { return f.load.Site == site && f.load.Origin() != site }
+	isInherited := func(f *loadedFile) bool { return f.load.inheritedBy(site) }
 	if !slices.ContainsFunc(files, isInherited) {
 		return
 	}

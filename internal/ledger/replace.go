@@ -92,7 +92,7 @@ func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *compa
 		switch covered := replaced.covers(f.Partition); {
 		case covered && f.load.Origin() == site:
 			going = append(going, f)
-		case covered && f.load.Site == site:
+		case covered && f.load.inheritedBy(site):
 			inherited, staying = append(inherited, f), append(staying, f)
 		default:
 			staying = append(staying, f)

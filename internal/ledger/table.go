@@ -101,6 +101,8 @@ type Load struct {
 	First int64 `cbor:",omitempty"`
 	// Was has the ids of those earlier loads, the oldest first. Each still selects these rows.
 	Was []piece.Owner `cbor:",omitempty"`
+	// HeldBy has the heirs that held the rows on their way from the origin to Site.
+	HeldBy []piece.Site `cbor:",omitempty"`
 	// Healed says that it stands for lost splits, and is no new data.
 	Healed bool `cbor:",omitempty"`
 	// StandsFor is the replacement whose rows it healed, if that could be reverted then. It is reverted with it.
@@ -165,7 +167,12 @@ func (l Load) Origin() piece.Site {
 }
 
 // knownAt reports whether a site may find the load's files in its own folders: it loaded them, or took over from the site that did.
-func (l Load) knownAt(site piece.Site) bool { return l.Site == site || l.Origin() == site }
+func (l Load) knownAt(site piece.Site) bool { return l.Origin() == site || l.inheritedBy(site) }
+
+// inheritedBy reports whether a site has been handed the rows by another, even if it has handed them on since.
+func (l Load) inheritedBy(site piece.Site) bool {
+	return l.Origin() != site && (l.Site == site || slices.Contains(l.HeldBy, site))
+}
 
 // AnswersTo reports whether the load has an id, or had it before it was moved or healed.
 func (l Load) AnswersTo(id piece.Owner) bool { return l.ID == id || slices.Contains(l.Was, id) }
