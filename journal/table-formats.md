@@ -36,8 +36,8 @@ Checkpoints are Parquet, and DuckDB turns them into the JSON of a commit, so one
 | **Pin the store's version: one request for each new file** | Restoring the files, or `chown` in a folder, fails jobs until `braid attach` is repeated |
 
 A map also checks the size and the count of rows against the log, a deletion vector against its CRC and count, and an object against the checksum that the store
-kept, if it kept one. What is left uncovered is a byte that changes in a folder, or in a store without checksums, while size and version stay the same, and that
-Parquet's decoder does not notice. The table's other readers would take that byte too.
+kept, if it kept one. It checks the CRCs of Parquet's pages, and the hash that the site first read the file with ([B8](bugs/B8.md)). What is left uncovered is a byte that
+changes before that first read, in a file without CRCs and a place without checksums. The table's other readers would take that byte too.
 
 ## Iceberg without a catalog
 

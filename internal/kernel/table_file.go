@@ -126,6 +126,9 @@ func (e *engine) readingOf(file *TableFile, cell string, deleted []string, colum
 	if rows := number(counted[0][0]); file.Rows >= 0 && rows != file.Rows {
 		return r, errorf(Query, "it has %d rows, and its table's log says %d; restore the file that was committed", rows, file.Rows)
 	}
+	if err := e.checkPages(cell); err != nil {
+		return r, err
+	}
 	root, _ := parseStored(footer)
 	p := projection{TableFile: file, byID: file.Schema.ByID && root.hasIDs()}
 	if file.Schema.ByID && !p.byID && !slices.ContainsFunc(file.Schema.Fields, func(f piece.Field) bool { return len(f.Stored) > 0 }) {
@@ -137,6 +140,9 @@ func (e *engine) readingOf(file *TableFile, cell string, deleted []string, colum
 	for i, deletes := range file.Deletes {
 		query := fmt.Sprintf("SELECT pos FROM read_csv(%s, columns = {pos: 'BIGINT'}, header = false, auto_detect = false, hive_partitioning = false)", sqltext.Quote(deleted[i]))
 		if deletes.Path != "" {
+			if err := e.checkPages(deleted[i]); err != nil {
+				return r, fmt.Errorf("its deletes in %s: %w", deletes.Name, err)
+			}
 			query = fmt.Sprintf("SELECT pos %s WHERE file_path = %s", ownRows(deleted[i]), sqltext.Quote(deletes.Path))
 		}
 		places = append(places, query)

@@ -61,14 +61,16 @@ func (c *copies) check() error {
 	return nil
 }
 
-// fetchTableFile copies a data file of an Iceberg or Delta table, and what says which of its rows are deleted. No hash of
-// these is known. They are held to the versions that were pinned, to the store's checksum if it keeps one, and to
-// what the table's log says of them: the size and the count of rows (journal/table-formats.md).
+// fetchTableFile copies a data file of an Iceberg or Delta table, and what says which of its rows are deleted. The table has no hash of
+// these. They are held to the versions that were pinned, to the store's checksum if it keeps one, to what the table's log
+// says of them, and to the bytes that the site first read (journal/table-formats.md).
 func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to string, made *copies, fetchOnce func(piece.Deletes) (string, error)) (*kernel.TableFile, error) {
 	file := &kernel.TableFile{Name: split.Origin.Name, TableFile: *split.Origin.Table}
 	got, err := w.fetchCopy(ctx, file.Name, split.Origin.Version, to, made)
 	if err == nil && got.Size != split.Size {
 		err = fmt.Errorf("%s %w", file.Name, origin.ErrChanged)
+	} else if err == nil {
+		err = w.checkWithWitnesses(ctx, file.Name, split.Origin.Version, got)
 	}
 	for i := 0; i < len(file.Deletes) && err == nil; i++ {
 		deletes, local := file.Deletes[i], ""
@@ -95,8 +97,11 @@ func (w *Worker) deletesFetcher(ctx context.Context, dir string, made *copies) f
 		id := piece.Name(deletes.Name, deletes.Version)
 		local := filepath.Join(dir, fmt.Sprintf("deletes-%x", id[:]))
 		fetch, _ := begun.LoadOrStore(id, sync.OnceValue(func() error {
-			_, err := w.fetchCopy(ctx, deletes.Name, deletes.Version, local, made)
-			return err
+			got, err := w.fetchCopy(ctx, deletes.Name, deletes.Version, local, made)
+			if err != nil {
+				return err
+			}
+			return w.checkWithWitnesses(ctx, deletes.Name, deletes.Version, got)
 		}))
 		return local, fetch.(func() error)()
 	}

@@ -60,6 +60,7 @@ func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, places *origin.P
 		w.inventory.holdChanged(h, true)
 	}
 	w.recoverWork()
+	mesh.Serve(m, witnessMethod, w.witness)
 	w.carrier = wan.New(m, s, w.arrived, w.findInSite)
 	return w
 }

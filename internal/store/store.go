@@ -71,6 +71,7 @@ type Store struct {
 
 	noting sync.Mutex             // orders the writing of notes
 	found  map[piece.Owner][]Note // by Open, until they are taken
+	seeing sync.Mutex             // orders calls of Witness
 
 	// A file's lock orders all changes to it, syncs included. It is taken before mu.
 	fileLocks [1024]sync.Mutex

@@ -1,7 +1,7 @@
 # B8: A byte that rots in an Iceberg or Delta data file changes the answer
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,20 @@ plain attached file fails the job. It needs a file server or store without check
 A whole fix is impossible, since neither format records a hash. But a map fetches the whole file anyway. It can hash it then, keep that hash at the site under the file's version, and fail a later
 read that differs. Parquet's page checksums, where the writer made them, would cover the first read.
 Reproduced 2 of 2 times with B8_rot_in_a_delta_file_changes_the_answer.py.
+
+## The fix
+
+A map tells three of its site's nodes, chosen by the file's name, which hash it read a data file or a file of deletes with (`site/witness.go`). Each keeps the first that it is told on its disk, and
+the job fails, naming the file, if a later one differs. The map also checks the CRC of every Parquet page that has one (`kernel/pages.go`), which covers the first read of a file that Spark wrote.
+
+No fix is possible for a byte that changes before the site's first read, in a file without CRCs, in a place without checksums: nothing then records what the bytes were, and the file is a valid one that a writer could have committed.
+A hash is also forgotten if none of its three nodes is asked or answers, and when a node has been told of over two million files.
+
+## What it cost
+
+Up to three calls inside the site for each file that is mapped, and 2 s for each witness that is paused. A sparse file of up to 64 MiB on each node, and one more pass over a file with CRCs. The protocol gains `site.Witness`.
+
+## The test
+
+`TestAFileIsHeldToTheBytesThatAnyNodeFirstRead` in `internal/site`, `TestAHashThatWasWitnessedOutlivesTheProcess` in `internal/store` and `TestAPageThatDoesNotMatchItsCRCIsFound` in `internal/kernel` test the new parts.
+The reproduction failed without the fix. It now also rots a file with CRCs before its first read.

@@ -1,0 +1,90 @@
+package kernel
+
+// This file checks the CRCs that some writers, such as Spark, give each page of a Parquet file. DuckDB ignores them. For a
+// file of an Iceberg or Delta table they are all that can show a byte which changed before braid first read it.
+
+import (
+	"bufio"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"os"
+
+	"braid/internal/sqltext"
+)
+
+func (e *engine) checkPages(path string) error {
+	chunks, err := e.db.Texts("SELECT if(dictionary_page_offset BETWEEN 1 AND data_page_offset, dictionary_page_offset, data_page_offset), total_compressed_size, path_in_schema " +
+		"FROM parquet_metadata(" + sqltext.List([]string{path}) + ") WHERE num_values > 0")
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	pages := bufio.NewReaderSize(nil, 64<<10)
+	for _, chunk := range chunks {
+		if pages.Reset(io.NewSectionReader(file, number(chunk[0]), number(chunk[1]))); hasBadPage(pages) {
+			return errorf(Query, "a page of its column %q does not match its checksum; restore the file that was committed", chunk[2])
+		}
+	}
+	return nil
+}
+
+// hasBadPage reads a column's pages for as long as they have CRCs. What it cannot parse, it leaves to DuckDB.
+func hasBadPage(pages *bufio.Reader) bool {
+	const sizeField, crcField = 3, 4 // of Parquet's PageHeader
+	for {
+		header, ok := readThriftStruct(pages, 0)
+		want, hasCRC := header[crcField]
+		if !ok || !hasCRC {
+			return false
+		}
+		sum := crc32.NewIEEE()
+		if _, err := io.CopyN(sum, pages, header[sizeField]); err != nil {
+			return false
+		} else if sum.Sum32() != uint32(want) {
+			return true
+		}
+	}
+}
+
+// The types of Thrift's compact protocol that a page's header has.
+const (
+	thriftTrue, thriftFalse         = 1, 2
+	thriftI16, thriftI32, thriftI64 = 4, 5, 6
+	thriftBinary, thriftStruct      = 8, 12
+	// deepestHeader is more than a page's header needs, whose statistics lie two levels down.
+	deepestHeader = 4
+)
+
+// readThriftStruct gives a struct's integers by their fields' numbers, and passes over the rest.
+func readThriftStruct(r *bufio.Reader, depth int) (integers map[int64]int64, ok bool) {
+	integers = map[int64]int64{}
+	for field := int64(0); depth < deepestHeader; {
+		head, err := r.ReadByte()
+		if err != nil || head>>4 == 0 { // the end, or a field whose number is spelled out, which no header needs
+			return integers, err == nil && head == 0
+		}
+		switch field, ok = field+int64(head>>4), true; head & 15 {
+		case thriftTrue, thriftFalse:
+		case thriftI16, thriftI32, thriftI64:
+			integers[field], err = binary.ReadVarint(r)
+		case thriftBinary:
+			var size uint64
+			if size, err = binary.ReadUvarint(r); err == nil {
+				_, err = r.Discard(int(size))
+			}
+		case thriftStruct:
+			_, ok = readThriftStruct(r, depth+1)
+		default:
+			ok = false
+		}
+		if err != nil || !ok {
+			break
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,37 @@
+package site
+
+import (
+	"errors"
+	"testing"
+
+	"braid/internal/lake"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+func TestAFileIsHeldToTheBytesThatAnyNodeFirstRead(t *testing.T) {
+	nodes := []piece.Node{"a/0", "a/1", "a/2", "a/3"}
+	cluster := meshtest.Start(t, nodes...)
+	var workers []*Worker
+	for _, node := range nodes {
+		w := NewWorker(cluster.Mesh(node), ok(store.Open(t.TempDir())), nil, nil, 1)
+		defer w.carrier.Close()
+		meshtest.Eventually(t, "all nodes are known", func() bool { return len(w.mesh.Live()) == len(nodes) })
+		workers = append(workers, w)
+	}
+	sound, rotten := piece.File{Hash: piece.Hash{1}}, piece.File{Hash: piece.Hash{2}}
+	for _, w := range workers {
+		if err := w.checkWithWitnesses(t.Context(), "file", "v1", sound); err != nil {
+			t.Fatal(err)
+		}
+		for _, other := range workers {
+			if err := other.checkWithWitnesses(t.Context(), "file", "v1", rotten); !errors.Is(err, lake.ErrDamaged) {
+				t.Fatalf("other bytes at %s gave %v", other.mesh.Self(), err)
+			}
+		}
+	}
+	if err := workers[0].checkWithWitnesses(t.Context(), "file", "v2", rotten); err != nil {
+		t.Errorf("another version gave %v", err)
+	}
+}
