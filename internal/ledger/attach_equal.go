@@ -64,7 +64,7 @@ func (k likeness) find(s Source, attached, anywhere bool) (_ *loadedFile, how st
 			} else if s.Fingerprint.hasOutlineOf(f.Fingerprint) {
 				return f, sameOutline
 			} else if s.Partition != "" && f.load.isAttached() != attached && f.Fingerprint.Name == s.Fingerprint.Name && clue.hash == s.Fingerprint.Name {
-				return f, "has the name, but not the bytes, of"
+				return f, sameName
 			} else if f.Path != "" && isConversion(s.Path, f.Path) {
 				return f, "may be another format of"
 			}

@@ -69,6 +69,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	}
 	now := h.latest()
 	offer.Sources, offer.table = distinct(offer.Sources), table
+	for i, s := range offer.Sources {
+		offer.Sources[i].Fingerprint.Branch = branchOf(s.Path)
+	}
 	var passedOver []string
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, time.Now()); len(offer.Sources) == 0 && len(passedOver) > 0 {
 		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])

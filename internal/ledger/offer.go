@@ -126,8 +126,8 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		beside := slices.ContainsFunc(load.Partitions, isBeside)
 		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
 		related := here && (beside || samePath) || withBytes[load.ID] || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
-		sameName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
-		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sameName || len(replaced) > 0) || alike[load.ID] && (beside || here)
+		sharesName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
+		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sharesName || len(replaced) > 0) || alike[load.ID] && (beside || here)
 		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
 			related, budget = true, budget-cost
 		}
@@ -480,6 +480,8 @@ func (s Source) sharesPath(other Source) bool {
 	return slices.ContainsFunc(s.Fingerprint.Paths, func(path uint64) bool { return slices.Contains(other.Fingerprint.Paths, path) })
 }
 
+const sameName = "has the name, but not the bytes, of"
+
 // earlierVersion finds a loaded file of which an offered one may be a corrected or a longer version.
 // A path or a name says nothing if the file that had it is offered too. Nor does a name without a partition,
 // since each night's folder may have a scans.csv, unless other files show that its folder has moved.
@@ -498,7 +500,7 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 			} else if s.Fingerprint.hasOutlineOf(f.Fingerprint) {
 				return f, sameOutline
 			} else if f.offered == nil && !f.hasNamesake && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name && (s.Partition != "" || c.movedLoads[f.load]) {
-				return f, "has the name, but not the bytes, of"
+				return f, sameName
 			} else if f.offered != nil && isConversion(s.Path, f.offered.Path) {
 				return f, "lies beside, and may be another format of,"
 			}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/piece"
@@ -268,4 +270,23 @@ func BenchmarkNinetiethNight(b *testing.B) {
 		}
 		b.ReportMetric(float64(ok(book.CommitLoad(b.Context(), begun, numbers, nil)).Sources.Size)/files, "B/file")
 	}
+}
+
+func TestAReplacementSparesThePartitionsFilesInAFolderThatItWasNotGiven(t *testing.T) {
+	f := setUp(t)
+	in := func(folder, name, content string) ledger.Source {
+		path := "/data/" + folder + "/day=1/" + name
+		s := at(xxh3.HashString(path), "day=1", content)
+		s.Path, s.Fingerprint.Name = path, xxh3.HashString(name)
+		return s
+	}
+	north, south, replace := in("north", "0.csv", "n"), in("south", "0.csv", "s"), ledger.Intent{Replace: []string{"day=1"}}
+	f.add("a", plainly, north, south)
+	for _, alone := range []ledger.Source{north, in("north", "0.csv", "fixed"), in("north", "1.csv", "written again")} {
+		f.is(errOf(f.offer("a", replace, alone)), ledger.ErrInvalid)
+		ok(f.offer("a", replacing, alone))
+	}
+	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), south))
+	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), in("north", "moved.csv", "s")))
+	ok(f.offer("a", replace, in("corrected", "all.csv", "both")))
 }

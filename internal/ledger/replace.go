@@ -13,6 +13,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -154,7 +156,45 @@ func (c *comparison) unmatched() (files int, err error) {
 			"  To replace them all: give the files of every load, and first drop those loads that are to go, as with `braid drop --table %[2]s --load %[4]s`",
 			ErrInvalid, c.table, wiped[i].describe(), wiped[i].load.ID)
 	}
-	return files, c.refuseSomeFiles(wiped, corrected)
+	return files, cmp.Or(c.refuseSomeFiles(wiped, corrected), c.refuseSomeBranches(reverse))
+}
+
+func branchOf(file string) uint32 {
+	if file == "" {
+		return 0
+	}
+	plain := slices.DeleteFunc(strings.Split(path.Dir(file), "/"), func(folder string) bool { return strings.Contains(folder, "=") })
+	return crc32.ChecksumIEEE([]byte(strings.Join(plain, "/")))
+}
+
+// refuseSomeBranches stops a replacement that is given one of the folders which its partitions were loaded from, and would wipe out the
+// files of another. Such folders often name their files alike, so a name that the given folder had too stands for nothing.
+// Reverse compares the files to be replaced, in their order, with the offered ones.
+func (c *comparison) refuseSomeBranches(reverse *comparison) error {
+	given, taken := map[uint32]bool{}, map[clue]bool{}
+	for _, s := range c.Sources {
+		given[s.Fingerprint.Branch] = true
+	}
+	for _, f := range c.replacing {
+		if given[f.Fingerprint.Branch] {
+			taken[clue{f.Partition, f.Fingerprint.Name}] = true
+		}
+	}
+	if len(taken) == 0 || c.DropUnmatched {
+		return nil
+	}
+	for i, f := range c.replacing {
+		s := &reverse.Sources[i]
+		if given[s.Fingerprint.Branch] || s.Fingerprint.Empty || reverse.byPlace[placeOf(*s)] != nil {
+			continue
+		}
+		if version, how := reverse.earlierVersion(s); version == nil || how == sameName && taken[clue{s.Partition, s.Fingerprint.Name}] {
+			return fmt.Errorf("%w: --replace swaps all of this site's rows in %s, which came from more folders than these, and nothing here stands for %s.\n"+
+				"  To keep the other folders' rows: give those folders too.\n"+
+				"  If their rows are to go: add --drop-unmatched", ErrInvalid, partitionWords(c.namedFor(f.Partition)), f.describe())
+		}
+	}
+	return nil
 }
 
 // refuseSomeFiles stops a replacement that would wipe out a file in a partition where it corrects another. A job such as Spark's that is run

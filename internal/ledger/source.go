@@ -39,6 +39,8 @@ type Fingerprint struct {
 	Outline uint64 `cbor:"9,keyasint,omitempty"`
 	// Folder is a hash of its folder's real path, if that is one which writers overwrite whole.
 	Folder uint64 `cbor:"8,keyasint,omitempty"`
+	// Branch is a hash of the folders of its path that name no partition. It tells north/day=1 from south/day=1. BeginLoad sets it.
+	Branch uint32 `cbor:"11,keyasint,omitempty"`
 	// Markers counts the _SUCCESS files in the folders above an attached file.
 	Markers uint8 `cbor:"10,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.

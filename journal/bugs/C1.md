@@ -26,3 +26,9 @@ An heir corrects inherited rows by a drop and a load, and no longer by `--replac
 ## The test
 
 `TestAnHeirReplacesOnlyTheRowsThatItLoaded`, `TestAnInheritedFileDoesNotStandInForTheHeirsEqualOne`, `TestAnHeirsReplacementIsNotSplitByAHealOfInheritedRows` and `TestADropBySiteTakesTheRowsThatTheSiteLoaded` in `internal/ledger`. Each failed without the fix.
+
+## Attempts to break it
+
+An independent reader wrote a random test of three sites whose folders have the same paths: loads with and without `--replace` and `--append`, moves in any direction, heals at
+whichever site holds the rows, reverts and drops by site, each compared with a model (`TestEachSitesFilesCountOnceThroughMovesHealsAndReverts`, 40 seeds of 80 steps). No file was lost or doubled.
+An heir's first file of a day is still refused without `--append` if an inherited one has its name. That was left, since it may as well be the inherited file, corrected.

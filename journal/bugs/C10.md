@@ -24,3 +24,8 @@ Nothing.
 ## The test
 
 `TestASiteKnowsAndReplacesTheRowsThatItHasHandedOver`, which failed without the fix.
+
+## Attempts to break it
+
+A chain of two heirs broke it. Site b took over a's rows and its folder, and then handed the rows to c. After b's drain was undone, its `--append` of that folder counted them twice.
+A load now lists the heirs that have held it (`Load.HeldBy`, a new field), and each still knows its files. `TestAnHeirThatHasHandedRowsOnStillKnowsTheirFiles` failed without that. See also [C1](C1.md).

@@ -25,3 +25,8 @@ The format gains `head.Amendments`, at some tens of bytes for each load and part
 ## The test
 
 `TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads` in `internal/ledger`, which failed without the fix, and the reproduction, which is now `TestATableOfManyLoadsCanBeDropped` in `internal/ledger/voter`.
+
+## Attempts to break it
+
+All of the ledger's tests, with their pins, lost answers and the random test of [C1](C1.md), were run with the megabyte set to zero, so that every write amends all loads but its first.
+Only a test that counts the writes of a site's removal noticed. A restore was read and not run: it keeps each record's revision, which is what an amendment goes by.

@@ -24,3 +24,7 @@ A revert is refused if an equal file has been loaded since, even on purpose. The
 ## The test
 
 `TestARevertDoesNotBringBackAFileThatIsNowElsewhere`, which failed without the fix.
+
+## Attempts to break it
+
+The random test of [C1](C1.md) reverts among moves and heals, and found no file twice. A revert that races with a first listing did count one twice; see [F16](F16.md).

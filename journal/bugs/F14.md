@@ -25,3 +25,7 @@ A tiny file whose every character happens to be valid in both encodings is refus
 ## The test
 
 `TestUTF8IsRefusedUnderAnyOtherEncoding` in `internal/load`, which failed without the fix.
+
+## Attempts to break it
+
+UTF-8 was offered under another encoding gzipped, as JSON lines, as plain ASCII and with a byte order mark. It was refused or read rightly. Sound files in UTF-16, Shift JIS and ISO-2022-JP were loaded.

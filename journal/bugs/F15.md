@@ -25,3 +25,7 @@ Nested numbers in CSV, and Parquet text that is cast to a number, convert more s
 ## The test
 
 `TestDigitsAreCountedAtTheTypesOwnPrecision` in `internal/load`, which failed without the fix.
+
+## Attempts to break it
+
+123456789 was loaded into a `FLOAT` and a `FLOAT[]` from JSON and from Parquet, and so were 1e-60 and 1e400. The column was widened, or the load refused. No value changed.

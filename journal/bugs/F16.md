@@ -24,3 +24,8 @@ Nothing.
 ## The test
 
 `TestALoadBeginsAgainIfItsFilesWereAttachedWhileItRan`, which failed without the fix.
+
+## Attempts to break it
+
+The other order broke it. A first listing missed an equal file that a load or a revert put into another partition between the listing's comparison and its write.
+It now compares again with all that the table has gained. `TestAFirstListingSeesACopyThatComesIntoAnotherPartitionAsItCommits` failed without that.

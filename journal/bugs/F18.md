@@ -24,3 +24,9 @@ Nothing.
 ## The test
 
 `TestAReplacementMustHaveThePlainFoldersOfItsPartition` in `internal/load`, which failed without the fix.
+
+## Attempts to break it
+
+Plain folders above the partition broke it. With `north/day=X` and `south/day=X` loaded, `--replace north` took south's rows if both used one file name, even with north unchanged.
+Each file now records a hash of its plain folders (`Fingerprint.Branch`, six more bytes). A replacement that is given one of the folders of the rows that it takes, and has nothing for another's file, needs `--drop-unmatched`.
+`TestAReplacementSparesThePartitionsFilesInAFolderThatItWasNotGiven` failed without that. A replacement from a folder that gave none of those rows is still taken for a correction of them all, as the documents say.

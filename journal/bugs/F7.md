@@ -26,3 +26,7 @@ Such an attached file takes disk at its site. A first listing that meets a new c
 ## The test
 
 `TestAParquetColumnIsFoundHoweverItIsSpelled` in `internal/load` and `TestALoadBeginsAgainIfAnotherHasSpelledItsColumnOtherwise` in `internal/ledger`. Both failed without the fix.
+
+## Attempts to break it
+
+Names that differ in the case of letters outside ASCII were loaded as CSV, as JSON, as folders, and as fields of a `STRUCT` in Parquet, also inside a list. So was a field without a name. Each was loaded exactly or refused.

@@ -25,3 +25,7 @@ A 64-bit column of an Iceberg or Delta table cannot become `DOUBLE`, however sma
 ## The test
 
 `TestIDsWithoutBoundsAreNotMadeDoubles`, `TestNestedIDsAreNotReadAsDoublesWhicheverComeFirst` and `TestIDsThatCanBeBroughtBackAreNotMadeDoubles` in `internal/ledger`. Each failed without the fix.
+
+## Attempts to break it
+
+Ids beyond 2⁵³ were met with 1.5 in a `MAP`, a list, a `STRUCT`, a `DECIMAL`, a `UBIGINT`, a folder's name and below zero. Each load that would have rounded one was refused.

@@ -24,3 +24,7 @@ A command that heals many loads takes a round for each, and each round looks at 
 ## The test
 
 `TestHealedLoadsStayApart` and `TestTheDropThatARefusedRevertAdvisesNamesThePartition`. Both failed without the fix.
+
+## Attempts to break it
+
+The random test of [C1](C1.md) heals loads at heirs, again and again, and reverts them by their first ids. A run of real nodes healed three loads at an heir, and dropped one by its first id. Neither found a fault.

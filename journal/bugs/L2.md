@@ -24,3 +24,7 @@ The format gains `Load.Was`: one id for each move or heal.
 ## The test
 
 `TestALoadIsDroppedByItsFirstIDAfterHealsAndMoves`, which failed without the fix.
+
+## Attempts to break it
+
+The random test of [C1](C1.md) heals loads at heirs, again and again, and reverts them by their first ids. A run of real nodes healed three loads at an heir, and dropped one by its first id. Neither found a fault.
