@@ -27,3 +27,8 @@ of 20,000 files at seven sites. That was not measured. A load without `--append`
 ## The test
 
 `TestACopyOfAnyFileOfAnyLoadIsRefused` in `internal/ledger`, which failed without the fix.
+
+## Attempts to break it
+
+On real nodes, one file of a load of 120 was copied into another day at a third site, after that load had moved to an heir. It was refused.
+A changed copy in another partition is still sought only among recent loads, as docs/reloading.md says.

@@ -26,3 +26,7 @@ The format gains `head.DroppedAt`. The drop of a table that gains rows during ea
 ## The test
 
 `TestADropThatSucceedsHasDropped`, `TestATableIsDroppedWholeOrNotAtAllAndOnlyOnce` and `TestTheSealOfAnEmptyPartitionIsDroppedOnceWhateverElseChanges` in `internal/ledger`. Each failed without the fix.
+
+## Attempts to break it
+
+On real nodes, rows that had been moved and healed were dropped by their first id and by their first site, and then the table was dropped twice. Each drop did what it said. No race was tried beyond those of the tests.

@@ -27,4 +27,4 @@ The format gains `Load.Was`: one id for each move or heal.
 
 ## Attempts to break it
 
-The random test of [C1](C1.md) heals loads at heirs, again and again, and reverts them by their first ids. A run of real nodes healed three loads at an heir, and dropped one by its first id. Neither found a fault.
+See [L1](L1.md).

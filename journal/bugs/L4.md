@@ -24,3 +24,7 @@ Nothing.
 ## The test
 
 `TestAHealUsesTheTypesThatItsRowsFirstHad`, which failed without the fix.
+
+## Attempts to break it
+
+On real nodes, `FLOAT` rows were widened by another site, handed to an heir, lost there and healed. Their values stayed as they were.
