@@ -58,6 +58,10 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 	if err := n.link(ctx); err != nil {
 		return err
 	}
+	if err := cmp.Or(refuseNamesakes(n.entries), refuseCircles(n.entries, nil, map[*entry]bool{})); err != nil {
+		n.recordRefusal(ctx, err)
+		return err
+	}
 	var all sync.WaitGroup
 	for _, e := range n.entries {
 		all.Go(func() { n.run(ctx, e) })
@@ -117,9 +121,6 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 			name, _ := jobNameOf(file.Name())
 			req = flags.refused(name, err)
 		}
-		if i := slices.IndexFunc(entries, func(e *entry) bool { return syntax.Fold(e.req.Name) == syntax.Fold(req.Name) }); i >= 0 {
-			return nil, usageError("%s would run under the same name as %s, since names ignore case; remove or rename one", file.Name(), entries[i].req.Name)
-		}
 		if req.RequestId != "" {
 			req.RequestId += "/" + req.Name
 		}
@@ -160,7 +161,26 @@ func (n *night) link(ctx context.Context) error {
 		})
 	}
 	asking.Wait()
-	return cmp.Or(ctx.Err(), refuseCircles(n.entries, nil, map[*entry]bool{}))
+	return ctx.Err()
+}
+
+// recordRefusal tells the cluster that the whole folder was refused, so that its names do not go on giving last night's rows.
+func (n *night) recordRefusal(ctx context.Context, refusal error) {
+	var telling sync.WaitGroup
+	for _, e := range n.entries {
+		e.req.ClientRefusal = strings.ToValidUTF8(refusal.Error(), "?")
+		telling.Go(func() { _, _ = n.Submit(ctx, e.req) }) // which can only repeat the error
+	}
+	telling.Wait()
+}
+
+func refuseNamesakes(entries []*entry) error {
+	for i, e := range entries {
+		if first := slices.IndexFunc(entries, func(other *entry) bool { return syntax.Fold(other.req.Name) == syntax.Fold(e.req.Name) }); first != i {
+			return usageError("%s.sql would run under the same name as %s, since names ignore case; remove or rename one", e.req.Name, entries[first].req.Name)
+		}
+	}
+	return nil
 }
 
 func refuseCircles(entries []*entry, path []string, clear map[*entry]bool) error {

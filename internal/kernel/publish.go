@@ -25,7 +25,7 @@ var inexact = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(U?HUGEINT|INTERVAL|TIME WIT
 func storedAs(columns []piece.Column, hugeint string) []piece.Column {
 	stored := slices.Clone(columns)
 	for i, c := range columns {
-		stored[i].Type = inexact.ReplaceAllStringFunc(c.Type, func(found string) string {
+		stored[i].Type = inexact.ReplaceAllStringFunc(withPlainMembers(c.Type), func(found string) string {
 			switch parts := inexact.FindStringSubmatch(found); parts[1] {
 			case "":
 				return found
@@ -37,6 +37,25 @@ func storedAs(columns []piece.Column, hugeint string) []piece.Column {
 		})
 	}
 	return stored
+}
+
+// readAsWritten matches the types that come back from Parquet as themselves, if all that is within them does.
+var readAsWritten = regexp.MustCompile(`(?s)^(BOOLEAN|U?(TINY|SMALL|BIG)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d,]+\)|VARCHAR|BLOB|JSON|UUID|DATE|` +
+	`TIME(_NS)?|TIMESTAMP(_NS| WITH TIME ZONE)?|(STRUCT|MAP)\(.*\)|.*\[\])$`)
+
+// withPlainMembers turns into text each member of a UNION that would come back as another type. Parquet
+// holds a UNION as a STRUCT, which DuckDB casts back only if each field has its member's very type, or is text.
+func withPlainMembers(typ string) string {
+	if sqltext.Members(typ) == nil {
+		return sqltext.WithInner(typ, withPlainMembers)
+	}
+	changes := func(typ string) bool { return !readAsWritten.MatchString(typ) }
+	return sqltext.WithInner(typ, func(member string) string {
+		if changes(member) || sqltext.AnyInner(member, changes) {
+			return "VARCHAR"
+		}
+		return member
+	})
 }
 
 // exactly writes Parquet with a HUGEINT as a DECIMAL, or as text if one has 39 digits.

@@ -17,13 +17,21 @@ import (
 func (v converter) foundByName(path string, own []piece.Column, stored []string) (bool, error) {
 	found := len(stored) == len(own)
 	for i, c := range own {
-		if first := find(own, c.Name); first != i {
+		j := placeOf(v.Columns, c.Name)
+		if first := find(own, c.Name); first != i && j == placeOf(v.Columns, own[first].Name) {
 			return false, errorf(Input, "%s: the columns %q and %q have one name, since case does not count in SQL; rename one of them", path, own[first].Name, c.Name)
 		}
-		j := find(v.Columns, c.Name)
 		found = found && stored[i] == c.Name && (j < 0 || sqltext.SameName(c.Name, v.Columns[j].Name))
 	}
 	return found, nil
+}
+
+// placeOf is find among columns that may have both é and É, which DuckDB tells apart.
+func placeOf(columns []piece.Column, name string) int {
+	if i := slices.IndexFunc(columns, func(c piece.Column) bool { return sqltext.SameName(c.Name, name) }); i >= 0 {
+		return i
+	}
+	return find(columns, name)
 }
 
 // readParquetFiles has queries for the kept columns of some Parquet files, which give their rows in order.

@@ -128,7 +128,7 @@ type Column struct {
 	// Loose marks a sum of floats that no later key, filter or join uses. It may
 	// differ between runs, and is left out of fingerprints.
 	Loose bool
-	// Declared is the type that a created table's readers see, if Parquet cannot hold it: that of a column of bare NULLs.
+	// Declared is the type that an output's readers see, if Parquet cannot hold it: that of a column of bare NULLs.
 	Declared string `cbor:",omitempty" json:",omitempty"`
 }
 

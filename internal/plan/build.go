@@ -74,24 +74,6 @@ var nullType = regexp.MustCompile(`"NULL"($|[,)\[])`)
 // storable gives a column that holds only NULLs the type that DuckDB stores it as.
 func storable(typ string) string { return nullType.ReplaceAllString(typ, "INTEGER$1") }
 
-// nestsUnions reports whether a type has a UNION somewhere among the members of another.
-func nestsUnions(typ string) bool {
-	var open []string // the word before each bracket that is open
-	before := ""
-	for _, word := range sqltext.Words(typ) {
-		switch {
-		case word == "UNION" && slices.Contains(open, word):
-			return true
-		case word == "(":
-			open = append(open, before)
-		case word == ")":
-			open = open[:len(open)-1]
-		}
-		before = word
-	}
-	return false
-}
-
 // check has DuckDB bind all of the stages' SQL.
 func (b builder) check(stages []piece.Stage) error {
 	outputs := map[piece.ID][]piece.Column{}

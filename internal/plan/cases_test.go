@@ -88,3 +88,60 @@ func TestUnsplitCorrelatedJoins(t *testing.T) {
 		t.Error("plain DuckDB has no answer")
 	}
 }
+
+func TestALimitEndsARecursion(t *testing.T) {
+	const counter = "WITH RECURSIVE n(n) AS (SELECT 1::BIGINT UNION ALL SELECT n + 1 FROM n)"
+	agreeOn(t, "CREATE TABLE w AS SELECT range AS k FROM range(2)",
+		counter+" FROM n LIMIT 3",
+		counter+", odd AS (FROM n WHERE n % 2 = 1), few AS (SELECT 2 * n AS n FROM (FROM odd) LIMIT 3 OFFSET 2) SELECT list(n) FROM few",
+		counter+" SELECT k, (FROM n WHERE n * n > 50 LIMIT 1) FROM w",
+		counter+" FROM w WHERE k IN (FROM n LIMIT 2)",
+		counter+" SELECT n, k FROM n JOIN w ON k = n % 2 LIMIT 4",
+		counter+" SELECT 0 UNION ALL FROM n LIMIT 4",
+		"WITH RECURSIVE n(n) AS (SELECT max(k) FROM w UNION SELECT n + 1 FROM n), w AS (SELECT 77 AS k) SELECT n, (FROM w) FROM n LIMIT 2",
+		"WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < 5) SELECT k, (FROM n WHERE n = k + 1 LIMIT 1) FROM w")
+}
+
+func TestAConditionDoesNotFailOnRowsThatWereDroppedBelowIt(t *testing.T) {
+	agreeOn(t, `CREATE TABLE u AS SELECT range % 5 AS k, if(range % 5 < 2, range::VARCHAR, 'n/a') AS val FROM range(100);
+		CREATE TABLE w AS SELECT range AS k FROM range(2)`,
+		"WITH numeric AS (SELECT u.* FROM u JOIN w USING (k)) SELECT count(*) FROM numeric WHERE val::INT > 5",
+		"SELECT count(*) FROM (FROM u WHERE k IN (FROM w)) WHERE val::INT > 5",
+		"SELECT count(*) FROM u JOIN w USING (k) WHERE val::INT > w.k",
+		"SELECT count(*) FROM u WHERE val::DOUBLE IN (SELECT k::DOUBLE FROM w WHERE k > 99)",
+		"SELECT val::DOUBLE NOT IN (FROM w WHERE k > 99), count(*) FROM u GROUP BY 1",
+		"SELECT count(*) FROM (SELECT k FROM (FROM u WHERE k = length(val) + 1000 ORDER BY k) WHERE union_value(a := k) OFFSET 2)")
+}
+
+func TestAConditionStillFailsOnRowsThatReachIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, "CREATE TABLE u AS SELECT range AS k, if(range < 2, range::VARCHAR, 'n/a') AS val FROM range(4)")
+	w.spread(t, "u", "k % 2", 1)
+	for _, query := range []string{"SELECT count(*) FROM u JOIN (SELECT k FROM u) USING (k) WHERE val::INT > 0", "FROM u WHERE val::INT IN (SELECT k FROM u)"} {
+		if _, err := w.newRun(t, 1, 1).answer(query); err == nil || !strings.Contains(err.Error(), "Conversion Error") {
+			t.Errorf("%s: got %v, want the cast's error", query, err)
+		}
+	}
+}
+
+// DuckDB's sort is not always stable, so each query is compared with one that spells out the order of its ties.
+func TestASubquerysOrderBreaksTies(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, "CREATE TABLE t AS SELECT range AS id, range % 3 AS k, range % 2 AS j FROM range(24)")
+	w.spread(t, "t", "id % 2", 2)
+	for _, query := range []string{
+		"SELECT k, id FROM sorted QUALIFY row_number() OVER (PARTITION BY k ORDER BY j@) = 1",
+		"SELECT id, lag(id) OVER (ORDER BY j@), rank() OVER (ORDER BY j), sum(id) OVER (ORDER BY j) FROM sorted",
+		"SELECT id, first_value(id) OVER (PARTITION BY k ORDER BY j@), sum(id) OVER (PARTITION BY k ORDER BY j@ ROWS 1 PRECEDING) FROM sorted",
+		"SELECT k, list(id ORDER BY j@), first(id ORDER BY j@) FROM sorted GROUP BY k",
+		"SELECT id, (SELECT id FROM sorted WHERE sorted.k = t.k ORDER BY j@ LIMIT 1) FROM t",
+	} {
+		query = "WITH sorted AS (FROM t ORDER BY id DESC) " + query
+		r := w.newRun(t, 1, 1)
+		got, err := r.answer(strings.ReplaceAll(query, "@", ""))
+		check(t, err)
+		if problem := differ(got, must(w.rows(strings.ReplaceAll(query, "@", ", id DESC"))), r.plan.Columns, false); problem != "" {
+			t.Errorf("%s: %s", query, problem)
+		}
+	}
+}

@@ -182,6 +182,8 @@ func earnsRefusal(o oracle, query, reason string) bool {
 		})
 	case strings.HasPrefix(reason, "an output cannot hold a UNION within a UNION"):
 		return slices.ContainsFunc(must(o.columns(query)), func(c piece.Column) bool { return twoUnions.MatchString(c.Type) })
+	case strings.HasPrefix(reason, "an output cannot hold"):
+		return o.store(query) != nil
 	}
 	return false
 }

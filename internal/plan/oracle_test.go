@@ -120,7 +120,11 @@ func (o oracle) store(query string) error {
 func (o oracle) columns(query string) ([]piece.Column, error) {
 	rows, err := o.ask("DESCRIBE SELECT first(COLUMNS(*)) FROM (" + query + "\n)")
 	return rel.Each(rows, func(row []string) piece.Column {
-		return piece.Column{Name: row[0], Type: plan.Storable(row[1])}
+		column := piece.Column{Name: row[0], Type: plan.Storable(row[1])}
+		if column.Type != row[1] {
+			column.Declared = row[1]
+		}
+		return column
 	}), err
 }
 

@@ -106,7 +106,7 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	columns, err := describe(d, sql, tables, q.MakesTable)
+	columns, err := describe(d, sql, tables)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +118,12 @@ func (d *duck) plan(q Query) (*Plan, error) {
 		return nil, err
 	}
 	if err := d.fixReadings(tree, q, tables); err != nil {
+		return nil, err
+	}
+	if err := syntax.CopyFoldedLists(d.ask, tree); err != nil {
+		return nil, err
+	}
+	if err := d.refuseUnstorableVariants(tree, tables, columns); err != nil {
 		return nil, err
 	}
 	if q.MakesTable {
@@ -172,55 +178,11 @@ func emptyViews(tables []Table) string {
 	return script.String()
 }
 
-// refuseCollated refuses a table that DuckDB would give a collated column. Parquet has no
-// collations, so braid's would compare its text otherwise. Only a table's definition shows one.
-func (d *duck) refuseCollated(tree syntax.Node, tables []Table, columns []piece.Column) error {
-	if !tree.Any(func(n syntax.Node) bool { return n.Text("class") == "COLLATE" }) {
-		return nil
-	}
-	sql, err := syntax.Print(d.ask, tree)
-	if err != nil {
-		return err
-	}
-	texts := []string{"1"}
-	for i, c := range columns {
-		texts = append(texts, textsIn(fmt.Sprint("#", i+1), c.Type)...)
-	}
-	made, err := d.askAfter(emptyViews(tables)+"CREATE OR REPLACE TEMP TABLE braid_made AS SELECT "+strings.Join(texts, ", ")+" FROM ("+sql+"\n) LIMIT 0",
-		"SELECT sql FROM duckdb_tables() WHERE temporary AND table_name = 'braid_made'")
-	if err != nil {
-		return err
-	}
-	for _, word := range sqltext.Words(made[0][0]) {
-		if word == "COLLATE" {
-			return &Refusal{Reason: "a created table cannot keep a column's collation; create a view, or leave COLLATE out of the select list and write it where the table is read"}
-		}
-	}
-	return nil
-}
-
-// textsIn gives an expression for each text within a value. A table's definition does not show the collation of a nested one.
-func textsIn(value, typ string) (texts []string) {
-	if element, isList := sqltext.Element(typ); isList {
-		return textsIn("("+value+")[1]", element)
-	}
-	if key, item, isMap := sqltext.MapOf(typ); isMap {
-		return append(textsIn("map_keys("+value+")[1]", key), textsIn("map_values("+value+")[1]", item)...)
-	}
-	for i, field := range sqltext.Fields(typ) {
-		texts = append(texts, textsIn(fmt.Sprintf("struct_extract_at(%s, %d)", value, i+1), field.Type)...)
-	}
-	if typ == "VARCHAR" {
-		return []string{value}
-	}
-	return texts
-}
-
 var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)
 
 // describe has DuckDB bind the query as the user wrote it, over empty tables.
 // That gives the output's names and types, or DuckDB's own complaint.
-func describe(d *duck, sql string, tables []Table, makesTable bool) (columns []piece.Column, err error) {
+func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err error) {
 	rows, err := d.askAfter(emptyViews(tables), "DESCRIBE\n"+sql)
 	if err != nil {
 		return nil, &Refusal{Reason: lineLabel.ReplaceAllStringFunc(err.Error(), func(label string) string {
@@ -235,12 +197,12 @@ func describe(d *duck, sql string, tables []Table, makesTable bool) (columns []p
 			name = fmt.Sprintf("%s_%d", row[0], n)
 		}
 		taken[syntax.Fold(name)] = true
-		if nestsUnions(row[1]) {
-			return nil, &Refusal{Reason: fmt.Sprintf("an output cannot hold a UNION within a UNION, which DuckDB writes to Parquet "+
-				"but cannot read back; cast column %q to VARCHAR or JSON", name)}
+		if what := unstorable(row[1]); what != "" {
+			return nil, &Refusal{Reason: fmt.Sprintf("an output cannot hold %s, which DuckDB cannot write to Parquet and read back; "+
+				"cast column %q to VARCHAR or JSON", what, name)}
 		}
 		column := piece.Column{Name: name, Type: storable(row[1])}
-		if makesTable && column.Type != row[1] {
+		if column.Type != row[1] {
 			column.Declared = row[1]
 		}
 		columns = append(columns, column)

@@ -233,6 +233,9 @@ func TestATableThatWouldLoseACollationIsRefused(t *testing.T) {
 		"code COLLATE NOCASE":                    true,
 		"{n: 1, codes: [code COLLATE NOCASE]}":   true,
 		"map([hour], [code COLLATE NOCASE])":     true,
+		"union_value(s := code COLLATE NOCASE)":  true,
+		"(1, code COLLATE NOCASE)":               true,
+		"code::VARCHAR(collation := 'nocase')":   true,
 		"code COLLATE NOCASE = 'a', {s: [code]}": false,
 	} {
 		q := overLogs("SELECT " + items + " FROM logs")

@@ -49,7 +49,7 @@ func fixWords(ask syntax.Ask, tree syntax.Node, values syntax.Readings, picked f
 	})
 }
 
-// mayBeColumn errs towards yes. A column may also get its name from a struct's field, or from a part of another's name.
+// mayBeColumn errs towards yes.
 func mayBeColumn(word string, tree syntax.Node, tables []Table) bool {
 	has := func(text string) bool { return strings.Contains(syntax.Fold(text), word) }
 	for _, t := range tables {
@@ -57,18 +57,8 @@ func mayBeColumn(word string, tree syntax.Node, tables []Table) bool {
 			return true
 		}
 	}
-	return tree.Any(func(n syntax.Node) bool {
-		names := slices.Concat(n.Texts("column_name_alias"), n.Texts("aliases"), n.Texts("unpivot_names"), n.Child("lhs").Texts("column_names"),
-			[]string{n.Text("alias"), n.Text("name"), n.Text("text"), n.Text("key"), n.Text("table_name")})
-		for _, rename := range n.Children("rename_list") {
-			names = append(names, rename.Text("value"))
-		}
-		for _, parameter := range n.Child("lhs").Children("arguments") {
-			names = append(names, parameter.Child("expression").Texts("column_names")...)
-		}
-		isWord := func(item syntax.Node) bool { return syntax.WordOf(item) == word }
-		return slices.ContainsFunc(names, has) || slices.ContainsFunc(n.Children("select_list"), isWord)
-	})
+	isWord := func(item syntax.Node) bool { return syntax.WordOf(item) == word }
+	return syntax.MayName(tree, word) || tree.Any(func(n syntax.Node) bool { return slices.ContainsFunc(n.Children("select_list"), isWord) })
 }
 
 // wordReads reports whether one of a tree's Words is a reading. It takes the others out of the way: as

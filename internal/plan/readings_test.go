@@ -17,7 +17,7 @@ func TestWordsAreColumnsWhereDuckDBTakesThemSo(t *testing.T) {
 	w.spread(t, "t", "id % 2", 1)
 	w.spread(t, "stamps", "id % 2", 1)
 	written := strings.NewReplacer("CLOCK", "current_date", "USER", "user")
-	meant := strings.NewReplacer("CLOCK", "DATE '2027-01-04'::DATE", "USER", "''")
+	meant := strings.NewReplacer("CLOCK", "(DATE '2027-01-04'::DATE)", "USER", "('')")
 	for _, query := range []string{
 		"SELECT max(current_date - previous) FROM (SELECT day AS current_date, lag(day) OVER (ORDER BY id) AS previous FROM t)",
 		`WITH p AS (SELECT DATE '2020-01-02' AS "current_date") SELECT count(*) FROM t, p WHERE day = "current_date"`,
@@ -31,6 +31,8 @@ func TestWordsAreColumnsWhereDuckDBTakesThemSo(t *testing.T) {
 		"SELECT CLOCK, date_trunc('month', CLOCK), count(*) FROM t WHERE day < CLOCK GROUP BY CLOCK",
 		"SELECT id, current_date FROM t LEFT JOIN (SELECT id, CLOCK FROM t WHERE id < 2) q(id, current_date) USING (id)",
 		"SELECT (SELECT CLOCK), current_date FROM stamps",
+		"SELECT CLOCK.strftime('%Y-%m-%d'), USER.upper() FROM t",
+		"SELECT user.upper(), current_date.abs() FROM stamps",
 		"SELECT USER FROM t UNION ALL SELECT user FROM stamps",
 	} {
 		r := w.newRun(t, 1, 1)

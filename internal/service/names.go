@@ -63,16 +63,19 @@ func (s *Service) checkJobName(ctx context.Context, name string) error {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	for _, from := range []*ledger.Ledger{s.Ledger.Local(), s.Ledger} {
-		d, err := definedInPublic(ctx, from, name)
-		exists := d.Exists()
-		if !exists && err == nil {
-			exists, err = from.HasTable(ctx, name)
-		}
-		if !exists || err != nil {
+		if exists, err := isTableOrView(ctx, from, name); !exists || err != nil {
 			return err
 		}
 	}
 	return &plan.Refusal{Reason: fmt.Sprintf("table %s would hide the output of a job of that name from queries; submit the job under another name", name)}
+}
+
+// isTableOrView reports whether a name in the schema public is that of a loaded table, or of something that SQL made.
+func isTableOrView(ctx context.Context, from *ledger.Ledger, name string) (bool, error) {
+	if d, err := definedInPublic(ctx, from, name); d.Exists() || err != nil {
+		return d.Exists(), err
+	}
+	return from.HasTable(ctx, name)
 }
 
 func definedInPublic(ctx context.Context, from *ledger.Ledger, name string) (ledger.Definition, error) {

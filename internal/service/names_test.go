@@ -111,3 +111,32 @@ func TestAnotherSpellingDoesNotTakeAUsersName(t *testing.T) {
 	c.submit(ada, "sales.daily")
 	c.submit(eve, "sales.weekly") // since there is no such schema
 }
+
+func TestAJobThatWasThereFirstDoesNotPassForAnothersTable(t *testing.T) {
+	c := start(t, holders...)
+	ada, eve, admin := c.user("ada", "submit"), c.user("eve", "submit"), c.admin("a")
+	get := func(name string) (string, error) {
+		out, err := ada.Output(c.ctx, name)
+		return out.GetJob().GetId(), err
+	}
+	for _, name := range []string{"mart.routes", "public.kpi"} {
+		c.publish(c.submit(eve, name), holders, []byte("eve"))
+		must(get(name))
+	}
+	must(c.sql(ada, "CREATE SCHEMA mart"))
+	c.submit(ada, "kpi")
+	for _, name := range []string{"mart.routes", "public.kpi"} {
+		_, err := get(name)
+		wantCode(t, name, err, connect.CodeFailedPrecondition)
+	}
+	for name, job := range map[string]*api.Job{
+		"mart.routes": must(c.sql(ada, "CREATE TABLE mart.routes AS SELECT 1 AS n")),
+		"mart.own":    c.submit(ada, "mart.own"),
+		"mart.lent":   c.submit(admin, "mart.lent"),
+	} {
+		c.publish(job, holders, []byte(name))
+		if got, err := get(name); got != job.Id {
+			t.Errorf("%s means job %q (%v), want %s", name, got, err, job.Id)
+		}
+	}
+}

@@ -20,6 +20,9 @@ import (
 // download must not wait long for that, least of all at a site that is cut off.
 const remarkPatience = 2 * time.Second
 
+// definitionsPatience is longer, since expanding a query may have to start a child process.
+const definitionsPatience = 5 * time.Second
+
 // relistPatience bounds a repeated submission's wait for a site to list its files. It must leave most of surveyFor.
 const relistPatience = 5 * time.Second
 
@@ -68,6 +71,18 @@ func (s *Service) remarkOnInput(ctx context.Context, j ledger.Job, job *api.Job)
 		job.ReplacedInput = table
 	} else {
 		job.Warnings = append(job.Warnings, "the ledger did not tell in time whether rows that it read have been replaced since; ask again to be sure")
+	}
+}
+
+// remarkOnDefinitions tells whoever fetches a name that its job read a view which has been corrected since.
+// A repeat of that job is refused, but they may never see the submitter's exit code.
+func (s *Service) remarkOnDefinitions(ctx context.Context, j ledger.Job, job *api.Job) {
+	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
+	defer cancel()
+	if name, err := s.findChangedDefinitions(ctx, s.Ledger.Local(), j); err != nil {
+		job.Warnings = append(job.Warnings, "braid could not tell in time whether the views that it read have changed since; ask again to be sure")
+	} else if name != "" {
+		job.Warnings = append(job.Warnings, "it read "+name+", which has been changed or dropped since; for the new rows, submit it again under a new request id")
 	}
 }
 
@@ -140,10 +155,20 @@ func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[str
 		} else if found && newest.ID != j.Inputs[name] {
 			return name, nil
 		}
+		if isTable, err := isTableOrView(ctx, s.Ledger, name); err != nil {
+			return "", err
+		} else if isTable { // since the output was dropped
+			return name, nil
+		}
 	}
+	return s.findChangedDefinitions(ctx, s.Ledger, j)
+}
+
+// findChangedDefinitions is findChangedDefinition for a job, and for all whose outputs went into it.
+func (s *Service) findChangedDefinitions(ctx context.Context, from *ledger.Ledger, j ledger.Job) (name string, err error) {
 	jobs := []ledger.Job{j}
 	for i := 0; i < len(jobs); i++ {
-		if name, err := s.findChangedDefinition(ctx, jobs[i]); name != "" || err != nil {
+		if name, err := s.findChangedDefinition(ctx, from, jobs[i]); name != "" || err != nil {
 			return name, err
 		}
 		for _, name := range jobsReadBy(jobs[i]) {
@@ -151,7 +176,7 @@ func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[str
 			if name == syntax.Fold(jobs[i].Name) || slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) {
 				continue
 			}
-			if input, err := s.Ledger.Job(ctx, id); err == nil {
+			if input, err := from.Job(ctx, id); err == nil {
 				jobs = append(jobs, input)
 			} else if !errors.Is(err, ledger.ErrNotFound) {
 				return "", err
@@ -170,7 +195,7 @@ func jobsReadBy(j ledger.Job) []string {
 
 // findChangedDefinition expands a job's SQL again, and compares. So a view that was created again
 // just as it was is no change, and a new one that comes earlier on the search path is.
-func (s *Service) findChangedDefinition(ctx context.Context, j ledger.Job) (name string, err error) {
+func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger, j ledger.Job) (name string, err error) {
 	if len(j.Uses)+len(j.SearchPath) == 0 { // it reads only loaded tables and jobs
 		return "", nil
 	}
@@ -178,7 +203,7 @@ func (s *Service) findChangedDefinition(ctx context.Context, j ledger.Job) (name
 	if statement, _ := ddl.Parse(j.SQL); statement != nil {
 		now.Expanded = statement.Query
 	}
-	err = (&preparer{Service: s, from: s.Ledger}).expand(ctx, &now, nil)
+	err = (&preparer{Service: s, from: from}).expand(ctx, &now, nil)
 	if err != nil && !isRefusal(err) {
 		return "", err
 	}

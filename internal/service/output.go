@@ -48,6 +48,9 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 	job := jobOf(j)
 	if err == nil && !req.Unconfirmed {
 		s.remarkOnInput(ctx, j, job)
+		if !isJobID(req.Job) && j.Creates == nil && job.ReplacedInput == "" {
+			s.remarkOnDefinitions(ctx, j, job)
+		}
 	}
 	return &api.Output{Job: job, Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf), Unconfirmed: req.Unconfirmed}, err
 }
@@ -63,8 +66,14 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 		}
 		return j, err
 	}
-	if j, isTable, err := findTable(ctx, from, ref); isTable || err != nil {
+	tableOnly, err := trespasses(ctx, from, ref)
+	if err != nil {
+		return ledger.Job{}, err
+	}
+	if j, isTable, err := findTable(ctx, from, ref, tableOnly); isTable || err != nil {
 		return j, err
+	} else if tableOnly {
+		return j, noOutput("there is no table %s, and the job of that name is another user's than the table would be; give the job's id", ref)
 	}
 	if lastFinished {
 		if j, err := from.Output(ctx, ref); !errors.Is(err, ledger.ErrNotFound) {
@@ -96,7 +105,8 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 }
 
 // findTable reads the job whose output is the created table of a name, such as t or schema.t.
-func findTable(ctx context.Context, from *ledger.Ledger, ref string) (_ ledger.Job, isTable bool, err error) {
+// Unless the name can mean only the table, it refuses one that a job has too.
+func findTable(ctx context.Context, from *ledger.Ledger, ref string, tableOnly bool) (_ ledger.Job, isTable bool, err error) {
 	schema, name, qualified := strings.Cut(ref, ".")
 	if !qualified {
 		schema, name = ddl.Public, ref
@@ -108,7 +118,7 @@ func findTable(ctx context.Context, from *ledger.Ledger, ref string) (_ ledger.J
 	switch other, taken, err := newestNamed(ctx, from, ref, mayHaveOutput); {
 	case err != nil:
 		return ledger.Job{}, false, err
-	case taken:
+	case taken && !tableOnly:
 		return ledger.Job{}, false, noOutput("%s is both a %s and job %s; give the job's id, or use `braid sql`", ref, found[0].Kind, other.ID)
 	case found[0].Kind == ddl.View:
 		return ledger.Job{}, false, noOutput("%s is a view, which keeps no rows; read it with `braid sql`", ref)

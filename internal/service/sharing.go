@@ -34,20 +34,40 @@ func (s *Service) claimName(ctx context.Context, name string) error {
 	defer cancel()
 	user := auth.From(ctx)
 	// `braid get` takes a.b for a table of the schema a, so a job of that name could pass for one.
+	claimant := user.Name
 	if outer := enclosingName(name); outer != "" {
 		owner, err := owners(s.Ledger).Get(ctx, ownerKey(outer))
 		if err == nil && owner != user.Name {
-			err = useAnothers(ctx, outer, owner)
+			claimant, err = owner, useAnothers(ctx, outer, owner)
 		}
 		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 			return err
 		}
 	}
-	owner, err := claim(ctx, s.Ledger, ownerKey(name), user.Name)
-	if err != nil || owner == user.Name {
+	owner, err := claim(ctx, s.Ledger, ownerKey(name), claimant)
+	if err != nil || owner == claimant {
 		return err
 	}
 	return useAnothers(ctx, name, owner)
+}
+
+// trespasses reports whether a job's name with a dot is another user's than the table that it could mean.
+// That comes about where the job was there first.
+func trespasses(ctx context.Context, from *ledger.Ledger, name string) (bool, error) {
+	outer := enclosingName(name)
+	if outer == "" {
+		return false, nil
+	}
+	var found [2]string
+	for i, key := range []string{outer, name} {
+		var err error
+		if found[i], err = owners(from).Get(ctx, ownerKey(key)); errors.Is(err, ledger.ErrNotFound) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return found[0] != found[1], nil
 }
 
 // enclosingName gives the key in owners of the table that a name with a dot would mean, or nothing if it would mean none.

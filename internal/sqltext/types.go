@@ -28,8 +28,49 @@ func MapOf(spelled string) (key, value string, ok bool) {
 }
 
 // Fields gives a STRUCT's fields, or none for any other type.
-func Fields(spelled string) (fields []Field) {
-	for _, part := range arguments(spelled, "STRUCT") {
+func Fields(spelled string) []Field { return fieldsOf(arguments(spelled, "STRUCT")) }
+
+// Members gives a UNION's members, or none for any other type.
+func Members(spelled string) []Field { return fieldsOf(arguments(spelled, "UNION")) }
+
+// Unnamed gives the types of the fields of a TUPLE, which is a STRUCT without names.
+func Unnamed(spelled string) []string { return arguments(spelled, "TUPLE") }
+
+// WithInner spells a type with others in place of those that lie directly within it.
+func WithInner(spelled string, change func(inner string) string) string {
+	if element, ok := Element(spelled); ok {
+		return change(element) + spelled[len(element):]
+	}
+	kind, _, _ := strings.Cut(spelled, "(")
+	parts := arguments(spelled, kind)
+	switch {
+	case len(parts) == 0:
+		return spelled
+	case kind == "MAP", kind == "TUPLE":
+		for i, part := range parts {
+			parts[i] = change(part)
+		}
+	case kind == "STRUCT", kind == "UNION":
+		for i, f := range fieldsOf(parts) {
+			parts[i] = f.Spelled + " " + change(f.Type)
+		}
+	default:
+		return spelled
+	}
+	return kind + "(" + strings.Join(parts, ", ") + ")"
+}
+
+// AnyInner reports whether a type that lies within another, at any depth, passes a test.
+func AnyInner(spelled string, test func(inner string) bool) (found bool) {
+	WithInner(spelled, func(inner string) string {
+		found = found || test(inner) || AnyInner(inner, test)
+		return inner
+	})
+	return found
+}
+
+func fieldsOf(parts []string) (fields []Field) {
+	for _, part := range parts {
 		var f Field
 		for k, token := range tokens(part) {
 			if k == blank {

@@ -1,7 +1,7 @@
 # B11: A job fails on a cast of rows that a join or a subquery has ruled out, where DuckDB answers
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,18 @@ the usual way to read a table of attributes, fails on rows that the join drops. 
 A guard in a plain subquery or WITH entry held in all twelve forms that I tried. The cause is `predicate-pushdown` in internal/plan/rewrite. Push a filter that can fail below a join only
 inside `TRY`, keeping the rows on which it fails, and test it again above. An empty IN list needs the same for the join's key.
 Reproduced 2 of 2 times with B11_cast_fails_on_rows_that_duckdb_never_tries.py.
+
+## The fix
+
+A condition that may fail is tried twice (`rel/failing.go`). Where the rows lie it is inside `TRY`, and keeps those on which it fails. After the joins and filters that it was written above, it is tried
+as it stands, behind an `OFFSET 0` so that a task's DuckDB cannot move it down again. Splits are skipped, and sites waited for, by the condition as it was written. The operand of an IN that may fail is computed only if the subquery has rows.
+
+"May fail" means a cast of text, JSON or a UNION, a cast to a narrow integer, or one of a list of functions. Arithmetic that overflows is not counted, and a join's key is still computed before the join.
+
+## What it cost
+
+Such a condition is computed twice, and its columns cross the links with the rows. Such an IN may take a further stage. Braid now answers some queries on which DuckDB fails.
+
+## The test
+
+`TestAConditionDoesNotFailOnRowsThatWereDroppedBelowIt` in `internal/plan`, which failed without the fix. `TestAConditionStillFailsOnRowsThatReachIt` guards the other side.

@@ -25,3 +25,7 @@ A job that reads `current_schema` is refused, where it got `main`.
 ## The test
 
 `TestAJobKnowsItsUser` and `TestReadingsKeepTheirColumnsNames` in `internal/plan`, which failed without the fix.
+
+## Attempts to break it
+
+See [E3](E3.md): `user.upper()` still gave DuckDB's user in a job, and so did `session_user()` for a Postgres client.

@@ -25,3 +25,7 @@ One small key for each name that has ever been dropped or renamed. It goes with 
 ## The test
 
 `TestASlowCreateCannotUndoALaterDrop` in `internal/service`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader went through the orders of CREATE, DROP and RENAME of tables, views and schemas in the code, and found none that lets a slow statement publish. That was by reading, beside a run of the test.

@@ -27,3 +27,7 @@ Nothing.
 ## The test
 
 `TestAFileThatIsThereTwiceMeetsOnlyWhatBothCopiesDo` in `internal/lead`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader went through the change and ran its test, and found no fault. No other case was run.

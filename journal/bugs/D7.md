@@ -1,7 +1,7 @@
 # D7: A job whose output has certain UNION types finishes, but cannot be read
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,3 +15,15 @@ Cause: kernel/publish.go (`storedAs`), kernel/export.go:89 and kernel/sql.go (`r
 or refuse at submission any output type that does not come back, as is done for a UNION within a UNION.
 
 Evidence: 2 of 2 with D7_union_output_unreadable.py.
+
+## The fix
+
+A member of a UNION that would come back from Parquet as another type is written as text, from which DuckDB casts it back. That also covers tuples, geometries, and lists of HUGEINTs or ENUMs, which failed in the same way.
+
+## What it cost
+
+Other readers of such a file see that member as text.
+
+## The test
+
+`TestEveryMemberOfAUnionIsReadBack` in `internal/plan`, which failed without the fix.

@@ -1,7 +1,7 @@
 # D8: A deterministic program that adds floats fails when a site goes dark
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,3 +16,16 @@ Cause: job/rules/rules.go:340 compares two parts without asking whether they wer
 Or fail only if both reduces read the same pieces.
 
 Evidence: 7 of 7 with D8_float_combiner_fails_after_outage.py. With whole numbers it finished 2 of 2 times.
+
+## The fix
+
+Where a program has a combiner, a second part that differs from the first is taken as it is for SQL, and whatever read the first begins again. A share's run is not affected, since it sums up
+the mapper's lines before any combiner sees them.
+
+## What it cost
+
+A reducer that does depend on chance is no longer caught on a rerun if the job has a combiner. The output still has each key once, from one run of the reducer.
+
+## The test
+
+`TestAReducerMayAnswerDifferentlyOnlyAfterACombiner` in `internal/job/rules`, which failed without the fix.

@@ -29,3 +29,8 @@ A folder takes one more round trip to the ledger's leader, for all its files at 
 ## The test
 
 `cmd/braid/testdata/night.txtar`, and `TestAJobOfAFolderMayNotReadAnEarlierRunOfAnother` in `internal/service`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader ran a folder whose jobs reach the end of a chain through a search path, a macro, a view whose WITH entry has the job's name, `braid.public.`, another case and a PIVOT.
+All read that night's rows, and a repeat of the night was accepted.

@@ -1,7 +1,7 @@
 # E11: A LIMIT does not end a recursive WITH
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,18 @@ This is a known way to write a counter or a calendar, but `range` is more usual.
 Cause: internal/plan/bind/with.go:44-45 and 62-71 make every recursive entry a shared tree, which is numbered and stored whole by a stage of its own before the LIMIT is applied. Fix: leave a query that has a LIMIT above a recursive entry to DuckDB whole, with the entry inside it, and check that the task's stream stops early.
 
 Evidence: reproduced 3 of 3 times with E11_limit_over_recursion_hangs.py.
+
+## The fix
+
+A query with a LIMIT and no ORDER BY or GROUP BY, whose rows come from a recursive entry, goes to DuckDB in one piece with the entries between the two (`bind/endless.go`). Its other
+entries, and the query around it, are split as before. That holds in subqueries too, and past a join or a UNION ALL if the recursion has no WHERE or join of its own to end it.
+
+Two forms still run until the job's limit. One has such a recursion on the right of a join, where DuckDB ends it only if its estimates happen to swap the sides. The other has it under an EXISTS without a LIMIT.
+
+## What it cost
+
+What is joined to such a recursion below the LIMIT goes to one reducer. An entry that is also read elsewhere is computed twice.
+
+## The test
+
+`TestALimitEndsARecursion` in `internal/plan`, which ran out of time without the fix.

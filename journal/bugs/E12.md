@@ -25,3 +25,7 @@ See C2.
 ## The test
 
 See C2.
+
+## Attempts to break it
+
+See [C2](C2.md).

@@ -25,3 +25,9 @@ The terms of the inner ORDER BY cross the links with the rows.
 ## The test
 
 Two queries in `internal/plan/testdata/cases.sql`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader found DISTINCT ON right over WITH entries, a LIMIT, a UNION ALL, `unnest` and a step that is not split. The same fault remained in `row_number`, `lag`, ordered aggregates and a scalar subquery with
+`ORDER BY ... LIMIT 1`. Their ties now follow the subquery's order too, as do those of any window that goes by rows and not by peers (`TestASubquerysOrderBreaksTies`, which failed before).
+The ties of a plain ORDER BY stay open: DuckDB's own `ORDER BY ... LIMIT` did not keep the inner order either.

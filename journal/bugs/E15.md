@@ -1,7 +1,7 @@
 # E15: A few queries that DuckDB answers are accepted, and then fail
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,16 @@ Cause: DuckDB's Parquet reader leaves a NULL item behind a NULL list, and braid 
 (internal/plan/plan.go:178), as a UNION within a UNION is, and list them.
 
 Evidence: reproduced 3 of 3 times with E15_accepted_queries_fail.py (seven cases).
+
+## The fix
+
+`list_distance`, its siblings and their operators get a copy of each list, which has no stray NULL item. The rest are refused at submission (`plan/storable.go`) and listed in docs/sql.md: `bitstring_agg`
+without bounds, and outputs that Parquet cannot hold. A VARIANT's type does not say what is in it, so DuckDB is asked for the type of each value that the query casts to one.
+
+## What it cost
+
+A copy of each such list. A query with a VARIANT in its output is bound once more, and is refused even if the value that cannot be stored would not have reached the output.
+
+## The test
+
+`TestDistancesPassOverNullLists` and `TestWhatAnOutputCannotHoldIsRefusedAtOnce` in `internal/plan`, which failed without the fix.

@@ -27,3 +27,7 @@ Nothing.
 ## The test
 
 The case "a recursive reader does not change a view" of `TestAnswersAreDuckDBs`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader read, beside a recursive entry, a UNION in a table macro, in a view's own WITH, in brackets under ORDER BY and LIMIT, and BY NAME with a list of columns. Each kept its types.

@@ -27,3 +27,12 @@ Planning such a query binds it once more, and once for each word that is in doub
 ## The test
 
 `TestWordsAreColumnsWhereDuckDBTakesThemSo` in `internal/plan`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader tried such words as tables' aliases, structs, keys of USING, lambdas' parameters and names from PIVOT and UNPIVOT, and all were right. Two things were not, and are fixed:
+
+- A word before a method, as in `current_date.strftime('%d')` or `user.upper()`, was not fixed at all. Each task read its own clock, and the user was `duckdb`.
+- Queries that a node answers for Postgres clients still guessed from aliases. DuckDB now decides there too, and its own functions for the session are hidden by braid's.
+
+`TestWordsAreColumnsWhereDuckDBTakesThemSo` has new cases, and `internal/pgwire/catalog` has `TestAWordIsAColumnOnlyWhereOneHasItsName`. Both failed before.

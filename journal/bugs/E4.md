@@ -27,3 +27,8 @@ Nothing.
 ## The test
 
 `TestPruningNeverSkipsAMatchingRow` in `internal/plan` tries random filters, with offsets, mixed types and a change of clocks, against DuckDB. It failed without the fix.
+
+## Attempts to break it
+
+An independent reader tried about twenty filters by hand: NOT BETWEEN, a constant between a column and `now()`, lists, `= ANY`, a filter carried across a join, booleans, decimals,
+integers beyond a double's digits, TIMESTAMP_S and collated constants. Each counted DuckDB's rows.

@@ -24,3 +24,7 @@ See E1.
 ## The test
 
 See E1.
+
+## Attempts to break it
+
+See [E1](E1.md).

@@ -31,3 +31,7 @@ One more parse for each query that is printed.
 ## The test
 
 `TestAQuotedNameCannotAddStatements` in `internal/pgwire/catalog`, `TestPrintedSQLIsCheckedAgain` in `internal/plan`, and the case of the apostrophe in `TestAnswersAreDuckDBs`. Each failed without the fix.
+
+## Attempts to break it
+
+An independent reader put quotes and semicolons into the names of columns, windows, lambdas' parameters, structs' fields, types' fields and an ENUM's values, in queries that are printed whole. Each gave DuckDB's answer.

@@ -24,3 +24,7 @@ Such a schema can still get the query refused, until its author writes `f(x)`.
 ## The test
 
 The case "a schema does not take over a call on a column" of `TestAnswersAreDuckDBs`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader made the call in a macro, a view, a correlated subquery, a list comprehension, a table function, VALUES, and on an alias. The macro kept its own meaning, and the rest were refused. None gave the other user's value.

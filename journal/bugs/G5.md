@@ -24,3 +24,7 @@ One more write at a table's first load. A first load that fails keeps the name f
 ## The test
 
 `TestALoadedTablesNameIsKeptHoweverItEnds` in `internal/service`, which failed without the fix.
+
+## Attempts to break it
+
+After a loaded table was dropped, an independent reader tried its name as another user: in capitals, as a job, as a job `public.sc`, and by renaming a view. Each was refused.

@@ -25,3 +25,9 @@ A job whose name has a dot costs one more read of the ledger.
 ## The test
 
 `TestAnotherSpellingDoesNotTakeAUsersName` in `internal/service`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader submitted the job before the schema, or `public.kpi` before `kpi`. It then blocked the table's name, and was served under it while there was no table. `braid get` now passes over a job whose name has
+another owner than the table that it could mean, and says to give its id. A name that an administrator first uses within a user's schema is that user's.
+`TestAJobThatWasThereFirstDoesNotPassForAnothersTable` failed before.

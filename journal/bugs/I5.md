@@ -26,3 +26,7 @@ A new field in a job's record, and a write for some refusals that had none.
 ## The test
 
 `cmd/braid/testdata/repeats.txtar`, and `TestEveryRefusalBecomesItsNamesNewestJob` in `internal/service`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader had night 1 fail and night 2 be refused, and then repeated night 1 with `--retry`. The repeat was refused, and the refusal stayed.

@@ -25,3 +25,8 @@ Nothing.
 ## The test
 
 `TestEveryRefusalBecomesItsNamesNewestJob` in `internal/service`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader tried a missing parameter, an empty and a missing file, a long request id, a statement, two queries, a name in another case, an unused parameter, a refused upstream job and `braid sql --name`. Each was recorded.
+A folder that was refused as a whole was not: one whose jobs read each other, or in which two files have one name. Its names went on giving last night's rows. Each now gets a refusal (`repeats.txtar`, which failed before).

@@ -336,7 +336,8 @@ func (j *Job) choosePart(st *Stage, g *Group) {
 		}
 		if g.part != nil {
 			j.resetAfter(st)
-			if st.spec.Program != nil && g.part.Sum != h.Parts[0].Sum {
+			// A combiner merges other shares on another route. The reducer then gets other lines, and may round its sums otherwise.
+			if program := st.spec.Program; program != nil && program.Combiner == "" && g.part.Sum != h.Parts[0].Sum {
 				j.failure = notDeterministic("reducer", j.sites[site])
 			}
 		}

@@ -16,9 +16,13 @@ const both rules.SiteSet = 0b11
 
 // mappedAtA returns a job on sites a and b, of which only a has mapped its share, in run 7.
 func mappedAtA(t *testing.T) (j *rules.Job, st *rules.Stage, mapAtB func()) {
+	return programMappedAtA(t, nil)
+}
+
+func programMappedAtA(t *testing.T, program *piece.Program) (j *rules.Job, st *rules.Stage, mapAtB func()) {
 	sites := []piece.Site{"a", "b"}
 	j = rules.New(rules.Config{Sites: sites, Holders: map[string][]piece.Site{"t": sites}}, 0)
-	j.Plan([]piece.Stage{{Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}}}}})
+	j.Plan([]piece.Stage{{Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}}}, Program: program}})
 	j.Tick(0, both, 0)
 	must(t, j.Feed(j.Output(), nil))
 	mapped := order.Report{Progress: []order.Progress{{Feed: j.AllOrders(0).Feeds[0].ID, Mapped: 1, Batches: 1, Run: 7}}}
@@ -74,6 +78,22 @@ func TestAManifestWaitsForTwoSyncedCopiesOfOneFileOfTheNamedRuns(t *testing.T) {
 		t.Error("a part of other runs counted")
 	case !holds(1, 1, 14, true):
 		t.Error("two synced copies were not enough")
+	}
+}
+
+func TestAReducerMayAnswerDifferentlyOnlyAfterACombiner(t *testing.T) {
+	for _, combiner := range []string{"", "add"} {
+		j, st, mapAtB := programMappedAtA(t, &piece.Program{Combiner: combiner, Reducer: "add"})
+		mapAtB()
+		must(t, j.Cut(st, rules.Cut{Bands: make([][]int, 2)}))
+		for site := range 2 {
+			part := order.HeldPart{File: piece.File{Hash: piece.Hash{byte(site)}}, Sum: piece.Fingerprint(site), Kept: true}
+			hear(j, site, order.Report{Holdings: []order.Holding{{Layout: st.LayoutID(), Run: 14, Parts: []order.HeldPart{part}}}})
+		}
+		j.Tick(0, 1<<1, 0) // a, whose part came first, is dark
+		if _, failure := j.Outcome(); (failure != "") != (combiner == "") {
+			t.Errorf("with the combiner %q, the failure is %q", combiner, failure)
+		}
 	}
 }
 

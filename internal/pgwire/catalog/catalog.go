@@ -143,8 +143,10 @@ func answer(db *kernel.Database, q Query) (a Answer, err error) {
 	if a.Sets, err = p.sets(); err != nil {
 		return a, err
 	}
-	taken := aliases(p.tree)
-	if err := syntax.Clock(q.Now, q.TimeZone).Fix(p.Query, p.tree, func(word syntax.Node) bool { return !taken[syntax.WordOf(word)] }); err != nil {
+	// A word that may be a column is left to DuckDB. Unlike a job's tasks, it reads the clock only once, and a moment after q.Now.
+	written := p.tree.Clone()
+	isReading := func(word syntax.Node) bool { return !syntax.MayName(written, syntax.WordOf(word)) }
+	if err := syntax.Clock(q.Now, q.TimeZone).Fix(p.Query, p.tree, isReading); err != nil {
 		return a, err
 	}
 	sql, err := syntax.Print(p.Query, p.tree)

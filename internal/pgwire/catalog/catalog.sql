@@ -96,6 +96,13 @@ CREATE MACRO pg.pg_backend_pid() AS getvariable('process')::INTEGER;
 CREATE MACRO pg.current_database() AS 'braid';
 CREATE MACRO pg.current_schemas(implicit) AS (getvariable('searched')::VARCHAR[])[if(implicit, 1, 2):];
 CREATE MACRO pg.current_schema() AS pg.current_schemas(false)[1];
+-- These hide DuckDB's own functions, which it calls for such a word if no column has the name.
+CREATE TEMP MACRO "current_user"() AS memory.pg.current_user();
+CREATE TEMP MACRO "session_user"() AS memory.pg.current_user();
+CREATE TEMP MACRO "current_role"() AS memory.pg.current_user();
+CREATE TEMP MACRO "user"() AS memory.pg.current_user();
+CREATE TEMP MACRO "current_schema"() AS memory.pg.current_schema();
+CREATE TEMP MACRO "current_catalog"() AS memory.pg.current_database();
 CREATE MACRO given.setting(name) AS list_filter(map_entries(getvariable('settings')::MAP(VARCHAR, VARCHAR)), lambda entry: lower(entry.key) = lower(name))[1].value;
 CREATE MACRO pg.current_setting(name, missing_ok := false) AS
     coalesce(given.setting(name), if(missing_ok, NULL, error('unrecognized configuration parameter "' || name || '"')));

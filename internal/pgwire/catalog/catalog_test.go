@@ -114,3 +114,28 @@ func TestAQuotedNameCannotAddStatements(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordIsAColumnOnlyWhereOneHasItsName(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	for _, c := range [][2]string{
+		{`SELECT upper(current_user) AS "current_user"`, "ADA"},
+		{`SELECT (SELECT session_user) FROM (SELECT 1 AS n) AS t, (SELECT 2 AS user)`, "ada"},
+		{`SELECT current_catalog || '.' || current_schema AS "current_schema"`, "braid.public"},
+		{`SELECT user AS user FROM pg_user LIMIT 1`, "ada"},
+		{`SELECT current_user AS "current_user"`, "ada"},
+		{`SELECT user.upper()`, "ADA"},
+		{`SELECT session_user()`, "ada"},
+		{`SELECT user FROM (SELECT unnest({'user': 'column'}))`, "column"},
+		{`SELECT current_date::TEXT FROM (SELECT unnest({'current_date': 'column'}))`, "column"},
+		{`SELECT current_date.strftime('%Y')`, "1999"},
+	} {
+		sql, want := c[0], c[1]
+		answer, err := Run(t.Context(), pool, Query{SQL: sql, User: "ada", Now: time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC)})
+		if err != nil {
+			t.Errorf("%s: %v", sql, err)
+		} else if got := string(answer.Rows.Lanes[1].At(0)); got != want {
+			t.Errorf("%s gives %q, want %q", sql, got, want)
+		}
+	}
+}

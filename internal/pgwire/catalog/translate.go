@@ -12,11 +12,9 @@ import (
 )
 
 var (
-	// keywords are the functions that SQL calls without brackets. DuckDB parses them as columns.
-	keywords = map[string]string{
-		"current_user": "current_user", "session_user": "current_user", "current_role": "current_user", "user": "current_user",
-		"current_schema": "current_schema", "current_catalog": "current_database",
-	}
+	// keywords are the functions that SQL calls without brackets. DuckDB parses them as columns, and calls
+	// a function of the same name if there is no such column. catalog.sql defines those.
+	keywords = syntax.Set("current_user session_user current_role user current_schema current_catalog")
 	// synonyms gives DuckDB's names for functions that take any number of arguments, which a macro cannot.
 	synonyms = map[string]string{"json_build_object": "json_object", "json_build_array": "json_array"}
 	// patterns gives the meaning of OPERATOR(pg_catalog.~) and its like.
@@ -48,13 +46,12 @@ func findReads(tree syntax.Node) (reads Reads, err error) {
 			err = refuse("Catalog Error: Table with name %s does not exist in braid's %s", name, ref.Text("schema_name"))
 		}
 	})
-	taken := aliases(tree)
 	switch {
 	case own != "" && len(tables) > 0:
 		err = cmp.Or(err, refuse("one query cannot read both the catalog's %s and %s, which is not in the catalog; ask for each by itself", own, tables[0]))
 	case len(tables) > 0:
 		reads.Source = Tables
-	case own != "" || tree.Any(func(n syntax.Node) bool { return isPostgres(n, taken) }):
+	case own != "" || tree.Any(isPostgres):
 		reads.Source = Catalog
 	}
 	return reads, err
@@ -92,35 +89,18 @@ func homeOf(ref syntax.Node) string {
 }
 
 // isPostgres reports whether an expression needs translating.
-func isPostgres(n syntax.Node, aliases map[string]bool) bool {
+func isPostgres(n syntax.Node) bool {
 	typ := syntax.Fold(n.Text("type_name"))
-	return isMacro(n) || keyword(n, aliases) != "" || homes[syntax.Fold(n.Text("schema"))] != "" || references[typ] || typ == "regproc" || typeNames[typ] != ""
+	return isMacro(n) || hasKeyword(n) || homes[syntax.Fold(n.Text("schema"))] != "" || references[typ] || typ == "regproc" || typeNames[typ] != ""
 }
 
 func isMacro(n syntax.Node) bool {
 	return n.Text("class") == "FUNCTION" && defined["MACRO"]["pg."+syntax.Fold(n.Text("function_name"))]
 }
 
-func keyword(n syntax.Node, aliases map[string]bool) string {
-	if path := n.Texts("column_names"); len(path) == 1 && !aliases[syntax.Fold(path[0])] {
-		return keywords[syntax.Fold(path[0])]
-	}
-	return ""
-}
-
-// aliases lists the names that a query gives to the columns of its subqueries and generators.
-func aliases(tree syntax.Node) map[string]bool {
-	names := map[string]bool{}
-	tree.Walk(func(n syntax.Node) bool {
-		for _, name := range slices.Concat(n.Texts("column_name_alias"), n.Texts("aliases")) {
-			names[syntax.Fold(name)] = true
-		}
-		if alias := syntax.Fold(n.Text("alias")); !slices.ContainsFunc(n.Texts("column_names"), func(s string) bool { return syntax.Fold(s) == alias }) {
-			names[alias] = true
-		}
-		return true
-	})
-	return names
+// hasKeyword also finds the keyword in session_user() and in user.upper().
+func hasKeyword(n syntax.Node) bool {
+	return keywords[syntax.WordOf(n)] || keywords[syntax.Fold(n.Text("function_name"))] || keywords[syntax.Fold(n.Text("schema"))]
 }
 
 // check is the check that a job passes, less its objections to what translate will replace, and to parameters.
@@ -149,7 +129,7 @@ func (d *database) translate(tree syntax.Node) (err error) {
 			err = cmp.Or(err, d.replace(item, "a::VARCHAR", item))
 		}
 	}
-	taken := aliases(tree)
+	err = cmp.Or(err, d.callOwnNames(tree))
 	var nodes []syntax.Node
 	tree.Walk(func(n syntax.Node) bool {
 		if inner := n.Child("child"); references[castType(inner)] && slices.Contains([]string{"text", "varchar", "name"}, castType(n)) {
@@ -159,9 +139,29 @@ func (d *database) translate(tree syntax.Node) (err error) {
 		return true
 	})
 	for _, n := range slices.Backward(nodes) { // children first, so that no replacement is looked at again
-		err = cmp.Or(err, d.translateNode(n, taken))
+		err = cmp.Or(err, d.translateNode(n))
 	}
 	return cmp.Or(err, d.orderColumns(tree))
+}
+
+// callOwnNames makes a call of the keyword in `upper(user) AS user`, which DuckDB would take for that column itself.
+func (d *database) callOwnNames(tree syntax.Node) (err error) {
+	tree.Walk(func(query syntax.Node) bool {
+		for _, item := range query.Children("select_list") {
+			word := syntax.Fold(item.Text("alias"))
+			if !keywords[word] || syntax.MayName(query.Child("from_table"), word) || syntax.MayName(tree.Child("cte_map"), word) {
+				continue
+			}
+			item.Walk(func(n syntax.Node) bool {
+				if syntax.WordOf(n) == word {
+					err = cmp.Or(err, d.replace(n, sqltext.Name(word)+"()"))
+				}
+				return n.Text("class") != "SUBQUERY"
+			})
+		}
+		return true
+	})
+	return err
 }
 
 // orderColumns sorts a plain list of columns' names that asks for no order. Postgres happens to give
@@ -187,12 +187,9 @@ func (d *database) orderColumns(query syntax.Node) error {
 	return err
 }
 
-func (d *database) translateNode(n syntax.Node, aliases map[string]bool) error {
+func (d *database) translateNode(n syntax.Node) error {
 	switch n.Text("class") {
 	case "COLUMN_REF":
-		if macro := keyword(n, aliases); macro != "" {
-			return d.replace(n, "pg."+sqltext.Name(macro)+"()")
-		}
 		if path := n.Texts("column_names"); len(path) > 2 && homes[syntax.Fold(path[0])] != "" {
 			n["column_names"] = n.List("column_names")[1:]
 		}

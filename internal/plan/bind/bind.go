@@ -130,8 +130,11 @@ func (b *binder) query(n syntax.Node, ctes *cte) relation {
 		o := b.newOpaque(n, ctes)
 		return o.keepOrder(o.finish("SQL that the planner does not know (" + unknown + ")"))
 	}
+	if r, ok := b.limitedRecursion(n, ctes); ok {
+		return r
+	}
 	r, err := attempt(func() relation {
-		if collates(n) {
+		if Collates(n) {
 			giveUp("a collation")
 		}
 		switch n.Text("type") {
@@ -148,9 +151,9 @@ func (b *binder) query(n syntax.Node, ctes *cte) relation {
 	return r
 }
 
-// collates reports whether a collation may be at work. A column's collation is
+// Collates reports whether a collation may be at work. A column's collation is
 // not part of its type's name, so it would be lost between stages.
-func collates(n syntax.Node) bool {
+func Collates(n syntax.Node) bool {
 	return n.Any(func(m syntax.Node) bool {
 		return m.Text("class") == "COLLATE" || syntax.Fold(m.Text("alias")) == "collation"
 	})

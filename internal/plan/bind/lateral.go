@@ -51,7 +51,7 @@ func (k *block) addTable(r relation) { k.fields = slices.Concat(k.fields, r.fiel
 // alone, aggregates, or rows of which there may be a LIMIT.
 func (k *block) joinLateral(ref syntax.Node, kind rel.Kind) {
 	body := ref.Child("subquery").Child("node")
-	if body.Text("type") != "SELECT_NODE" || collates(body) {
+	if body.Text("type") != "SELECT_NODE" || Collates(body) {
 		giveUp("a LATERAL of this form")
 	}
 	sub := k.newBlock(body, k.ctes, k)

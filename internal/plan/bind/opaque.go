@@ -35,7 +35,7 @@ func (b *binder) newOpaque(n syntax.Node, ctes *cte) *opaque {
 // subqueries in FROM and simple filters are still planned.
 func (b *binder) opaque(n syntax.Node, ctes *cte, reason string) relation {
 	o := b.newOpaque(n, ctes)
-	if !collates(n.Child("cte_map")) {
+	if !Collates(n.Child("cte_map")) {
 		o.ctes = with(n, ctes)
 		o.tree["cte_map"] = map[string]any{"map": []any{}}
 		var conds []syntax.Node
@@ -91,7 +91,7 @@ func (o *opaque) cutFrom(ref syntax.Node, conds []syntax.Node) {
 	case "SUBQUERY":
 		body := ref.Child("subquery").Child("node")
 		r, err := attempt(func() relation { return o.query(body, o.ctes).renamed("", ref.Texts("column_name_alias")) })
-		if err == nil && !collates(body) && !slices.ContainsFunc(r.fields, field.isUnnamed) {
+		if err == nil && !Collates(body) && !slices.ContainsFunc(r.fields, field.isUnnamed) {
 			o.cut(ref, o.filtered(r, ref, conds))
 		}
 	}
@@ -151,14 +151,14 @@ func (o *opaque) cut(ref syntax.Node, r relation) {
 	syntax.Redirect(ref, view.Name)
 }
 
-// cutRest makes an input of each table that is left. One that is named twice gets
+// cutTables makes an input of each table that is left and is picked. One that is named twice gets
 // one view, or a subquery that GROUP BY repeats would no longer be the same.
-func (o *opaque) cutRest() {
+func (o *opaque) cutTables(picks func(ref syntax.Node) bool) {
 	views := map[[2]string]string{}
 	syntax.FreeTables(o.tree, func(ref syntax.Node) {
 		table := [2]string{ref.Text("schema_name"), ref.Text("table_name")}
 		switch {
-		case slices.ContainsFunc(o.node.Views, func(v rel.View) bool { return v.Name == table[1] }):
+		case !picks(ref), slices.ContainsFunc(o.node.Views, func(v rel.View) bool { return v.Name == table[1] }):
 		case views[table] != "":
 			syntax.Redirect(ref, views[table])
 		default:
@@ -170,7 +170,7 @@ func (o *opaque) cutRest() {
 
 // finish has DuckDB print the query and type its columns.
 func (o *opaque) finish(reason string) (r relation) {
-	o.cutRest()
+	o.cutTables(func(syntax.Node) bool { return true })
 	tree, err := syntax.WithOffsets(o.Ask, o.tree)
 	must(err)
 	sql, err := syntax.Print(o.Ask, tree)

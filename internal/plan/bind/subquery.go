@@ -41,7 +41,7 @@ func (k *block) filterBySubquery(test syntax.Node, negated bool) {
 	if test.Child("child") != nil {
 		operand = k.resolve(k.expr(test.Child("child")))
 	}
-	s := k.rows(test)
+	s, operand := k.spareIfEmpty(k.rows(test), operand)
 	switch {
 	case operand == nil:
 	case operand.Op == "row" && len(operand.Args) == len(s.values) && len(s.values) > 1 && test.Text("comparison_type") == "COMPARE_EQUAL":
@@ -56,6 +56,16 @@ func (k *block) filterBySubquery(test syntax.Node, negated bool) {
 	} else {
 		k.joinInner(rel.Semi, s, nil)
 	}
+}
+
+// spareIfEmpty keeps an operand of IN that may fail from being computed if the subquery has no rows to compare it with.
+func (k *block) spareIfEmpty(s inner, operand *rel.Expr) (inner, *rel.Expr) {
+	if operand == nil || operand.Op == "row" || !operand.MayFail() || len(s.conds) > 0 || !operand.Within(k.node.Out) || !rel.All(s.values, within(s.node.Out)) {
+		return s, operand
+	}
+	read := k.shareInner(s)
+	hasRows := k.mark(inner{node: read().node})
+	return read(), rel.SQL("CASE WHEN ? THEN ? END", hasRows, operand)
 }
 
 // subquery reads a subquery that gives a value.
@@ -115,7 +125,7 @@ func (k *block) member(op string, operand, value *rel.Expr) *rel.Expr {
 // some row's comparison is NULL. Exists joins rows, and says if there were any.
 func (k *block) any(test syntax.Node, operand *rel.Expr, exists func(inner) *rel.Expr) (match, doubt *rel.Expr) {
 	operand = k.resolve(operand)
-	s := k.rows(test)
+	s, operand := k.spareIfEmpty(k.rows(test), operand)
 	k.compare(test, operand, s)
 	read := k.shareInner(s)
 	first, second := read(), read()
@@ -145,6 +155,9 @@ func (k *block) shareInner(s inner) func() inner {
 // returns the block. Otherwise it returns the finished rows.
 func (k *block) open(n syntax.Node) (*block, inner) {
 	body := n.Child("subquery").Child("node")
+	if r, ok := k.limitedRecursion(body, k.ctes); ok {
+		return nil, inner{node: r.node, values: rel.Refs(r.columns())}
+	}
 	if body.Text("type") == "SELECT_NODE" {
 		if sub, err := attempt(func() *block { return k.newBlock(body, k.ctes, k) }); err == nil {
 			if len(sub.correlated) > 0 {

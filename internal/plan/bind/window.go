@@ -17,6 +17,7 @@ type window struct {
 	order     []rel.Order
 	frame     *rel.Expr
 	framed    bool           // the function reads its frame, which an ORDER BY would change
+	byPlace   bool           // see goesByPlace
 	total     *rel.Aggregate // the same call, if its window is all rows
 }
 
@@ -43,6 +44,7 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 	}
 	w.partition, w.order = rel.Each(n.Children("partitions"), k.expr), k.order(n.Children("orders"))
 	w.framed = rel.Aggregators[name] || len(n.List("arg_orders")) > 0
+	w.byPlace = goesByPlace(n, name, w.frame)
 	if rel.Aggregators[name] && !rel.Orderly[name] && total.Call().Equal(w.call) && len(w.partition)+len(w.order) == 0 && w.frame == defaultFrame {
 		w.total = total
 	}
@@ -54,6 +56,26 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 	w.out = k.Column(name, nil)
 	k.windows = append(k.windows, w)
 	return rel.Ref(w.out)
+}
+
+var (
+	placeFunctions = syntax.Set("row_number ntile lag lead")
+	valueFunctions = syntax.Set("first_value last_value nth_value")
+)
+
+// goesByPlace reports whether further terms of a window's ORDER BY would only decide its ties.
+// They would change a rank, or a frame that is made of peers.
+func goesByPlace(n syntax.Node, name string, frame *rel.Expr) bool {
+	isPlace := func(edge string) bool {
+		return strings.HasPrefix(n.Text(edge), "UNBOUNDED") || strings.HasSuffix(n.Text(edge), "_ROWS")
+	}
+	switch exclusion := n.Text("exclude_clause"); {
+	case len(n.List("arg_orders")) > 0, exclusion == "GROUP", exclusion == "TIES":
+		return false
+	case frame == defaultFrame:
+		return placeFunctions[name] || name == "first_value" && !n.Flag("ignore_nulls")
+	}
+	return (placeFunctions[name] || valueFunctions[name] || rel.Aggregators[name]) && isPlace("start") && isPlace("end")
 }
 
 // ignoresOrder reports whether a window without ORDER BY gives the same whatever the order of its rows.
@@ -122,6 +144,9 @@ func (k *block) placeWindows() {
 		w.call, w.frame = k.resolve(w.call), k.resolve(w.frame)
 		for i := range w.order {
 			w.order[i].Expr = k.resolve(w.order[i].Expr)
+		}
+		if w.byPlace && len(w.order) > 0 {
+			w.order = slices.Concat(w.order, k.node.RowOrder())
 		}
 		w.out.Def = w.over(rel.Refs(keys[w]))
 		need(k.node.Out, w.out.Def)

@@ -60,7 +60,7 @@ func isOnlyScan(n *rel.Node) bool {
 
 // recursive binds "WITH RECURSIVE c AS (...) FROM c".
 func (b *binder) recursive(c *cte) relation {
-	if collates(c.entry) {
+	if Collates(c.entry) {
 		giveUp("a collation")
 	}
 	n, err := syntax.Parse(b.Ask, fmt.Sprintf("WITH %s AS (SELECT 1) FROM %[1]s", sqltext.Name(c.name)))

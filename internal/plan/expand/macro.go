@@ -187,11 +187,8 @@ func (sub substitution) visit(n syntax.Node, h hiding) (err error) {
 	if path := n.Texts("column_names"); len(path) > 0 {
 		return sub.column(n, path, h)
 	}
-	if path := pathOf(n); n.Text("class") == "FUNCTION" && len(path) > 1 && sub.values[syntax.Fold(path[0])] != nil { // x.f() becomes f(x)
-		receiver := syntax.Arguments(n)[0]
-		receiver["name"] = ""
-		n["arguments"] = append([]any{map[string]any(receiver)}, n.List("arguments")...)
-		n["catalog"], n["schema"], n["qualified_name"] = "", "", map[string]any{"path": []any{n["function_name"]}}
+	if path := pathOf(n); n.Text("class") == "FUNCTION" && len(path) > 1 && sub.values[syntax.Fold(path[0])] != nil {
+		syntax.CallPlainly(n)
 	}
 	for _, child := range childrenOf(n) {
 		err = cmp.Or(err, sub.visit(child, h))

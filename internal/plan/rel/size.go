@@ -146,6 +146,10 @@ func selectivity(cond *Expr) (share Size) {
 		}
 		part := min(1, float64(len(cond.Args)-1)/distinct)
 		return Size{part, max(part/rarestValue, min(part/2, unforeseen.Low))}
+	case EarlyOp:
+		return Selectivity(cond.Args)
+	case LateOp: // which drops no row that Early has kept
+		return Exactly(1)
 	case OrOp:
 		for _, branch := range cond.Args {
 			share = share.Plus(Selectivity(Conjuncts(branch)))

@@ -69,9 +69,13 @@ var joinReordering = &rule.Rule{
 
 // orderJoins rebuilds the region that n heads, with each condition as low as it can go.
 func (p pusher) orderJoins(n *rel.Node, conds []*rel.Expr) *rel.Node {
-	r := &region{rewriter: p.rewriter, conds: conds}
+	r := &region{rewriter: p.rewriter, conds: slices.Clone(conds)}
 	r.add(n)
 	r.deduce()
+	var late []*rel.Expr
+	if len(conds) > 0 || n.Op != rel.Filter || n.Inputs[0] != r.leaves[0] { // or else the region is one WHERE
+		late = r.postponeFailures()
+	}
 	for _, rider := range r.riders {
 		var own []*rel.Expr
 		own, rider.Conds = rel.Part(rider.Conds, within(rider.Inputs[1]))
@@ -96,7 +100,20 @@ func (p pusher) orderJoins(n *rel.Node, conds []*rel.Expr) *rel.Node {
 		r.leaves = slices.Delete(r.leaves, j, j+1)
 		r.leaves[i] = r.ride(joined, false)
 	}
-	return r.ride(r.leaves[0], true)
+	return rel.NewFilter(r.ride(r.leaves[0], true), late...)
+}
+
+// postponeFailures makes the conditions that may fail harmless, wherever they go. It gives
+// those that must then follow the region. An equality that could be a join's key stays as it is.
+func (r *region) postponeFailures() (late []*rel.Expr) {
+	for i, cond := range r.conds {
+		isKey := (cond.Op == "=" || cond.Op == rel.Same) && !cond.Args[0].IsConstant() && !cond.Args[1].IsConstant() &&
+			!slices.ContainsFunc(r.leaves, func(leaf *rel.Node) bool { return cond.Within(leaf.Out) })
+		if !isKey && !cond.Raises() && r.typist.MayFailAsCondition(cond) {
+			r.conds[i], late = rel.Early(cond), append(late, rel.Late(cond))
+		}
+	}
+	return late
 }
 
 // deduce adds the conditions on single leaves that follow from the others.

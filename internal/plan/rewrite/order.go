@@ -38,8 +38,8 @@ func takeOrder(n, sort *rel.Node) (depends bool) {
 		return true
 	case n.Op == rel.Group:
 		for _, a := range n.Aggregates {
-			if rel.Orderly[a.Function] && len(a.Order) == 0 {
-				a.Order, a.States, depends = sort.Order, nil, true
+			if rel.Orderly[a.Function] && showsTies(a) {
+				a.Order, a.States, depends = slices.Concat(a.Order, sort.Order), nil, true
 			}
 		}
 	}
@@ -77,6 +77,13 @@ func (w *rewriter) withoutSorts(n *rel.Node, shown bool) *rel.Node {
 func restatesOrder(n *rel.Node) bool {
 	position := n.Inputs[0].Position()
 	return position != nil && position == n.Order[len(n.Order)-1].Expr.Column
+}
+
+// showsTies reports whether an aggregate reads anything by which its own ORDER BY does not sort.
+func showsTies(a *rel.Aggregate) bool {
+	return len(a.Order) == 0 || !rel.All(a.Args, func(arg *rel.Expr) bool {
+		return arg.IsConstant() || slices.ContainsFunc(rel.Terms(a.Order), arg.Equal)
+	})
 }
 
 func isOrderlyDistinct(a *rel.Aggregate) bool { return a.Distinct && rel.Orderly[a.Function] }

@@ -57,7 +57,7 @@ func (p pusher) push(n *rel.Node, conds []*rel.Expr) *rel.Node {
 	below := make([][]*rel.Expr, len(n.Inputs))
 	switch n.Op {
 	case rel.Scan:
-		n.Conds = conds
+		n.Conds = rel.Each(conds, (*rel.Expr).AsWritten)
 	case rel.Reuse:
 		p.wanted[n.Shared] = append(p.wanted[n.Shared], rel.And(rename(rel.Keep(conds, isHarmless), n.Out, n.From[0])...))
 	case rel.Project:

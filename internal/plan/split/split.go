@@ -153,6 +153,9 @@ func (s *splitter) flow(n *rel.Node) flow {
 		if n.Inputs[0].Op == rel.Scan {
 			inputs[0].branches[0].scan.Terms = terms(n.Conds)
 		}
+		if slices.ContainsFunc(n.Conds, (*rel.Expr).IsLate) { // DuckDB moves no filter below an OFFSET
+			inputs[0] = inputs[0].query(inputs[0].columns, list(inputs[0].columns), " OFFSET 0")
+		}
 		f = inputs[0].query(n.Out, list(n.Out), " WHERE "+rel.And(n.Conds...).String())
 	case rel.Project:
 		f = s.project(n, inputs[0])

@@ -53,6 +53,8 @@ func objection(n Node) string {
 		return "a job takes no parameters: write the value into the SQL"
 	case slices.ContainsFunc(n.Children("select_list"), showsKeptName):
 		return "a column with both alias() and a subquery needs a name: give it one with AS"
+	case function == "bitstring_agg" && len(Arguments(n)) < 3:
+		return "bitstring_agg() would take its bounds from statistics that a job does not have: write bitstring_agg(x, least, greatest)"
 	case volatile[function]:
 		return fmt.Sprintf("%s() is volatile, so a rerun would differ. For a repeatable draw use hash() of a key", function)
 	case inward[function], strings.HasPrefix(function, "braid_"), strings.HasPrefix(function, "__internal"):

@@ -2,7 +2,6 @@ package syntax
 
 import (
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -113,69 +112,22 @@ func (r Readings) Words(query Node) (words []Node) {
 
 // Fix replaces by its value each call that is a reading, and each of the Words that reads accepts. It asks of those once, in order.
 func (r Readings) Fix(ask Ask, query Node, reads func(word Node) bool) error {
-	var readers, unnamed []Node
-	query.Walk(func(n Node) bool {
-		if value, _ := r.valueOf(n); value != "" && (!r.isWord(n) || reads(n)) {
-			readers, n[fixing] = append(readers, n), true
-		}
-		return true
-	})
-	query.Walk(func(n Node) bool {
-		for _, item := range n.Children("select_list") {
-			if item.Text("alias") == "" && item.Any(func(part Node) bool { return part.Flag(fixing) }) {
-				unnamed = append(unnamed, item)
-			}
-		}
-		return len(readers) > 0
-	})
-	if err := keepNamesOf(ask, unnamed); err != nil {
+	// In current_date.year(), DuckDB's tree has the word only as a part of the function's name.
+	isCalledOnWord := func(n Node) bool { return isMethodCall(n) && r.isWord(Arguments(n)[0].Child("expression")) }
+	if err := Rewrite(ask, query, isCalledOnWord, func(call Node) error { CallPlainly(call); return nil }); err != nil {
 		return err
 	}
-	for _, n := range slices.Backward(readers) { // innermost first, as an argument may read the clock too
+	isReading := func(n Node) bool {
+		value, _ := r.valueOf(n)
+		return value != "" && (!r.isWord(n) || reads(n))
+	}
+	return Rewrite(ask, query, isReading, func(n Node) error {
 		value, argument := r.valueOf(n)
 		if value == unknowable {
 			return &Refusal{"a job cannot read current_schema or current_schemas; write the schema's name in its place"}
 		}
-		parsed, err := Parse(ask, "SELECT "+value)
-		if err != nil {
-			return err
-		}
-		fixed := parsed.Children("select_list")[0]
-		fixed.Walk(func(m Node) bool {
-			if m.Text("class") == "COLUMN_REF" {
-				m.become(argument)
-				return false
-			}
-			return true
-		})
-		fixed["alias"] = n["alias"]
-		n.become(fixed)
-	}
-	return nil
-}
-
-// fixing is a field that marks a node until Fix replaces it. DuckDB's printer ignores it.
-const fixing = "fixing"
-
-// keepNamesOf gives items of select lists the names that they have now. An outer query may use those, and UNPIVOT shows them.
-func keepNamesOf(ask Ask, items []Node) (err error) {
-	names := make([]string, len(items))
-	for i, item := range items {
-		if WordOf(item) != "" {
-			names[i] = item.Texts("column_names")[0]
-		} else if IsNamedBySQL(item) && err == nil {
-			names[i], err = PrintExpression(ask, item)
-		}
-	}
-	for i, item := range items {
-		item["alias"] = names[i]
-	}
-	return err
-}
-
-func (n Node) become(other Node) {
-	clear(n)
-	maps.Copy(n, other)
+		return n.Replace(ask, value, argument)
+	})
 }
 
 func (r Readings) valueOf(n Node) (value string, argument Node) {

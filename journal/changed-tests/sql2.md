@@ -1,0 +1,6 @@
+# Tests changed with the second fixes to SQL
+
+- `earnsRefusal` in `internal/plan/mutated_test.go` also accepts "an output cannot hold ...", but only if plain DuckDB cannot write that query to Parquet either. Such a query used to fail when it ran, and
+  `failsAlike` accepted that on the same condition.
+- The oracle's `columns` also expects `Declared` for a column of bare NULLs, which every output now has and not only a created table. Names and types are compared as before.
+- `TestWordsAreColumnsWhereDuckDBTakesThemSo` puts brackets round the values that stand for the clock and the user, so that a method can be called on them. The values are the same.
