@@ -37,5 +37,26 @@ starting while a site is dark. It asks while it runs, and publishes only after t
 
 - A loader that reaches no node of its own site, or is killed before its first request, leaves no sign. In the first case its error says so.
 - A notice is lost if all three nodes that kept it lose their disks, and is late if they stay down for over 30 s while the rest of the site serves.
-- A job does not wait for the answer of a dark site of which it reads no rows, nor of any dark site once another driver has taken it over. The rules for late sites still apply.
-- A file that is changed but keeps an old time, in a load that fails before its bytes have been read, is taken for the file of that name that was loaded.
+- A job does not wait for a dark site that has never loaded the table and is not declared for it. Seen from outside, such a site is the same whether or not a first load has failed there,
+  and to wait would let any dark site stop every job. `braid declare --sites` closes this.
+- A driver that has taken over does not wait for a site that has done its part and is dark again, unless that site has told it of a notice. The site must then have been in reach
+  for long enough to map its rows, and yet not have reached the ledger.
+
+## Attempts to break it
+
+An independent reader played failed and refused loads on real processes, at a site of three nodes with its links cut too. These held: a table's very first load, a wrong `--type` with new files, and a
+loader with one second of patience. No job waited after an empty file, a copy of a loaded file, a load at the wrong site or with other options, a successful repeat, or a drop of the table.
+These did not hold, and are mended. Each has a test that was seen to fail.
+
+| What went wrong | Now | Test |
+|---|---|---|
+| A patient loader at a cut-off site committed just after the links returned, before its notices arrived. A job that had been submitted meanwhile found nothing open, and gave 2 rows of 3. A site whose clock was ahead could hide a failure likewise. | The table's head says when each site's last delayed notice came. A job that was pinned before that judges all that the site has failed, opened or committed since. No clocks are compared. | `TestALoadThatOvertakesItsDelayedNoticeIsStillOverlookedByAnEarlierPin` |
+| A declared site's first load failed in the dark, in a table that is irregular or has no dates. | The job waits for that site, and for any that has said that it keeps a notice. The wait ends at the deadline or after six hours, and lets other jobs pass. | `TestAJobWaitsForADeclaredSiteWhoseFirstLoadFailedInTheDark` |
+| A command that named over 32 good files of a folder took over the failure of the whole folder, by failing or by being refused. | Only a command of one path stands for that folder. | "the good files of many, after a failure of their own" |
+| A corrected file with an old modification time was taken as loaded. | The inode's time of change decides. | "a correction that has kept its time" |
+
+The cost is one more write for each delayed notice, a field in the table's head, and jobs that start again for a load which began after them while its site was dark. After a `chmod`
+of old files, a load that fails in its search holds their partitions too.
+
+Package `outbox` now has tests of its own, on a site of four nodes. A failure that was noted by a clock which was ahead could be made good by no repeat. The table's versions now show the order too
+(`TestARepeatMakesGoodAFailureThatAClockHadPutInTheFuture`, seen to fail). Of two commands for the same paths that overlap, it is still the clocks of the site's nodes that say which began first.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"braid/internal/lab/labtest"
 )
@@ -117,6 +118,30 @@ var failedLoads = map[string]func(o operator){
 			o.says(good+" ./"+more+" ./"+bad, "^loaded 1 row")
 			o.seals(table, firstDay)
 		}
+	},
+	"the good files of many, after a failure of their own": func(o operator) {
+		good := "load twice"
+		for depot := range 40 {
+			path := fmt.Sprintf("%s/%d.csv", firstDay, depot)
+			o.write(path, numbers(depot, depot))
+			good += " ./" + path
+		}
+		o.write(firstDay+"/bad.csv", badRow, firstDay+"/0.csv", badRow)
+		o.says("load twice ./"+firstDay, "line 2")
+		o.says(good, "line 2")
+		o.write(firstDay+"/0.csv", numbers(0, 0))
+		o.says(good, "^loaded 40 rows")
+		o.owes("twice", firstDay)
+		o.says(good+" --null NA", "--skip-loaded") // refused, for files that the table has
+		o.owes("twice", firstDay)
+	},
+	"a correction that has kept its time": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1))
+		o.says("load corrected ./in", "^loaded 1 row")
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 2), "in/"+secondDay+"/b.txt", "")
+		o.Must(os.Chtimes(o.dir+"/in/"+firstDay+"/a.csv", time.Time{}, time.Now().Add(-time.Hour))) // as rsync does
+		o.says("load corrected --replace ./in", "b.txt")
+		o.owes("corrected", firstDay)
 	},
 	"a day that is rotated away before the repeat": func(o operator) {
 		o.write("in/"+firstDay+"/a.csv", badRow, "in/"+secondDay+"/a.csv", numbers(2, 2))

@@ -78,6 +78,7 @@ func TestAFileThatChangesUnderAJobNeverMixesItsAnswer(t *testing.T) {
 	}))
 	w.Check(w.during(func() { w.Do("a", "detach", "scans") }))
 	w.fails(w.during(func() { w.remove(slow) }), changed)
+	w.Do("a", "attach", "scans", "s3://logs/scans") // that day is meant to be gone
 
 	w.s3.Intercept(flip)
 	w.fails(w.Submit("c", byDay), "s3://logs/scans/.*parquet has changed")

@@ -95,12 +95,13 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	before := at
 	if q.New == nil {
 		noteVanished(&at, table, listed, records)
+		noteThinned(&at, table, listed, records)
 		listed = noteMarkers(&at, listed, records)
 	} else { // the user says that the files are as they should be
-		at.Unfinished, at.Emptied, at.Vanished = nil, nil, nil
+		at.Unfinished, at.Emptied, at.Vanished, at.Thinned = nil, nil, nil, nil
 	}
 	change, kept, unread := compare(listed, records, l.holders, q.New != nil)
-	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !slices.Equal(before.Vanished, at.Vanished)
+	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !slices.Equal(before.Vanished, at.Vanished) || !maps.Equal(before.Thinned, at.Thinned)
 	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || remarked {
 		if err := l.addKeptSplits(ctx, records, kept); err != nil {
 			return Answer{}, err

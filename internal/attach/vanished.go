@@ -5,10 +5,12 @@ package attach
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"braid/internal/ledger"
 	"braid/internal/period"
+	"braid/internal/piece"
 )
 
 const (
@@ -56,3 +58,41 @@ func noteVanished(at *ledger.Attachment, table ledger.Table, listed []file, reco
 		at.Vanished = []string{""}
 	}
 }
+
+// noteThinned sets the attachment's Thinned. To take a file away is an ordinary correction, unless a seal or a marker has
+// said that its partition was complete, and no file has come in its place. Such a partition is whole again once it has as many
+// files as before, or has been written anew.
+func noteThinned(at *ledger.Attachment, table ledger.Table, listed []file, records []record) {
+	if at.Thinned[""] == anyThinned {
+		return
+	}
+	had, marked, known := map[string]int{}, map[string]bool{}, map[piece.ID]bool{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			if known[s.ID] = true; !s.Fingerprint.Empty {
+				had[s.Partition]++
+			}
+			marked[s.Partition] = marked[s.Partition] || s.Fingerprint.Markers > 0
+		}
+	}
+	has, old := map[string]int{}, map[string]int{}
+	for _, f := range listed {
+		if has[f.Partition]++; known[f.source().ID] {
+			old[f.Partition]++
+		}
+	}
+	thinned, sealed := map[string]int{}, table.SealedAt(at.Site)
+	for partition, kept := range old {
+		if count := at.Thinned[partition]; has[partition] < count {
+			thinned[partition] = count
+		} else if kept == has[partition] && kept < had[partition] && (marked[partition] || sealed(partition)) {
+			thinned[partition] = had[partition]
+		}
+	}
+	if at.Thinned = thinned; len(thinned) > mostVanished {
+		at.Thinned = map[string]int{"": anyThinned}
+	}
+}
+
+// anyThinned is a number of files that never comes back, and stands for more partitions than a record can name.
+const anyThinned = math.MaxInt32

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 )
 
@@ -58,13 +57,12 @@ func TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt(t *testing.T) {
 	t.Parallel()
 	w := start(t)
 	const count = "SELECT count(*) AS n FROM scans"
-	gives := func(filter, want string) []string {
+	gives := func(filter, want string) {
 		t.Helper()
 		job := w.Wait(w.Submit("c", count+filter))
 		if got := w.Do("c", "get", job.Id, "-"); got != "n\n"+want+"\n" {
 			t.Fatalf("%s gives %q, want %s", filter, got, want)
 		}
-		return job.Warnings
 	}
 	for day := 1; day <= 3; day++ {
 		for depot := range 2 {
@@ -73,12 +71,14 @@ func TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt(t *testing.T) {
 	}
 	w.Do("b", "attach", "scans", w.shared+"/scans")
 
-	// The oldest day goes, as by a lifecycle rule. A job without a lower bound is about the table as it stands.
+	// The oldest day goes, as by a lifecycle rule.
 	w.rewrite("scans/day=2024-03-01")
 	w.holds(count+" WHERE day BETWEEN '2024-03-01' AND '2024-03-02'", "site b no longer has the files of day=2024-03-01 ")
-	if warnings := gives("", "4"); !strings.Contains(fmt.Sprint(warnings), "day=2024-03-01") {
-		t.Errorf("a job on the whole table was warned of %q", warnings)
-	}
+	w.holds(count, "site b no longer has the files of day=2024-03-01 ")
+	w.holds(count+" WHERE day < '2024-03-03'", "site b no longer has the files of day=2024-03-01 ")
+	gives(" WHERE day >= '2024-03-02'", "4")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	gives("", "4")
 
 	w.rewrite("scans/day=2024-03-02/depot=1")
 	gives(" WHERE day = '2024-03-03'", "2")
@@ -93,4 +93,45 @@ func TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt(t *testing.T) {
 	w.holds(count, "repeat `braid attach` at b")
 	w.Do("b", "attach", "scans", w.shared+"/scans")
 	gives("", "3")
+}
+
+func TestAFileThatGoesFromAPartitionWhichWasCompleteHoldsTheJobsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const sealed, marked, open = "2024-03-01", "2024-03-02", "2024-03-03"
+	count := func(day string) string { return "SELECT count(*) AS n FROM scans WHERE day = '" + day + "'" }
+	gives := func(day, want string) {
+		t.Helper()
+		if got := w.Do("c", "get", w.Wait(w.Submit("c", count(day))).Id, "-"); got != "n\n"+want+"\n" {
+			t.Fatalf("%s gives %q, want %s", day, got, want)
+		}
+	}
+	move := func(from, to, day string, names ...string) {
+		for _, name := range names {
+			w.Must(os.MkdirAll(filepath.Join(w.shared, to, "day="+day), 0o755))
+			w.Must(os.Rename(filepath.Join(w.shared, from, "day="+day, name), filepath.Join(w.shared, to, "day="+day, name)))
+		}
+	}
+	for _, day := range []string{sealed, marked, open} {
+		w.rewrite("scans/day="+day, "0.csv", "1.csv", "2.csv")
+	}
+	w.write("scans/day="+marked+"/_SUCCESS", "")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	w.Do("b", "seal", "scans", "day="+sealed)
+	for _, day := range []string{sealed, marked, open} {
+		move("scans", "away", day, "1.csv", "2.csv")
+	}
+	gives(open, "1")
+	for _, day := range []string{sealed, marked} {
+		w.holds(count(day), "site b has lost some of the files of day="+day)
+	}
+
+	move("away", "scans", sealed, "1.csv")
+	w.holds(count(sealed), "has lost some of the files")
+	move("away", "scans", sealed, "2.csv")
+	gives(sealed, "3")
+	w.rewrite("scans/day="+sealed, "compacted.csv")
+	gives(sealed, "1")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	gives(marked, "1")
 }

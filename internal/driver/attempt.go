@@ -84,7 +84,7 @@ func (a *attempt) prepare(recall bool) {
 	if !ok {
 		return
 	}
-	inquiry := a.inquire(tables)
+	inquiry := a.inquire(tables, recall)
 	program, ok := persist(a, "read its program", func(ctx context.Context) (*piece.Program, error) { return a.term.Ledger.Program(ctx, a.record) })
 	if !ok {
 		return
@@ -108,9 +108,6 @@ func (a *attempt) prepare(recall bool) {
 		return
 	}
 	query.Tables = Query(a.record.Spec, tables).Tables
-	if !recall {
-		inquiry.insistOn(tables)
-	}
 	a.term.with(func() {
 		a.inquiry = inquiry
 		a.query, a.config, a.small = query, config, job.LooksSmall(a.term.atlas, first.Stages)
@@ -190,7 +187,7 @@ func (a *attempt) decide() {
 
 // check looks at what is too costly to look at for every decision.
 func (a *attempt) check() {
-	a.checkedAt, a.heldUp = a.term.now(), a.driver.Stalled()
+	a.checkedAt, a.heldUp = a.term.now(), a.driver.Stalled() || a.inquiry.holdUp() != ""
 	a.watchDeadline()
 	a.rereadIfDue()
 	a.failIfStranded()
@@ -238,6 +235,9 @@ func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status) {
 	ctx, cancel := context.WithTimeout(a.ctx, publishWithin+time.Duration(len(manifest.Parts))*10*time.Millisecond)
 	defer cancel()
 	if !a.inquiry.await(ctx) {
+		if reason := a.inquiry.giveUp(a.record, time.Now()); reason != nil && a.ctx.Err() == nil {
+			a.fail(reason.Error())
+		}
 		a.tell((*job.Driver).Unpublished)
 		return
 	}

@@ -34,6 +34,7 @@ const (
 	abandoned  lack = "gave up a load of"
 	unfinished lack = "has lost the _SUCCESS file of"
 	vanished   lack = "no longer has the files of"
+	thinned    lack = "has lost some of the files of"
 	unlisted   lack = "cannot be asked to list its files"
 	// Rows that have expired are no site's fault, and will never come.
 	expired lack = "have expired"
@@ -103,7 +104,7 @@ func (v Verdict) Remedy(id ledger.JobID) string {
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case unfinished:
 		atSite = fmt.Sprintf("let their writer finish or, if the files are complete as they are, repeat `braid attach` at %s; ", d.site)
-	case vanished:
+	case vanished, thinned:
 		atSite = fmt.Sprintf("bring those files back or, if they are meant to be gone, repeat `braid attach` at %s; ", d.site)
 	case abandoned:
 		atSite = fmt.Sprintf("at site %s, repeat that `braid load` until it succeeds or, to do without its files, run `braid forgo %s`; ", d.site, strings.TrimSpace(d.table+" "+shellWords(d.partitions)))
@@ -190,7 +191,7 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) 
 	}
 	var bounded []bool // by scan: its filter has a lower bound on the date
 	gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 })
-	if !table.Irregular || len(gone) > 0 || len(table.Attachments) > 0 {
+	if !table.Irregular || len(gone) > 0 {
 		in.askAboutDates(q, v, table, &bounded)
 	}
 	if len(gone) > 0 {
@@ -208,7 +209,12 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) 
 			})
 		}
 		if len(at.Vanished) > 0 {
-			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: at.Vanished}, func(passed plan.PartitionAnswer) { v.noteVanished(table, at, passed, bounded) })
+			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: at.Vanished}, func(passed plan.PartitionAnswer) { v.noteVanished(table, at, passedByAny(passed)) })
+		}
+		if len(at.Thinned) > 0 {
+			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: slices.Sorted(maps.Keys(at.Thinned))}, func(passed plan.PartitionAnswer) {
+				v.add(table, thinned, map[piece.Site][]string{at.Site: passedByAny(passed)})
+			})
 		}
 	}
 	if partitions := partitionsOf(table.Loading...); len(partitions) > 0 {
@@ -303,24 +309,12 @@ func (v *Verdict) noteExpired(table ledger.Table, passed plan.PartitionAnswer, b
 	}
 }
 
-// noteVanished holds the job for attached rows that have gone, unless their site has sealed the partition since. Dates before all that
-// any site still has are treated like expired ones, since a lifecycle rule takes one every day: they only warn a scan without a lower bound.
-func (v *Verdict) noteVanished(table ledger.Table, at ledger.Attachment, passed plan.PartitionAnswer, bounded []bool) {
-	aged, _ := table.AgedOut(at.Vanished)
-	var missing, doubts []string
-	for scan, partitions := range passed {
-		for _, name := range partitions {
-			switch {
-			case slices.Contains(table.Seals, ledger.Seal{Site: at.Site, Partition: name}):
-			case slices.Contains(aged, name) && scan < len(bounded) && !bounded[scan]:
-				doubts = []string{fmt.Sprintf("site %s no longer has its files up to %s", at.Site, aged[len(aged)-1])}
-			default:
-				missing = append(missing, name)
-			}
-		}
+// noteVanished holds the job for attached rows that have gone, unless their site has sealed the partition since.
+func (v *Verdict) noteVanished(table ledger.Table, at ledger.Attachment, read []string) {
+	resealed := func(name string) bool {
+		return slices.Contains(table.Seals, ledger.Seal{Site: at.Site, Partition: name})
 	}
-	v.add(table, vanished, map[piece.Site][]string{at.Site: slices.Compact(slices.Sorted(slices.Values(missing)))})
-	v.doubt(table, doubts)
+	v.add(table, vanished, map[piece.Site][]string{at.Site: slices.DeleteFunc(read, resealed)})
 }
 
 // noteUnreached only warns a job that may be partial, which would otherwise go without all the rows that those sites have.

@@ -8,6 +8,7 @@ package driver
 // the job starts again, and waits for that like any other.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type inquiry struct {
 	unheard map[piece.Site]concern
 	heard   chan struct{} // closed and replaced whenever a site has been heard
 	blocker piece.Site    // the site that the last try at publishing waited for in vain
+	blocked time.Time     // when the first did
 }
 
 // A concern says for how long a job waits for a site's answer.
@@ -44,15 +46,30 @@ type concern int
 
 const (
 	stranger concern = iota
-	// A loader has loaded one of the tables, or is declared for it. It is waited for while it is in reach. Whether a dark one may
-	// have rows for the job, although the job reads none of those that it has, was for the pin to judge.
+	// A loader has loaded one of the tables, or is declared for it. It is waited for while it is in reach.
 	loader
-	// A holder has rows that the job reads. The job cannot finish before that site has been in reach anyway.
-	holder
+	// A debtor is waited for while it is dark too: it has rows that the job needs anyway, has yet to load a table for which it is
+	// declared, or has said that it keeps a notice.
+	debtor
 )
 
+// concernOf is what one table makes of a site. A driver that has taken over does not wait for a dark site
+// with rows, since that may have done its part, and have answered the last driver, before it went dark.
+func concernOf(site piece.Site, table ledger.Table, j ledger.Job, tookOver bool) concern {
+	hasRows := slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Site == site })
+	declared := slices.Contains(table.Sites, site)
+	unheardOf := declared && !hasRows && !j.AllowPartial && !slices.ContainsFunc(table.Seals, func(s ledger.Seal) bool { return s.Site == site })
+	switch {
+	case hasRows && !tookOver, unheardOf:
+		return debtor
+	case hasRows, declared:
+		return loader
+	}
+	return stranger
+}
+
 // inquire begins to ask.
-func (a *attempt) inquire(pinned []ledger.Table) *inquiry {
+func (a *attempt) inquire(pinned []ledger.Table, tookOver bool) *inquiry {
 	q := &inquiry{mesh: a.term.Mesh, began: time.Now(), all: pinned, unheard: map[piece.Site]concern{}, heard: make(chan struct{})}
 	var names []string
 	for _, table := range pinned {
@@ -61,34 +78,28 @@ func (a *attempt) inquire(pinned []ledger.Table) *inquiry {
 		}
 		q.tables, names = append(q.tables, table), append(names, table.Name)
 		for _, site := range q.mesh.Sites() {
-			q.unheard[site] = max(q.unheard[site], stranger)
-			if slices.Contains(table.Sites, site) || slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Site == site }) {
-				q.unheard[site] = loader
-			}
+			q.unheard[site] = max(q.unheard[site], concernOf(site, table, a.record, tookOver))
 		}
 	}
 	answered := make(chan piece.Site, len(q.unheard))
-	for site := range q.unheard {
-		a.term.work.Go(func() {
-			if outbox.Flush(a.ctx, q.mesh, site, names...) == nil {
-				answered <- site
-			}
-		})
+	for _, site := range slices.Collect(maps.Keys(q.unheard)) {
+		a.term.work.Go(func() { a.ask(q, site, names, answered) })
 	}
 	a.term.work.Go(func() { a.followUp(q, answered) })
 	return q
 }
 
-// insistOn makes holders of the sites that have the job's rows. A driver that has taken over
-// does not, since a site may have done its part, and have answered the last driver, before it went dark.
-func (q *inquiry) insistOn(read []ledger.Table) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, table := range read {
-		for _, load := range table.Loads {
-			if q.unheard[load.Site] == loader && slices.ContainsFunc(q.tables, func(t ledger.Table) bool { return t.Name == table.Name }) {
-				q.unheard[load.Site] = holder
-			}
+// ask goes on until a site has told the ledger all that it knows of some tables.
+func (a *attempt) ask(q *inquiry, site piece.Site, tables []string, answered chan<- piece.Site) {
+	for ; a.ctx.Err() == nil; pause(a.ctx, outbox.RetryEvery) {
+		switch err := outbox.Ask(a.ctx, q.mesh, site, tables...); {
+		case err == nil:
+			answered <- site
+			return
+		case errors.Is(err, outbox.ErrKept) && !a.record.AllowPartial:
+			q.mu.Lock()
+			q.unheard[site] = debtor
+			q.mu.Unlock()
 		}
 	}
 }
@@ -105,12 +116,12 @@ func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 				sites = append(sites, <-answered)
 			}
 		}
-		why, ok := persist(a, "look for loads that were recorded late", func(ctx context.Context) (string, error) { return a.overlooked(ctx, q) })
+		why, ok := persist(a, "look for loads that were recorded late", func(ctx context.Context) (string, error) { return a.overlooked(ctx, q, sites) })
 		if !ok {
 			return
 		} else if why != "" {
 			slog.Info("job starts again", "job", a.record.ID, "reason", why)
-			warning := fmt.Sprintf("job %s started again, since a site that had been cut off told of a load that began before it", a.record.ID)
+			warning := fmt.Sprintf("job %s started again, since a site that had been cut off told of a load that it may read", a.record.ID)
 			if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning); err != nil && a.ctx.Err() == nil {
 				slog.Warn("start a job again", "job", a.record.ID, "err", err)
 			}
@@ -126,8 +137,8 @@ func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 	}
 }
 
-// overlooked says which loads would have held the job, had their sites been able to record them before its pin.
-func (a *attempt) overlooked(ctx context.Context, q *inquiry) (why string, err error) {
+// overlooked says which loads of some sites would have held the job, had those been able to record them before its pin.
+func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site) (why string, err error) {
 	late := map[string]ledger.Table{}
 	for _, pinned := range q.tables {
 		now, err := a.term.Ledger.Table(ctx, pinned.Name)
@@ -136,11 +147,7 @@ func (a *attempt) overlooked(ctx context.Context, q *inquiry) (why string, err e
 		} else if err != nil {
 			return "", err
 		}
-		inTime := func(c ledger.Command, began time.Time) bool {
-			return c.DelayedUntil <= pinned.Version || began.After(q.began)
-		}
-		pinned.Setbacks = slices.DeleteFunc(now.OpenSetbacks(), func(s ledger.Setback) bool { return inTime(s.Command, s.At) })
-		pinned.Loading = slices.DeleteFunc(slices.Clone(now.Loading), func(l ledger.Load) bool { return inTime(l.Command, l.Began) })
+		pinned.Setbacks, pinned.Loading = now.Overlooked(pinned.Version, sites)
 		if len(pinned.Setbacks)+len(pinned.Loading) > 0 {
 			late[pinned.Name] = pinned
 		}
@@ -170,7 +177,7 @@ func (q *inquiry) await(ctx context.Context) bool {
 		case <-ctx.Done():
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			q.blocker = site
+			q.blocker, q.blocked = site, cmp.Or(q.blocked, time.Now())
 			return false
 		}
 	}
@@ -182,7 +189,7 @@ func (q *inquiry) awaited() (piece.Site, <-chan struct{}) {
 	for _, site := range slices.Sorted(maps.Keys(q.unheard)) {
 		switch concern := q.unheard[site]; {
 		case q.mesh.SiteStanding(site) == mesh.Removed:
-		case concern == holder, q.mesh.Reachable(site) && (concern == loader || time.Since(q.began) < strangerPatience):
+		case concern == debtor, q.mesh.Reachable(site) && (concern == loader || time.Since(q.began) < strangerPatience):
 			return site, q.heard
 		}
 	}
@@ -197,4 +204,15 @@ func (q *inquiry) holdUp() string {
 		return ""
 	}
 	return fmt.Sprintf("site %s has yet to say whether a load failed there while it could not reach the ledger; see `braid doctor`", q.blocker)
+}
+
+// giveUp ends the wait as the gate ends one for a late site.
+func (q *inquiry) giveUp(j ledger.Job, now time.Time) error {
+	w := wait{why: q.holdUp(), remedy: "bring that site back in reach"}
+	if w.why == "" {
+		return nil
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return w.giveUp(j, q.blocked, now)
 }

@@ -90,14 +90,16 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 }
 
 // giveUp gives the reason to fail a job that has waited long enough, or nil.
-func (g *gate) giveUp(w wait, now time.Time) error {
-	j, reason := g.record, ""
+func (g *gate) giveUp(w wait, now time.Time) error { return w.giveUp(g.record, g.lateAt, now) }
+
+func (w wait) giveUp(j ledger.Job, lateAt, now time.Time) error {
+	var reason string
 	switch {
 	case !j.Deadline.IsZero() && now.After(j.Deadline):
 		reason = "the deadline passed while " + w.why
 	case w.remedy == "":
 		return nil
-	case j.Deadline.IsZero() && now.Sub(g.lateAt) > longestWait:
+	case j.Deadline.IsZero() && now.Sub(lateAt) > longestWait:
 		reason = fmt.Sprintf("it has waited %v, the most without a --deadline, and still %s", longestWait, w.why)
 	default:
 		return nil
@@ -251,7 +253,7 @@ func (g *gate) relist(v Verdict, tables []ledger.Table) {
 	for _, table := range tables {
 		for _, at := range table.Attachments {
 			if slices.ContainsFunc(v.delays, func(d delay) bool {
-				return (d.lack == unloaded || d.lack == partly || d.lack == unfinished || d.lack == vanished) && d.table == table.Name && d.site == at.Site
+				return slices.Contains([]lack{unloaded, partly, unfinished, vanished, thinned}, d.lack) && d.table == table.Name && d.site == at.Site
 			}) {
 				delete(g.listed, listingKey{table.Name, at.Since})
 			}

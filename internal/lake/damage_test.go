@@ -266,3 +266,25 @@ func FuzzVector(f *testing.F) {
 		}
 	})
 }
+
+func TestADeltaCommitThatIsCutAtTheEndOfALineIsNotRead(t *testing.T) {
+	const second = "_delta_log/00000000000000000001.json"
+	add := func(name string) string {
+		return `{"add": {"path": "` + name + `.parquet", "size": 1, "stats": "{\"numRecords\": 5}"}}` + "\n"
+	}
+	for metrics, whole := range map[string]int{
+		`{"numFiles": "2", "numOutputRows": "10"}`:     2,
+		`{"num_added_files": 2, "num_added_rows": 10}`: 2,
+		`{"numFiles": "2", "numOutputRows": "5"}`:      1, // Spark leaves a file without rows out of the log
+		`["any JSON is allowed here"]`:                 0,
+	} {
+		commit := `{"commitInfo": {"operationMetrics": ` + metrics + "}}\n"
+		for adds := range 3 {
+			_, _, err := list(t, origin.Delta, map[string]string{firstCommit: deltaCommit(`"long"`), second: commit})
+			if isCut := adds < whole; isCut != (err != nil) || isCut && !strings.Contains(err.Error(), "is cut short") {
+				t.Errorf("%s with %d files: got %v", metrics, adds, err)
+			}
+			commit += add(fmt.Sprint(1 + adds))
+		}
+	}
+}

@@ -36,6 +36,7 @@ type action struct {
 	Add, Remove, Sidecar *fileAction
 	MetaData             *deltaMetadata
 	Protocol             *protocol
+	CommitInfo           json.RawMessage // which may be any JSON
 }
 
 type fileAction struct {
@@ -227,10 +228,33 @@ func (l *deltaLog) readCommits(ctx context.Context, names []string) error {
 			if err == nil && len(l.commits[i]) == 0 {
 				err = fmt.Errorf("%s is empty, so it is damaged or is still being written", name)
 			}
-			return err
+			return cmp.Or(err, checkWhole(name, l.commits[i]))
 		})
 	}
 	return all.Wait()
+}
+
+// checkWhole finds a commit that is cut at the end of a line, by the counts with which Spark and delta-rs begin a write. Both the
+// files and the rows must fall short, since a writer may count empty files that it leaves out, or the rows of its change feed.
+func checkWhole(name string, commit []action) error {
+	var info struct{ OperationMetrics map[string]json.RawMessage }
+	var files, rows int64
+	for _, a := range commit {
+		_ = json.Unmarshal(a.CommitInfo, &info) // if it is absent or has another form, it claims nothing
+		if a.Add != nil {
+			var stats struct{ NumRecords int64 }
+			_ = json.Unmarshal([]byte(a.Add.Stats), &stats) // without them, the files decide
+			files, rows = files+1, rows+stats.NumRecords
+		}
+	}
+	claimed := func(bySpark, byRust string) int64 {
+		count, _ := strconv.ParseInt(strings.Trim(cmp.Or(string(info.OperationMetrics[bySpark]), string(info.OperationMetrics[byRust])), `"`), 10, 64)
+		return count
+	}
+	if want := claimed("numFiles", "num_added_files"); files < want && rows < claimed("numOutputRows", "num_added_rows") {
+		return fmt.Errorf("%s is cut short or is still being written: it adds %d of the %d files that it counts; restore it", name, files, want)
+	}
+	return nil
 }
 
 func readActions(name string, lines io.Reader, each func(action) error) error {

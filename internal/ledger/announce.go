@@ -13,6 +13,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -77,6 +78,36 @@ func IsRunOf(id piece.Owner, table string) bool {
 
 // Announce records a notice. It is bounded, however much the notice holds.
 func (l *Ledger) Announce(ctx context.Context, n Notice) error {
+	if err := l.recordNotice(ctx, n); err != nil || !n.Delayed {
+		return err
+	}
+	// This comes second, so that a job which is pinned after it has seen the notice. It is written even if the notice said nothing
+	// new: its command, or a repeat of that, may have overtaken it, and have brought rows that a job should have waited for.
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(n.Table))
+		if err != nil || h.Name == "" {
+			return err
+		}
+		delayed := map[piece.Site]int64{}
+		maps.Copy(delayed, h.Delayed)
+		delayed[n.Loader.Site()], h.Delayed = h.Version+1, delayed
+		t.extend(h.head)
+		return nil
+	})
+}
+
+// Overlooked gives the loads of some sites that a job which pinned an earlier version may have had to wait for, had their notices not
+// been delayed: those that have failed, and those that are open or have been committed since. No two sites' clocks are compared,
+// so it may also give loads that began after the pin.
+func (t Table) Overlooked(pinned int64, sites []piece.Site) (failed []Setback, loads []Load) {
+	inTime := func(site piece.Site) bool { return t.delayed[site] <= pinned || !slices.Contains(sites, site) }
+	failed = slices.DeleteFunc(t.OpenSetbacks(), func(s Setback) bool { return s.Dropped || inTime(s.Site) })
+	return failed, slices.DeleteFunc(slices.Concat(t.Loading, t.Loads), func(l Load) bool {
+		return inTime(l.Site) || l.Healed || l.isAttached() || l.Since != 0 && l.first() <= pinned
+	})
+}
+
+func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {
 	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.peekHistory(tableID(n.Table)) })
 	if err != nil {
 		return err
@@ -101,10 +132,6 @@ func (t *txn) announce(n Notice, load Load) error {
 	h, open, ended, err := t.announcement(n)
 	if err != nil || ended || n.Stage < GaveUp && open.Announces && (open.Searched || !load.Searched) {
 		return err
-	}
-	if load.DelayedUntil = open.DelayedUntil; n.Delayed {
-		load.DelayedUntil = h.Version + 1
-		t.guard(versionPrefix+h.id, h.Version)
 	}
 	named := h.Name != ""
 	if !named {
@@ -251,7 +278,7 @@ func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arr
 			continue
 		}
 		later := slices.DeleteFunc(slices.Clone(table.Loads), func(load Load) bool {
-			return load.Site != site || load.Healed || load.isAttached() || !load.Committed.After(s.At)
+			return load.Site != site || load.Healed || load.isAttached() || !s.precedes(load)
 		})
 		names, contents, err := l.filesOf(ctx, later[max(0, len(later)-loadsSearched):])
 		if err != nil {
@@ -280,7 +307,7 @@ func (l *Ledger) noteRefusal(ctx context.Context, table Table, loader piece.Node
 			lacking = append(lacking, *s)
 		}
 	}
-	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Began: time.Now().UTC(), Searched: c.Run.Roots}
+	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Began: time.Now().UTC(), Searched: c.Run.soleRoot()}
 	if len(lacking) == 0 { // then an earlier try that lost a race for these files has left nothing undone
 		for _, p := range partitionsOf(c.Sources, nil) {
 			n.Found = append(n.Found, Finding{Partition: p.Name})

@@ -124,3 +124,36 @@ func TestASuccessEndsItsOwnLoadsWhoseBeginningWentUnanswered(t *testing.T) {
 	open := ok(f.Table(f.ctx, "t")).Loading
 	f.same([]any{len(open), open[0].ID}, []any{1, another.ID})
 }
+
+func TestALoadThatOvertakesItsDelayedNoticeIsStillOverlookedByAnEarlierPin(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	pinned := ok(f.Table(f.ctx, "t")).Version
+	overlooked := func(pinned int64, site piece.Site) (partitions []string) {
+		_, loads := ok(f.Table(f.ctx, "t")).Overlooked(pinned, []piece.Site{site})
+		for _, load := range loads {
+			partitions = append(partitions, load.Partitions[0].Name)
+		}
+		return partitions
+	}
+	c := f.command(1)
+	f.load("t", "a", file{"y", "day=2"})
+	f.load("t", "b", file{"z", "day=3"})
+	c.tell(ledger.Loaded, "day=2")
+	f.same(len(overlooked(pinned, "a")), 0)
+
+	c.notice.Delayed = true
+	c.tell(ledger.Found, "day=2")
+	f.same(overlooked(pinned, "a"), []string{"day=2"})
+	f.same(len(overlooked(pinned, "b"))+len(overlooked(ok(f.Table(f.ctx, "t")).Version, "a")), 0)
+}
+
+func TestARepeatMakesGoodAFailureThatAClockHadPutInTheFuture(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	failed := f.command(1)
+	failed.notice.Began = time.Now().Add(24 * time.Hour)
+	failed.tell(ledger.GaveUp, "day=2")
+	f.command(1).tell(ledger.Loaded, "day=2")
+	f.same(len(f.owed("a")), 0)
+}

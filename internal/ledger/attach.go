@@ -40,6 +40,8 @@ type Attachment struct {
 	Emptied []string `cbor:",omitempty"`
 	// Vanished are the partitions, or whole dates, that had rows and have no files now. The one without a name stands for all.
 	Vanished []string `cbor:",omitempty"`
+	// Thinned has the partitions that were complete and have lost some files, with the number that each had. Here too no name means all.
+	Thinned map[string]int `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.

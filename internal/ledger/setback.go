@@ -48,6 +48,8 @@ type Setback struct {
 	Dropped bool `cbor:",omitempty"` // or else a load failed
 	// Partitions may each lack some columns, which may then have any value. So "" stands for every partition.
 	Partitions []string
+	// Since is the table's first version with it. It is 0 for what an open load would leave.
+	Since int64 `cbor:",omitempty"`
 	// Command is that of the failed load. At is when that began.
 	Command
 }
@@ -58,12 +60,21 @@ type Run struct {
 	Announcement piece.Owner `cbor:",omitempty"`
 	// Roots has hashes of the paths that it was given or, if those are too many, of folders above them.
 	Roots []uint32 `cbor:",omitempty"`
-	// Arguments is one hash of all the paths.
+	// Arguments is one hash of all the paths. That of a single path is its root.
 	Arguments uint32 `cbor:",omitempty"`
 }
 
 func (r Run) isOf(other Run) bool {
 	return r.Announcement != "" && r.Announcement == other.Announcement
+}
+
+// soleRoot has the command's path, if it was given just one. Roots alone does not show what it searched, since it may have
+// named only some of the files in those folders.
+func (r Run) soleRoot() []uint32 {
+	if slices.Equal(r.Roots, []uint32{r.Arguments}) {
+		return r.Roots
+	}
+	return nil
 }
 
 // A Command has hashes by which a later try at a failed load is known.
@@ -74,8 +85,6 @@ type Command struct {
 	ByContent fileSet `cbor:",omitzero"`
 	// Folders has, by partition, a hash of the folder that held its files, if the command searched all of that.
 	Folders map[string]uint32 `cbor:",omitempty"`
-	// DelayedUntil is the table's first version that had it, if its site kept it from the ledger for a while.
-	DelayedUntil int64 `cbor:",omitempty"`
 }
 
 // A fileSet stands for some files. It never has a sample of them, which the good files alone would be likely to match.
@@ -238,6 +247,11 @@ func (s Setback) isSame(other Setback) bool {
 	return s.Site == other.Site && s.At.Equal(other.At) && s.ByName.Digest == other.ByName.Digest
 }
 
+// isIn reports whether a version of the table had it. That shows what came after it even if it was noted by a clock that was ahead.
+func (s Setback) isIn(version int64) bool { return s.Since != 0 && s.Since <= version }
+
+func (s Setback) precedes(l Load) bool { return l.Committed.After(s.At) || s.isIn(l.first()) }
+
 // dateOf reduces a partition to its date, if it has one.
 func dateOf(partition string) string {
 	if p, dated := period.Parse(partition); dated {
@@ -282,7 +296,7 @@ func repeatOf(n Notice) repeat {
 func (r repeat) covers(s Setback, partition string) bool {
 	folder, known := s.Folders[partition]
 	samePaths := s.Arguments == r.Arguments && r.Arguments != 0 || isSubset(s.Roots, r.searched) || known && r.searched[folder]
-	return s.Site == r.site && !s.Dropped && samePaths && s.At.Before(r.began)
+	return s.Site == r.site && !s.Dropped && samePaths && (s.At.Before(r.began) || r.Announcement != "" && s.isIn(versionIn(r.Announcement)))
 }
 
 // leaves lists the partitions of a setback that a successful command has not made good. It must have found
@@ -299,7 +313,7 @@ func (r repeat) leaves(s Setback) []string {
 // isMadeGoodBy reports whether a load has a failed one's files: by their names, or by their
 // bytes wherever they went, since they may have failed for being at the wrong site or in the wrong date.
 func (s Setback) isMadeGoodBy(l Load) bool {
-	if l.Healed || !l.Committed.After(s.At) {
+	if l.Healed || !s.precedes(l) {
 		return false
 	}
 	return l.Site == s.Site && s.ByName.equals(l.ByName) || s.ByContent.equals(l.ByContent) ||
@@ -350,8 +364,8 @@ func (h history) withSetback(s Setback) head {
 	if len(s.Partitions) == 0 {
 		return h.head
 	}
-	s.Partitions = brief(s.Partitions)
-	again := repeat{Run: s.Run, site: s.Site, began: s.At, searched: indexOf(s.Roots)}
+	s.Partitions, s.Since = brief(s.Partitions), h.Version+1
+	again := repeat{Run: s.Run, site: s.Site, began: s.At, searched: indexOf(s.soleRoot())}
 	var own, others []Setback
 	for _, old := range h.latest().OpenSetbacks() {
 		old.Partitions = slices.DeleteFunc(old.Partitions, func(name string) bool {
@@ -360,9 +374,7 @@ func (h history) withSetback(s Setback) head {
 		switch {
 		case old.Site != s.Site || old.Dropped != s.Dropped:
 			others = append(others, old)
-		case s.Dropped:
-		case len(old.Partitions) == 0 || old.isOf(s.Run):
-			s.DelayedUntil = max(s.DelayedUntil, old.DelayedUntil)
+		case s.Dropped, len(old.Partitions) == 0, old.isOf(s.Run):
 		default:
 			own = append(own, old)
 		}
@@ -383,13 +395,13 @@ func namesBytes(setbacks []Setback) (size int) {
 
 // joined is a failure that only one command for the files of both makes good.
 func joined(a, b Setback) Setback {
-	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent), DelayedUntil: max(a.DelayedUntil, b.DelayedUntil)}
+	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent)}
 	both.Roots = fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
 	if a.Arguments == b.Arguments {
 		both.Arguments = a.Arguments
 	}
 	at := slices.MaxFunc([]time.Time{a.At, b.At}, time.Time.Compare)
-	return Setback{Site: a.Site, At: at, Partitions: brief(slices.Concat(a.Partitions, b.Partitions)), Command: both}
+	return Setback{Site: a.Site, At: at, Since: max(a.Since, b.Since), Partitions: brief(slices.Concat(a.Partitions, b.Partitions)), Command: both}
 }
 
 // brief bounds a list of partitions by leaving columns out of their names. It forgets no partition.

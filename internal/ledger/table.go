@@ -38,6 +38,7 @@ type Table struct {
 
 	sums     *statSums
 	removals []Removal
+	delayed  map[piece.Site]int64
 	reading  *Reading // if it is a job's output
 	readAt   int64    // the revision of the ledger, if it was read as the latest version
 }
@@ -273,6 +274,8 @@ type head struct {
 	LastDropped    map[piece.Site]string `cbor:",omitempty"`
 	Setbacks       []Setback             `cbor:"Lacks,omitempty"` // "Setbacks" had one for each site
 	Removals       []Removal             `cbor:",omitempty"`      // the oldest first
+	// Delayed has, for each site that has kept a loader's notice from the ledger for a while, the version after the last such notice.
+	Delayed map[piece.Site]int64 `cbor:",omitempty"`
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
 	DroppedLoads []droppedLoad `cbor:",omitempty"`
 	Retention    Retention     `cbor:",omitzero"`
@@ -315,7 +318,7 @@ func (h history) at(version int64) Table {
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
 	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.Setbacks, h.Removals, h.sums
-	t.Columns = h.columnsAt(version)
+	t.Columns, t.delayed = h.columnsAt(version), h.Delayed
 	return t
 }
 

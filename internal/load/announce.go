@@ -122,8 +122,8 @@ func (f findings) addUnsure(path string, partitions []string) {
 
 func (f findings) addSearch(found *finder) {
 	for _, s := range found.sources {
-		if p := f.add(s); p.Written == nil || s.info.ModTime().After(p.Written.AsTime()) {
-			p.Written = timestamppb.New(s.info.ModTime())
+		if p := f.add(s); p.Written == nil || s.changed().After(p.Written.AsTime()) {
+			p.Written = timestamppb.New(s.changed())
 		}
 	}
 	newest := map[string][]string{} // by folder, since one may have any number of strays

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"braid/api"
 	"braid/internal/kernel"
@@ -34,6 +36,9 @@ type source struct {
 func isParquet(path string) bool { return strings.EqualFold(filepath.Ext(path), ".parquet") }
 
 func (s *source) weight() int64 { return weight(s.path, s.info.Size()) }
+
+// changed goes by the inode, since rsync and cp -p give a new version of a file an old modification time.
+func (s *source) changed() time.Time { return time.Unix(s.info.Sys().(*syscall.Stat_t).Ctim.Unix()) }
 
 func forKernel(sources []*source) (list []kernel.Source) {
 	for _, s := range sources {

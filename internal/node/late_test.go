@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
 	"braid/client"
@@ -124,6 +127,25 @@ func TestAJobThatWasPinnedBeforeASiteCouldTellOfItsFailedLoadStartsAgainAndWaits
 	if c.Check(other); len(c.Wait(other).Warnings) > 0 {
 		t.Errorf("a job on another day was warned of %q", c.Wait(other).Warnings)
 	}
+}
+
+func TestAJobWaitsForADeclaredSiteWhoseFirstLoadFailedInTheDark(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("a", "t/"+today, thousandRows("a", today))
+	c.Do("a", "declare", "t", "--sites", "a,c", "--irregular")
+	back := failInTheDark(t, c, today)
+	restart := c.Fault("kill: c")
+	back()
+	job := c.Submit("a", ofToday)
+	hurried, err := c.At("b").Submit(c.Context(), &api.SubmitRequest{Sql: ofToday, Deadline: durationpb.New(time.Second)})
+	c.Must(err)
+	awaitHoldUp(t, c, "a", job, "site c has yet to say")
+	wantFailure(t, c.Wait(hurried), "deadline", "site c")
+	restart()
+	awaitHoldUp(t, c, "a", job, "site c gave up a load of "+today)
+	c.Do("c", "forgo", "t")
+	c.Check(job)
 }
 
 // beginLoad opens a load of one file without rows, and keeps it open.

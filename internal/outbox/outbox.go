@@ -37,7 +37,8 @@ const (
 	callLimit = 4 * time.Second
 	// recordLimit allows for a notice of half a million files, which is compared with the table's.
 	recordLimit = time.Minute
-	retryEvery  = 250 * time.Millisecond
+	// RetryEvery is how often a letter is offered to the ledger, and so how often it is worth asking for one.
+	RetryEvery = 250 * time.Millisecond
 	// restartWithin is how long nodes that may have all the copies of a notice are waited for, as after a power cut.
 	restartWithin = 30 * time.Second
 	// mostLetters is a week of hourly loads of ten tables. It keeps a loader in a loop from filling the node's disk.
@@ -198,7 +199,7 @@ func (o *Outbox) Run(ctx context.Context) {
 func pause(ctx context.Context) bool {
 	select {
 	case <-ctx.Done():
-	case <-time.After(retryEvery):
+	case <-time.After(RetryEvery):
 	}
 	return ctx.Err() == nil
 }
@@ -262,7 +263,7 @@ func (o *Outbox) askNodes() ([]string, error) {
 // Flush returns once the ledger has all that a site's loaders had said of some tables when it was called. It asks again until the context ends.
 func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
 	for {
-		err := ask(ctx, m, site, tables)
+		err := Ask(ctx, m, site, tables...)
 		if err == nil {
 			return nil
 		}
@@ -272,7 +273,11 @@ func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string)
 	}
 }
 
-func ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables []string) error {
+// ErrKept says that a site has a letter which the ledger lacks.
+var ErrKept = errors.New("it has yet to reach the ledger")
+
+// Ask is one try at Flush.
+func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*callLimit) // for the survey that is under way, and then its own
 	defer cancel()
 	node := m.Self()
@@ -287,7 +292,7 @@ func ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables []string) er
 		return errors.New(err.Error()) // its code is not the caller's
 	}
 	if i := slices.IndexFunc(tables, func(table string) bool { return slices.Contains(*kept, strings.ToLower(table)) }); i >= 0 {
-		return fmt.Errorf("it has yet to reach the ledger with a load of table %s", tables[i])
+		return fmt.Errorf("%w with a load of table %s", ErrKept, tables[i])
 	}
 	return nil
 }

@@ -24,3 +24,7 @@ A full ledger grows by a proof of about 100 bytes for each refused command, and 
 ## The test
 
 `TestAFullLedgerRefusesOnlyNewWorkAndRecovers` in `internal/node` now demands that the refused load is owed, and was seen to fail on the code before the fix.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it). A full ledger was only read about, and not played again.

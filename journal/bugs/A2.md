@@ -24,3 +24,7 @@ While a site is drained, its loaders must be pointed at another site, or jobs wa
 ## The test
 
 `TestASiteThatMayOnlyHealOpensNoOtherLoad` in `internal/ledger`, which used to demand that the refusal left no trace.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it). A drain was only read about, and not played again.

@@ -26,3 +26,7 @@ See [the account of owed loads](../owed-loads.md).
 ## The test
 
 `TestALoadThatFailsWhileItsSiteIsCutOffHoldsJobsAndSealsEvenAfterARestart` and `TestAJobThatWasPinnedBeforeASiteCouldTellOfItsFailedLoadStartsAgainAndWaits` in `internal/node`, both seen to fail on the code before the fix, and `TestNoticesMayComeLateTwiceAndOutOfOrder` in `internal/ledger`.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).

@@ -17,7 +17,7 @@ Reproduced 3 of 3 times with F11_cut_manifest_list.py.
 
 The data files and delete files that a snapshot's manifests give are counted against the totals in its summary, and fewer make jobs wait. The list's version is part of the snapshot's ID, so a list that is restored is read again, even where there is no summary.
 
-A Delta commit that is cut at the end of a line still reads as whole, until it is restored. It records no length, and the counts in its `commitInfo` are optional and differ from writer to writer. Delta's protocol demands that a commit appears at once or not at all.
+A Delta commit that is cut at the end of a line makes jobs wait if it adds both fewer files and fewer rows than its `commitInfo` counts, as Spark and delta-rs do for a write. A commit records no length, so a cut in one without those counts, or among its removals, cannot be seen. Delta's protocol demands that a commit appears at once or not at all.
 
 ## What it cost
 
@@ -26,3 +26,8 @@ One more request for each listing of an Iceberg table. A table whose writer over
 ## The test
 
 `TestIcebergAndDeltaTables` in `internal/attach`, "a cut list of manifests", seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader cut Delta commits at each line's end, and they read as whole. The check above came of that, with `TestADeltaCommitThatIsCutAtTheEndOfALineIsNotRead`, which was seen to fail.
+The counts were compared with the real logs of both writers.

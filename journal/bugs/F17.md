@@ -15,14 +15,20 @@ Reproduced 3 of 3 times with F17_vanished_day_goes_unnoticed.py. B17 is related.
 
 ## The fix
 
-A listing notes in its attachment the partitions that had rows and have no files now (`attach/vanished.go`). A job that may read one waits until files are back, `braid attach` is repeated, or the site seals it anew. Dates before all that any site still has are treated like expired ones: they hold a job whose filter has a lower bound, and warn any other, so that a store's lifecycle rule needs no operator. A single file that goes from a partition which keeps others still counts as a correction, since nothing tells the two apart.
+A listing notes in its attachment the partitions that had rows and have no files now (`attach/vanished.go`). A job that may read one waits until files are back, `braid attach` is repeated, or the site seals it anew. So does a job on a sealed or marked partition that has lost some of its files, with none in their place. In any other partition, to remove a file is still a correction.
 
 The second case is mended by [waiting for every date that a job may read](../waiting-by-default.md).
 
 ## What it cost
 
-After a partition is removed on purpose, `braid attach` must be repeated. So must it every day where one site's lifecycle rule is shorter than another's, for the jobs that read those days. The attachment's record has a new field.
+After a partition is removed on purpose, `braid attach` must be repeated. So must it every day under a lifecycle rule, unless the jobs' filters rule those days out. The attachment's record has two new fields.
 
 ## The test
 
 `TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt` in `internal/attach`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader got two short answers. When the oldest day vanished at the only site that had it, a job without a lower bound finished with a mere warning; it now waits.
+When two of a sealed day's three files vanished, a job finished without any; `TestAFileThatGoesFromAPartitionWhichWasCompleteHoldsTheJobsThatNeedIt` now guards that. Both tests were seen to fail.
+A partition that has vanished wholly still counts as back with its first file, as any unsealed date does.

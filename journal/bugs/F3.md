@@ -24,3 +24,7 @@ See [the account of owed loads](../owed-loads.md).
 ## The test
 
 `TestAFailedLoadOwesThePartitionsOfItsNewFilesAndNoOthers` in `cmd/braid`: "a straggler in a sealed day", "a refusal in a partition without a date". Each was seen to fail on the code before the fix.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).

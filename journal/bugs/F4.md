@@ -24,3 +24,7 @@ See [the account of owed loads](../owed-loads.md).
 ## The test
 
 `TestAFailedLoadOwesThePartitionsOfItsNewFilesAndNoOthers` in `cmd/braid`: "a crashed Spark job", "a crashed Spark job that wrote partitions", "a dangling link", "a pipe", "a folder that is not mounted". Each was seen to fail on the code before the fix. `TestALoaderThatIsKilledWhileItSearchesOwesEveryPartition` in `internal/ledger` covers a loader that never speaks again.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).

@@ -24,3 +24,7 @@ A failure of over 32 files that are then loaded from another folder, together wi
 ## The test
 
 `TestAFailedLoadOwesThePartitionsOfItsNewFilesAndNoOthers` in `cmd/braid`: "the good files of many that were named", "a day that is rotated away before the repeat". Each was seen to fail on the code before the fix. `TestASuccessMakesGoodOnlyTheFailuresThatBeganBeforeIt` in `internal/ledger` covers commands that overlap.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).

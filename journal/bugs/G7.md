@@ -25,3 +25,7 @@ With over about 250 dates in one failure, it is recorded by month or year, or as
 ## The test
 
 `TestALoadOfVeryManyFilesCanBeAnnounced` in `internal/service`, seen to fail with the ordinary limit, and `TestFailuresTakeLittleRoomAndForgetNoPartition` in `internal/ledger`.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it). A very large load was only read about, and not played again.

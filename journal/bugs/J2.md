@@ -24,3 +24,7 @@ Each load reads the lists of the site's earlier loads of those partitions once m
 ## The test
 
 `TestAFailedLoadOwesThePartitionsOfItsNewFilesAndNoOthers` in `cmd/braid`: "a truncated file", "a dangling link", "a crashed Spark job". Each was seen to fail on the code before the fix. Each seals the older day while the newer is owed.
+
+## Attempts to break it
+
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).

@@ -9,3 +9,6 @@
 - The reproduction of F22 has moved, unchanged, to `internal/origin/s3_pages_test.go`.
 - `TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained` (`internal/attach`) counted rows while two refused loads with new bytes were outstanding (bug B4). It also let a listed day vanish without a word (bug F17). It now gives those up first, and demands the same counts.
 - `TestAnInterruptedLoadResumes` (`internal/load`) queried a table after a partition of an interrupted load had been removed from its folder (bug F5). It now gives up that one partition first, and demands the same rows.
+
+**Checked by an independent reader** against the differences from 99beb76. Each old test did expect an exception that issue 27 withdraws, and each new one demands as much or more. The two that gained a `forgo` before
+a count demand the same counts; that the job would have waited is shown by other tests. The cut-off test no longer has a second, patient loader; `TestALoadThatOvertakesItsDelayedNoticeIsStillOverlookedByAnEarlierPin` now covers what one does.

@@ -1,0 +1,148 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+)
+
+// A world is site a, which asks, and site c with four nodes, whose ledger is out of reach until it is opened.
+type world struct {
+	*meshtest.Cluster
+	t     *testing.T
+	dir   string
+	boxes map[piece.Node]*Outbox
+
+	mu       sync.Mutex
+	answer   error
+	recorded []Letter
+}
+
+// runOfT has the form that NewRun gives for table t.
+var runOfT = func() piece.Owner {
+	table := piece.Name("t")
+	return piece.Owner(fmt.Sprintf("load-%x-%s", table[:8], strings.Repeat("0", 18)))
+}()
+
+var nodesOfC = []piece.Node{"c/0", "c/1", "c/2", "c/3"}
+
+func start(t *testing.T) *world {
+	t.Parallel()
+	w := &world{Cluster: meshtest.Start(t, append(slices.Clone(nodesOfC), "a/0")...), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: ledger.ErrUnavailable}
+	for _, node := range nodesOfC {
+		w.open(node)
+		meshtest.Eventually(t, "each node knows the others", func() bool { return len(w.Mesh(node).Live()) == len(nodesOfC) })
+	}
+	return w
+}
+
+func (w *world) folder(node piece.Node) string { return filepath.Join(w.dir, string(node)) }
+
+func (w *world) open(node piece.Node) {
+	w.boxes[node] = Open(w.Mesh(node), w.folder(node))
+	w.boxes[node].Serve(func(_ context.Context, letter Letter) error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.answer == nil {
+			w.recorded = append(w.recorded, letter)
+		}
+		return w.answer
+	})
+}
+
+// deliverAll has the ledger give an answer from now on, and returns once some nodes have nothing left to tell it.
+func (w *world) deliverAll(answer error, nodes ...piece.Node) {
+	w.answer = answer
+	ctx, stop := context.WithCancel(w.t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for _, node := range nodes {
+		running.Go(func() { w.boxes[node].Run(ctx) })
+		meshtest.Eventually(w.t, "the letters are delivered", func() bool { return len(w.boxes[node].waiting()) == 0 })
+	}
+}
+
+// keep has c/0 keep a letter about table T, and lists the nodes that then have it on disk.
+func (w *world) keep(stage ledger.Stage) (keepers []piece.Node) {
+	letter := Letter{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Table: "T", Loader: "c/0", Stage: stage}}
+	if err := w.boxes["c/0"].Keep(w.t.Context(), letter); err != nil {
+		w.t.Fatal(err)
+	}
+	return slices.DeleteFunc(slices.Clone(nodesOfC), func(node piece.Node) bool { return len(Open(nil, w.folder(node)).waiting()) == 0 })
+}
+
+func (w *world) awaitAnswer(table string, want error) {
+	w.t.Helper()
+	meshtest.Eventually(w.t, "the site answers", func() bool {
+		err := Ask(w.t.Context(), w.Mesh("a/0"), "c", table)
+		if err == nil && want != nil {
+			w.t.Fatalf("site c says that it keeps nothing of table %s", table)
+		}
+		return errors.Is(err, want)
+	})
+}
+
+func TestALetterOutlivesTwoOfItsThreeNodes(t *testing.T) {
+	w := start(t)
+	keepers := w.keep(ledger.GaveUp)
+	if len(keepers) != 3 {
+		t.Fatalf("the letter is on %v", keepers)
+	}
+	w.Stop(keepers[0])
+	w.Stop(keepers[1])
+	w.awaitAnswer("t", ErrKept)
+	w.awaitAnswer("other", nil)
+	w.deliverAll(nil, keepers[2])
+	w.awaitAnswer("t", nil)
+	if len(w.recorded) != 1 || !w.recorded[0].Delayed || len(Open(nil, w.folder(keepers[2])).waiting()) > 0 {
+		t.Errorf("the ledger got %+v, or the letter is still on disk", w.recorded)
+	}
+}
+
+func TestASiteDoesNotAnswerWhileAllCopiesMayBeOnNodesThatHaveJustDied(t *testing.T) {
+	w := start(t)
+	keepers := w.keep(ledger.GaveUp)
+	for _, node := range keepers {
+		w.Stop(node)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := Flush(ctx, w.Mesh("c/3"), "c", "t"); err == nil {
+		t.Error("the last node has answered for its site")
+	}
+}
+
+func TestARestartedNodeDeliversItsSoundLettersTheLatestStageFirst(t *testing.T) {
+	w := start(t)
+	for _, stage := range []ledger.Stage{ledger.Searching, ledger.Found, ledger.GaveUp} {
+		w.keep(stage)
+	}
+	if err := os.Truncate(filepath.Join(w.folder("c/0"), string(runOfT)+".1"), 20); err != nil {
+		t.Fatal(err)
+	}
+	w.Stop("c/0")
+	w.Restart("c/0")
+	w.open("c/0")
+	w.deliverAll(nil, "c/0")
+	if len(w.recorded) != 2 || w.recorded[0].Stage != ledger.GaveUp || w.recorded[1].Stage != ledger.Searching {
+		t.Errorf("the ledger got %+v", w.recorded)
+	}
+}
+
+func TestALetterThatTheLedgerRefusesHoldsNothing(t *testing.T) {
+	w := start(t)
+	w.deliverAll(Refusal{ledger.ErrInvalid}, w.keep(ledger.GaveUp)...)
+	w.awaitAnswer("t", nil)
+}
