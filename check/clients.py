@@ -26,7 +26,7 @@ class Shift:
 
 class Client:
     def __init__(self, lab, shift, name):
-        self.lab, self.shift, self.world = lab, shift, lab.world
+        self.lab, self.shift, self.world, self.name = lab, shift, lab.world, str(name)
         self.draw = random.Random(f"client {name} {lab.world.seed}")
 
     def work(self, *tasks):

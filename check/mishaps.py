@@ -30,11 +30,11 @@ SPOILERS = {
 
 
 class Haul:
-    """A new lot in a site's folder."""
+    """A new lot in a site's folder. Each client has its own folders, so that none loads what another has spoilt."""
 
     def __init__(self, client, site, day):
         self.client, self.site, self.day, self.partition = client, site, day, f"day={day}"
-        self.lot, self.folder = next(client.lab.serial), client.world.folder / "cargo" / site
+        self.lot, self.folder = next(client.lab.serial), client.world.folder / "cargo" / client.name / site
         lot = client.world.write_lot("cargo", self.partition, self.lot)
         shutil.copytree(lot, self.folder / self.partition, dirs_exist_ok=True)
         self.notes = {"lot": self.lot, "partition": self.partition}

@@ -106,7 +106,7 @@ class Run:
         for extra in sorted(self.world.extras & REQUESTS.keys()):
             prepare, task = REQUESTS[extra]
             self.renew_patience()
-            prepare(Client(self.lab, self.shift, extra))
+            prepare(Client(self.lab, self.shift, len(everyone)))  # It has the name of the client that carries on.
             everyone += [[task]]
         with self.under_load(everyone) as pool:
             time.sleep(self.client.draw.uniform(1, 3))
