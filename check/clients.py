@@ -96,7 +96,7 @@ class Client:
             reply = self.lab.call(self.site(), "wait", job["id"], "--timeout", "6s")
             if reply["exit"] == 5:  # Only a status tells a job that starves from one that waits for its input.
                 for seen in self.lab.call(self.site(), "status", job["id"])["got"]:
-                    self.forgo_abandoned(seen["job"]["reason"])
+                    self.forgo_abandoned(seen["waiting"])
             return reply
 
         reply = self.insist(
@@ -109,7 +109,7 @@ class Client:
 
     def forgo_abandoned(self, reason):
         """Takes a waiting job's advice, but only for a load that was killed and that nobody means to repeat."""
-        for site, table, partition in list(self.world.abandoned) if "forgo" in reason else []:
+        for site, table, partition in list(self.world.abandoned) if "gave up" in reason else []:
             if re.search(rf"{partition}\b", reason) and site in self.world.sites:
                 self.lab.call(site, "forgo", table, partition)
 

@@ -10,6 +10,7 @@ import time
 from history import PATIENCE
 
 SEALED, WHOLE = (datetime.date(2022, 1, day) for day in (1, 2))  # Every site has both, and has sealed the first.
+CUT = 33  # Seconds: longer than the check lets a loader try.
 DAYS = (WHOLE + datetime.timedelta(n) for n in itertools.count(1))
 
 
@@ -95,12 +96,12 @@ def spoil(client):
 
 
 def cut_off(client, nemesis):
-    """A loader runs out of patience while its site is cut off. The site's own nodes are well, and have heard of it."""
+    """A loader runs out of patience, or is killed, while its site is cut off. The site's own nodes are well, and have heard of it."""
     haul = Haul(client, client.draw.choice(client.world.holders), load_everywhere(client, next(DAYS)))
-    until = client.lab.now() + 20
-    nemesis.inject(nemesis.make("cut site", 20, haul.site))
+    until = client.lab.now() + CUT
+    nemesis.inject(nemesis.make("cut site", CUT, haul.site))
     reply = haul.call()
     time.sleep(max(0, until - client.lab.now()))
-    held = haul.try_to_slip_past() if reply["exit"] not in (0, None) else None
+    held = haul.try_to_slip_past() if reply["exit"] != 0 else None
     haul.load()
     client.collect(held)
