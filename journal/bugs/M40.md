@@ -1,0 +1,14 @@
+# M40: `braid forgo` succeeds, and the failed load holds jobs all the same
+
+Kind: broken promise
+Status: open, a race
+
+## How it showed, and its cause
+
+Seed 8014 of the recorded check, `--with requests`, at `38f78be`. A site's node was killed during a load, and came back. The loader then met a bad row, and exited with the advice
+that jobs wait "until `braid forgo feed` is run here". That command succeeded a second later. But a load of the same command was still open in the ledger. It became a failure after the policy's
+`idle-load`, and held every job on the table until the run ended. No answer was wrong, and the job's status names the remedy, which is to run `braid forgo` again.
+
+The likely cause, by reading: a command's success ends those of its own loads that are still open (`Ledger.settle`), and its failure does not (`txn.announce`). `forgo` acts only on failures.
+
+`check/bugs/M40_forgo_does_not_stick.py` shows it if its kill falls while the load is open.
