@@ -2,3 +2,5 @@
 
 - F8's script queried the table straight after a refused load, and took "no answer" for the bug. Since [B4](../bugs/B4.md) a refused file holds that query, as the second promise demands.
   The script now runs `braid forgo` after a refusal. It accepts the same two answers, so a load that drops the zero still fails it.
+
+An independent reader compared this with the script. The `forgo` runs only after a refusal, and the verdict is unchanged, so it is as strict.
