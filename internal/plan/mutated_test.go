@@ -113,7 +113,7 @@ var corpus = sync.OnceValue(func() (queries []syntax.Node) {
 // mutate makes one to four changes to a query of the corpus, each of which DuckDB can bind.
 func (f *fuzzer) mutate(o oracle, m *mutator) (sql string) {
 	tree := pick(m, m.corpus)
-	original := must(syntax.Print(o.ask, tree))
+	original, _ := syntax.Print(o.ask, tree) // some print rightly only once a change has taken a modifier away
 	for changes, tries := 1+m.IntN(4), 40; changes > 0 && tries > 0; tries-- {
 		changed := tree.Clone()
 		pick(m, mutations)(m, changed)

@@ -29,7 +29,7 @@ A repeat that uses definitions is expanded once more. Some repeats that used to 
 
 ## Attempts to break it
 
-An independent reader found one more way: the output that a job read is dropped, and a view or a table takes its name. The repeat exited with 0, and is now refused. A table that is dropped and loaded again was refused already.
+An independent reader found one more way, by reading: the output that a job read is dropped, and a view or a table takes its name. Such a repeat is now refused. So is one whose table was dropped and loaded again.
 
 After a refused repeat the name still means the finished job, whose rows were right when it ran. `braid get NAME` warned if loaded rows had been replaced, but said nothing of a changed view. It now warns of that too,
 at the cost of expanding the job's SQL again. `repeats.txtar` has both, and failed before.

@@ -35,3 +35,4 @@ One more parse for each query that is printed.
 ## Attempts to break it
 
 An independent reader put quotes and semicolons into the names of columns, windows, lambdas' parameters, structs' fields, types' fields and an ENUM's values, in queries that are printed whole. Each gave DuckDB's answer.
+The second parse made the test of mutated queries panic on some of its other seeds, such as 9775. That test is mended.

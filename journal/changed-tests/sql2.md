@@ -4,3 +4,4 @@
   `failsAlike` accepted that on the same condition.
 - The oracle's `columns` also expects `Declared` for a column of bare NULLs, which every output now has and not only a created table. Names and types are compared as before.
 - `TestWordsAreColumnsWhereDuckDBTakesThemSo` puts brackets round the values that stand for the clock and the user, so that a method can be called on them. The values are the same.
+- The mutator no longer panics on a seed query whose printed text does not parse, which `syntax.Print` now refuses. That text was only compared with the changed ones, and those must parse. The same queries are drawn.
