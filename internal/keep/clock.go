@@ -25,11 +25,19 @@ const (
 // ErrNoTime means that too few clocks could be read. Nothing expires by its age meanwhile.
 var ErrNoTime = errors.New("most sites must answer before anything expires")
 
-// Now is a time that the clocks of most sites' leads have reached. In a cluster of one site it goes by that site's nodes.
-func Now(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (ledger.Clock, error) {
+// A Time is what several clocks say. Its two bounds differ where those disagree, and none has most on its side.
+type Time struct {
+	// At has been reached by most clocks. Things expire by it.
+	At time.Time
+	// Latest is the latest time that most clocks are not known to be behind. What will expire is stamped no earlier.
+	Latest ledger.Clock
+}
+
+// Now reads the clocks of the sites' leads. In a cluster of one site it goes by that site's nodes.
+func Now(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (Time, error) {
 	last, err := l.Local().Clock(ctx)
 	if err != nil {
-		return last, err
+		return Time{}, err
 	}
 	// A node that has just started may not have heard of the other sites yet.
 	sites := slices.DeleteFunc(slices.Concat(m.Sites(), last.Sites), func(s piece.Site) bool { return m.SiteStanding(s) == mesh.Removed })
@@ -59,9 +67,9 @@ func Now(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (ledger.Clock, err
 		}
 	}
 	if len(latestFirst) < most {
-		return ledger.Clock{}, ErrNoTime
+		return Time{}, ErrNoTime
 	}
-	return ledger.Clock{At: latestFirst[most-1].UTC(), Sites: sites}, nil
+	return Time{latestFirst[most-1].UTC(), ledger.Clock{At: latestFirst[len(latestFirst)-most].UTC(), Sites: sites}}, nil
 }
 
 // timekeepers has an empty name for a site whose lead is unknown.

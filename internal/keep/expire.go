@@ -139,10 +139,10 @@ func (t *term) expireJobs(ctx context.Context, policy Policy, agreed time.Time) 
 }
 
 // tidy does the part of expiring that concerns loaded tables and dead owners' blobs, and sets the ledger's clock.
-func (t *term) tidy(ctx context.Context, agreed ledger.Clock) error {
+func (t *term) tidy(ctx context.Context, agreed Time) error {
 	var unexpired error
 	if !agreed.At.IsZero() {
-		unexpired = errors.Join(t.Ledger.SetClock(ctx, agreed), t.Ledger.ReleaseReplaced(ctx, agreed.At.Add(-ledger.RevertFor)))
+		unexpired = errors.Join(t.Ledger.SetClock(ctx, agreed.Latest), t.Ledger.ReleaseReplaced(ctx, agreed.At.Add(-ledger.RevertFor)))
 		expired, err := t.Ledger.Expire(ctx, agreed.At)
 		for table, sum := range expired {
 			slog.Info("dropped the partitions that a table's retention policy no longer keeps", "table", table, "rows", sum.Rows, "bytes", sum.Bytes)

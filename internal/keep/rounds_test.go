@@ -314,3 +314,46 @@ func TestWhatANodeWithASlowClockWritesDoesNotExpireOnArrival(t *testing.T) {
 		t.Errorf("the output is %+v (%v)", j.Output, err)
 	}
 }
+
+// The clocks of this machine and of b are 40 days behind. That of c cannot be read.
+func TestWhatASlowClockWritesOutlastsItsRepairThoughOnlyOneOtherAnswered(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.meshes.Stop("c/0")
+	r.ahead["a"].Store(int64(40 * day))
+	r.must(r.terms["a"].expire(t.Context(), r.policy))
+	j := r.publish(1, 1, 1)
+	r.ahead["b"].Store(int64(40 * day))
+	r.must(r.terms["a"].expire(t.Context(), r.policy))
+	if j, err := r.book.Job(t.Context(), j.ID); err != nil || j.Output.Dropped != "" {
+		t.Errorf("the output is %+v (%v)", j.Output, err)
+	}
+}
+
+func TestALoneSiteGoesByMostOfItsNodesClocks(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "a/1", "a/2"}
+	c := meshtest.Start(t, nodes...)
+	book := ledgertest.Open(ledgertest.Client(t), c.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
+	var wrong atomic.Int32
+	for i, node := range nodes {
+		New(Config{Mesh: c.Mesh(node)}).clock = func() time.Time {
+			if int32(i) < wrong.Load() {
+				return time.Now().Add(40 * day)
+			}
+			return time.Now()
+		}
+	}
+	for range nodes {
+		now, err := Now(t.Context(), c.Mesh("a/0"), book)
+		if err != nil || (time.Until(now.At) > day) != (wrong.Load() >= 2) {
+			t.Errorf("with %d of three clocks ahead, the time is %v (%v)", wrong.Load(), now.At, err)
+		}
+		wrong.Add(1)
+	}
+	c.Stop("a/1")
+	c.Stop("a/2")
+	if now, err := Now(t.Context(), c.Mesh("a/0"), book); err != ErrNoTime {
+		t.Errorf("by one clock of three, the time is %v (%v)", now.At, err)
+	}
+}

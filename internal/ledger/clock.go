@@ -3,8 +3,8 @@ package ledger
 // This file keeps a machine whose clock is behind from making something expire as soon as it is written.
 //
 // Expiry compares a record's time with one that most sites agree on (keep.Now), so no one clock can be ahead there. But the
-// record's own time comes from whichever node wrote it. So the ledger holds the last time that was agreed on, about a minute
-// old, and no record that expires is given an earlier one.
+// record's own time comes from whichever node wrote it. So the ledger holds a time, about a minute old, that no one
+// clock can have held back, and no record that expires is given an earlier one.
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"braid/internal/piece"
 )
 
-// A Clock is a time that had surely come when it was written.
+// A Clock is the latest that the time may have been when it was written, going by most clocks.
 type Clock struct {
 	At time.Time
 	// Sites are all that the cluster had then.
@@ -31,7 +31,7 @@ func (l *Ledger) SetClock(ctx context.Context, c Clock) error {
 // Clock is zero until it has been set.
 func (l *Ledger) Clock(ctx context.Context) (Clock, error) { return view(ctx, l, (*txn).clock) }
 
-// clock guards nothing, since any earlier value is true too.
+// clock guards nothing, since an earlier value does nearly as well.
 func (t *txn) clock() (c Clock, err error) {
 	kvs, err := t.peek(clockKey)
 	if err != nil || kvs[0] == nil {

@@ -134,6 +134,8 @@ type Defined struct {
 	All []Definition
 	// Tables says which table each job's output is.
 	Tables map[JobID]ddl.Key
+	// unread counts the records that could not be decoded, any of which may be a table's.
+	unread int
 }
 
 func newDefined() *digest[Definition, Defined] {
@@ -145,7 +147,7 @@ func newDefined() *digest[Definition, Defined] {
 				tables[d.Job] = d.Key()
 			}
 		}
-		return Defined{all, tables}
+		return Defined{all, tables, len(m.records) - len(all)}
 	}}
 }
 
@@ -303,6 +305,8 @@ func (j Job) refuseIfTable(t *txn) error {
 	defined, err := t.defined.read(t)
 	if key, held := defined.Tables[j.ID]; held {
 		return fmt.Errorf("%w: the output of job %s is the table %s; remove it with `braid sql 'DROP TABLE %[3]s'`", ErrInvalid, j.ID, key)
+	} else if defined.unread > 0 {
+		return fmt.Errorf("%w: the output of job %s may be a table whose record this node cannot read; the node's log names that record", ErrInvalid, j.ID)
 	}
 	return err
 }

@@ -99,3 +99,10 @@ func TestATablesRowsStayWhileAnyoneMayReadThem(t *testing.T) {
 	ok(f.DropOutput(f.ctx, old.ID, ""))
 	f.same(f.life(old.Attempt), ledger.Dead)
 }
+
+func TestATableWhoseRecordCannotBeReadKeepsItsRows(t *testing.T) {
+	f := setUp(t)
+	j := ok(f.publish(f.replacement("only")))
+	f.forge(string(f.oldest("defined/").Key), []byte{1, 0xff})
+	f.is(errOf(f.near().DropOutput(f.ctx, j.ID, "its table was replaced or dropped")), ledger.ErrInvalid)
+}

@@ -178,8 +178,8 @@ func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.
 	return l.change(ctx, id, func(_ *txn, j Job) (Job, error) { return j.Claim(epoch, driver) })
 }
 
-// Publish finishes a job, or gives ErrFenced. Two sites must just have confirmed
-// each part. The story is kept for Story, and the job's name passes to this
+// Publish finishes a job, or gives ErrFenced. Two sites must just have confirmed each part, and it gives
+// ErrChanged if one of them has been removed. The story is kept for Story, and the job's name passes to this
 // output unless a newer job has it. The story is the short form of the manifest's Detail.
 // A job that creates a table does so in the same write, or else comes back Failed.
 func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, story []byte) (Job, error) {
@@ -214,6 +214,9 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 			finished.publishTable(t, m.Columns)
 		}
 		if j.State == Running && err == nil {
+			if err := t.admitOutput(out); err != nil {
+				return j, err
+			}
 			finished.Unsettled = l.voters.Lopsided()
 		}
 		t.writes = append(t.writes, last[:]...)

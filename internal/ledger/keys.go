@@ -29,14 +29,14 @@ import (
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
-//	gained/<site>                  written as a site opens a load of any table; see leave.go
+//	gained/<site>                  written as a site opens a load of any table, or gains an output while it drains; see leave.go
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
 //	interrupted/<table>/<load>     a load that was given up, and whose splits are still kept; see interrupted.go
 //	seal/<table>/<site>/<part>     a seal
 //	blob/<owner>/<hash>/<chunk>    a short list of sources, a manifest or a story
 //	gone/<job or load>             proof that a record was deleted on purpose
-//	clock                          the last time that most sites agreed on; see clock.go
+//	clock                          the time, as the sites' clocks last gave it; see clock.go
 //	shelf/<kind>/<key>             other packages' records
 const (
 	jobPrefix     = "job/"

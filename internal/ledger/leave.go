@@ -1,18 +1,27 @@
 package ledger
 
-// This file takes a site out of the tables.
+// This file keeps the removal of a site or a node from crossing a write that relies on it, and takes a site out of the tables.
 //
 // A site is removed by one write, that of its decree. Unless the removal is forced, that write must not cross one that gives
 // the site rows. Every way of doing so, be it a load, a revert, a move or a listing of attached files, first opens a load there.
 // So opening one writes the site's key under gained/ and guards its decree, and the removal guards that key and demands that no
 // load is open. Whichever comes second is refused. The tables forget the site afterwards, in writes that can be repeated.
+//
+// Publishing an output guards the decrees of its sites too, and writes that key for one that is draining. The removal demands
+// that the key is as it was before the outputs were checked.
+//
+// A node needs no such key, since the fence is at the start of its drain. A load that is committed before that is among those whose
+// files are read back. One that is committed later has been confirmed without the node's copies.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/piece"
@@ -22,13 +31,21 @@ import (
 const DecreeShelf = "decree"
 
 // These standings are those of mesh.Decree.
-const serving, removed = 0, 2
+const serving, draining, removed = 0, 1, 2
+
+const decreePrefix = shelfPrefix + DecreeShelf + "/"
+
+// A decree is the part of membership's record that the ledger goes by.
+type decree struct{ Standing uint8 }
+
+// ErrLeaving refuses a commit that may have counted a copy on a node that is leaving. Confirm the splits again.
+var ErrLeaving = errors.New("a node of the site has just begun to drain")
 
 // standingOf reads and guards a site's standing.
 func (t *txn) standingOf(site piece.Site) (uint8, error) {
-	var decree struct{ Standing uint8 }
-	_, err := t.get(shelfPrefix+DecreeShelf+"/"+string(site), &decree)
-	return decree.Standing, err
+	var d decree
+	_, err := t.get(decreePrefix+string(site), &d)
+	return d.Standing, err
 }
 
 // admit is part of the write that opens a load at a site.
@@ -40,6 +57,70 @@ func (t *txn) admit(site piece.Site) error {
 	}
 	t.put(gainedPrefix+string(site), true)
 	return nil
+}
+
+// admitOutput is part of the write that publishes an output. It gives ErrChanged if that counts on a site which has been removed.
+func (t *txn) admitOutput(out Output) error {
+	keys := make([]string, len(out.Sites))
+	for i, site := range out.Sites {
+		keys[i] = decreePrefix + string(site)
+	}
+	kvs, err := t.peek(keys...)
+	if err != nil {
+		return err
+	}
+	var gone []piece.Site
+	for i, kv := range kvs {
+		var d decree
+		if t.guard(keys[i], kv.GetModRevision()); kv != nil {
+			if err := decode(kv.Value, &d); err != nil {
+				return err
+			}
+		}
+		switch d.Standing {
+		case draining:
+			t.put(gainedPrefix+string(out.Sites[i]), true)
+		case removed:
+			gone = append(gone, out.Sites[i])
+		}
+	}
+	for _, s := range out.Spread {
+		left := slices.DeleteFunc(slices.Clone(s.Sites), func(site piece.Site) bool { return slices.Contains(gone, site) })
+		if len(left) < len(s.Sites) && len(left) < min(2, t.sites()) {
+			return fmt.Errorf("the output counts on copies at %v, and the cluster's sites have %w", gone, ErrChanged)
+		}
+	}
+	return nil
+}
+
+// LeavingNodes lists the nodes of a site that are draining or removed. The drain of a whole site does not count.
+func (l *Ledger) LeavingNodes(ctx context.Context, site piece.Site) ([]piece.Node, error) {
+	return view(ctx, l, func(t *txn) ([]piece.Node, error) { return t.leavingNodes(site) })
+}
+
+// leavingNodes reads and guards.
+func (t *txn) leavingNodes(site piece.Site) (nodes []piece.Node, err error) {
+	prefix := decreePrefix + string(site) + "/"
+	kvs, err := t.list(prefix)
+	t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", t.revision+1).WithPrefix())
+	for _, kv := range kvs {
+		var d decree
+		if err := decode(kv.Value, &d); err != nil {
+			return nil, err
+		} else if d.Standing != serving {
+			nodes = append(nodes, piece.Node(strings.TrimPrefix(string(kv.Key), decreePrefix)))
+		}
+	}
+	return nodes, err
+}
+
+// checkDiscounted is part of the write that commits a load. It gives ErrLeaving unless each node that is leaving is among the given.
+func (t *txn) checkDiscounted(site piece.Site, discounted []piece.Node) error {
+	leaving, err := t.leavingNodes(site)
+	if slices.ContainsFunc(leaving, func(node piece.Node) bool { return !slices.Contains(discounted, node) }) {
+		return ErrLeaving
+	}
+	return err
 }
 
 // A Stake names the tables in which a site has something to lose.
@@ -71,10 +152,27 @@ func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
 
 func passOverNone(string, error) bool { return false }
 
-// UpdateIfEmpty is Update for the record that removes a site. It gives ErrInvalid if the site has a Stake at the moment of the write.
-func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, change func(old *T) (*T, error)) error {
+// LastGain is the revision at which a site last opened a load, or was given an output while it drained.
+func (l *Ledger) LastGain(ctx context.Context, site piece.Site) (int64, error) {
+	return view(ctx, l, func(t *txn) (int64, error) { return t.lastGain(site) })
+}
+
+// lastGain reads and guards.
+func (t *txn) lastGain(site piece.Site) (int64, error) {
+	kvs, err := t.peek(gainedPrefix + string(site))
+	if err != nil {
+		return 0, err
+	}
+	t.guard(gainedPrefix+string(site), kvs[0].GetModRevision())
+	return kvs[0].GetModRevision(), nil
+}
+
+// UpdateIfEmpty is Update for the record that removes a site. It gives ErrInvalid if the site has a Stake at the
+// moment of the write, and ErrChanged if its LastGain is not the one from before its outputs were checked.
+func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGain int64, change func(old *T) (*T, error)) error {
 	return s.ledger.update(ctx, func(t *txn) error {
-		if _, err := t.get(gainedPrefix+string(site), new(bool)); err != nil {
+		gain, err := t.lastGain(site)
+		if err != nil {
 			return err
 		}
 		stake, err := t.stakeOf(site)
@@ -83,15 +181,19 @@ func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, change fun
 		}
 		if tables := slices.Concat(stake.Rows, stake.Attached, stake.Loading); len(tables) > 0 {
 			return fmt.Errorf("%w: site %s has gained rows or a load of table %s; run `braid drain %[2]s` again", ErrInvalid, site, tables[0])
+		} else if gain != checkedGain {
+			return fmt.Errorf("what site %s holds has %w", site, ErrChanged)
 		}
 		return s.update(t, string(site), change)
 	})
 }
 
-// A KeptLoad is a committed load whose files its site may have to keep.
+// A KeptLoad is a load whose files its site may have to keep.
 type KeptLoad struct {
 	Table string
 	ID    piece.Owner
+	// Open says that it has yet to be committed.
+	Open bool
 }
 
 // LoadsKeptAt includes the loads whose rows have been replaced or are only pinned, and leaves out
@@ -100,8 +202,8 @@ func (l *Ledger) LoadsKeptAt(ctx context.Context, site piece.Site) (loads []Kept
 	all, err := view(ctx, l, func(t *txn) ([]history, error) { return t.peekHistories(passOverNone) })
 	for _, h := range all {
 		for _, load := range h.loads {
-			if load.Site == site && load.Since != 0 && !load.isAttached() {
-				loads = append(loads, KeptLoad{h.Name, load.ID})
+			if load.Site == site && !load.Announces && !load.isAttached() {
+				loads = append(loads, KeptLoad{h.Name, load.ID, load.Since == 0})
 			}
 		}
 	}

@@ -91,6 +91,8 @@ type Listed struct {
 	Splits []piece.Split
 	// Files are those of the list itself.
 	Files []piece.File
+	// Discounted is for the caller to set: the LeavingNodes, without which it has found a copy of each of those.
+	Discounted []piece.Node
 
 	columns []piece.Column
 	pointer SplitList

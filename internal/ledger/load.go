@@ -337,6 +337,9 @@ func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed)
 	err = l.update(ctx, func(t *txn) (err error) {
 		if load, err = t.commitLoad(begun, staged, listed.columns, rivals); len(t.writes) > 0 {
 			t.writes, t.applied = append(t.writes, blobs...), load.writtenAt
+			if err == nil {
+				err = t.checkDiscounted(open.Site, listed.Discounted)
+			}
 		}
 		return err
 	})

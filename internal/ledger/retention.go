@@ -135,13 +135,17 @@ func (l *Ledger) Retain(ctx context.Context, table string, days int, dropNow boo
 		case !now.exists():
 			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, ErrNotFound)
 		}
+		today, err := t.stamp(time.Now()) // a clock that is behind would find nothing due, and ask for no dropNow
+		if err != nil {
+			return err
+		}
 		old := h.Retention
 		if days > 0 {
 			now.Retention.By = nil
 			h.Retention.By = now.DateColumns()
 			now.Retention.By = h.Retention.By
 		}
-		due, sameColumns := now.expiring(now.horizon(days, time.Now())), slices.Equal(old.By, h.Retention.By)
+		due, sameColumns := now.expiring(now.horizon(days, today)), slices.Equal(old.By, h.Retention.By)
 		switch {
 		case old.Days == days && sameColumns:
 			return nil
@@ -149,7 +153,7 @@ func (l *Ledger) Retain(ctx context.Context, table string, days int, dropNow boo
 			return fmt.Errorf("%w: table %s has no loaded partition with a date, such as day=2027-01-04, so nothing would ever expire", ErrInvalid, table)
 		case len(due) > 0 && !dropNow && (old.Days == 0 || days < old.Days || !sameColumns):
 			return fmt.Errorf("%w: keeping %d days would at once drop %d rows of table %s, all from before %s by %s, for good; if that is meant, add --drop-now",
-				ErrInvalid, days, sumOf(due).Rows, table, now.horizon(days, time.Now()).Format(time.DateOnly), strings.Join(h.Retention.By, "/"))
+				ErrInvalid, days, sumOf(due).Rows, table, now.horizon(days, today).Format(time.DateOnly), strings.Join(h.Retention.By, "/"))
 		}
 		h.Retention.Days, h.Retention.Reopened = days, len(old.Expired) > 0 && (old.Reopened || days == 0 || days > old.Days)
 		t.extend(h.head)

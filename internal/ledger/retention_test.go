@@ -106,3 +106,12 @@ func TestADateThatIsLoadedAgainIsNoLongerExpired(t *testing.T) {
 	r := ok(f.Table(f.ctx, "t")).Retention
 	f.same([]bool{r.HasExpired("day=2024-01-01"), r.HasExpired("day=2024-01-02")}, []bool{true, false})
 }
+
+// The ledger's time is ahead of this machine's, as it is of one whose clock is behind.
+func TestASlowClockDoesNotLetAPolicyDropRowsUnasked(t *testing.T) {
+	f := setUp(t)
+	now := time.Now().AddDate(0, 0, 40)
+	f.load("t", "a", file{"old", now.AddDate(0, 0, -30).Format("day=2006-01-02")}, file{"new", now.Format("day=2006-01-02")})
+	f.is(f.SetClock(f.ctx, ledger.Clock{At: now}), nil)
+	f.is(f.Retain(f.ctx, "t", 9, false), ledger.ErrInvalid)
+}

@@ -48,8 +48,42 @@ func TestAForgottenSiteHoldsNoRowsAndOwesNoSeals(t *testing.T) {
 
 type standing struct{ Standing uint8 }
 
+func (f fixture) decrees() ledger.Shelf[standing] {
+	return ledger.NewShelf[standing](f.Ledger, ledger.DecreeShelf)
+}
+
 func (f fixture) removeIfEmpty(site piece.Site) error {
-	return ledger.NewShelf[standing](f.Ledger, ledger.DecreeShelf).UpdateIfEmpty(f.ctx, site, func(*standing) (*standing, error) { return &standing{2}, nil })
+	return f.removeAfter(site, ok(f.LastGain(f.ctx, site)))
+}
+
+func (f fixture) removeAfter(site piece.Site, gain int64) error {
+	return f.decrees().UpdateIfEmpty(f.ctx, site, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
+}
+
+func TestASitesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {
+	f := setUp(t)
+	first, second, other := f.submit("first", ""), f.submit("second", ""), f.near()
+	f.is(f.decrees().Put(f.ctx, "b", standing{1}), nil)
+	checked := ok(f.LastGain(f.ctx, "b"))
+	ok(f.publish(first))
+	f.is(f.removeAfter("b", checked), ledger.ErrChanged)
+
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.removeIfEmpty("b"), nil) })))
+	f.is(errOf(f.publish(second)), ledger.ErrChanged)
+	elsewhere := manifest("part", 1)
+	elsewhere.Parts[0].Sites = []piece.Site{"a", "b", "c"}
+	ok(f.Publish(f.ctx, second.Attempt, second.Epoch, elsewhere, nil))
+}
+
+func TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain(t *testing.T) {
+	f := setUp(t)
+	begun, other := ok(f.begin("t", "a", file{"x", ""})), f.near()
+	listed := ok(f.Lists().Write(f.ctx, begun.ID, numbers, nil, []piece.Split{{File: piece.File{Hash: splitOf("x"), Size: 1}, Rows: 1}}))
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.decrees().Put(f.ctx, "a/1", standing{1}), nil) })))
+	f.is(errOf(f.CommitListed(f.ctx, begun, listed)), ledger.ErrLeaving)
+	listed.Discounted = ok(f.LeavingNodes(f.ctx, "a"))
+	ok(f.CommitListed(f.ctx, begun, listed))
+	f.same([]any{listed.Discounted, f.rows("t")}, "[[a/1] 1]")
 }
 
 func TestASitesRemovalAndItsFirstLoadNeverBothSucceed(t *testing.T) {

@@ -2,8 +2,9 @@ package membership
 
 // This file makes sure that a site can do without one of its nodes. It runs at the site's lead.
 //
-// It goes by the ledger, which names every file that the site must keep. Those that the node has are read back from the
-// nodes that stay. What a node that is down has is unknown, so then all of them are.
+// It goes by the ledger, which names every file that the site must keep. Those that the node says it has are read back from the
+// nodes that stay. The lead's list would not do for that, since it lacks the copies that are set aside, and all of a node that has just lost its connection.
+// What a node that is down has is unknown, so then all of them are.
 
 import (
 	"context"
@@ -34,10 +35,6 @@ type parting struct {
 	node    piece.Node
 	down    bool
 	staying witnesses
-	// aside has the files of which the node has set a copy aside, which may yet be the last sound one.
-	aside map[piece.Hash]bool
-	// allSeen says that every copy which may be sound is on the lead's list, as far as is known.
-	allSeen bool
 }
 
 // prove answers whether this node's site has been seen to do without a node.
@@ -60,7 +57,7 @@ func (d *Desk) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 	}
 	var claims []claim
 	for _, load := range loads {
-		claims = append(claims, claim{fmt.Sprint(load.ID, p.down), "table " + load.Table, func(ctx context.Context) ([]string, bool) { return d.checkLoad(ctx, p, load.ID) }})
+		claims = append(claims, claim{fmt.Sprint(load, p.down), "table " + load.Table, func(ctx context.Context) ([]string, bool) { return d.checkLoad(ctx, p, load) }})
 	}
 	for _, j := range outputs {
 		if j.Life(j.Attempt) == ledger.Kept && slices.Contains(j.Output.Sites, here) {
@@ -80,33 +77,52 @@ func (d *Desk) partingOf(ctx context.Context, node piece.Node) (parting, error) 
 	if err != nil {
 		return parting{}, err
 	}
-	p := parting{node: node, staying: witnesses{}, aside: map[piece.Hash]bool{}}
+	p := parting{node: node, staying: witnesses{}}
 	for other, session := range view.Sessions {
 		if other != node && decrees[string(other)].Standing == mesh.Serving {
 			p.staying[string(other)] = session
 		}
 	}
-	if p.down = !slices.ContainsFunc(view.Nodes, func(n explain.Node) bool { return n.Node == node }); p.down {
-		return p, nil
-	}
-	aside, err := store.Aside(ctx, d.Mesh, node)
-	for _, hash := range aside {
-		p.aside[hash] = true
-	}
-	p.allSeen = len(aside)+len(view.Absent) == 0
-	return p, err
+	p.down = !slices.ContainsFunc(view.Nodes, func(n explain.Node) bool { return n.Node == node })
+	return p, nil
 }
 
-func (d *Desk) checkLoad(ctx context.Context, p parting, load piece.Owner) (readers []string, holds bool) {
+// mayHave picks those of an owner's files that the leaving node may have.
+func (d *Desk) mayHave(ctx context.Context, p parting, owner piece.Owner, files map[piece.Hash]bool) ([]piece.Hash, error) {
+	if p.down {
+		return slices.Collect(maps.Keys(files)), nil
+	}
+	kept, err := store.Kept(ctx, d.Mesh, p.node, owner)
+	return slices.DeleteFunc(kept, func(hash piece.Hash) bool { return !files[hash] }), err
+}
+
+func (d *Desk) checkLoad(ctx context.Context, p parting, load ledger.KeptLoad) (readers []string, holds bool) {
 	asking, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	fate, err := d.Ledger.Fate(asking, load)
-	if errors.Is(err, ledger.ErrListLost) { // no job can read the load, and keeping the node would not change that
-		return nil, p.allSeen
-	} else if err != nil || fate.Life < ledger.Kept {
+	var files []piece.Hash
+	fate, err := d.Ledger.Fate(asking, load.ID)
+	need, open := p.copies(load.ID), load.Open && err == nil && fate.Life < ledger.Kept
+	if open { // its copies are still being made, and its commit counts none on this node
+		need = 0
+	}
+	switch {
+	case open && p.down:
+	case (open || errors.Is(err, ledger.ErrListLost)) && !p.down: // only the node knows which files are the load's
+		files, err = store.Kept(asking, d.Mesh, p.node, load.ID)
+	case err == nil && fate.Life >= ledger.Kept:
+		files, err = d.mayHave(asking, p, load.ID, fate.Files)
+	default:
 		return nil, false
 	}
-	return d.readBack(ctx, p, load, slices.Collect(maps.Keys(fate.Files)))
+	if err != nil {
+		return nil, false
+	}
+	return d.readBack(ctx, p, load.ID, files, need)
+}
+
+// copies is how many nodes that stay must read each of an owner's files.
+func (p parting) copies(owner piece.Owner) int {
+	return max(1, min(site.Copies(owner), len(p.staying)))
 }
 
 func (d *Desk) checkOutput(ctx context.Context, p parting, j ledger.Job) (readers []string, holds bool) {
@@ -116,27 +132,28 @@ func (d *Desk) checkOutput(ctx context.Context, p parting, j ledger.Job) (reader
 	if err != nil {
 		return nil, false
 	}
-	var files []piece.Hash
+	named := map[piece.Hash]bool{}
 	for i, file := range all.Files {
 		if slices.Contains(all.Holders[i].Sites, p.node.Site()) {
-			files = append(files, file.Hash)
+			named[file.Hash] = true
 		}
 	}
-	return d.readBack(ctx, p, j.Attempt, files)
+	files, err := d.mayHave(asking, p, j.Attempt, named)
+	if err != nil {
+		return nil, false
+	}
+	return d.readBack(ctx, p, j.Attempt, files, p.copies(j.Attempt))
 }
 
-// readBack reports whether enough nodes that stay can read each of an owner's files that the leaving node may have.
+// readBack reports whether each of an owner's files is on so many nodes that stay, and all of those can read it.
 // A node drops a copy that is bad, so the lead replaces it, and a later check passes.
-func (d *Desk) readBack(ctx context.Context, p parting, owner piece.Owner, files []piece.Hash) (readers []string, holds bool) {
+func (d *Desk) readBack(ctx context.Context, p parting, owner piece.Owner, files []piece.Hash, need int) (readers []string, holds bool) {
 	holders, err := site.LocateOwned(ctx, d.Mesh, p.node.Site(), map[piece.Owner][]piece.Hash{owner: files})
 	if err != nil {
 		return nil, false
 	}
-	need, byNode := max(1, min(site.Copies(owner), len(p.staying))), map[piece.Node][]piece.Hash{}
+	byNode := map[piece.Node][]piece.Hash{}
 	for hash, nodes := range holders {
-		if !p.down && !p.aside[hash] && !slices.Contains(nodes, p.node) {
-			continue
-		}
 		nodes = slices.DeleteFunc(nodes, func(n piece.Node) bool { _, stays := p.staying[string(n)]; return !stays })
 		if len(nodes) < need {
 			return nil, false

@@ -95,7 +95,7 @@ func (d *Desk) Undrain(ctx context.Context, name Name) error {
 
 // Remove locks a drained node or site out for good. With force it need not
 // have been drained, and whatever only it holds is lost. An error with the code Aborted
-// means that the copies which stay are still being read back: call it again.
+// means that the copies which stay are still being read back, and ledger.ErrChanged that there are more to read: call it again.
 func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 	drained, err := d.decrees.Get(ctx, string(name))
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
@@ -115,8 +115,11 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 	case drained.Standing == mesh.Serving:
 		return refuse("%s is not drained: run `braid drain %s` first", name, name)
 	default:
-		since = drained.Count // it may be relied on again if it is put back in service meanwhile
-		switch found, unread, err := d.obstacles(ctx, inquiry{name, since, true}); {
+		since.decree = drained.Count // it may be relied on again if it is put back in service meanwhile
+		if since.gain, err = d.Ledger.LastGain(ctx, name.site()); err != nil {
+			return err
+		}
+		switch found, unread, err := d.obstacles(ctx, inquiry{name, since.decree, true}); {
 		case err != nil:
 			return err
 		case len(found) > 0:
@@ -212,12 +215,18 @@ func (d *Desk) checkForce(ctx context.Context, name Name) error {
 	return nil
 }
 
-// anyDecree stands for whichever was the last.
-const anyDecree = uint64(0)
+// A basis is what the ledger had before a removal was checked: the Count of the drain's decree, and the site's LastGain.
+type basis struct {
+	decree uint64
+	gain   int64
+}
 
-// decree records a standing, and then spreads it. It is refused unless it follows the decree with the given Count.
-// One that must follow another, and removes a site, is also refused if the site has anything in a table.
-func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site, follows uint64) (err error) {
+// anyDecree stands for whichever was the last.
+var anyDecree basis
+
+// decree records a standing, and then spreads it. It is refused unless it follows the given decree.
+// One that must follow another, and removes a site, is also refused if the site has anything in a table, or has gained an output.
+func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site, follows basis) (err error) {
 	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Heir: heir, Forgets: name.isSite() && standing == mesh.Removed}
 	if heir != "" {
 		if next.Warrant, err = d.Warrant(ctx, isHeir(name.site(), heir)); err != nil {
@@ -244,7 +253,7 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		now.Count = known + 1
 		if old != nil && old.Standing == mesh.Removed {
 			now = *old
-		} else if old != nil && follows != anyDecree && old.Count != follows {
+		} else if old != nil && follows != anyDecree && old.Count != follows.decree {
 			return nil, refuse("the drain of %s was changed meanwhile: run `braid drain %[1]s` again", name)
 		} else if old != nil {
 			now.Count = max(known, old.Count) + 1
@@ -252,7 +261,7 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		return &now, nil
 	}
 	if next.Forgets && follows != anyDecree {
-		err = d.decrees.UpdateIfEmpty(ctx, name.site(), change)
+		err = d.decrees.UpdateIfEmpty(ctx, name.site(), follows.gain, change)
 	} else {
 		err = d.decrees.Update(ctx, string(name), change)
 	}

@@ -458,3 +458,33 @@ func TestACommandThatWaitsForADrainDoesNotBeginItAgain(t *testing.T) {
 		t.Errorf("the waiting command gave %v", err)
 	}
 }
+
+func TestALoadIsNotConfirmedWhileOnlyADrainingNodeHasIt(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 2))
+	c.Do("a", "drain", "b/1")
+	back := c.Fault("kill: b/0")
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	c.Must(os.WriteFile(path, []byte("k,v\n1,2\n"), 0o600))
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Braid(c.Context(), "b", "load", "t", path)
+		ended <- err
+	}()
+	labtest.Eventually(t, func() error {
+		if len(copies(c, "b/1", "load-", "")) < 2 {
+			return errors.New("b/1 has yet to store the split and its list")
+		}
+		return nil
+	})
+	select {
+	case err := <-ended:
+		t.Fatalf("the load did not wait for the node that stays: %v", err)
+	case <-time.After(3 * time.Second):
+	}
+	back()
+	c.Must(<-ended)
+	if len(copies(c, "b/0", "load-", "")) < 2 {
+		t.Error("the load is confirmed, and b/0 lacks its files")
+	}
+}

@@ -4,7 +4,7 @@ package membership
 // on it may have rotted unseen, and a file whose last copy is on a node that is down is on no listing at all.
 //
 // Reading may take hours, and a request has seconds. So it goes on in the background, and each request takes up what has been
-// found. A removal has everything read afresh, unless that would take long.
+// found. A removal has everything read afresh, since its drain may have read it days ago.
 
 import (
 	"context"
@@ -21,8 +21,9 @@ const (
 	proofWait = 5 * time.Second
 	// proofGoodFor is how long what has been read waits for the next question.
 	proofGoodFor = 10 * time.Minute
-	// rereadWithin is the longest reading that a removal does again, though its drain has done it.
-	rereadWithin = time.Minute
+	// A removal that was refused or broken off can be taken up again within a tenth of the time for which it has read.
+	// So one failure does not cost hours, and what was read grows little older than it must.
+	resumeShare = 10
 	// removalGap is the longest time between two requests of one removal that waits.
 	removalGap = 30 * time.Second
 )
@@ -43,7 +44,6 @@ type witnesses map[string]uint64
 // An outcome is that of one check.
 type outcome struct {
 	holds bool
-	took  time.Duration
 	// readers are as they were before the check.
 	readers witnesses
 }
@@ -72,8 +72,10 @@ type proof struct {
 	// reading ends with the round of checks that is under way, if any.
 	reading context.Context
 	stop    context.CancelFunc
-	// usedAt is the time of the last question or outcome. removingAt is that of a removal's, while it waits.
-	usedAt, removingAt time.Time
+	// usedAt is the time of the last question or outcome.
+	usedAt time.Time
+	// The last removal began its reading at removalBegan, and a request before removalEnds is part of it.
+	removalBegan, removalEnds time.Time
 }
 
 func (d *Desk) proofFor(name Name) *proof {
@@ -98,7 +100,7 @@ func (p *proof) judge(ctx context.Context, q inquiry, staying witnesses, claims 
 		}
 	}
 	if q.Removal && (v.Unchecked == 0 || len(v.Failed) > 0) {
-		p.removingAt = time.Time{}
+		p.removalEnds = p.resumableUntil()
 	}
 	return v
 }
@@ -117,15 +119,16 @@ func (p *proof) advance(ctx context.Context, q inquiry, staying witnesses, claim
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	busy := p.reading != nil && p.reading.Err() == nil
-	afresh := q.Removal && time.Since(p.removingAt) > removalGap && p.cost() < rereadWithin
+	afresh := q.Removal && !time.Now().Before(p.removalEnds)
 	if afresh || p.outcomes == nil || p.decree != q.Decree || !busy && time.Since(p.usedAt) > proofGoodFor {
 		if busy {
 			p.stop()
 		}
-		busy, p.decree, p.outcomes, p.removingAt = false, q.Decree, map[string]outcome{}, time.Time{}
+		busy, p.decree, p.outcomes = false, q.Decree, map[string]outcome{}
+		p.removalBegan, p.removalEnds = time.Now(), time.Time{}
 	}
 	if p.usedAt = time.Now(); q.Removal {
-		p.removingAt = p.usedAt
+		p.removalEnds = p.resumableUntil().Add(removalGap)
 	}
 	maps.DeleteFunc(p.outcomes, func(_ string, o outcome) bool { return o.holds && !o.stands(staying) })
 	if !busy {
@@ -141,14 +144,8 @@ func (p *proof) advance(ctx context.Context, q inquiry, staying witnesses, claim
 	return p.reading
 }
 
-// cost is about how long it would take to read again what has been found to hold.
-func (p *proof) cost() (all time.Duration) {
-	for _, o := range p.outcomes {
-		if o.holds {
-			all += o.took
-		}
-	}
-	return all / claimsAtOnce
+func (p *proof) resumableUntil() time.Time {
+	return time.Now().Add(time.Since(p.removalBegan) / resumeShare)
 }
 
 func (p *proof) read(ctx context.Context, done func(), staying witnesses, claims []claim) {
@@ -160,9 +157,8 @@ func (p *proof) read(ctx context.Context, done func(), staying witnesses, claims
 			break
 		}
 		checking.Go(func() error {
-			began := time.Now()
 			readers, holds := c.check(ctx)
-			found := outcome{holds, time.Since(began), witnesses{}}
+			found := outcome{holds, witnesses{}}
 			for _, name := range readers {
 				found.readers[name] = staying[name]
 			}

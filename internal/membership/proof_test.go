@@ -18,7 +18,7 @@ func TestWhenWhatHasBeenReadIsReadAgain(t *testing.T) {
 	}{
 		"the drain asks again":        {},
 		"a removal follows":           {then: inquiry{Removal: true}, again: true},
-		"it follows a long reading":   {takes: time.Hour, then: inquiry{Removal: true}},
+		"it follows a long reading":   {takes: time.Hour, then: inquiry{Removal: true}, again: true},
 		"it outlasts a request":       {takes: time.Minute, then: inquiry{Removal: true}, again: true},
 		"it comes much later":         {takes: time.Hour, wait: time.Hour, then: inquiry{Removal: true}, again: true},
 		"another drain has begun":     {takes: time.Hour, then: inquiry{Decree: 1}, again: true},
@@ -43,6 +43,27 @@ func TestWhenWhatHasBeenReadIsReadAgain(t *testing.T) {
 			second := await(c.then, c.session)
 			if time.Sleep(c.takes); len(first.Failed) > 0 || (fmt.Sprint(second.Failed) == "[table t]") != c.again {
 				t.Errorf("%s: the verdicts are %v and %v", name, first, second)
+			}
+		})
+	}
+}
+
+func TestARemovalThatWasRefusedIsTakenUpAgainOnlySoonAfter(t *testing.T) {
+	for wait, want := range map[time.Duration]int32{time.Minute: 1, 8 * time.Minute: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var p proof
+			var reads atomic.Int32
+			claims := []claim{
+				{"long", "table t", func(context.Context) ([]string, bool) { reads.Add(1); time.Sleep(time.Hour); return nil, true }},
+				{"bad", "table u", func(context.Context) ([]string, bool) { time.Sleep(time.Hour); return nil, false }},
+			}
+			for range 2 {
+				for p.judge(t.Context(), inquiry{Removal: true}, nil, claims).Unchecked > 0 {
+				}
+				time.Sleep(wait)
+			}
+			if reads.Load() != want {
+				t.Errorf("with %v between two removals, the load was read %d times", wait, reads.Load())
 			}
 		})
 	}

@@ -142,7 +142,7 @@ func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := s.confirm(ctx, piece.Owner(req.Load.Id), listed); err != nil {
+	if err := s.confirm(ctx, piece.Owner(req.Load.Id), &listed); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(load.Sum().Files)*patiencePerEntry)
@@ -151,7 +151,9 @@ func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*
 	copy(begun.SourcesHash[:], req.Load.SourcesHash)
 	crash.LoadConfirmed.Reach()
 	_, err = s.Ledger.CommitListed(ctx, begun, listed)
-	crash.LoadCommitted.Reach()
+	if crash.LoadCommitted.Reach(); errors.Is(err, ledger.ErrLeaving) { // the loader then asks again
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
 	return new(api.Done), err
 }
 
@@ -177,12 +179,18 @@ func (s *Service) writeList(ctx context.Context, req *api.CommitLoadRequest) (li
 }
 
 // confirm checks that the site still has each split, and their list. A table that named a lost
-// one would fail every job until it was dropped.
-func (s *Service) confirm(ctx context.Context, load piece.Owner, listed ledger.Listed) error {
+// one would fail every job until it was dropped. A copy on a node that is leaving does not count, since that may be removed at any moment.
+func (s *Service) confirm(ctx context.Context, load piece.Owner, listed *ledger.Listed) (err error) {
+	asking, cancel := patiently(ctx)
+	defer cancel()
+	if listed.Discounted, err = s.Ledger.Local().LeavingNodes(asking, s.site); err != nil {
+		return err
+	}
+	stays := func(node piece.Node) bool { return !slices.Contains(listed.Discounted, node) }
 	missing := slices.Concat(each(listed.Splits, func(split piece.Split) piece.Hash { return split.Hash }), each(listed.Files, func(f piece.File) piece.Hash { return f.Hash }))
 	for try := 0; len(missing) > 0; try++ {
 		if try == locateTries {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no live node of %s has split %v of this load", s.site, missing[0]))
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no live node of %s has split %v of this load, unless it is draining", s.site, missing[0]))
 		}
 		if try > 0 && !sleep(ctx, min(locateGap, firstLocateGap<<min(try, 8))) {
 			return ctx.Err()
@@ -191,7 +199,7 @@ func (s *Service) confirm(ctx context.Context, load piece.Owner, listed ledger.L
 		if err != nil {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm the load's splits: %w", err))
 		}
-		missing = slices.DeleteFunc(missing, func(hash piece.Hash) bool { return len(holders[hash]) > 0 })
+		missing = slices.DeleteFunc(missing, func(hash piece.Hash) bool { return slices.ContainsFunc(holders[hash], stays) })
 	}
 	return nil
 }

@@ -3,12 +3,14 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"braid/api"
 	"braid/internal/auth"
+	"braid/internal/ledger"
 	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/piece"
@@ -77,7 +79,7 @@ func (s *Service) Remove(ctx context.Context, req *api.RemoveRequest) (*api.Done
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	err := s.Desk.Remove(ctx, membership.Name(req.Name), req.Force)
-	if connect.CodeOf(err) != connect.CodeAborted { // or else it is asked again
+	if connect.CodeOf(err) != connect.CodeAborted && !errors.Is(err, ledger.ErrChanged) { // or else it is asked again
 		auth.Audit(ctx, "remove", err, "name", req.Name, "force", req.Force)
 	}
 	return new(api.Done), err

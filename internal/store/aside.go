@@ -1,7 +1,7 @@
 package store
 
 // This file keeps synced copies that have failed a check, since the fault may not be in their bytes. Storage that a
-// site's nodes share can fail every read for a minute, and a bad cable or bad memory can garble one.
+// site's nodes share can fail every read for a minute, or show no files at all, and a bad cable or bad memory can garble one.
 //
 // Such a copy is set aside: its holds leave the index, so it is offered to nobody and the lead makes another, but its
 // names stay under kept/. It is read again from time to time, and comes back if it is sound, or when a new copy arrives.
@@ -27,7 +27,7 @@ import (
 const (
 	// A copy is tried again after a twentieth of the time for which it has been aside, within these bounds.
 	retryShare, soonestRetry, latestRetry = 20, 250 * time.Millisecond, 10 * time.Minute
-	// unreadableFor is how long a copy that gave a read error stays even if another node has a sound one. That node
+	// unreadableFor is how long a copy that gave a read error, or was not found, stays even if another node has a sound one. That node
 	// may have read its own from memory, while their common storage is away.
 	unreadableFor = 10 * time.Minute
 )
@@ -46,17 +46,17 @@ type asideCopy struct {
 func (s *Store) condemn(e *entry, why error) {
 	s.mu.Lock()
 	owners := slices.Collect(maps.Keys(e.owners))
+	for _, owner := range owners { // first, so that holdsOf never misses one
+		if h := s.owned[owner][e.Hash]; h.Durable {
+			s.setAside(h, errors.Is(why, syscall.EIO) || errors.Is(why, ErrMissing))
+		}
+	}
 	s.mu.Unlock()
 	if len(owners) == 0 {
 		return
 	}
 	for _, owner := range owners {
 		h, watchers, _ := s.unindex(owner, e.Hash)
-		if h.Durable && !isGone(s.keptPath(h)) {
-			s.setAside(h, errors.Is(why, syscall.EIO))
-		} else if h.Durable {
-			why = errors.Join(why, s.unkeep(h))
-		}
 		tell(watchers, h, false)
 	}
 	slog.Warn("dropped a bad file", "owners", owners, "err", errors.Join(why, s.removeIfUnheld(e.Hash)))
@@ -75,9 +75,8 @@ func wake(c chan<- struct{}) {
 	}
 }
 
+// setAside's caller has mu.
 func (s *Store) setAside(h Hold, unreadable bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.aside[h.Hash] == nil {
 		s.aside[h.Hash] = &asideCopy{hash: h.Hash, since: time.Now(), unreadable: unreadable, holds: map[piece.Owner]Hold{}}
 	}

@@ -142,3 +142,20 @@ func TestAFailedSyncEndsNoHoldThatWasSyncedBefore(t *testing.T) {
 		t.Errorf("holding it again gave %v, and left %v", err, left)
 	}
 }
+
+// So it looks while a disk is not mounted.
+func TestACopyThatIsNotFoundForAWhileComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, away := open(t, t.TempDir()), filepath.Join(t.TempDir(), "away")
+		h := put(t, s, "load", "split", true)
+		must(t, os.Rename(s.dir, away))
+		if err := s.Verify(h.Hash); !errors.Is(err, ErrMissing) {
+			t.Fatalf("the check gave %v", err)
+		}
+		tend(t, s, time.Minute, true)
+		must(t, errors.Join(os.RemoveAll(s.dir), os.Rename(away, s.dir)))
+		if tend(t, s, time.Second, false); !slices.Equal(holds(s), []Hold{h}) {
+			t.Fatalf("once it is there again, the holds are %v", holds(s))
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,4 +141,14 @@ func BenchmarkFetch(b *testing.B) {
 		must(b, to.Release(h.Owner, nil))
 	}
 	b.ReportMetric((cpu()-before)/float64(b.N)/float64(h.Size), "cpu-ns/B")
+}
+
+func TestAFileThatCannotBeOpenedIsNotCalledSound(t *testing.T) {
+	c, stores := serveAll(t, "a/0", "a/1")
+	s := stores["a/1"]
+	h := put(t, s, "load", "split", true)
+	must(t, errors.Join(os.Remove(s.path(h.Hash)), os.Symlink(s.path(h.Hash), s.path(h.Hash)))) // a loop gives an error that is not the file's
+	if sound, err := Sound(t.Context(), c.Mesh("a/0"), "a/1", []piece.Hash{h.Hash}); err == nil {
+		t.Errorf("the answer is %v", sound)
+	}
 }

@@ -3,14 +3,12 @@ package store
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"braid/internal/mesh"
 	"braid/internal/piece"
 )
 
-const soundMethod, asideMethod = "store.Sound", "store.Aside"
+const soundMethod, keptMethod = "store.Sound", "store.Kept"
 
 // Sound has a node of this site read files from its present disk, and says for each whether
 // it is there and matches its hash. The node drops those that do not. It fails if the
@@ -26,9 +24,10 @@ func Sound(ctx context.Context, m *mesh.Mesh, node piece.Node, files []piece.Has
 	return *sound, nil
 }
 
-// Aside lists the files of which a node has set a copy aside. Its lead does not know of those, though they may yet be sound.
-func Aside(ctx context.Context, m *mesh.Mesh, node piece.Node) ([]piece.Hash, error) {
-	files, err := mesh.Call[struct{}, []piece.Hash](ctx, m, node, asideMethod, &struct{}{})
+// Kept lists the files that a node has synced for an owner. That includes the copies that it has set
+// aside, of which its lead does not know, though they may yet be sound.
+func Kept(ctx context.Context, m *mesh.Mesh, node piece.Node, owner piece.Owner) ([]piece.Hash, error) {
+	files, err := mesh.Call[piece.Owner, []piece.Hash](ctx, m, node, keptMethod, &owner)
 	if err != nil {
 		return nil, err
 	}
@@ -56,9 +55,16 @@ func serveSound(m *mesh.Mesh, s *Store) {
 		}
 		return &sound, nil
 	})
-	mesh.Serve(m, asideMethod, func(context.Context, *struct{}) (*[]piece.Hash, error) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return new(slices.Collect(maps.Keys(s.aside))), nil
+	mesh.Serve(m, keptMethod, func(ctx context.Context, owner *piece.Owner) (*[]piece.Hash, error) {
+		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
+			return nil, fmt.Errorf("%s may have files listed only inside its own site", caller)
+		}
+		var files []piece.Hash
+		for _, h := range s.holdsOf(*owner) {
+			if h.Durable {
+				files = append(files, h.Hash)
+			}
+		}
+		return &files, nil
 	})
 }

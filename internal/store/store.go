@@ -132,19 +132,24 @@ func (s *Store) Space() (free, size int64) {
 	return free, s.size
 }
 
-// Release ends the owner's holds, except those that keep accepts. A nil keep
-// accepts none. A file goes with its last hold.
-func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
+// holdsOf includes the holds that are set aside.
+func (s *Store) holdsOf(owner piece.Owner) []Hold {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	holds := slices.Collect(maps.Values(s.owned[owner]))
 	for _, a := range s.aside {
 		if h, found := a.holds[owner]; found {
 			holds = append(holds, h)
 		}
 	}
-	s.mu.Unlock()
+	return holds
+}
+
+// Release ends the owner's holds, except those that keep accepts. A nil keep
+// accepts none. A file goes with its last hold.
+func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
 	var errs []error
-	for _, h := range holds {
+	for _, h := range s.holdsOf(owner) {
 		if keep == nil || !keep(h) {
 			unlock := s.lock(h.Hash)
 			errs = append(errs, s.end(owner, h.Hash))

@@ -30,3 +30,7 @@ no order of reading can rule that out, since the first file is read long before 
 ## The test
 
 `TestANodeIsNotRemovedOnTheWordOfARottenCopy` and `TestWhenWhatHasBeenReadIsReadAgain`, in `internal/membership`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader went through the proof for races, and broke it three times: [M25](M25.md), and the two holes of [M26](M26.md), which also ends the exception for long readings above.

@@ -27,3 +27,7 @@ A site's drain reads the other copies of its outputs once, and a short one twice
 ## The test
 
 `TestASiteIsNotRemovedOnTheWordOfARottenCopy`, in `internal/membership`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader found that a long reading was not repeated ([M26](M26.md)), and that an output could be published behind the check ([M24](M24.md)).

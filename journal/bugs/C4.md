@@ -30,3 +30,7 @@ the tables; a job that is pinned then must be retried, like those that were wait
 
 A sibling: after a restore, the ledger may have rows at a site that the nodes remember as removed. `remove` now drops those only with `--force`
 (`TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce`, which failed without that).
+
+## Attempts to break it
+
+An independent reader checked that a load, a revert and a move each first open a load at the site. Outputs had no such fence: see [M24](M24.md).

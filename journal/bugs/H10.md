@@ -29,3 +29,7 @@ A bad copy takes its space until a sound one is known, which is usually seconds.
 
 `TestACopyThatFailsForAWhileIsNotOfferedAndThenComesBack`, `TestAnUnreadableCopyGoesOnlyLongAfterItIsNeedless`, `TestANewCopyServesTheOwnersOfOneThatIsSetAside` and
 `TestAFailedSyncEndsNoHoldThatWasSyncedBefore`, in `internal/store`. Each was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader made the files absent for a minute instead of unreadable, which broke it: see [M29](M29.md). The two siblings above are [M20](M20.md) and [M21](M21.md).

@@ -28,3 +28,8 @@ A new key, `clock`, and one write a minute. The write that ends a job makes one 
 
 `TestAnOutputExpiresOnlyWhenMostSitesClocksSaySo` and `TestWhatANodeWithASlowClockWritesDoesNotExpireOnArrival`, in `internal/keep`, and
 `TestWhatASlowClockInterruptsOrReplacesIsKeptForItsWholeTime`, in `internal/ledger`. Each was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader tried a slow clock with only one other to answer ([M27](M27.md)), and one at the node that sets a retention policy ([M28](M28.md)). Both broke it.
+A cluster of one site held, and now has `TestALoneSiteGoesByMostOfItsNodesClocks`.

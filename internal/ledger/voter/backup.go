@@ -82,6 +82,7 @@ func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 // when they hear of it, and are given new ones. A backup that is not whole
 // changes nothing. The folders are those of its Config.
 func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
+	_ = os.Rename(dir+replacedSuffix, dir) // it is there if an earlier try was cut short; this never takes the place of a folder
 	work, err := os.MkdirTemp(filepath.Dir(dir), "restore-")
 	if err != nil {
 		return err
@@ -107,10 +108,27 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, roll)); err != nil {
 		return err
 	}
-	if err := vacate(dir); err != nil {
+	return takePlace(restored, dir)
+}
+
+const replacedSuffix = ".replaced"
+
+// takePlace deletes a member's folder, which may be the ledger's last copy, only once another has its name.
+func takePlace(restored, dir string) error {
+	old := dir + replacedSuffix
+	if err := os.RemoveAll(old); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(restored, dir), syncPath(filepath.Dir(dir)))
+	if err := os.Rename(dir, old); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("set the ledger's folder aside, which cannot be done if it is a mount point: %w", err)
+	}
+	if err := os.Rename(restored, dir); err != nil {
+		return errors.Join(err, os.Rename(old, dir))
+	}
+	if err := syncPath(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	return os.RemoveAll(old)
 }
 
 func newSeat() Seat { return Seat(rand.Uint64() | 1) }

@@ -1,0 +1,22 @@
+# M25: A load is confirmed on the word of a node that is being removed
+
+Kind: lost data
+Status: fixed
+
+## How it showed, and its cause
+
+A sibling of [B1](B1.md). A node's removal went through committed loads only, and a commit counted any live copy. So a load could be committed whose only sound copy was on the node that had just been let go.
+
+## The fix
+
+A commit counts no copy on a node that the ledger has as draining or removed, and its write fails if another has begun to drain since (`ledger/leave.go`). The loader then asks again. The removal of a node that is up
+also has the other copies of its files of open loads read back.
+
+## What it cost
+
+Two more reads at the nearest voter for each load. At a site of two nodes of which one drains, a load waits while the other is down, and fails if that lasts.
+
+## The test
+
+`TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain`, in `internal/ledger`; `TestALoadIsNotConfirmedWhileOnlyADrainingNodeHasIt` and the open load of `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists`,
+in `internal/membership`. Each was seen to fail without the fix.

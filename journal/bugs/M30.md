@@ -1,0 +1,20 @@
+# M30: A made table's rows are deleted if its record cannot be decoded
+
+Kind: lost data
+Status: fixed
+
+## How it showed, and its cause
+
+Found by the [audit of deletions](deletions.md), in new code. Listings now leave out a record that cannot be decoded, and an output that no listed table points to was taken for that of a dropped table.
+
+## The fix
+
+No output of a `CREATE TABLE` is dropped while any definition cannot be decoded (`ledger/definition.go`).
+
+## What it cost
+
+The old versions of made tables keep their space meanwhile.
+
+## The test
+
+`TestATableWhoseRecordCannotBeReadKeepsItsRows`, in `internal/ledger`. It was seen to fail without the fix.

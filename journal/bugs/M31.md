@@ -1,0 +1,21 @@
+# M31: A restore that fails deletes the ledger's last copy
+
+Kind: lost data
+Status: fixed
+
+## How it showed, and its cause
+
+Found by the [audit of deletions](deletions.md). A restore emptied the member's folder before it moved the new one into place, and deleted the new one after any failure. Without a backup, nothing was then left.
+A folder that is a mount point can be emptied and not deleted, and so fails in just that way.
+
+## The fix
+
+The old folder is renamed, and deleted only once the new one has its name and that is synced (`ledger/voter/backup.go`). A restore that was cut short between the two can be run again.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestARestoreThatFailsOrIsCutShortLeavesTheLedgersLastCopy`, in `internal/ledger/voter`. It was seen to fail without the fix.

@@ -1,0 +1,50 @@
+# Every call that deletes a file or a record
+
+Someone who wrote none of them went through these calls in search of a way to lose confirmed data, after the review's bugs had been fixed. They were found by searching all Go code but the tests for `os.Remove`,
+`RemoveAll`, `Rename`, `Truncate`, the ledger's `delete` and a shelf's `Delete`. The audit was by reading, and each finding has a test. It found [M24](M24.md) to [M31](M31.md). The dbt adapter was not part of it.
+
+## Synced files
+
+All go through `Store.end`, except that a sound copy may take the name of another with the same hash.
+
+| Who | On what proof | Found |
+|---|---|---|
+| The sweep (`site/sweep.go`) | The owner's fate. A voter that is behind, an error and an unknown owner all keep the file | Nothing |
+| A surplus copy in a site (`replica/trim.go`) | The survivors have read it, in the same session | Nothing |
+| A surplus copy of an output (`store/surplus.go`) | A mark, and then a current read of the manifest | Nothing |
+| A copy that is set aside (`store/aside.go`) | Another node has just read one, or the fate | [M29](M29.md) |
+| A failed sync (`store/put.go`) | The hold was never durable | Nothing |
+| `Discard`, a task's loans, `Open` | They take only unsynced holds, `tmp/`, and names under `scratch/` that have no hold | Nothing |
+
+## The ledger's records
+
+| What | On what proof | Found |
+|---|---|---|
+| An output and its name (`DropOutput`) | A user's word, or the agreed time, or a newer job. It is refused for a table, or while a job reads it | [M27](M27.md), [M30](M30.md) |
+| A job's record, program and blobs (`Forget`, `Tidy`) | Its attempt is dead | Nothing |
+| An old catalog (`Copies`) | The write that replaces it, unless it is pinned | Nothing |
+| A load's rows and seals, by `drop` | A user's word, and only what the named version had | Nothing |
+| The same by retention, and replaced rows | The agreed time, and the table's newest partition | [M27](M27.md), [M28](M28.md) |
+| A moved load | The heir's nodes have read it, and one write swaps the two | Nothing |
+| A load's record (`bury`) | It has no rows and no pin, or it is open and that record is guarded | Nothing |
+| A site's rows (`ForgetSite`) | Its decree, which without `--force` demands that it has none | Nothing |
+| Definitions | A user's statement, guarded by what it read | Nothing |
+| Interrupted loads, turns, answered calls, indexes, absences, caps, an attachment's seals | None holds confirmed rows | Nothing |
+
+A removal deletes nothing, but locks a disk out for good, and so was audited too: [M24](M24.md), [M25](M25.md), [M26](M26.md).
+
+## Other files
+
+| What | Why it is safe | Found |
+|---|---|---|
+| A member's folder (`vacate`) | The other voters have removed its seat, or have given the node a new one | Nothing |
+| The same by a restore | An operator's word | [M31](M31.md) |
+| What a failed `init` or `user add` has written | Each first makes sure that the file was not there. A token that may work is kept | Nothing |
+| Downloads and backups | They delete only their own temporary names, and rename a synced file over the one that the user named | Nothing |
+| Receipts, notes, crash reports, a loader's delivered notices, the folders of tasks and of the lab | None holds confirmed data. These were judged by their paths alone | Nothing |
+
+## What is left
+
+- The write that publishes guards sites, and not nodes. In a cluster of one site, a node would have to confirm a part's only copy and die, and then be drained and removed before that write arrives.
+- That an output has been replaced, or is no longer a table, is read from the ledger and not guarded by the write that drops it. Against a member that has silently lost that record there is only the scrub of its database.
+- A cluster of one machine has only its own clock.
