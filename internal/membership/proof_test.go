@@ -62,7 +62,7 @@ func TestARemovalThatWasRefusedIsTakenUpAgainOnlySoonAfter(t *testing.T) {
 				}
 				time.Sleep(wait)
 			}
-			if reads.Load() != want {
+			if time.Sleep(time.Hour); reads.Load() != want {
 				t.Errorf("with %v between two removals, the load was read %d times", wait, reads.Load())
 			}
 		})
