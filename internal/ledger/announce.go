@@ -115,6 +115,11 @@ func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {
 	if n.Stage == Loaded {
 		return l.settle(ctx, h.latest(), n)
 	}
+	if n.Stage == GaveUp {
+		if err := l.interruptOwn(ctx, n); err != nil {
+			return err
+		}
+	}
 	owed, names, err := l.lacking(ctx, h.latest(), n)
 	if err != nil {
 		return err
@@ -126,6 +131,18 @@ func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {
 		load.Partitions = addPartition(load.Partitions, Partition{Name: name})
 	}
 	return l.update(ctx, func(t *txn) error { return t.announce(n, load) })
+}
+
+// interruptOwn ends the loads that a failed command has left open, as it does if a node dies at the wrong moment. They
+// would otherwise fail a minute later, and hold jobs again after an operator has given up the command's files.
+func (l *Ledger) interruptOwn(ctx context.Context, n Notice) error {
+	h, err := view(ctx, l, func(t *txn) (history, error) { return t.peekHistory(tableID(n.Table)) })
+	for _, open := range h.latest().Loading {
+		if err == nil && open.isOf(n.Run) && !open.Announces && open.Site == n.Loader.Site() {
+			err = l.InterruptLoad(ctx, open.ID)
+		}
+	}
+	return err
 }
 
 func (t *txn) announce(n Notice, load Load) error {

@@ -157,3 +157,16 @@ func TestARepeatMakesGoodAFailureThatAClockHadPutInTheFuture(t *testing.T) {
 	f.command(1).tell(ledger.Loaded, "day=2")
 	f.same(len(f.owed("a")), 0)
 }
+
+func TestAFailureEndsItsOwnOpenLoadsSoThatTheyCanBeForgone(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	c := f.command(1)
+	c.tell(ledger.Found, "day=2")
+	ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("y"), Partition: "day=2"}}, Run: c.notice.Run}))
+	another := ok(f.begin("t", "a", file{"z", "day=3"}))
+	c.tell(ledger.GaveUp, "day=2")
+	f.same(f.owed("a"), []string{"day=2"})
+	open := ok(f.Table(f.ctx, "t")).Loading
+	f.same([]any{len(open), open[0].ID}, []any{1, another.ID})
+}

@@ -92,11 +92,28 @@ func (n *notice) end(ctx context.Context, failure error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWordLimit)
 	defer cancel()
 	if failure == nil || errors.As(failure, new(noFiles)) {
-		_ = n.tell(ctx, api.LoadStage_LOADED) // the rows are in, and at worst a job asks for the command to be repeated
+		_ = n.insist(ctx, api.LoadStage_LOADED) // the rows are in, and at worst a job asks for the command to be repeated
 		return failure
 	}
-	_ = n.tell(ctx, api.LoadStage_GAVE_UP) // the failure is the error to tell
+	if n.insist(ctx, api.LoadStage_GAVE_UP) != nil {
+		failure = fmt.Errorf("%w\nthe site could not be told, so it counts this load as open, and does not let it be forgone, until the policy's idle-load has passed", failure)
+	}
 	return fmt.Errorf("%w\nif table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` is run here", failure, n.table)
+}
+
+// insist outlasts the client's patience, which may have just run out on a node that is restarting.
+func (n *notice) insist(ctx context.Context, stage api.LoadStage) error {
+	for {
+		err := n.tell(ctx, stage)
+		if !client.IsUnavailable(err) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // findings are by partition.
