@@ -58,5 +58,6 @@ These did not hold, and are mended. Each has a test that was seen to fail.
 The cost is one more write for each delayed notice, a field in the table's head, and jobs that start again for a load which began after them while its site was dark. After a `chmod`
 of old files, a load that fails in its search holds their partitions too.
 
-Package `outbox` now has tests of its own, on a site of four nodes. A failure that was noted by a clock which was ahead could be made good by no repeat. The table's versions now show the order too
+Package `outbox` now has tests of its own, on a site of four nodes. Each of them, each test in `ledger/announce_test.go` and that of bug A2 was seen to fail with a line of its rule taken out.
+A failure that was noted by a clock which was ahead could be made good by no repeat. The table's versions now show the order too
 (`TestARepeatMakesGoodAFailureThatAClockHadPutInTheFuture`, seen to fail). Of two commands for the same paths that overlap, it is still the clocks of the site's nodes that say which began first.

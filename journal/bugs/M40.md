@@ -1,7 +1,7 @@
 # M40: `braid forgo` succeeds, and the failed load holds jobs all the same
 
 Kind: broken promise
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ that jobs wait "until `braid forgo feed` is run here". That command succeeded a 
 The likely cause, by reading: a command's success ends those of its own loads that are still open (`Ledger.settle`), and its failure does not (`txn.announce`). `forgo` acts only on failures.
 
 `check/bugs/M40_forgo_does_not_stick.py` shows it if its kill falls while the load is open.
+
+## The fix
+
+A command's failure now ends its own open loads, as its success does, so they are failures by the time that the loader exits. The loader also goes on trying to say so for 20 s, whatever its
+`--patience`. If even that reaches no node, its error says that `braid forgo` must wait for `idle-load`.
+
+## What it cost
+
+One more read of the ledger for each failed command, and up to 20 s before a loader exits whose site has died under it.
+
+## The test
+
+`TestAFailureEndsItsOwnOpenLoadsSoThatTheyCanBeForgone` in `internal/ledger`, seen to fail without the fix.
