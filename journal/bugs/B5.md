@@ -20,8 +20,6 @@ The client gives all tries at a call one random id. Before the service answers a
 write for such a request is guarded by the record's absence (`ledger/call.go`, `service/late_copies.go`). That covers users, caps, names, policies, `declare`, `retain`,
 `seal`, `forgo`, `revert`, `attach`, `detach` and `lost`, whether the answer was yes or no. The newest 4,096 ids are kept. For `drain`, see [I6](I6.md).
 
-A command that gave up without any answer has said that its change may or may not be made, and that stays so until its copy arrives or its connection dies.
-
 ## What it cost
 
 One more write to the ledger for each such command, a header, and a key prefix.
@@ -29,3 +27,15 @@ One more write to the ledger for each such command, a header, and a key prefix.
 ## The test
 
 `TestALateCopyOfARequestUndoesNoLaterOne`, which was the reproduction, and `TestAnAnsweredCallChangesNothingMore`. Both failed without the fix.
+
+## Attempts to break it
+
+An independent reader broke it in two ways, and both are fixed.
+
+- A try whose client had **given up** still applied after a later command: a revoked token worked again. The same held for a retention of 9 days that had been corrected to 90.
+- An `attach` is written by the site's lead, outside the fence. A late copy of an **answered** one attached the table again after `detach`.
+
+The ledger now notes the latest call about each table, each site's part of a table, and the settings. A drop of rows counts as one. A try that was sent without knowledge of that call is turned back, before any work and again in
+each write. A client that is still there sends it again. That costs two more reads of the ledger and one more exchange with the node for each such command, a header, and one more write for a drop of rows.
+`TestARequestThatArrivesAfterItsClientGaveUpUndoesNoLaterOne`, `TestALateCopyOfAnAttachDoesNotBringTheRowsBack` and `TestACallThatWasNeverAnsweredUndoesNoLaterOne` failed without it.
+A load is not such a call, so a `seal` or a `forgo` that was never answered may still take effect after one.

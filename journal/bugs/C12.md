@@ -25,3 +25,7 @@ While one of three sites is dark, a ledger of three voters stops if a second vot
 ## The test
 
 Two cases in `TestSeating`, which failed without the fix.
+
+## Attempts to break it
+
+By reading only. No state of rest was found in which one of three sites has half of the votes. The moment between two steps cannot be avoided, since etcd has no call that changes two members at once.

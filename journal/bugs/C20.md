@@ -25,3 +25,8 @@ Nothing.
 ## The test
 
 `TestSettingUpANodeOverwritesNoKey` and `TestAFolderWithOtherThingsInItIsNotTakenOver`. Both failed without the fix.
+
+## Attempts to break it
+
+An independent reader ran a second `init` in the same folder through a symbolic link and through `..`, and with the first node's data folder or key folder as its data folder. Each was refused, and no file of the first node changed.
+`init` does not notice a `--profile` that names its own configuration or key. That spoils only the new, empty cluster.

@@ -24,3 +24,8 @@ One small key for each output that is read.
 ## The test
 
 `TestAnOutputWithoutANameStaysForAJobThatWaitsToReadIt` fails without it, as did the reproduction.
+
+## Attempts to break it
+
+An independent reader broke it for an output that has had a reader before. A new or retried reader left the mark as it was, so a drop or an expiry that had listed the open jobs just before, or
+at a member that was behind, still went through. Both now raise the mark's revision. `TestAnOutputThatHasHadAReaderStaysForOneThatOvertakesItsDrop` failed without that.

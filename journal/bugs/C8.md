@@ -33,3 +33,10 @@ Four bytes for each record, and a new disk format.
 ## The test
 
 `TestARottenKeyCostsTheSeat`, `TestAScrubFindsAnEntryThatHasVanished`, `TestARecordUnderAnotherKeyIsNotRead` and `TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted`. Each failed without the fix.
+
+## Attempts to break it
+
+An independent reader looked for false alarms in the scrub, since one would end every member. They went through etcd's write buffer, compaction, defragmentation, snapshots
+and restores by reading. They then scrubbed three members without a pause, under random writes, deletions, compactions and defragmentations, through 45 restarts with a snapshot
+each and 16,000 revisions. No alarm was raised. A short form is kept as `TestAScrubPassesMembersThatRestartAndAreGivenSnapshotsUnderLoad`, which fails if the scrub minds the order of buffered entries.
+Members still do not compare their databases.

@@ -28,3 +28,8 @@ Each write decodes its records once more.
 ## The test
 
 `TestWhatIsWrittenCanBeReadBack` and `TestARecordThatDoesNotDecodeStopsNoListing`. Both failed without the fix.
+
+## Attempts to break it
+
+By reading only. The fate of a job's or a load's files is decided by reading that very record, so leaving it out of a listing deletes nothing, and a table's loads are never passed over, so
+no job misses rows. No request was found that still stores such a record. One could still not be dropped.

@@ -25,3 +25,7 @@ Such a member starts etcd twice, which delays its return by the time of one star
 ## The test
 
 `TestAMemberThatRestartsAloneServesOnlyLocalReads`, which failed without the fix.
+
+## Attempts to break it
+
+By reading only. A lone member refuses every write and every read that goes by the leader, so it can neither confirm anything nor have anything changed. From an old disk it may show less than the node once knew, as `--unconfirmed` allows.

@@ -26,3 +26,7 @@ Nothing.
 ## The test
 
 `TestARenewalByAClockThatIsAheadIsValidAtOnce`, which failed without the fix.
+
+## Attempts to break it
+
+By reading only; nothing else depends on when a certificate begins. Letting a signer renew its own expired certificate at its start was considered and left out: that refusal is also what stops a node whose clock is years ahead.

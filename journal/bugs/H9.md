@@ -26,3 +26,8 @@ Nothing.
 ## The test
 
 `TestAJobFailsIfItsInputIsAtASiteThatHasBeenRemoved`, which failed without the fix, and `TestTheDoctorNamesRowsAtARemovedSite`.
+
+## Attempts to break it
+
+An independent reader took up the site that was drained, but not removed, after the backup. The restored ledger has no decree for it, so `drain --undo` was refused though the site showed as draining and took no loads.
+The undo now goes by the mesh's decrees too. `TestADrainFromAfterTheBackupCanBeUndone` failed without that.
