@@ -28,3 +28,9 @@ Manifests are fetched eight at a time as before, but decoded one after another, 
 ## The test
 
 `TestHostileLogsAreRefusedByName` in `lake`, each of whose cases failed without the fix, and `TestAManifestThatMakesItsDecoderPanicIsNamed`. `FuzzManifest`, `FuzzManifestList`, `FuzzIcebergMetadata`, `FuzzDeltaLog` and `FuzzVector` each ran for 15 s on busy cores, which is little.
+
+## Attempts to break it
+
+An independent reader gave a deletion vector a limit of 256 MiB; `TestAHugeVectorIsNotRead` failed without it. `TestAManifestThatMakesItsDecoderPanicIsNamed` was seen to fail with the recovery taken out.
+Each fuzzer ran for about a minute more, from 4,000 inputs for the Delta log to 130,000 for vectors, and found nothing. Give them `-fuzzminimizetime 1x`, or they spend that time shrinking their first finds.
+Logs are still read in the node's process.

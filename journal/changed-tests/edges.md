@@ -8,3 +8,6 @@
 script gave up, so the script printed BUG whatever the node did. The node refuses that same statement at once when pgx sends it, in `TestOneUserHoldsOnlySoMuchOfANode`.
 
 **Why the new one is as strict.** It has as many bytes and words, and the same limit of 10 s. With the program of 99beb76 it prints BUG, after waiting the whole 25 s.
+
+**Checked independently.** The change stands. psql did not get through the old statement in 25 s even inside `\if false`, where it sends nothing to the node.
+The new script prints BUG when the limit in `parseSet` is taken out, and right with it. No other reproduction of these bugs was changed.
