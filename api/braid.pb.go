@@ -5173,7 +5173,9 @@ type BeginLoadResponse struct {
 	// Sentences for the user about these sources.
 	Notes []string `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"`
 	// The sources that may have been moved from another partition and changed. Only the loader can see whether the old file has gone.
-	Lookalikes    []*Lookalike `protobuf:"bytes,18,rep,name=lookalikes,proto3" json:"lookalikes,omitempty"`
+	Lookalikes []*Lookalike `protobuf:"bytes,18,rep,name=lookalikes,proto3" json:"lookalikes,omitempty"`
+	// How many of the sources were passed over because they would expire at once. Without a load, only this and notes are set.
+	Expired       int64 `protobuf:"varint,27,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5311,6 +5313,13 @@ func (x *BeginLoadResponse) GetLookalikes() []*Lookalike {
 		return x.Lookalikes
 	}
 	return nil
+}
+
+func (x *BeginLoadResponse) GetExpired() int64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
 }
 
 // A Lookalike is a source that has most of the rows of a file which its site loaded into one other partition.
@@ -8135,7 +8144,7 @@ const file_braid_proto_rawDesc = "" +
 	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
-	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11\"\x9b\x04\n" +
+	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11\"\xb5\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -8155,7 +8164,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x123\n" +
 	"\n" +
 	"lookalikes\x18\x12 \x03(\v2\x13.braid.v1.LookalikeR\n" +
-	"lookalikes\"i\n" +
+	"lookalikes\x12\x18\n" +
+	"\aexpired\x18\x1b \x01(\x03R\aexpired\"i\n" +
 	"\tLookalike\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +

@@ -97,12 +97,12 @@ type Load struct {
 	client *Client
 }
 
-// BeginLoad opens a load of some input files, and fills in the request's site. It
-// gives nil if the site has loaded them all before.
+// BeginLoad opens a load of some input files, and fills in the request's site. If none
+// of them is to be loaded, it opens nothing, and the result's Load is nil.
 func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Load, error) {
 	req.Site = c.site
 	res, err := ask(ctx, c, api.BraidClient.BeginLoad, req)
-	if err != nil || res.Load == nil {
+	if err != nil {
 		return nil, err
 	}
 	return &Load{res, c}, nil

@@ -123,6 +123,8 @@ func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 		return err
 	case s.json:
 		return printJSON(done)
+	case done.Files+done.HealedFiles == 0 && done.Expired > 0:
+		fmt.Printf("nothing to load: %s would expire at once, and the others were loaded into %s before\n", count(done.Expired, "file"), spec.Table)
 	case done.Files+done.HealedFiles == 0 && spec.SkipLoaded:
 		fmt.Printf("nothing to load: these files were loaded into %s before\n", spec.Table)
 	case done.Files+done.HealedFiles == 0 && spec.Replace:

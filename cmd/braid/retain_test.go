@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -54,4 +56,43 @@ func TestAJobThatReachesExpiredRowsSaysSo(t *testing.T) {
 	check(c.Submit("a", "SELECT count(*) AS n FROM t"), 4, true)
 	check(c.Submit("a", "SELECT count(*) AS n FROM t WHERE day = '2024-03-02'"), 2, false)
 	check(c.Submit("b", "SELECT count(*) AS n FROM t WHERE seen >= '2024-03-02'"), 4, false)
+}
+
+func TestAJobFailsForExpiredRowsJustIfItNamesTheirDates(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 1))
+	for day := 1; day <= 3; day++ {
+		c.Load("a", fmt.Sprintf("t/year=2024/month=3/day=%d", day), fmt.Sprintf("SELECT %d AS kg", day))
+	}
+	c.Do("a", "retain", "t", "--days", "2", "--drop-now")
+	const ranked = "SELECT n FROM (SELECT day, month, year, count(*) OVER () AS n FROM t) WHERE year = 2024 AND month = 3 AND "
+	for sql, want := range map[string]api.State{
+		"SELECT kg FROM t WHERE make_date(year, month, day) = '2024-03-03'":  api.State_FINISHED,
+		"SELECT kg FROM t WHERE make_date(year, month, day) >= '2024-03-02'": api.State_FINISHED,
+		"SELECT kg FROM t WHERE make_date(year, month, day) >= '2024-03-01'": api.State_FAILED,
+		ranked + "day = 3": api.State_FINISHED,
+		ranked + "day = 1": api.State_FAILED,
+	} {
+		if job := c.Wait(c.Submit("a", sql)); job.State != want || strings.Contains(job.Reason, "have expired") != (want == api.State_FAILED) {
+			t.Errorf("%s is %s: %s", sql, job.State.Word(), job.Reason)
+		}
+	}
+}
+
+func TestALoadDoesNotClaimThatTheTableHasFilesWhichWouldExpire(t *testing.T) {
+	t.Parallel()
+	c, dir := labtest.Start(t, labtest.Sites(2, 1)), t.TempDir()
+	load := func(day string) string {
+		c.Must(os.Mkdir(filepath.Join(dir, day), 0o700))
+		c.Must(os.WriteFile(filepath.Join(dir, day, "0.csv"), []byte("note\n"+day+"\n"), 0o600))
+		return c.Do("a", "load", "t", dir)
+	}
+	load("day=2024-03-09")
+	c.Do("a", "retain", "t", "--days", "3")
+	if said := load("day=2024-01-01"); !strings.Contains(said, "1 file would expire at once") || !strings.Contains(said, "keeps 3 days") {
+		t.Errorf("with nothing else that is new, the load said: %s", said)
+	}
+	if said := load("day=2024-03-10"); !strings.Contains(said, "passed over 1 file loaded before") {
+		t.Errorf("with a new file, the load said: %s", said)
+	}
 }

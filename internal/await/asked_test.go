@@ -3,6 +3,9 @@ package await_test
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"braid/internal/await"
 )
 
 const bothLack4 = "a: day=2027-01-04; c: day=2027-01-04"
@@ -107,4 +110,32 @@ func TestAnIdentifierIsNotADate(t *testing.T) {
 	judge(t, []story{{"c is late", loaded(days(fields, 1, 4), only("year=2027/month=1/d=4/depot=20100315")), loaded(days(fields, 1, 3)), map[string]string{
 		"true": "c: year=2027/month=1/d=4",
 	}}}, waits)
+}
+
+// nightly has loaded each day up to one of January, so long after that day's start.
+func nightly(last int, lag time.Duration) await.Site {
+	site := loaded(days(date, -40, last))
+	for day := -40; day <= last; day++ {
+		site.Arrived = append(site.Arrived, time.Date(2027, 1, day, 0, 0, 0, 0, time.UTC).Add(lag))
+	}
+	return site
+}
+
+func TestAMonthToDateNeedsNoDayThatTheTableNeverHasSoSoon(t *testing.T) {
+	const month, week, bothLack5 = "day BETWEEN '2027-01-01' AND '2027-01-31'", "day BETWEEN current_date - 6 AND current_date", "a: day=2027-01-05; c: day=2027-01-05"
+	const bothLackRest = "a: day=2027-01-05 day=2027-01-06; c: day=2027-01-05 day=2027-01-06"
+	sound, atOnce, replaced := nightly(4, 25*time.Hour), nightly(4, 0), nightly(4, 25*time.Hour)
+	for i := range atOnce.Arrived {
+		atOnce.Arrived[i] = now
+	}
+	replaced.Arrived[42] = time.Time{}
+	judge(t, []story{
+		{"a sound night", sound, sound, map[string]string{month: "", week: "", "day = current_date": bothLack5}},
+		{"c is late", sound, nightly(3, 25*time.Hour), map[string]string{month: cLacks4}},
+		{"all are late, as they often are", nightly(3, 40*time.Hour), nightly(3, 40*time.Hour), map[string]string{month: bothLack4}},
+		{"c loads each day as it goes", sound, nightly(4, 2*time.Hour), map[string]string{month: bothLack5, week: bothLack5}},
+		{"the history was loaded at once", atOnce, atOnce, map[string]string{month: bothLackRest}},
+		{"a day may have had rows sooner", sound, replaced, map[string]string{month: bothLackRest}},
+	}, waits)
+	judge(t, []story{{"a sound night", sound, sound, map[string]string{month: "no site has loaded day=2027-01-05 yet, which is usual at this hour"}}}, (*await.Calendar).Doubts)
 }

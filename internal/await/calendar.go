@@ -42,6 +42,8 @@ type Site struct {
 	Name piece.Site
 	// Loaded are the partitions that it has loaded or attached itself.
 	Loaded []string
+	// Arrived says when each of those was loaded, or is zero where that is not known.
+	Arrived []time.Time
 	// Empty are partitions of which it has no rows: its files had none, or they were dropped.
 	// They show that it loads the table, but only a seal says that there is nothing to wait for.
 	Empty  []string
@@ -70,6 +72,8 @@ type Calendar struct {
 	step time.Duration
 	// stray has the start of each period that is probably mistyped.
 	stray map[time.Time]bool
+	// lag is the least time from the start of a day to its first load, or zero unless the table has been loaded night by night.
+	lag time.Duration
 }
 
 // A history is one site's periods.
@@ -109,6 +113,7 @@ func NewCalendar(sites []Site, now time.Time) (*Calendar, bool) {
 		c.now = c.loaded[len(c.loaded)-1].Start
 	}
 	c.findRhythm()
+	c.lag = c.lagOf(sites, periods)
 	for _, site := range sites {
 		c.sites = append(c.sites, c.historyOf(site, periods))
 	}
@@ -130,7 +135,7 @@ func (c *Calendar) BySecondDate() (*Calendar, bool) {
 	}
 	var sites []Site
 	for _, h := range c.sites {
-		h.Loaded, h.Empty, h.Sealed = rest(h.Loaded), rest(h.Empty), rest(h.Sealed)
+		h.Loaded, h.Arrived, h.Empty, h.Sealed = rest(h.Loaded), nil, rest(h.Empty), rest(h.Sealed)
 		sites = append(sites, h.Site)
 	}
 	second, dated := NewCalendar(sites, c.now)
@@ -267,6 +272,29 @@ func (c *Calendar) findRhythm() {
 	if len(starts) < 3 {
 		c.step = min(c.step, day)
 	}
+}
+
+// lagOf goes by the table's latest days. A history that was loaded all at once shows nothing.
+func (c *Calendar) lagOf(sites []Site, periods map[string]period.Period) (lag time.Duration) {
+	since, first := c.newestOf(c.loaded).Add(-lately), map[time.Time]time.Time{}
+	for _, site := range sites {
+		for i, at := range site.Arrived {
+			if p, dated := periods[site.Loaded[i]]; dated && p.Start.After(since) && !c.stray[p.Start] {
+				if known, seen := first[p.Start.Truncate(day)]; !seen || at.Before(known) {
+					first[p.Start.Truncate(day)] = at
+				}
+			}
+		}
+	}
+	var nights []time.Time
+	lag = longestGap
+	for midnight, at := range first {
+		nights, lag = append(nights, at.Truncate(day)), min(lag, at.Sub(midnight))
+	}
+	if len(distinct(nights)) < usualAfter {
+		return 0
+	}
+	return max(0, lag)
 }
 
 // current reports whether a period may be taken for the table's present: it is

@@ -15,6 +15,9 @@ func (c *Calendar) Doubts(filters Filters) (doubts []string) {
 	overdue, isOverdue := c.overdue()
 	isOverdue = isOverdue && !slices.ContainsFunc(needs, func(n need) bool { return n.filter[overdue.Name] && len(n.unloaded) > 0 })
 	for _, n := range needs {
+		if len(n.early) > 0 {
+			doubts = append(doubts, fmt.Sprintf("no site has loaded %s yet, which is usual at this hour", n.early[0].Name))
+		}
 		skipped := keep(c.unloaded, func(p period.Period) bool {
 			expected := len(n.loaded) == 0 || c.step <= day && p.End.Sub(p.Start) >= day || c.isUsualHour(p)
 			return n.named && n.filter[p.Name] && expected

@@ -15,6 +15,8 @@ type Filters struct {
 	Read [][]string
 	// Asked are those that say which periods the query asks for, wherever in it they stand.
 	Asked [][]string
+	// Until is when the job would give up waiting.
+	Until time.Time
 }
 
 // A filter is the set of candidates that pass.
@@ -37,6 +39,8 @@ type need struct {
 	filter filter
 	// Some site has those that are loaded.
 	loaded, unloaded []period.Period
+	// early are those that the filter passes and that cannot be expected yet.
+	early []period.Period
 	// named says that the filter has both bounds.
 	named bool
 }
@@ -44,7 +48,7 @@ type need struct {
 // needs lists them for all of a job's filters. What a scan merely may read is needed only as far as it has come.
 func (c *Calendar) needs(filters Filters) (all []need) {
 	for _, passed := range filters.Asked {
-		all = append(all, c.needOf(filterOf(passed)))
+		all = append(all, c.needOf(filterOf(passed), filters.Until))
 	}
 	for _, passed := range filters.Read {
 		if !slices.ContainsFunc(filters.Asked, func(asked []string) bool { return slices.Equal(asked, passed) }) {
@@ -67,10 +71,11 @@ func keep(periods []period.Period, test func(period.Period) bool) (kept []period
 
 // needOf starts from all that the filter passes.
 //
-// A filter with an upper bound needs all of that, up to tomorrow. One that is open towards the future asks for
-// whatever has come. So it needs no period that is in the future or astray, which may be only another time zone's morning
-// or a mistyped date; and it needs one that no site has only if it would otherwise read nothing at all.
-func (c *Calendar) needOf(filter filter) need {
+// A filter with an upper bound needs all of that, up to tomorrow, except that a month to date needs no day that
+// the table never has so soon. One that is open towards the future asks for whatever has come. So it needs no period that is in
+// the future or astray, which may be only another time zone's morning or a mistyped date;
+// and it needs one that no site has only if it would otherwise read nothing at all.
+func (c *Calendar) needOf(filter filter, until time.Time) need {
 	passes := func(p period.Period) bool { return filter[p.Name] }
 	loaded, unloaded := keep(c.loaded, passes), keep(c.unloaded, passes)
 	current := keep(loaded, c.current)
@@ -86,6 +91,11 @@ func (c *Calendar) needOf(filter filter) need {
 	case !open:
 		due := c.nextDue(c.newestOf(current))
 		n.unloaded = keep(unloaded, func(p period.Period) bool { return !p.Start.Before(due) || c.isUsualHour(p) })
+		if len(current) > 0 && c.lag > 0 {
+			isEarly := func(p period.Period) bool { return p.End.After(c.now) && p.Start.Truncate(day).Add(c.lag).After(until) }
+			n.early = keep(n.unloaded, isEarly)
+			n.unloaded = slices.DeleteFunc(n.unloaded, isEarly)
+		}
 	case len(current) > 0:
 		n.loaded = current
 	case len(n.loaded) == 0 && len(unloaded) > 0:

@@ -239,7 +239,7 @@ func judgeIn(t *testing.T, zone string, stories []story, verdict func(*await.Cal
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got := strings.Join(verdict(calendar, await.Filters{Read: answers[0], Asked: answers[1]}), "; "); got != want {
+			if got := strings.Join(verdict(calendar, await.Filters{Read: answers[0], Asked: answers[1], Until: now.Add(6 * time.Hour)}), "; "); got != want {
 				t.Errorf("%s, WHERE %s: got %q, want %q", s.name, filter, got, want)
 			}
 		}

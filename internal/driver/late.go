@@ -163,14 +163,38 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 	for _, table := range tables {
 		in.askAbout(&q, &v, table)
 	}
-	if len(q.asked) == 0 {
-		return v, nil
-	}
-	answers, err := plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), q.asked)
-	for i, answer := range answers {
-		q.judges[i](answer)
+	for len(q.asked) > 0 && err == nil { // an answer may raise a further question
+		round := q
+		q = questionnaire{}
+		var answers []plan.PartitionAnswer
+		answers, err = plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), round.asked)
+		for i, answer := range answers {
+			round.judges[i](answer)
+		}
 	}
 	return v, err
+}
+
+// lowerBounds says which of a job's filters on a table have a lower bound on the date.
+type lowerBounds struct {
+	calendar *await.Calendar
+	byScan   []bool
+	// any also counts the filters that stay above the scans.
+	any bool
+}
+
+// askWhichAreNamed finds those of some bygone partitions that a filter with a lower bound passes, wherever in the query it stands.
+// Blank says that some filter passes no date at all, so that it may name a time between those that were tried.
+func (b lowerBounds) askWhichAreNamed(q *questionnaire, table string, partitions []string, judge func(named []string, blank bool)) {
+	if !b.any {
+		return
+	}
+	bygone := slices.Sorted(slices.Values(partitions))
+	q.ask(plan.PartitionQuestion{Table: table, Partitions: slices.Concat(bygone, b.calendar.Candidates()), Asked: true}, func(asked plan.PartitionAnswer) {
+		blank := slices.ContainsFunc(asked, func(passed []string) bool { return len(passed) == 0 })
+		named := passedByAny(slices.DeleteFunc(asked, func(passed []string) bool { return !b.calendar.HasLowerBound(passed) }))
+		judge(slices.DeleteFunc(named, func(name string) bool { _, found := slices.BinarySearch(bygone, name); return !found }), blank)
+	})
 }
 
 // askAbout adds one table's questions. Their answers go into the verdict.
@@ -189,17 +213,17 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) 
 			v.noteSetbacks(table, setbacks, passedByAny(passed), in.Mesh.SiteStanding)
 		})
 	}
-	var bounded []bool // by scan: its filter has a lower bound on the date
+	var bounded lowerBounds
 	gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 })
 	if !table.Irregular || len(gone) > 0 {
 		in.askAboutDates(q, v, table, &bounded)
 	}
 	if len(gone) > 0 {
 		question := plan.PartitionQuestion{Table: table.Name, StandIns: gone}
-		if still, someAreBack := table.Retention.StillGone(); someAreBack {
-			question = plan.PartitionQuestion{Table: table.Name, Partitions: still}
+		if table.Retention.SomeAreBack() {
+			question = plan.PartitionQuestion{Table: table.Name, Partitions: table.Retention.StillGone()}
 		}
-		q.ask(question, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
+		q.ask(question, func(passed plan.PartitionAnswer) { v.noteExpired(q, table, passed, bounded) })
 	}
 	v.askAboutColumns(q, table)
 	for _, at := range table.Attachments {
@@ -223,22 +247,24 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) 
 }
 
 // askAboutDates finds the dates that sites owe. That holds under seals too, which alone know nothing of a date that no site has begun.
-func (in Inspection) askAboutDates(q *questionnaire, v *Verdict, table ledger.Table, bounded *[]bool) {
+func (in Inspection) askAboutDates(q *questionnaire, v *Verdict, table ledger.Table, bounded *lowerBounds) {
 	sites := in.sitesOf(table)
 	calendar, dated := await.NewCalendar(sites, in.Now)
 	if !dated {
 		return
 	}
+	until := slices.MaxFunc([]time.Time{in.Now.Add(longestWait), in.Spec.Deadline}, time.Time.Compare)
 	askOf := func(calendar *await.Calendar, judge func(await.Filters)) {
 		var read plan.PartitionAnswer
 		candidates := calendar.Candidates()
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(passed plan.PartitionAnswer) { read = passed })
-		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true}, func(asked plan.PartitionAnswer) { judge(await.Filters{Read: read, Asked: asked}) })
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true}, func(asked plan.PartitionAnswer) { judge(await.Filters{Read: read, Asked: asked, Until: until}) })
 	}
 	askOf(calendar, func(filters await.Filters) {
 		for _, scan := range filters.Read {
-			*bounded = append(*bounded, calendar.HasLowerBound(scan))
+			bounded.byScan = append(bounded.byScan, calendar.HasLowerBound(scan))
 		}
+		bounded.calendar, bounded.any = calendar, slices.ContainsFunc(filters.Asked, calendar.HasLowerBound)
 		if table.Irregular {
 			return
 		}
@@ -294,19 +320,23 @@ func (v *Verdict) askAboutColumns(q *questionnaire, table ledger.Table) {
 
 // noteExpired warns a job whose filters do not rule out all that has expired. A scan without a lower bound asks for
 // the table as it stands. One with a bound among the expired dates asks for rows that are gone, so the job lacks input.
-func (v *Verdict) noteExpired(table ledger.Table, passed plan.PartitionAnswer, bounded []bool) {
+func (v *Verdict) noteExpired(q *questionnaire, table ledger.Table, passed plan.PartitionAnswer, bounded lowerBounds) {
 	if len(passedByAny(passed)) == 0 {
 		return
 	}
 	newest := table.Retention.Expired[len(table.Retention.Expired)-1].Partition
 	warning := fmt.Sprintf("some rows of table %s up to %s have expired and were not read, though the job's filters do not rule them out", table.Name, newest)
 	v.Warnings, v.expired = append(v.Warnings, warning), append(v.expired, warning)
-	for scan, names := range bounded {
-		if names && len(passed[scan]) > 0 {
-			v.delays = slices.Insert(v.delays, 0, delay{table: table.Name, lack: expired, partitions: []string{newest}})
-			return
-		}
+	suspect := false
+	for scan, names := range bounded.byScan {
+		suspect = suspect || names && len(passed[scan]) > 0
 	}
+	// Statistics cannot rule out make_date(year, month, day) = current_date, so it takes the dates themselves to fail a job.
+	bounded.askWhichAreNamed(q, table.Name, table.Retention.StillGone(), func(named []string, blank bool) {
+		if len(named) > 0 || blank && suspect {
+			v.delays = slices.Insert(v.delays, 0, delay{table: table.Name, lack: expired, partitions: []string{newest}})
+		}
+	})
 }
 
 // noteVanished holds the job for attached rows that have gone, unless their site has sealed the partition since.
@@ -377,7 +407,7 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 		site := at(loadedAt(load))
 		for _, p := range load.Partitions {
 			if p.Rows > 0 {
-				site.Loaded = append(site.Loaded, p.Name)
+				site.Loaded, site.Arrived = append(site.Loaded, p.Name), append(site.Arrived, arrivalOf(load))
 			} else { // an export that fails often leaves an empty file
 				site.Empty = append(site.Empty, p.Name)
 			}
@@ -397,6 +427,14 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 		}
 	}
 	return sites
+}
+
+// arrivalOf is when a load's partitions first had its rows, or zero if they may have had rows sooner.
+func arrivalOf(load ledger.Load) time.Time {
+	if load.Replacing || load.Healed || load.First != 0 || load.Attached != 0 {
+		return time.Time{}
+	}
+	return load.Committed
 }
 
 // loadedAt is the site where a load was made. The heir of a retired site holds its

@@ -42,6 +42,8 @@ type Loading struct {
 	ReadsAnew bool
 	// Lookalikes are for the loader to check.
 	Lookalikes []Lookalike
+	// Expired counts the files that were passed over because they would expire at once.
+	Expired int
 	// Notes are sentences for the user.
 	Notes []string
 }
@@ -73,6 +75,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		offer.Sources[i].Fingerprint.Branch = branchOf(s.Path)
 	}
 	var passedOver []string
+	offered := len(offer.Sources)
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, time.Now()); len(offer.Sources) == 0 && len(passedOver) > 0 {
 		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
 	}
@@ -102,7 +105,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 			err = l.apartFromAttached(ctx, now, c, &begun)
 		}
 	}
-	if begun.Table, begun.Site = table, site; err != nil || len(begun.Sources) == 0 {
+	if begun.Table, begun.Site, begun.Notes, begun.Expired = table, site, passedOver, offered-len(offer.Sources); err != nil || len(begun.Sources) == 0 {
 		return begun, err
 	}
 	begun.ID = loadID(id, h.Version)

@@ -95,23 +95,22 @@ func (r Retention) given(loads []Load) Retention {
 	return r
 }
 
-// StillGone lists the partitions that have expired and have not been loaded since, if others have. It reports
-// false if none has, for then Expired says it all.
-func (r Retention) StillGone() (partitions []string, someAreBack bool) {
-	if r.back == nil || len(r.back()) == 0 {
-		return nil, false
-	}
+// SomeAreBack reports whether a date that had expired has been loaded since. Expired then says too much.
+func (r Retention) SomeAreBack() bool { return r.back != nil && len(r.back()) > 0 }
+
+// StillGone names the periods that have expired and have not been loaded since, at most one for each hour.
+func (r Retention) StillGone() (partitions []string) {
 	like := r.newest()
 	for _, gone := range r.Gone {
 		for at := gone.From.UTC(); at.Before(gone.To); {
 			p := like.At(at)
-			if !r.back()[at.Truncate(wholeDay)] {
+			if r.back == nil || !r.back()[at.Truncate(wholeDay)] {
 				partitions = append(partitions, p.Name)
 			}
 			at = slices.MaxFunc([]time.Time{p.End, at.Add(time.Hour)}, time.Time.Compare)
 		}
 	}
-	return partitions, true
+	return partitions
 }
 
 // endsBy reports whether a partition is older than a horizon, however its name is read.

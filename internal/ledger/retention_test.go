@@ -115,3 +115,33 @@ func TestASlowClockDoesNotLetAPolicyDropRowsUnasked(t *testing.T) {
 	f.is(f.SetClock(f.ctx, ledger.Clock{At: now}), nil)
 	f.is(f.Retain(f.ctx, "t", 9, false), ledger.ErrInvalid)
 }
+
+func TestAPartitionWithoutItsDateDoesNotExpireByAnother(t *testing.T) {
+	f := setUp(t)
+	for i, column := range []string{"day", "shipped"} {
+		for j, none := range []string{"__HIVE_DEFAULT_PARTITION__", "09.03.2024"} {
+			table, kept := fmt.Sprint("t", i, j), column+"="+none+"/cohort=2019-03-01"
+			f.load(table, "a", file{"kept", kept})
+			f.load(table, "b", file{"newest", column + "=2024-03-10/cohort=2019-03-01"}, file{"old", column + "=2024-01-02/cohort=2019-03-01"})
+			ok(0, f.Retain(f.ctx, table, 30, true))
+			f.same(ok(f.Expire(f.ctx, time.Now()))[table].Rows, 1)
+			f.same(ok(f.Table(f.ctx, table)).PartitionsAt("a"), "["+kept+"]")
+		}
+	}
+}
+
+func TestAMonthThatIsNamedByItsFirstDayExpiresByItsLast(t *testing.T) {
+	f := setUp(t)
+	for i, names := range [][3]string{
+		{"month=2023-11-01", "month=2023-12-01", "month=2024-01-01"}, {"week=2023-12-11", "week=2023-12-25", "week=2024-01-01"},
+		{"quarter=2023-07-01", "quarter=2023-10-01", "quarter=2024-01-01"}, {"quarter=202303", "quarter=202304", "quarter=202401"},
+		{"year=2022-01-01", "year=2023-01-01", "year=2024-01-01"},
+	} {
+		table := fmt.Sprint("t", i)
+		f.load(table, "a", file{"kept", names[1]})
+		f.load(table, "b", file{"old", names[0]}, file{"newest", names[2]})
+		ok(0, f.Retain(f.ctx, table, 3, true))
+		ok(f.Expire(f.ctx, time.Date(2024, 1, 2, 1, 0, 0, 0, time.UTC)))
+		f.same([]any{ok(f.Table(f.ctx, table)).PartitionsAt("a"), ok(f.Table(f.ctx, table)).PartitionsAt("b")}, "[["+names[1]+"] ["+names[2]+"]]")
+	}
+}

@@ -67,6 +67,8 @@ type Spec struct {
 type Progress struct {
 	Files   int `json:"files"`   // that are new
 	Skipped int `json:"skipped"` // files that the site had already
+	// Expired counts the files that were passed over because the table's retention would drop them at once.
+	Expired int `json:"expired,omitempty"`
 	// InputBytes is the size of the new files, and DoneBytes of those that are stored.
 	InputBytes int64  `json:"input_bytes"`
 	DoneBytes  int64  `json:"-"`
@@ -156,10 +158,10 @@ func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (
 			lost++
 		case err != nil:
 			return sofar, err
-		case l.open == nil || !l.open.Heals:
+		case !l.open.Heals:
 			return l.progress, nil
 		default:
-			sofar = Progress{Notes: sofar.Notes, Skipped: l.progress.Skipped, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
+			sofar = Progress{Notes: sofar.Notes, Skipped: l.progress.Skipped, Expired: l.progress.Expired, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
 			sources, lost = pick(sources, l.open.Later), 0
 			c.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
 		}
@@ -219,8 +221,14 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	l.open, err = l.client.BeginLoad(ctx, offer)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)
-	} else if err != nil || l.open == nil {
+	} else if err != nil {
 		return err
+	}
+	l.note(func(p *Progress) {
+		p.Skipped, p.Expired, p.Notes = p.Skipped-int(l.open.Expired), p.Expired+int(l.open.Expired), slices.Concat(p.Notes, l.open.Notes)
+	})
+	if l.open.Load == nil {
+		return nil
 	}
 	l.receipts.begin(l.open.Load.Id)
 	holding, release := context.WithCancel(ctx)
@@ -230,7 +238,7 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	l.note(func(p *Progress) {
 		p.Load, p.Files, p.Skipped = l.open.Load.Id, len(fresh), p.Skipped-len(fresh)
 		p.Appended, p.ReplacedFiles, p.ReplacedRows = l.open.Appended, l.open.ReplacedFiles, l.open.ReplacedRows
-		p.UnmatchedFiles, p.Notes = l.open.UnmatchedFiles, slices.Concat(p.Notes, l.open.Notes, likenesses(fresh))
+		p.UnmatchedFiles, p.Notes = l.open.UnmatchedFiles, slices.Concat(p.Notes, likenesses(fresh))
 		for _, s := range fresh {
 			p.InputBytes += s.info.Size()
 		}

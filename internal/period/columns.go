@@ -1,6 +1,7 @@
 package period
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -45,16 +46,32 @@ func ColumnsOf(partitions []string) Columns {
 		}
 	}
 	possible := slices.DeleteFunc(slices.AppendSeq(Columns{}, maps.Keys(dates)), func(c string) bool { return others[c] > dates[c] || others[c] > 0 && !sure[c] })
-	chosen := Columns{}
+	return possible.usedBy(partitions)
+}
+
+// usedBy lists the columns by which partitions are read, beginning with the surest. One that has such a column
+// and no date in it, as day=NULL/cohort=2019-03-01 does, is undated: its other date must not come to stand for the table's.
+func (c Columns) usedBy(partitions []string) Columns {
+	type reading struct {
+		Period
+		partition string
+		place     int // of its first term in the name
+	}
+	var all []reading
 	for _, name := range partitions {
-		p, _ := possible.Parse(name)
-		for _, column := range p.Columns() {
-			if !chosen.Has(column) {
-				chosen = append(chosen, column)
-			}
+		if p, dated := c.Parse(name); dated {
+			all = append(all, reading{p, name, strings.Count(name[:strings.Index("/"+name, "/"+p.terms[0].column+"=")], "/")})
 		}
 	}
-	return chosen
+	slices.SortStableFunc(all, func(a, b reading) int { return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.place, b.place)) })
+	used := Columns{}
+	for _, r := range all {
+		own := slices.DeleteFunc(r.Columns(), used.Has)
+		if len(own) < len(r.terms) || !slices.ContainsFunc(c.termsOf(r.partition), func(t term) bool { return used.Has(t.column) }) {
+			used = append(used, own...)
+		}
+	}
+	return used
 }
 
 func (t term) isField() bool {
@@ -70,13 +87,40 @@ func (t term) isField() bool {
 // part of the date is no other date, and nor is a year alone, such as model_year=2027, beside a day.
 func (c Columns) LatestEnd(partition string) (end time.Time, dated bool) {
 	p, dated := c.Parse(partition)
-	end = p.End
+	end = p.endByName()
 	for _, other := range readings(Columns(nil).termsOf(partition)) {
-		if other.End.After(end) && !other.Contains(p) && (other.unit > year || p.unit < day) {
-			end = other.End
+		if other.endByName().After(end) && !other.Contains(p) && (other.unit > year || p.unit < day) {
+			end = other.endByName()
 		}
 	}
 	return end, dated
+}
+
+// endByName is later than End if a column's name says that its value stands for a longer time, as in month=2026-12-01.
+func (p Period) endByName() time.Time {
+	name := ""
+	for _, t := range p.terms {
+		if _, s, whole := t.date(); t.layout != "" && (whole && s.unit == p.unit || !whole && t.isField()) {
+			name += strings.ToLower(t.column) + "/"
+		}
+	}
+	end, names := p.End, func(word string) bool { return strings.Contains(name, word) }
+	switch {
+	case names("day") || names("hour") || strings.Count(name, "/") > 1:
+	case names("week") || names("wk"):
+		end = p.Start.AddDate(0, 0, 7)
+	case names("month"):
+		end = p.Start.AddDate(0, 1, 0)
+	case names("quarter") || names("qtr"):
+		months := 3
+		if p.unit == month && p.Start.Month() <= 4 { // quarter=202604 may be the fourth
+			months = max(3, 2*int(p.Start.Month())+1)
+		}
+		end = p.Start.AddDate(0, months, 0)
+	case names("year"):
+		end = p.Start.AddDate(1, 0, 0)
+	}
+	return slices.MaxFunc([]time.Time{p.End, end}, time.Time.Compare)
 }
 
 // HasColumnsOf reports whether two periods are named by the same columns.

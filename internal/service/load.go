@@ -49,7 +49,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere(req.HasHealed)}
 	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
 	if err != nil || begun.ID == "" {
-		return new(api.BeginLoadResponse), err
+		return &api.BeginLoadResponse{Notes: begun.Notes, Expired: int64(begun.Expired)}, err
 	}
 	if len(req.Replace) > 0 && !begun.Heals {
 		auth.Audit(ctx, "begin to replace input", nil, "table", req.Table, "load", begun.ID)
@@ -61,7 +61,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(nodes), Slots: int32(nodes * s.Pool.Slots()),
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
-		Notes: begun.Notes, Lookalikes: each(begun.Lookalikes, func(l ledger.Lookalike) *api.Lookalike {
+		Notes: begun.Notes, Expired: int64(begun.Expired), Lookalikes: each(begun.Lookalikes, func(l ledger.Lookalike) *api.Lookalike {
 			return &api.Lookalike{Id: l.Source[:], Partition: l.Of.Partition, Paths: l.Of.Fingerprint.Paths, Refusal: l.Refusal}
 		}),
 	}, nil
