@@ -2,6 +2,7 @@ package await_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,4 +139,38 @@ func TestAMonthToDateNeedsNoDayThatTheTableNeverHasSoSoon(t *testing.T) {
 		{"a day may have had rows sooner", sound, replaced, map[string]string{month: bothLackRest}},
 	}, waits)
 	judge(t, []story{{"a sound night", sound, sound, map[string]string{month: "no site has loaded day=2027-01-05 yet, which is usual at this hour"}}}, (*await.Calendar).Doubts)
+}
+
+func TestAConditionOnOtherColumnsTooStillNamesItsDates(t *testing.T) {
+	judge(t, nobodyHas4(
+		"NOT (day <> '2027-01-04' OR kg < 0)", "(day = '2027-01-04' AND kg > 0) IS TRUE", "coalesce(day = '2027-01-04' AND kg > 0, false)",
+		"CASE WHEN region = 'eu' THEN day = '2027-01-04' ELSE day = '2027-01-03' END", "day BETWEEN (SELECT min(day) FROM t) AND '2027-01-04'",
+		"(day, region) = (DATE '2027-01-04', 'eu')", "(day, kg) IN ((DATE '2027-01-04', 1), (DATE '2027-01-02', 2))",
+		"SELECT * FROM (SELECT * RENAME (day AS z), count(*) OVER () FROM t) WHERE z = '2027-01-04'",
+	), waits)
+	judge(t, []story{{"c is late", punctual, loaded(days(date, -40, 3)), map[string]string{
+		"NOT (day = '2027-01-04' AND kg < 0)": cLacks4, "(day = '2027-01-03' AND kg > 0) IS FALSE": cLacks4, "coalesce(kg > 0, day = '2027-01-03')": cLacks4,
+		"CASE WHEN day = '2027-01-03' THEN kg > 0 ELSE kg < 0 END": cLacks4, "CASE WHEN day = '2027-01-03' THEN kg > 0 END": "",
+		"NOT ((day, kg) = (DATE '2027-01-04', 1))": cLacks4, "day NOT BETWEEN '2027-01-04' AND ts": cLacks4,
+	}}}, waits)
+}
+
+func TestMonthsMayBeNamedByTheirFirstDays(t *testing.T) {
+	all := loaded(only("day=2026-09-01", "day=2026-10-01", "day=2026-11-01", "day=2026-12-01"))
+	judge(t, []story{{"all have December", all, all, map[string]string{
+		"year(day) = 2026": "", "day = '2027-01-01'": "a: day=2027-01-01; c: day=2027-01-01",
+	}}}, waits)
+}
+
+func TestNoSiteOwesAnotherSitesCohorts(t *testing.T) {
+	for second, want := range map[string]bool{"cohort=2019-03-02": false, "billed=2006-01-02": true} {
+		var partitions []string
+		for i, day := range days(date, 1, 4) {
+			partitions = append(partitions, day+"/"+strings.Replace(second, "2006-01-02", days(time.DateOnly, 2, 5)[i], 1))
+		}
+		calendar, _ := await.NewCalendar([]await.Site{{Name: "a", Loaded: partitions}}, now)
+		if _, got := calendar.BySecondDate(); got != want {
+			t.Errorf("%s is awaited: %v", second, got)
+		}
+	}
 }

@@ -143,8 +143,13 @@ func (c *Calendar) BySecondDate() (*Calendar, bool) {
 	if !dated || second.loaded[0].MayBeAnID() && !slices.ContainsFunc(second.sites, func(h history) bool { return len(slices.Compact(slices.Clone(h.starts))) > 1 }) {
 		return nil, false
 	}
+	// A date that is far from the table's own, and farther from the present, does not come with the nights: it is a cohort's or a store's.
+	newest, own := second.loaded[len(second.loaded)-1].Start, c.loaded[len(c.loaded)-1].Start
+	if !slices.ContainsFunc(second.loaded, func(p period.Period) bool { return c.now.Sub(p.Start).Abs() <= c.now.Sub(own).Abs()+longestGap }) {
+		return nil, false
+	}
 	// A date of billing may run ahead of the table's own, and its next one is then due as much sooner.
-	if lead := second.loaded[len(second.loaded)-1].Start.Sub(c.loaded[len(c.loaded)-1].Start); lead > 0 && lead <= longestGap {
+	if lead := newest.Sub(own); lead > 0 && lead <= longestGap {
 		return NewCalendar(sites, c.now.Add(lead))
 	}
 	return second, true

@@ -194,8 +194,11 @@ func (c *Calendar) newestOf(periods []period.Period) (newest time.Time) {
 }
 
 // nextDue is when the period after the newest begins. The table may have no period for each
-// day, or for each hour of a day, so that is a usual step later, and at least a day.
+// day, or for each hour of a day, so that is a usual step later, and at least a day. Months may be named by their first days.
 func (c *Calendar) nextDue(newest time.Time) time.Time {
+	if c.step >= 28*day && !slices.ContainsFunc(c.loaded, func(p period.Period) bool { return p.Start.Day() != 1 }) {
+		return newest.Truncate(day).AddDate(0, 1, 0)
+	}
 	return newest.Truncate(day).Add(max(day, min(c.step, 28*day)))
 }
 

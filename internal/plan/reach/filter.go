@@ -203,7 +203,7 @@ type trial struct {
 // ruledOut gives the places of the partitions that fail the filter. If DuckDB cannot evaluate all of
 // it, it goes without just the conditions that are at fault.
 func (t trial) ruledOut() (places []int) {
-	all := syntax.Node{"type": "CONJUNCTION_AND", "children": rel.Each(t.conds, func(n syntax.Node) any { return map[string]any(n) })}
+	all := allOf(t.conds...)
 	rows, err := t.evaluate(t.mayHold(all, func(string) bool { return true }))
 	if err != nil {
 		rows, err = t.evaluate(t.mayHold(all, func(test string) bool { _, err := t.evaluate(test); return err == nil }))
@@ -255,6 +255,9 @@ func (t trial) mayHold(cond syntax.Node, usable func(test string) bool) string {
 	var ranges []string
 	for _, name := range rel.Merge(columnsOf(cond)) {
 		if f, given := t.facts[name]; !given && !strings.HasPrefix(name, constantPrefix) {
+			if parts := t.loosened(cond); parts != nil {
+				return t.mayHold(parts, usable)
+			}
 			return "true"
 		} else if f.length > 0 {
 			ranges = append(ranges, name)

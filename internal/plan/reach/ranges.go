@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )
 
@@ -87,23 +88,13 @@ func keepsOrder(e syntax.Node, column string) bool {
 
 // asBounds writes =, IN or BETWEEN as bounds, of which each may hold at another end of a range. It gives nil for any other condition.
 func asBounds(cond syntax.Node, column string) syntax.Node {
-	compare := func(how string, left, right syntax.Node) any {
-		return map[string]any{"class": "COMPARISON", "type": how, "alias": "", "left": map[string]any(left), "right": map[string]any(right)}
-	}
-	between := func(x, low, high syntax.Node) map[string]any {
-		return map[string]any{"type": "CONJUNCTION_AND", "children": []any{compare("COMPARE_GREATERTHANOREQUALTO", x, low), compare("COMPARE_LESSTHANOREQUALTO", x, high)}}
-	}
 	switch children := cond.Children("children"); {
 	case cond.Text("type") == "COMPARE_EQUAL":
 		return between(cond.Child("left"), cond.Child("right"), cond.Child("right"))
 	case cond.Text("type") == "COMPARE_BETWEEN":
 		return between(cond.Child("input"), cond.Child("lower"), cond.Child("upper"))
 	case cond.Text("type") == "COMPARE_IN" && keepsOrder(children[0], column):
-		var branches []any
-		for _, value := range children[1:] {
-			branches = append(branches, between(children[0], value, value))
-		}
-		return syntax.Node{"type": "CONJUNCTION_OR", "children": branches}
+		return anyOf(rel.Each(children[1:], func(value syntax.Node) syntax.Node { return between(children[0], value, value) })...)
 	}
 	return nil
 }

@@ -173,11 +173,21 @@ func (t *tracer) items(r relation, n syntax.Node, s scope) relation {
 			case len(replaced) > 0:
 				compute(f.name, replaced[0].Child("value"))
 			default:
-				add(f.name, func(v view) syntax.Node { return v.values[i] })
+				add(nameAfter(item, f.name), func(v view) syntax.Node { return v.values[i] })
 			}
 		}
 	}
 	return r
+}
+
+// nameAfter applies a star's RENAME to a column's name.
+func nameAfter(star syntax.Node, name string) string {
+	for _, rename := range star.Children("rename_list") {
+		if syntax.Fold(rename.Child("key").Text("column")) == name {
+			return rename.Text("value")
+		}
+	}
+	return name
 }
 
 func (f field) isUnder(table string) bool {
@@ -298,7 +308,7 @@ func (t *tracer) join(ref syntax.Node, s scope) relation {
 			} else if !isKnown(v.values[j]) {
 				v.values[j] = v.values[i]
 			} else if narrowed(k) && ref.Text("ref_type") != "ASOF" {
-				r.views[k].conds = append(v.conds, syntax.Node{"class": "COMPARISON", "type": "COMPARE_EQUAL", "alias": "", "left": map[string]any(v.values[i]), "right": map[string]any(v.values[j])})
+				r.views[k].conds = append(v.conds, compare("COMPARE_EQUAL", v.values[i], v.values[j]))
 			}
 		}
 	}
