@@ -61,15 +61,15 @@ func TestAJobThatReachesExpiredRowsSaysSo(t *testing.T) {
 func TestAJobFailsForExpiredRowsJustIfItNamesTheirDates(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(2, 1))
-	for day := 1; day <= 3; day++ {
+	for day := 1; day <= 4; day++ {
 		c.Load("a", fmt.Sprintf("t/year=2024/month=3/day=%d", day), fmt.Sprintf("SELECT %d AS kg", day))
 	}
 	c.Do("a", "retain", "t", "--days", "2", "--drop-now")
 	const ranked = "SELECT n FROM (SELECT day, month, year, count(*) OVER () AS n FROM t) WHERE year = 2024 AND month = 3 AND "
 	for sql, want := range map[string]api.State{
-		"SELECT kg FROM t WHERE make_date(year, month, day) = '2024-03-03'":  api.State_FINISHED,
-		"SELECT kg FROM t WHERE make_date(year, month, day) >= '2024-03-02'": api.State_FINISHED,
-		"SELECT kg FROM t WHERE make_date(year, month, day) >= '2024-03-01'": api.State_FAILED,
+		"SELECT kg FROM t WHERE make_date(year, month, day) = '2024-03-04'":  api.State_FINISHED,
+		"SELECT kg FROM t WHERE make_date(year, month, day) >= '2024-03-03'": api.State_FINISHED,
+		"SELECT kg FROM t WHERE make_date(year, month, day) >= '2024-03-02'": api.State_FAILED,
 		ranked + "day = 3": api.State_FINISHED,
 		ranked + "day = 1": api.State_FAILED,
 	} {

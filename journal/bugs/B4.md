@@ -26,3 +26,7 @@ Availability: such jobs wait until the rows come, or until `braid seal` or `brai
 ## The test
 
 `TestAGapHoldsEveryJobThatMayReadIt` and `TestAFailedLoadHoldsEveryJobThatMayReadItsPartition`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

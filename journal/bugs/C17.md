@@ -25,3 +25,7 @@ The head has up to 52 spans of days, and one partition's name for each site.
 ## The test
 
 `TestADateThatIsLoadedAgainIsNoLongerExpired`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader found nothing wrong with dates that come back, by reading alone. Two faults in which jobs fail for expired dates are in [Waiting by default](../waiting-by-default.md#attempts-to-break-it).

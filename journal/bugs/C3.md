@@ -27,3 +27,10 @@ A partition with a later second date, or an identifier that reads as a future da
 ## The test
 
 `TestTheColumnsNamesDecideBetweenTwoDates`, `TestAPartitionExpiresOnlyIfAllItsDatesAreOld` and `TestNumbersThatLookLikeDatesDoNotExpire`, each seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader looked for names by which retention still deletes young rows, and found two. Both are fixed, and their tests were seen to fail.
+
+- One partition without its date, as `day=__HIVE_DEFAULT_PARTITION__/cohort=2019-03-01` or `day=09.03.2024/cohort=...`, made `cohort` one of the table's date columns, and was deleted by it. It now has no date (`TestAPartitionWithoutItsDateDoesNotExpireByAnother`).
+- `month=2023-12-01`, as `date_trunc` writes it, was taken for one day, so rows of 31 December expired 30 days early. So did weeks, quarters and years. The column's name now says how long it lasts (`TestAMonthThatIsNamedByItsFirstDayExpiresByItsLast`).

@@ -25,3 +25,7 @@ One more write to the ledger, if there is a new warning.
 ## The test
 
 `TestAJobThatHadToWaitIsWarnedToo`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

@@ -27,3 +27,7 @@ A second walk of the query when its input is judged.
 ## The test
 
 `TestAFilterNamesItsDatesWhereverItStands`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

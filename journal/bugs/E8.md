@@ -20,8 +20,12 @@ A filter is open only if it goes on for 40 days after the job's clock. Any other
 
 ## What it cost
 
-Availability: a month to date that is written with the month's end waits for today and tomorrow, until its filter is ended sooner. The job's status says so.
+Availability: unless the times of a table's loads show that it never has a day so soon, a month to date that is written with the month's end waits for today and tomorrow, until its filter is ended sooner. The job's status says so.
 
 ## The test
 
 `TestAnUpperBoundNeedsEveryDateUpToTomorrow`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

@@ -25,3 +25,7 @@ A job that names a recent date of a table that is no longer loaded waits. More c
 ## The test
 
 `TestNoPauseEndsTheWait` and `TestDoubts`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

@@ -24,3 +24,7 @@ Nothing.
 ## The test
 
 `TestASealCoversItsDayWhateverElseThePartitionNames`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [C3](C3.md), whose reading of names this shares.

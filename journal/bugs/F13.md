@@ -24,3 +24,7 @@ Nothing.
 ## The test
 
 `TestAFilterNamesIcebergsDaysByAnyFunctionOfTheDate`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

@@ -17,4 +17,8 @@ Reproduced 3 of 3 times with F2_retention_by_an_id.py. C3 is related.
 
 See [C3](C3.md), which has the same cause, cost and tests. A load also no longer refuses `store=55500001` for having no date beside `store=20100315`.
 
-The wording is not mended: a load whose only new files are passed over as expired, beside files that the table has, still says that the table has them all.
+A load whose only new files would expire at once now says so, and does not count them as loaded before (`TestALoadDoesNotClaimThatTheTableHasFilesWhichWouldExpire`, seen to fail without that). `BeginLoadResponse` and the load's JSON have a new field, `expired`.
+
+## Attempts to break it
+
+See [C3](C3.md), whose reading of names this shares.

@@ -25,3 +25,7 @@ Availability: during a long drain, jobs wait for the site's seals or for `braid 
 ## The test
 
 `TestADrainDoesNotExcuseALateSite`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

@@ -84,3 +84,9 @@ The reproduction, which broke 287 checks before, and the tests in `internal/awai
 | 31000 to 31013 | all at once, before failed loads were recorded as they now are | 43: the one above, 9 of F3 and J2, and 33 jobs that had been released but were still running after the 30 s, on an overloaded machine |
 | 31014 to 31028 | five at a time | none |
 | 40000 to 40139 | only the 80 worlds without a failed load, and only whether a job waits, asked of `await` and the planner in one process | none, of 449 jobs that had to wait and 424 that had to be released |
+
+## Attempts to break it
+
+The default run, three worlds at a time, broke no check, in 279 s on an overloaded machine. What a seed draws depends on the clock. So an independent reader also drew the 14 default worlds for 19 other times,
+at various hours, at the ends of a month and a year, after a leap day and on a change of daylight saving time, and asked `await` and the planner in one process whether each job waits. None of some 4,600 answers was wrong.
+What other attempts found is in [Waiting by default](../waiting-by-default.md#attempts-to-break-it).

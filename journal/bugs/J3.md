@@ -24,3 +24,7 @@ Availability: a job that filters only on a timestamp waits for every gap in the 
 ## The test
 
 `TestAGapHoldsEveryJobThatMayReadIt`, seen to fail without the fix.
+
+## Attempts to break it
+
+See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).

@@ -21,3 +21,9 @@ All of these are stories in `internal/await/late_test.go`. Each expected a job t
 | "failed loads that a job does not need" | A failure in an older date, or in a mistyped one, must hold a job that may read it, where it gave a warning or nothing (B4) | It still checks that a job which rules them out runs |
 | "a skipped date that a timestamp names" | A filter that is not on the partition must wait for the gap, where it gave a warning or nothing (B4, J3) | It still checks that a job which rules the gap out, now by `day`, is neither held nor warned |
 | `TestWhatBecomesOfAnAwaitedLoad` | It calls `noteSetbacks` before `withLoads`, as the driver does, since failures are now found only there | Its expectations are unchanged, and it has one more case |
+
+## The independent check
+
+The entries were compared with the changes to `late_test.go`, `pin_test.go`, `mistakes_test.go`, `late.txtar`, `files.txtar` and `types.txtar`. Each changed expectation there is a wait in place of none or of a warning, or a `forgo`
+after a load that fails on purpose, and none is weaker. The reproductions of these bugs were unchanged. One thing had been lost: the month to date was the only check that a sound site is not awaited for such a filter.
+`TestAMonthToDateNeedsNoDayThatTheTableNeverHasSoSoon` checks that again, for tables whose loads show it.

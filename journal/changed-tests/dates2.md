@@ -1,0 +1,8 @@
+# The short form of the random judge
+
+`check/bugs/J1_random_late_sites.py` keeps its seeds, worlds, queries, checks and limits.
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| It plays three worlds at a time, where it played 14; `--at-once 14` does as before | 196 jobs at once on a few cores measured the machine: released jobs were still running after its 30 s | Every job has the same checks and the same 30 s |
+| A query that uses `current_date` is moved back a day if its zone's midnight has passed since DuckDB answered it, and none is drawn or submitted in an hour's last 20 s | Across midnight in UTC, Auckland or New York, the job and the oracle named different dates | The job names the dates that the oracle answered for. At any other time its text is unchanged |
