@@ -290,7 +290,7 @@ func (a *attempt) readOutput(ctx context.Context, from *ledger.Ledger, name stri
 	case j.State != ledger.Finished:
 		return table, "", refusal{fmt.Errorf("it reads the output of job %s (%s), which is %s; retry that job, then this one", id, name, j.State)}
 	default:
-		table, err = from.OutputTable(ctx, name, j, toAvoid(j.Output.Sites, a.term.isLeaving, a.term.isDark))
+		table, err = from.OutputTable(ctx, name, j, toAvoid(j.Output.Sites, a.term.isLeaving, a.term.isDarkNow))
 	}
 	if errors.Is(err, ledger.ErrManifestUnread) {
 		return table, fmt.Sprintf("it reads the output of job %s (%s), and %v", id, name, err), nil

@@ -55,7 +55,17 @@ func rereadingOf(tables []ledger.Table) (r rereading) {
 	return r
 }
 
-func (t *term) isDark(s piece.Site) bool { return !t.Mesh.Reachable(s) }
+// isDark reports whether a site is of no use to this one's jobs: it cannot be reached, or nothing can leave it. It needs the term's lock.
+func (t *term) isDark(s piece.Site) bool {
+	return !t.Mesh.Reachable(s) || s != t.self && t.atlas.Stranded(s, t.now()) > 0
+}
+
+// isDarkNow is isDark for callers that do not hold the lock.
+func (t *term) isDarkNow(s piece.Site) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.isDark(s)
+}
 
 func (t *term) isLeaving(s piece.Site) bool { return t.Mesh.SiteStanding(s) != mesh.Serving }
 
@@ -210,7 +220,7 @@ func (t *term) takeStock(ctx context.Context, output ledger.Job) (stock, error) 
 }
 
 func (t *term) stockAt(ctx context.Context, at piece.Site, owner piece.Owner, hashes []piece.Hash) (has map[piece.Hash][]piece.Node, complete bool) {
-	if t.isDark(at) {
+	if t.isDarkNow(at) {
 		return nil, t.Mesh.SiteStanding(at) == mesh.Removed
 	}
 	has, err := site.LocateOwned(ctx, t.Mesh, at, map[piece.Owner][]piece.Hash{owner: hashes})
