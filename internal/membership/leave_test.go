@@ -464,6 +464,7 @@ func TestALoadIsNotConfirmedWhileOnlyADrainingNodeHasIt(t *testing.T) {
 	c := labtest.Start(t, labtest.Sites(3, 2))
 	c.Do("a", "drain", "b/1")
 	back := c.Fault("kill: b/0")
+	c.Do("b", "sql", "SELECT 1") // so that b/1 leads, and the site has stopped waiting for b/0
 	path := filepath.Join(t.TempDir(), "rows.csv")
 	c.Must(os.WriteFile(path, []byte("k,v\n1,2\n"), 0o600))
 	ended := make(chan error, 1)

@@ -25,3 +25,7 @@ Where such survivors are needed, an output loses one batch of 256 surplus files 
 
 `TestACopyThatWasMadeAgainSurvivesOnlyIfTheManifestIsAsItWasRead`, in `internal/ledger`, and the case "all have dropped it before" of `TestWhatIsCopiedAndWhatIsDropped`, in `internal/keep`.
 Both were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader checked the argument against the code that drops a copy and the removal of a site, by reading alone, and found no hole.

@@ -25,3 +25,7 @@ One `lstat` when a synced file is lent to a task, and one when the loan is check
 ## The test
 
 `TestDeletingScratchCostsNoSyncedCopy`, in `internal/store`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader went through the store's deletions ([the audit](deletions.md)), and took both of a file's names away for a minute: see [M29](M29.md).

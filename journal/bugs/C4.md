@@ -33,4 +33,4 @@ A sibling: after a restore, the ledger may have rows at a site that the nodes re
 
 ## Attempts to break it
 
-An independent reader checked that a load, a revert and a move each first open a load at the site. Outputs had no such fence: see [M24](M24.md).
+An independent reader checked that a load, a revert and a move each first open a load at the site. Outputs had no such fence: see [M24](M24.md). The sibling above is [M23](M23.md).

@@ -25,3 +25,8 @@ Removing a node that is down without `--force` reads all of its site's files, wh
 ## The test
 
 `TestANodeThatIsDownWithTheLastCopyIsNotRemoved`, in `internal/membership`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader drained and removed a live node and then a dead one, at a site with dropped and replaced rows and a made table, while loads and queries ran there. Then two sites were removed at once,
+of which one had been the other's heir. Nothing was refused or lost. The refusal while a site has lost rows stays, since the dead node may have them.

@@ -26,3 +26,7 @@ A new field, `DrainRequest.watch`.
 `TestACommandThatWaitsForADrainDoesNotBeginItAgain`, in `internal/membership`, which was seen to fail without the fix.
 
 A late copy of the request that began a drain is fenced out as in [B5](B5.md), which costs that request one more write; see `TestALateCopyOfADrainDoesNotOutdoItsUndo`, which failed without it.
+
+## Attempts to break it
+
+An independent reader went through the orders of drain, undo and removal, by reading alone, and found no hole. The late copy above is [M22](M22.md).
