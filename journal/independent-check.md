@@ -457,3 +457,34 @@ Also open, from the simulator and from reading:
 - `go test ./internal/sim -run Chaos -seed 5000004509` passes its limit by 16 s, with an 89 MB broadcast on a link of 360 kB/s. The router had moved it off a faster link, whose other transfer was nearer its end than it knew.
 - `sweep` and `review` can judge one owner at once, and `replica.Judged` keeps the last answer, which may be the older. The keeper also reads the nearest voter just after it hears of a change. Both could leave files for longer, and neither deletes any.
 - The heir's own copies (`f221b45`) pass through its lead unthrottled, which has not been measured on a large drain.
+
+## The round of 141 bugs: a stricter check, on a crowded machine
+
+The judge lost every excuse that an audit had found to hide a broken promise, and the check gained the requests and faults behind the known bugs (`--with`).
+[changed-tests/check.md](changed-tests/check.md) has each change. Each new judge fails on a doctored history in `test_judge.py`. No bug was planted in braid for them, since real ones were still there:
+before their fixes the check showed A2 (seeds 8000 and 8001, judged again), J2 (8004), B6 and H4 (8005, 8007), and an output that the survivor of two sites could not serve (8007).
+
+**The machine limits what these runs show.** Eight developers shared it, and for most of the time its host took 30 to 60% of each busy core. A site then ran about one task a second, and the limits of 90 s were missed
+where the logs show steady progress. Such a run counts as failed all the same, since it cannot be told from starvation. From 8010 on, a run had eight such cores, alone or with one other run. No seed was played twice on one commit.
+
+| Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|---|
+| 8000 | `--heal` | `206cabc` | 37 | 56 | 172 | Passed the old judge. **Fails** the new one (A2) |
+| 8001 | | `206cabc` | 41 | 54 | 178 | The same |
+| 8002 | `--long-cut` | `206cabc` | 177 | 51 | 117 | **Failed:** both sieges, and later waits, took over 90 s |
+| 8003 | `--heal` | `206cabc` | 176 | 43 | 130 | **Failed:** one siege, and later waits, took over 90 s |
+| 8004 | `--with requests,faults` | `30060c5` | 180 | | | **Stopped,** having failed: a siege, starvation, J2, and a seal after a failed load. That seal may be the check's own fault, as two clients then shared a folder |
+| 8005 | `--with two-sites,faults` | `30060c5` | 186 | 43 | 21 | **Failed:** B6 and H4. The check also left two nodes stopped by mistake |
+| 8006 | `--with requests` | `3331c31` | 130 | | | **Stopped,** having failed: J2, and a site's removal took over 90 s. Not judged further |
+| 8007 | `--with two-sites,faults` | `3331c31` | 117 | 29 | 64 | **Failed:** H4, and three outputs could not be fetched at the other site, two of them through H4 |
+| 8008 | `--heal` | `a245747` | 110 | | | **Stopped:** the new scrub of the ledger took sound members for corrupt, which `dc2165c` fixed. Not judged |
+| 8009 | `--with requests` | `a245747` | | | | **Stopped** at its start, for the same reason |
+| 8010 | `--with faults` | `ebfc322` | 82 | 55 | 245 | Passed |
+| 8011 | `--with requests` | `c1bb325` | | | | **Stopped** at its start, for a newer commit |
+| 8012 | `--with requests` | `078134b` | 210 | | | **Stopped,** having failed: both sieges, and starvation. Nothing else in its first 520 s |
+| 8013 | `--with sick` | `078134b` | 210 | | | **Stopped,** having failed: jobs took over 90 s beside a hung disk, a lone node and one without a route. Braid set the first two nodes aside within 35 s. The full disk passed |
+| 8014 | `--with requests` | `38f78be` | 274 | 43 | 403 | **Failed:** [M40](bugs/M40.md), which is new. The check also did not give up two killed loads, by mistake. The jobs that waited for these held up a drain |
+| 8015 | `--heal` | `82866ce` | | | | **Stopped** at its start, to mend that mistake |
+| 8016 | `--heal` | `82866ce` | 190 | 41 | 145 | **Failed:** M40, with the record of an earlier try of the same load |
+| 8018 | `--with requests,faults` | `988519a` | 210 | | | **Stopped,** having failed: a siege took over 90 s. Not judged further |
+| 8019 | `--with two-sites,faults` | `ec30cdb` | 193 | 30 | 116 | Passed |
