@@ -29,3 +29,8 @@ A pin's `Reading` has a list of exceptions, and a job counts its rereads (disk f
 
 `TestAJobFailsWithTheRightRemedyOnlyWhenNoSiteHasAPart` and the reproduction fail without the fix. `TestEachPartIsReadAtASiteThatHasItAndIfPossibleStays`,
 `TestAPartIsGoneOnlyIfEverySiteIsKnownToLackIt` and `TestAJobThatReadsAnOutputElsewhereKeepsItsOtherPins` guard the new parts.
+
+## Attempts to break it
+
+An independent reader cut off both sites of a made table while a job joined it, under two names, to a loaded table. While the job waited, the loaded rows were replaced and the made table
+was dropped. When one site returned, the job started again once and gave the answer for the rows that it had pinned. A site that can be dialled but cannot dial did break the fix: that is [M70](M70.md), now fixed.

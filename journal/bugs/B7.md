@@ -26,3 +26,7 @@ As for B6.
 ## The test
 
 `TestAJoinGoesOnFromAMadeTablesOtherCopyWithTheRowsThatItPinned` drops the loaded table under the job. It and the reproduction fail without the fix.
+
+## Attempts to break it
+
+See [B6](B6.md).

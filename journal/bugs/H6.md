@@ -25,3 +25,7 @@ Nothing.
 ## The test
 
 The reproduction, which printed BUG before, and `TestEachPartIsReadAtASiteThatHasItAndIfPossibleStays`.
+
+## Attempts to break it
+
+See [B6](B6.md). A drain was not tried.

@@ -25,3 +25,7 @@ Such a site no longer maps ahead for other sites' jobs.
 ## The test
 
 The transcript `job/testdata/no-way-out` fails without it. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader played this fault against a job that reads a made table, which then waited for ever. That is [M70](M70.md), now fixed.

@@ -25,3 +25,7 @@ One TLS handshake inside the site every ten seconds, for each node.
 ## The test
 
 `TestANodeThatItsNeighboursCannotDialStandsAside` fails without the check. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader turned the fault round, so that one node can be dialled but cannot dial its neighbours. Jobs can still hang on that: see [M71](M71.md).
