@@ -30,3 +30,7 @@ Urgent jobs can lose up to an eighth of a site's slots to starving ones, where i
 ## The test
 
 `TestNoJobStarvesBehindAnOlderOne` and `TestNoJobStarvesInRandomMixes`; both failed before.
+
+## Attempts to break it
+
+An independent reader ran the test of random mixes of jobs with 300 other seeds, and no job starved.

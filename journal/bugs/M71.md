@@ -6,9 +6,9 @@ Status: open, a race
 ## How it showed, and its cause
 
 This is the fault of [I3](I3.md) turned round. The node's port is open and it hears its lead, so none of its checks fails, but it can fetch no file from the other nodes.
-In two of six fresh clusters a job then waited for as long as it was watched, up to a minute, with "0 of 1 groups are done" in its last stage. Killing that node ends the wait, and is the remedy.
+In two of ten fresh clusters the first job then waited for as long as it was watched, up to a minute, with "0 of 1 groups are done" in its last stage. Killing that node ended the wait, the one time that it was tried.
 
-The cause is not established. Most likely the node carried the site's link: a send always runs on the link's carrier (`startSends`), which must first fetch the file, and `chooseCarriers` keeps a carrier whose sends fail.
+The cause is not established. One guess is that the node carried the site's link: a send always runs on the link's carrier (`startSends`), which must first fetch the file, and `chooseCarriers` keeps a carrier whose sends fail.
 
 ## What was tried
 
