@@ -3,6 +3,8 @@
 Each decision, with the problem, the options and their numbers, and the wrong guesses. To read only four: [placement](placement.md) is braid's own idea,
 [pacing](pacing.md) keeps its links full, [keys left at home](keys-at-home.md) is a good idea that lost, and [checking a copy](checking-a-copy.md) is a wrong answer.
 
+[Bugs](bugs/README.md) has one file for each bug of the review of 99beb76, and for each that was found since.
+
 ## Placing the work
 
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
