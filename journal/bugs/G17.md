@@ -15,7 +15,7 @@ Reproduced 3 of 3 times with G17_views_break_everyones_catalog.py.
 
 ## The fix
 
-The catalog is filled in batches that are cut by bytes, and its CPU time grows with the columns. Definitions have 4 MiB in all and columns 12 MiB, which go to the smallest relations first (`pgwire/catalog/shown.go`). One that is left out is still listed, and says so in its definition or its comment.
+The catalog is filled in batches that are cut by bytes, and its CPU time grows with the columns and the bytes. (The first fix left out the bytes, and its own test failed under the race detector.) Definitions have 4 MiB in all and columns 12 MiB, which go to the smallest relations first (`pgwire/catalog/shown.go`). One that is left out is still listed, and says so in its definition or its comment.
 
 ## What it cost
 

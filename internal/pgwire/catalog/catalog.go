@@ -110,10 +110,10 @@ func Run(ctx context.Context, pool *kernel.Pool, q Query) (Answer, error) {
 
 // cpuLimit is far more than any client's question takes, and allows for filling the catalog first (see BenchmarkCatalog).
 func (q Query) cpuLimit() time.Duration {
-	const forQuery, forRelation, forColumn = 2 * time.Second, time.Millisecond, 50 * time.Microsecond
+	const forQuery, forRelation, forColumn, forByte = 2 * time.Second, time.Millisecond, 50 * time.Microsecond, time.Microsecond
 	limit := forQuery
 	for _, r := range q.Relations {
-		limit += forRelation + forColumn*time.Duration(len(r.Columns))
+		limit += forRelation + forColumn*time.Duration(len(r.Columns)) + forByte*time.Duration(len(r.Definition)+columnBytes(r))
 	}
 	return limit
 }
