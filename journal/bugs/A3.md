@@ -34,3 +34,8 @@ what they write, and two for the blocks. A file that is attached, or loaded from
 
 `TestABitThatFlipsInDuckDBsSpillFailsTheQuery` and `TestAnyBitThatFlipsInASortedRunFailsTheTask` in `internal/kernel`, and `TestAFileThatChangedAfterItWasWrittenIsNotAdopted` in `internal/store`, each failed
 with its check taken out. `TestEachSplitComesWithTheHashOfWhatWasWritten` and `TestNoBitOfAFileThatIsReadBackCanFlipUnseen` test the new sums, and the kernel's tests now compare every output with its checksum.
+
+## Attempts to break it
+
+An independent reader followed each file from its writing to its check, by reading, and found none unchecked but the one named above. Through the new pipes went a load that fails after 1,100,000 rows, the same load mended, a file
+without rows, and an output without rows. None hung, and the count and the sum were right. No bit was flipped in this attempt.

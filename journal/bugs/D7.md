@@ -27,3 +27,8 @@ Other readers of such a file see that member as text.
 ## The test
 
 `TestEveryMemberOfAUnionIsReadBack` in `internal/plan`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader stored seven other UNIONs and read each back, by a query and by `braid get`. They had the largest HUGEINT, a NULL member, text that looks like a number, arrays in a list, NaN, and text with quotes, brackets, a
+backslash or the word NULL inside a struct or an array. Each came back equal to what was stored.

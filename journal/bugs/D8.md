@@ -29,3 +29,7 @@ A reducer that does depend on chance is no longer caught on a rerun if the job h
 ## The test
 
 `TestAReducerMayAnswerDifferentlyOnlyAfterACombiner` in `internal/job/rules`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader read the change, and ran nothing. Whatever read the first part is begun again before the two are compared, so no output mixes them. A program without a combiner is held to its first answer as before.

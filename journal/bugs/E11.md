@@ -28,3 +28,8 @@ What is joined to such a recursion below the LIMIT goes to one reducer. An entry
 ## The test
 
 `TestALimitEndsARecursion` in `internal/plan`, which ran out of time without the fix.
+
+## Attempts to break it
+
+An independent reader ran eight other forms on two sites: with an OFFSET, with a WHERE, through a second entry inside an IN, with a subquery as the limit, with FETCH FIRST and `unnest`, starting from a table's
+aggregate, a finite recursion under an aggregate, and one entry under two limits. Seven gave DuckDB's answer. DuckDB did not answer the last in 6 s, and braid's count was right.

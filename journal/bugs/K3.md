@@ -12,7 +12,7 @@ FILE does not exist. The same holds for `braid get JOB FILE` and `braid get JOB 
 (`.braid-backup-*`, `.braid-get-*`) that nothing points the operator to. It is rare and mild: the window is the file system's commit interval, 5 s on ext4. It matters to a script that
 goes on to drop the output, or to do something risky, once the copy is confirmed.
 Cause: the last rename is not followed by a sync of its folder, in client/upkeep.go:41, cmd/braid/get.go:181 and client/output.go:74.
-Fix: one helper for all three, which renames and then calls `client.SyncFile` on the parent folder.
+Fix: one function for all three, which renames and then calls `client.SyncFile` on the parent folder.
 Evidence: reproduced 3 of 3 times with K3_saved_backup_is_lost_in_a_power_cut.py; its control, with `sync`, passes.
 
 ## The fix

@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestAFailedSyncEndsNoHoldThatWasSyncedBefore`, in `internal/store`.
+
+## Attempts to break it
+
+An independent reader read how a synced copy is set aside and taken back, and found no way for one to end but by its owner or on the word of a sound copy. No sync was made to fail.

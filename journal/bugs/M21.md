@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestAFileThatCannotBeOpenedIsNotCalledSound`, in `internal/store`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader read the caller that a removal relies on, `readAt`, which takes any error as no proof. No error was injected.

@@ -18,3 +18,7 @@ One more write for that request.
 ## The test
 
 `TestALateCopyOfADrainDoesNotOutdoItsUndo`, in `internal/membership`.
+
+## Attempts to break it
+
+An independent reader drained a node of a real cluster and undid that, after which `braid remove` was refused. No late copy was sent. See also [the change to its tests](../changed-tests/ledger2.md).

@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce`, in `internal/membership`.
+
+## Attempts to break it
+
+An independent reader read the write that removes a site, `UpdateIfEmpty`, which takes the site's rows from the ledger itself and fails if any table cannot be read. No restore was played.

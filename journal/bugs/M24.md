@@ -19,3 +19,7 @@ One more read at the nearest voter for each job, and one more for each request t
 ## The test
 
 `TestASitesRemovalAndAnOutputThatCountsOnItNeverBothSucceed`, in `internal/ledger`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader went through both orders of a publication and a removal, by reading. Each write guards a key that the other changes, so the second is refused. No race was played.

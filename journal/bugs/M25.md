@@ -20,3 +20,7 @@ Two more reads at the nearest voter for each load. At a site of two nodes of whi
 
 `TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain`, in `internal/ledger`; `TestALoadIsNotConfirmedWhileOnlyADrainingNodeHasIt` and the open load of `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists`,
 in `internal/membership`. Each was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader loaded a file while one of a site's three nodes drained, then corrupted a second, removed the first, and corrupted the third. Every row was still there. The race with the commit was only read, and its guard covers every decree of the site.

@@ -21,3 +21,7 @@ no answer is no proof (`membership/files.go`).
 
 `TestWhenWhatHasBeenReadIsReadAgain` and `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists`, in `internal/membership`, which were seen to fail without the fix.
 `TestARemovalThatWasRefusedIsTakenUpAgainOnlySoonAfter` guards the limit.
+
+## Attempts to break it
+
+An independent reader corrupted one of three nodes after the drain of another had ended. `braid remove` was refused, and named the tables, until the copies had been made again. The third node was then corrupted, and the table still had every row.

@@ -19,3 +19,7 @@ While one of only two clocks is ahead, jobs that end at either site bear its tim
 ## The test
 
 `TestWhatASlowClockWritesOutlastsItsRepairThoughOnlyOneOtherAnswered`, in `internal/keep`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader worked through two clocks, and three with one dark, slow or fast, by reading. In none does a thing expire early. No clock was changed in a cluster.

@@ -18,3 +18,7 @@ One more read at the nearest voter.
 ## The test
 
 `TestASlowClockDoesNotLetAPolicyDropRowsUnasked`, in `internal/ledger`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader read the change, and ran nothing. The ledger's clock is about a minute old, so just after midnight a slow node can still miss the one day that has just become due. While the ledger's clock is ahead, `--drop-now` is demanded needlessly.

@@ -18,3 +18,7 @@ A copy that has really been deleted is looked for until another is known, and fo
 ## The test
 
 `TestACopyThatIsNotFoundForAWhileComesBack`, in `internal/store`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader renamed the stores' folders on all three nodes of a site. A job waited until its deadline. Once the folders were back, the next job had every row, and no node had been restarted.

@@ -18,3 +18,7 @@ The old versions of made tables keep their space meanwhile.
 ## The test
 
 `TestATableWhoseRecordCannotBeReadKeepsItsRows`, in `internal/ledger`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader read the change, and ran nothing. The count of unread records is taken in the same reading as the list of tables, and only outputs of a `CREATE TABLE` are held by it.

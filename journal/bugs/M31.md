@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestARestoreThatFailsOrIsCutShortLeavesTheLedgersLastCopy`, in `internal/ledger/voter`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader went through a stop after each step of `takePlace`, by reading, and ran nothing. After each, the old folder or the new one is whole on the disk.

@@ -24,3 +24,15 @@ No limit, timing or seed was changed. The further requests and faults are behind
 ## The planner of faults
 
 Hashes of files are remembered until a file changes. Under `--only corrupt`, when no whole node may rot, those files of one node rot that have a sound copy elsewhere. Seed 6003 stalled for want of both.
+
+## An independent reader's verdict
+
+The reader went through every changed line of the files that the check had at 99beb76, and played no seed. The entries are true.
+
+- **Limits.** The patience is still 90 s, and no timeout, weight or length of an old fault has changed. Only under `--with` does each change of members get 90 s of its own, which the clients share.
+- **Old seeds.** Without `--with` a seed has the same world, clients and weights of faults. Its clients make more calls: `status`, `forgo`, one more `get` in the long cut, and two drops of tables that do not exist.
+  Some of these draw a site, so a client's later choices can differ from those at 99beb76, as they already did after any retry. An old seed is thus the same kind of run, and not the same calls.
+- **The judge.** It has lost five excuses and gained five checks. It has gained one excuse for old requests, that of a repeat whose table was dropped or renamed, which is no wider than the fix of B9.
+  A job that is marked as stranded, which only `--with two-sites` submits, need not end.
+
+Two changes to the new `--with failed-loads` had no entry. Its cut lasts 33 s where it lasted 20, and a loader that is killed in it is now judged too, which is stricter. Each client has its own folders, so that none loads what another has spoilt.

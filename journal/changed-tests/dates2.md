@@ -7,3 +7,11 @@
 | It plays three worlds at a time, where it played 14; `--at-once 14` does as before | 196 jobs at once on a few cores measured the machine: released jobs were still running after its 30 s | Every job has the same checks and the same 30 s |
 | That default was put back to 14 | The independent reader found three at a time a lighter workload | With 14 at once it broke no check on quiet cores, so the runner now plays it apart from the other reproductions |
 | A query that uses `current_date` is moved back a day if its zone's midnight has passed since DuckDB answered it, and none is drawn or submitted in an hour's last 20 s | Across midnight in UTC, Auckland or New York, the job and the oracle named different dates | The job names the dates that the oracle answered for. At any other time its text is unchanged |
+
+## An independent reader's verdict
+
+The second change is right, and as strict. The old script could compare the answers for two different dates.
+
+The first is **not as strict**. It lightens the workload of a test that had missed its limit. The worlds and the checks are the same, so it judges as well whether a job waits and what it answers.
+But at most 42 jobs now meet, where 196 did, so it no longer shows that so many finish within 30 s of their release. The host was overloaded when they did not, which makes the machine
+the likely cause but does not prove it. Only a run with `--at-once 14` that passes on a quiet machine would.
