@@ -37,5 +37,5 @@ with its check taken out. `TestEachSplitComesWithTheHashOfWhatWasWritten` and `T
 
 ## Attempts to break it
 
-An independent reader followed each file from its writing to its check, by reading, and found none unchecked but the one named above. Through the new pipes went a load that fails after 1,100,000 rows, the same load mended, a file
-without rows, and an output without rows. None hung, and the count and the sum were right. No bit was flipped in this attempt.
+An independent reader followed each file from its writing to its check, by reading, and found none unchecked but the one named above. The reader then ran a load whose last row of 1,100,001 is bad, which may have been refused before it reached the pipes,
+the same load mended, which made three splits, a file without rows, and a query without rows. None hung, and the count and the sum were right. No bit was flipped in this attempt.
