@@ -34,4 +34,4 @@ Such a condition is computed twice, and its columns cross the links with the row
 An independent reader ran 21 queries on two sites and compared them with DuckDB. Fourteen gave its answer, among them casts under OR, NOT and IN, of a list's item and a struct's field, and above outer joins and a HAVING. One failed in both,
 as it should, and one was refused for its `random()`.
 
-**Five still fail where DuckDB answers,** since `MayFail` does not know them: text compared with a DATE, text compared with a column of numbers, a cast to a narrow DECIMAL, a cast of a list of text, and `chr`. None gave a wrong answer.
+**Five still fail where DuckDB answers,** since `MayFail` does not know them: text compared with a DATE, text compared with a column of numbers, a cast to a narrow DECIMAL, a cast of a list of text, and `chr`. None gave a wrong answer. This is open as [M7](M7.md).

@@ -32,4 +32,4 @@ A copy of each such list. A query with a VARIANT in its output is bound once mor
 
 An independent reader ran five other spellings on a table with a NULL list: an operator, a method, arrays, a negative product, and a call inside a lambda. Each answered.
 
-**One rare form still fails late.** A value that becomes a VARIANT without a cast of its own is not examined. So `coalesce(NULL::VARIANT, to_days(n))` is accepted, and then fails with DuckDB's error.
+**One rare form still fails late.** A value that becomes a VARIANT without a cast of its own is not examined. So `coalesce(NULL::VARIANT, to_days(n))` is accepted, and then fails with DuckDB's error. This is open as [M8](M8.md).

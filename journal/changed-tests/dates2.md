@@ -10,8 +10,7 @@
 
 ## An independent reader's verdict
 
-The second change is right, and as strict. The old script could compare the answers for two different dates.
+The change for midnight is right, and as strict. The old script could compare the answers for two different dates.
 
-The first is **not as strict**. It lightens the workload of a test that had missed its limit. The worlds and the checks are the same, so it judges as well whether a job waits and what it answers.
-But at most 42 jobs now meet, where 196 did, so it no longer shows that so many finish within 30 s of their release. The host was overloaded when they did not, which makes the machine
-the likely cause but does not prove it. Only a run with `--at-once 14` that passes on a quiet machine would.
+Three worlds at a time was **not as strict**. It lightened the workload of a test that had missed its limit: at most 42 jobs met, where 196 had.
+With the default back at 14, the script has its first workload and limits, and is as strict as it was. The reader checked that in the commit, and did not play it.

@@ -5,3 +5,4 @@
 
 An independent reader compared these with the commits. Both are true, and the first is stricter. `TestARemovalThatWasRefusedIsTakenUpAgainOnlySoonAfter`, which is new, later
 came to let its last reading end before it counts the readings. It expects the same counts.
+`TestALoadIsNotConfirmedWhileOnlyADrainingNodeHasIt`, also new, came to wait for its site to have a lead before it loads. Its demands are the same.
