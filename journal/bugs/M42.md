@@ -1,0 +1,14 @@
+# M42: `braid forgo` misses an earlier try of the load that was killed
+
+Kind: broken promise
+Status: open, a race
+
+## How it showed, and its cause
+
+Seed 6002 of the recorded check, `--long-cut`, at `688a4d6`, and seed 8016 before it. A loader was killed. The command was repeated and refused, with the advice that jobs wait "until `braid forgo feed` is run here".
+That succeeded. But the first try's record was still open, became a failure after the policy's `idle-load`, and held every job on the table until the run ended. Through [M1](M1.md), those jobs held a drain.
+No answer was wrong, and the job's status names the remedy, which is to run `braid forgo` again.
+
+It is what the fix of [M40](M40.md) left. A command's success ends the open records of earlier commands that it repeats; its failure does not, and `forgo` acts only on failures.
+
+`M42_forgo_misses_a_killed_try.py` shows it if its kill falls while the load is open, as it did in its one run at `688a4d6`.
