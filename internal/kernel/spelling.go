@@ -57,7 +57,7 @@ func (v converter) readRespelled(path string, kept []piece.Column) string {
 		value := "NULL"
 		if folder, inFolder := v.fixed[strings.ToLower(c.Name)]; inFolder {
 			value = folder
-		} else if i := find(own, c.Name); i >= 0 {
+		} else if i := slices.IndexFunc(own, func(o piece.Column) bool { return placeOf(v.Columns, o.Name) == placeOf(v.Columns, c.Name) }); i >= 0 {
 			value = sqltext.Name(own[i].Name)
 		}
 		return cast(value, c.Type)

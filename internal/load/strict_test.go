@@ -345,8 +345,11 @@ func TestAParquetColumnIsFoundHoweverItIsSpelled(t *testing.T) {
 		"another case": {files: []string{"d=1/a.parquet", `SELECT 1 AS id, 5 AS "цена"`}, has: "id BIGINT; Цена BIGINT; d BIGINT", want: "id BIGINT, Цена BIGINT, d BIGINT / 1|5|1"},
 		"both cases": {files: []string{"a.parquet", `SELECT 1 AS "Ü"`, "b.parquet", `SELECT 2 AS "ü", 7 AS n`, "c.parquet", `SELECT 3 AS "Ü"`},
 			want: "Ü INTEGER, n INTEGER / 1|∅ / 2|7 / 3|∅"},
-		"both in a file": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, want: `a.parquet: the columns "Ü" and "ü" have one name`},
-		"made-up names":  {files: []string{"a.parquet", string(unnamed)}, want: "C0 BIGINT, kg BIGINT, KG_1 BIGINT / 77|5|6"},
+		"both in a file": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, want: "Ü INTEGER, ü INTEGER / 1|2"},
+		"both, and another case": {files: []string{"a.parquet", `SELECT 4 AS "Цена"`, "b.parquet", `SELECT 1 AS "Ü", 2 AS "ü", 5 AS "цена"`},
+			want: "Цена INTEGER, Ü INTEGER, ü INTEGER / 4|∅|∅ / 5|1|2"},
+		"both, in a table": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, has: "Ü INTEGER; ü INTEGER", want: `a.parquet: the columns "Ü" and "ü" have one name`},
+		"made-up names":    {files: []string{"a.parquet", string(unnamed)}, want: "C0 BIGINT, kg BIGINT, KG_1 BIGINT / 77|5|6"},
 	})
 }
 

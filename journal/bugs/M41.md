@@ -1,7 +1,7 @@
 # M41: Read errors that pass fail a site's jobs, with the false news that its input is gone
 
 Kind: broken promise
-Status: open
+Status: open, a race
 
 ## How it showed, and its cause
 

@@ -4,3 +4,5 @@
   The script now runs `braid forgo` after a refusal. It accepts the same two answers, so a load that drops the zero still fails it.
 
 An independent reader compared this with the script. The `forgo` runs only after a refusal, and the verdict is unchanged, so it is as strict.
+- The case "both in a file" of `TestAParquetColumnIsFoundHoweverItIsSpelled` demanded a refusal of `Ü` beside `ü`, and the older `TestOddColumnsEqualDuckDB` that such a file loads. The case now demands both columns'
+  exact values. Two new cases cover the refusal that remains, and [M9](../bugs/M9.md).
