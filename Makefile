@@ -13,8 +13,9 @@ demo: build
 	bin/braid demo $(if $(STAY),--stay) $(if $(LISTEN),--listen $(LISTEN))
 
 # -count=1, because the test cache cannot see what goes into the binary that clusters run.
+# The slowest packages are named first, so that none of them is left to run alone at the end.
 test: lint
-	go test -race -count=1 -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./...
+	go test -race -count=1 -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./internal/sim ./internal/node ./internal/plan ./...
 
 # Plays every known bug's reproduction on real processes, and tests the recorded check's judge. It needs root.
 reproduce: build
