@@ -485,6 +485,24 @@ where the logs show steady progress. Such a run counts as failed all the same, s
 | 8013 | `--with sick` | `078134b` | 210 | | | **Stopped,** having failed: jobs took over 90 s beside a hung disk, a lone node and one without a route. Braid set the first two nodes aside within 35 s. The full disk passed |
 | 8014 | `--with requests` | `38f78be` | 274 | 43 | 403 | **Failed:** [M40](bugs/M40.md), which is new. The check also did not give up two killed loads, by mistake. The jobs that waited for these held up a drain |
 | 8015 | `--heal` | `82866ce` | | | | **Stopped** at its start, to mend that mistake |
-| 8016 | `--heal` | `82866ce` | 190 | 41 | 145 | **Failed:** M40, with the record of an earlier try of the same load |
+| 8016 | `--heal` | `82866ce` | 190 | 41 | 145 | **Failed:** [M42](bugs/M42.md), which is new |
+| 8017 | `--with requests,faults` | `82866ce` | 105 | 60 | 348 | **Failed:** [M41](bugs/M41.md), which is new, and nothing else |
 | 8018 | `--with requests,faults` | `988519a` | 210 | | | **Stopped,** having failed: a siege took over 90 s. Not judged further |
 | 8019 | `--with two-sites,faults` | `ec30cdb` | 193 | 30 | 116 | Passed |
+| 6001 | `--heal` | `ec30cdb` | 88 | 54 | 241 | Passed |
+| 8020 | `--with sick` | `3af8004` | 64 | 59 | 422 | **Failed** on two small points, below. Jobs finished within 28 s under each of the five sicknesses |
+| 6002 | `--long-cut` | `688a4d6` | 55 | 45 | 294 | **Failed:** M42, whose waiting jobs held a drain ([M1](bugs/M1.md)). One site also had two of three votes, below |
+| 8021 | `--with requests` | `688a4d6` | 103 | 45 | 483 | **Failed:** M42 and M1 again, and [M43](bugs/M43.md), which is new |
+| 6005 | `--heal` | `688a4d6` | 126 | 43 | 153 | **Failed:** two sorts took over 90 s under a cut link, and a drain waited that long for jobs (M1) |
+| 8022 | | `688a4d6` | 85 | 55 | 163 | Passed |
+
+**Conclusion: the check does not pass.** Of the 10 runs that ended from `38f78be` on, when most fixes were in, three passed. None of the 10 had a wrong answer, a short answer or lost data, in 2,768 outputs.
+But a run in which patience runs out skips its last steps, so only five of them wiped a site. Seeds 1800, 1828, 1841, 1843 and 1844 were not played, for lack of time, and nor was `--only corrupt`, so the planner's mending is untried.
+
+These have no bug's file, and are not settled:
+
+- **Seed 6005.** The sorts waited for a site of one node and two slots, at which a map of 600 kB took 46 s while other jobs finished. The machine was crowded. It may also be starvation that [H1](bugs/H1.md) and [H2](bugs/H2.md) left.
+- **Seed 6002.** Both voters of one site lost their disks within 7 s, while another site was draining. A third site then had two of the three votes that worked, for about 25 s, until their successors had caught up.
+  No other member could have voted, so `no_site_has_most_votes` may ask too much here.
+- **Seed 8020.** Two repeated requests were rightly refused just as their table was replaced, but were told "dropped or changed", and only at the next try "replaced". The judge allows the first words only after a drop.
+  And a node that the check had just restarted met its read-only store, and exited with that reason, which the judge counts as a crash. So that run tried a dead node in place of a read-only one, and the check should first let it start.

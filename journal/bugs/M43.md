@@ -1,0 +1,14 @@
+# M43: After a drain is undone, a failed load at that site holds jobs on days that are whole
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+Seed 8021 of the recorded check, `--with requests`, at `688a4d6`. A site's rows had moved to its heir, and the drain was then undone. The site went on loading its whole folder, and one load failed on
+`_temporary` in the newest day. A job on an old day, which the table had whole, waited because that site "gave up a load of" that day, and failed at its deadline. The same job had finished beside such a failure before the drain.
+No answer was wrong. Repeating the load with success, or `braid forgo`, is the remedy that the job names.
+
+It is a sibling of [J2](J2.md). The likely cause, by reading: `Ledger.lacking` (internal/ledger/announce.go) looks for a file's name only in loads that lie at the loader's site, and not in those that came from it.
+
+It was seen once, and has no reproduction yet.
