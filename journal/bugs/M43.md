@@ -11,4 +11,6 @@ No answer was wrong. Repeating the load with success, or `braid forgo`, is the r
 
 It is a sibling of [J2](J2.md). The likely cause, by reading: `Ledger.lacking` (internal/ledger/announce.go) looks for a file's name only in loads that lie at the loader's site, and not in those that came from it.
 
-It was seen once, and has no reproduction yet.
+## The test
+
+M43_failed_load_after_undone_drain_holds_old_days.py is expected to fail. It showed the bug in 3 runs of 3.
