@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/api"
 	"braid/client"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/scenario"
@@ -27,6 +28,9 @@ import (
 
 // fetchLimit ends the wait for an output that will never be readable.
 const fetchLimit = 5 * time.Minute
+
+// confirmLimit outlasts an election and the replacing of a voter.
+const confirmLimit = 50 * time.Second
 
 // Options say how to play a night.
 type Options struct {
@@ -138,8 +142,7 @@ func (n *night) fetch(ctx context.Context) error {
 		}
 		group.Go(func() error {
 			err := user.Do(ctx, i, func(ctx context.Context, c *client.Client) error {
-				_, err := c.Get(ctx, job.ID, filepath.Join(n.Out, "results", job.Name))
-				return err
+				return fetchOutput(ctx, c, job.ID, filepath.Join(n.Out, "results", job.Name), confirmLimit)
 			})
 			if err != nil {
 				errs[i] = fmt.Errorf("fetch the output of %s: %w", job.Name, err)
@@ -149,4 +152,20 @@ func (n *night) fetch(ctx context.Context) error {
 	}
 	group.Wait()
 	return errors.Join(append(errs, os.MkdirAll(filepath.Join(n.Out, "results"), 0o755))...)
+}
+
+// fetchOutput does as an operator would: if the ledger stays silent, it asks for the output unconfirmed. A site is
+// killed as soon as the night is over, so a voter that a fault took may not have been replaced, and the majority is then gone.
+func fetchOutput(ctx context.Context, c *client.Client, id, dir string, patience time.Duration) error {
+	confirming, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	out, err := c.Output(confirming, id)
+	if err != nil && ctx.Err() == nil && (confirming.Err() != nil || client.IsUnavailable(err)) {
+		slog.Warn("the ledger does not answer, so an output is fetched unconfirmed", "job", id)
+		out, err = c.FindOutput(ctx, &api.OutputRequest{Job: id, Unconfirmed: true})
+	}
+	if err != nil {
+		return err
+	}
+	return c.Save(ctx, out, dir)
 }
