@@ -41,6 +41,7 @@ class Nemesis:
         self.lab, self.world = lab, lab.world
         self.draw = random.Random(f"faults {lab.world.seed}")
         listed = lab.call(self.world.holders[0], "nodes")["got"]
+        self.addresses = {node["name"]: node["address"] for node in listed}
         self.harm = threading.Lock()  # Held while a disk is destroyed, and while the members change.
         self.spoilt_seats = set()  # Members with a flipped bit. They may fail at any time, until they are replaced.
         self.untried = [kind for extra, kinds in PASSING.items() if extra in self.world.extras for kind in kinds]
@@ -306,6 +307,19 @@ class Nemesis:
             with contextlib.suppress(FileNotFoundError):
                 if not lab.is_sound(path):
                     flip_a_byte(path)
+
+    def wipe_beside(self, nodes):
+        """Draws the loss of a disk that braid must survive whether or not these nodes have just left, if there is one.
+        The caller holds `harm`."""
+        self.survey()
+        staying = [node for node in self.world.nodes() if node not in nodes]
+        for node in self.draw.sample(staying, len(staying)):
+            has_peer = len(set(self.world.nodes(node.split("/")[0])) - set(nodes)) > 1
+            if has_peer and self.ledger_outlives([node, *nodes]):
+                files = self.dispensable([node, *nodes])
+                if all(may_go for path, may_go in files.items() if path.is_relative_to(self.lab.data(node))):
+                    return self.make("wipe node", 2, node)
+        return None
 
     def siege(self):
         """Draws a fault that must stop no job, and the query that can run while it lasts."""

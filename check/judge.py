@@ -119,7 +119,8 @@ def outdated_outputs_say_so(history, oracle):
         is_outdated = OUTDATED in submit["error"]
         if is_outdated and submit["ask"]["query"] not in REPLACED and not may_be_remade(history, oracle, submit):
             yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
-        if REMOVED in submit["error"] and not may_have_lost_rows(history, submit):
+        is_changed = REMOVED in submit["error"] and not may_have_lost_rows(history, submit)
+        if is_changed and not may_be_remade(history, oracle, submit):  # A table that was replaced has changed too.
             yield f"request {submit['request']} is said to have read rows that were dropped: {submit['error']}"
 
 
@@ -224,13 +225,15 @@ def nights_are_fresh(history, _):
 
 
 def removal_loses_no_copy(history, _):
-    """No disk is harmed between the two looks. Input that is lost shows in failures_have_cause."""
+    """Between the two looks no disk is harmed but the one that the entry names, which may cost a file one copy.
+    Input that is lost shows in failures_have_cause."""
     for removal in history.all("removal"):
         for job in history.finished():
             for part in job.parts or [] if history.safe_until(job) > removal["ended"] else []:
                 file = f"{job.seen('finished')[0]['attempt']}/{part}"
                 before, after = (disks.sites_with(removal[look], file) for look in ("before", "after"))
-                if len(after) < min(len(before), 2):
+                was_wiped = removal.get("wiped") in disks.holders(removal["before"], file)
+                if len(after) < min(len(before), 1 if was_wiped else 2):
                     yield f"removing {removal['name']} left job {job.id} sound at {sorted(after)}, of {sorted(before)}"
 
 

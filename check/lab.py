@@ -80,6 +80,12 @@ class Lab:
         path.write_text(re.sub("token: .*", token, self.profile(site).read_text()))
         return path
 
+    def profile_of_node(self, site, address):
+        """A site's profile with only this address, so that no other node can answer."""
+        path = self.profile(f"{site}-{next(self.serial)}")
+        path.write_text(re.sub(r"addresses:\n(- .*\n)+", f"addresses:\n- {address}\n", self.profile(site).read_text()))
+        return path
+
     def introduce(self, site, address):
         """Adds a node to its site's profile, which a new site copies from its host."""
         if self.profile(site).exists():

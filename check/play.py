@@ -182,7 +182,9 @@ class Run:
     def sick_siege(self, fault):
         """One node is ill until three jobs that need its site have finished, as they would if it were dead."""
         shift = Shift(self.world.sites)
-        client, began = Client(self.lab, shift, fault.kind), self.lab.now()
+        client = Client(self.lab, shift, fault.kind)
+        self.await_node(*fault.nodes)
+        began = self.lab.now()
 
         def run_job(query):
             job = client.submit(client.salted(query))
@@ -192,6 +194,13 @@ class Run:
             shift.give_up = self.lab.now() + PATIENCE
             finished = all(list(pool.map(run_job, ["join", "sort", "rollup"])))
         self.lab.record("siege", began, kind=fault.kind, links=[], finished=finished)
+
+    def await_node(self, node):
+        """The last fault may have restarted it. A node that meets a sick disk as it starts just exits, and tries nothing."""
+        shift, site = Shift([node.split("/")[0]]), node.split("/")[0]
+        shift.give_up = self.lab.now() + PATIENCE
+        profile = self.lab.profile_of_node(site, self.nemesis.addresses[node])
+        Client(self.lab, shift, node).insist(lambda: self.lab.call(site, "nodes", profile=profile), done)
 
     def long_cut(self):
         """Cuts off a site that holds an output, drops the output elsewhere, and asks that site for it in every way."""

@@ -23,7 +23,7 @@ GROUPS = {
     "faults": ["unguarded", "rot-before-removal", "stopped-removal", *PASSING],
     "sick": list(LASTING),
 }
-EXTRAS = [*(extra for group in GROUPS.values() for extra in group), "two-sites"]
+EXTRAS = [*(extra for group in GROUPS.values() for extra in group), "two-sites", "wipe-during-removal"]
 
 
 def extras(text):

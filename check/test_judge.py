@@ -1,5 +1,6 @@
 """The judge must pass a sound history, and fail each doctored one with the right check."""
 
+import itertools
 import shutil
 import subprocess
 import tempfile
@@ -907,15 +908,30 @@ class Doctored(unittest.TestCase):
                 self.call("submit", exit=1, error=OUTDATED, ask=ask, request="r")
                 self.expect(*checks)
 
+    def test_a_repeat_is_not_told_of_a_change_that_its_created_table_never_had(self):
+        for statement, how in [
+            ("make table", {"table": "other"}),
+            ("botch table", {"state": "failed", "reason": "bad row"}),
+        ]:
+            with self.subTest(statement=statement):
+                del self.entries[1:]
+                ask = {"query": "read table", "table": "m"}
+                self.state("make table", "1")
+                self.call("submit", exit=5, ask=ask, request="r")
+                self.state(statement, "2", **how)
+                self.call("submit", exit=1, error=REMOVED, ask=ask, request="r")
+                self.expect("outdated_outputs_say_so")
+
     def test_a_repeat_whose_job_read_the_newest_version_is_not_outdated(self):
-        for lot, *checks in [[1000], [2000, "outdated_outputs_say_so"]]:
-            with self.subTest(lot=lot):
+        cases = [[1000], [2000, "outdated_outputs_say_so"]]
+        for error, (lot, *checks) in itertools.product([OUTDATED, REMOVED], cases):
+            with self.subTest(error=error, lot=lot):
                 del self.entries[1:]
                 ask = {"query": "read table", "table": "m"}
                 self.state("make table", "1")
                 self.call("submit", exit=5, ask=ask, request="j")
                 self.state("make table", "2")
-                self.call("submit", exit=1, error=OUTDATED, ask=ask, request="j")
+                self.call("submit", exit=1, error=error, ask=ask, request="j")
                 self.get(MODEL.format(lot=lot))
                 self.expect(*checks)
 
@@ -1068,6 +1084,19 @@ class Doctored(unittest.TestCase):
         for before, after, *checks in [["abc", "bc"], ["a", "b"], ["ab", "b", "removal_loses_no_copy"]]:
             before, after = ({f"{site}/0": [file] for site in sites} for sites in (before, after))
             self.add("removal", name="a", before=before, after=after)
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_a_disk_that_is_lost_during_a_removal_excuses_one_of_its_own_copies(self):
+        self.submit()
+        file = f"1/{self.get()}"
+        for wiped, after, *checks in [
+            ["b/0", "c"],
+            ["b/0", "", "removal_loses_no_copy"],
+            ["d/0", "c", "removal_loses_no_copy"],
+        ]:
+            before, after = ({f"{site}/0": [file] for site in sites} for sites in ("abc", after))
+            self.add("removal", name="a", before=before, after=after, wiped=wiped)
             self.expect(*checks)
             self.entries.pop()
 

@@ -98,11 +98,12 @@ class Operator(Client):
         return True
 
     def retire(self, name, nodes, *flags):
-        """Drains and removes. Outages fall at any time, but no disk is destroyed during the removal itself."""
+        """Drains and removes. Outages fall at any time, but a disk is destroyed during the removal only if asked for."""
         extras = self.world.extras
         troubles = ["rot before the drain", "rot after the drain"] * ("rot-before-removal" in extras)
         troubles += 2 * ["stop"] * ("stopped-removal" in extras and nodes == [name])
         trouble = self.draw.choice(troubles) if troubles else None
+        may_wipe = "wipe-during-removal" in extras
         with self.nemesis.harm:
             self.world.leaving = set(nodes)
             if trouble == "stop":
@@ -117,12 +118,13 @@ class Operator(Client):
                     trouble = None
                 if not extras & {"unguarded", "rot-before-removal"} and self.hold_the_last_sound_copy(nodes):
                     break
+                wipe = self.nemesis.wipe_beside(nodes) if may_wipe else None
+                may_wipe &= not wipe
                 began, before = self.lab.now(), self.lab.sound_files(self.world.nodes())
-                if done(self.ask("remove", name, nodes=nodes)):
+                if done(self.remove(name, nodes, wipe)):
                     self.world.change(left=nodes)
-                    self.lab.record(
-                        "removal", began, name=name, before=before, after=self.lab.sound_files(self.world.nodes())
-                    )
+                    looks = {"before": before, "after": self.lab.sound_files(self.world.nodes())}
+                    self.lab.record("removal", began, name=name, wiped=wipe and wipe.nodes[0], **looks)
                     self.shift.sites = list(self.world.sites)
                     self.lab.bury(nodes)
                     return True
@@ -132,6 +134,15 @@ class Operator(Client):
         self.insist(lambda: self.lab.call(self.site(), "drain", name, "--undo"), done)
         self.world.leaving = set()
         return False
+
+    def remove(self, name, nodes, wipe):
+        with ThreadPoolExecutor(1) as pool:
+            call = pool.submit(self.ask, "remove", name, nodes=nodes)
+            if wipe:
+                time.sleep(self.nemesis.draw.uniform(0, 1.5))
+                self.nemesis.inject(wipe)
+                time.sleep(wipe.seconds)
+        return call.result()
 
     def stop_with_a_last_copy(self, node):
         """The site loads while this node alone is up. The node then stops, and is away as its drain begins."""
