@@ -230,7 +230,7 @@ func (t *term) stockAt(ctx context.Context, at piece.Site, owner piece.Owner, ha
 	ctx, cancel := context.WithTimeout(ctx, overviewLimit)
 	defer cancel()
 	view, err := site.Overview(ctx, t.Mesh, at)
-	return has, err == nil && len(view.Absent) == 0
+	return has, err == nil && len(view.MayBringBack) == 0
 }
 
 // choose says where to read, and reports whether that is, for every part, a site which has it.

@@ -75,7 +75,10 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	for _, recipe := range news.Recipes {
 		l.Scheduler.Hear(RecipeKnown{n, recipe})
 	}
-	n.disk = cmp.Or(news.Disk, n.disk)
+	was := n.hasUnreadable()
+	if n.disk = cmp.Or(news.Disk, n.disk); n.hasUnreadable() != was {
+		l.touchAll()
+	}
 	if news.Full {
 		l.spare(n)
 	}
@@ -165,3 +168,5 @@ func (l *Lead) spare(n *Node) {
 	}
 	n.fullUntil, l.shelf = l.now+FullFor, nil
 }
+
+func (n *Node) hasUnreadable() bool { return n.disk != nil && n.disk.Unreadable }

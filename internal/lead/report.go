@@ -95,7 +95,7 @@ func (r reporter) reportUnlisted() {
 	now := order.Progress{Feed: st.feed.ID, Batches: 1}
 	if r.lead.now < st.unlistedUntil {
 		now.Missing = new(st.unlisted)
-		now.Missing.Absent = r.lead.View().Absent()
+		now.Missing.Absent = r.lead.View().MayBringBack()
 	}
 	if !sameMissing(now.Missing, st.progress.told.Missing) {
 		st.progress.told, a.report.Progress = now, append(a.report.Progress, now)
@@ -112,7 +112,7 @@ func (r reporter) progress() order.Progress {
 	}
 	now.Run, _ = st.run()
 	if now.Missing != nil {
-		now.Missing.Absent = r.lead.View().Absent()
+		now.Missing.Absent = r.lead.View().MayBringBack()
 	}
 	return now
 }

@@ -210,6 +210,8 @@ type Disk struct {
 	Size int64
 	// Synced is what its synced files take, with each counted once.
 	Synced int64
+	// Unreadable says that it keeps files which give read errors, and which may come back.
+	Unreadable bool
 }
 
 // Empty reports whether there is nothing to tell.

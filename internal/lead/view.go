@@ -50,6 +50,17 @@ func (v View) Absent() []piece.Node {
 	return slices.DeleteFunc(slices.Clone(v.l.roster), func(name piece.Node) bool { return v.Node(name) != nil })
 }
 
+// MayBringBack lists the nodes that may have a file of which no copy is known: the absent ones, and those with read errors.
+func (v View) MayBringBack() []piece.Node {
+	nodes := v.Absent()
+	for _, n := range v.l.nodes {
+		if n.hasUnreadable() {
+			nodes = append(nodes, n.name)
+		}
+	}
+	return nodes
+}
+
 // Computing lists the tasks that are in a kernel, the oldest first. Some may be paused or cancelled.
 func (v View) Computing() List[*TaskRun] { return List[*TaskRun]{v.l.computing} }
 

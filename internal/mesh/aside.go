@@ -92,6 +92,8 @@ func (m *Mesh) WhyAside(ctx context.Context, node piece.Node) string {
 type healthQuestion struct {
 	// KnockBack asks whether the caller's port can be reached, and Exits which other sites can.
 	KnockBack, Exits bool
+	// Doubt says that the node's knock has failed, and that the fault may be its own.
+	Doubt *doubt `cbor:",omitempty"`
 }
 
 type health struct {
@@ -120,6 +122,12 @@ func (m *Mesh) answerHealth(c *conn) {
 	if q.KnockBack {
 		addr := m.view.address(c.peer)
 		h.Knocked = addr == "" || m.knock(ctx, addr) // a node that has yet to hear of the caller cannot blame it
+	}
+	if q.Doubt != nil {
+		select {
+		case m.doubts <- doubt{from: c.peer, Vouched: q.Doubt.Vouched}:
+		default: // it has one to look into already
+		}
 	}
 	if q.Exits {
 		h.Exits = m.exits(ctx)

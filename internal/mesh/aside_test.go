@@ -130,3 +130,47 @@ func TestASiteChoosesALeadThoughItsNodesDisagreeOnWhoIsFittest(t *testing.T) {
 	}
 	c.Settle()
 }
+
+func TestANodeThatCannotDialANeighbourReachesItThroughAnother(t *testing.T) {
+	t.Parallel()
+	var from, to atomic.Value
+	c, wall := startWalled(t, func(x, y piece.Node) bool { return x == from.Load() && y == to.Load() }, "a/0", "a/1", "a/2")
+	nodes := c.Mesh("a/0").Live()
+	for _, node := range nodes {
+		serveEcho(c.Mesh(node))
+	}
+	for _, x := range nodes {
+		for _, y := range slices.DeleteFunc(slices.Clone(nodes), func(y piece.Node) bool { return x == y }) {
+			from.Store(x)
+			to.Store(y)
+			wall.Store(true)
+			meshtest.Eventually(t, string(x+" reaches "+y), func() bool {
+				conn, err := c.Mesh(x).Dial(t.Context(), y, "test.echo")
+				return err == nil && conn.Close() == nil
+			})
+		}
+	}
+}
+
+func TestALeadThatCanOpenNoConnectionStandsAsideAndNotItsNeighbours(t *testing.T) {
+	t.Parallel()
+	for name, nodes := range map[string][]piece.Node{"a site of two": {"a/0", "a/1", "b/0"}, "a lone site of three": {"a/0", "a/1", "a/2"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var mute piece.Node
+			c, wall := startWalled(t, func(from, _ piece.Node) bool { return from == mute }, nodes...)
+			mute, _ = c.Mesh("a/0").Lead("a")
+			others := slices.DeleteFunc(c.Mesh(mute).Live(), func(n piece.Node) bool { return n == mute })
+			wall.Store(true)
+			meshtest.Eventually(t, "it stands aside", func() bool {
+				return strings.Contains(c.Mesh(others[0]).WhyAside(t.Context(), mute), "cannot connect to any of its neighbours")
+			})
+			meshtest.Eventually(t, "another leads", func() bool {
+				lead, _ := c.Mesh(others[0]).Lead("a")
+				return slices.Contains(others, lead)
+			})
+			wall.Store(false)
+			c.Settle()
+		})
+	}
+}

@@ -122,7 +122,9 @@ func (r *race) run(ctx context.Context) attempt {
 			if last.err == nil {
 				r.mesh.view.prefer(last.path, r.tried)
 			}
-			if last.err == nil || isRefusal(last.err) {
+			// A firewall can refuse for a neighbour that is running.
+			walled := errors.Is(last.err, errNotListening) && len(last.path) == 1 && r.node.Site() == r.mesh.Self().Site()
+			if last.err == nil || isRefusal(last.err) && !walled {
 				return last
 			}
 			r.startNext(ctx, maxPaths)
@@ -140,7 +142,9 @@ func (r *race) run(ctx context.Context) attempt {
 
 // startNext starts the first untried path among the best few.
 func (r *race) startNext(ctx context.Context, among int) {
-	paths := r.mesh.view.paths(r.node, r.detours)
+	// Who is alive inside the site is the lead's word, which is stale once the lead is lost.
+	stale := r.node.Site() == r.mesh.Self().Site() && r.mesh.currentReign() == nil && !r.mesh.hearsLead()
+	paths := r.mesh.view.paths(r.node, r.detours && !stale)
 	for _, p := range paths[:min(among, len(paths))] {
 		if slices.ContainsFunc(r.tried, p.equal) {
 			continue
@@ -180,8 +184,9 @@ func (m *Mesh) open(ctx context.Context, p path) (*socket, net.Conn, error) {
 	if addr == "" {
 		return nil, nil, fmt.Errorf("%s knows no address for %s", m.Self(), p[0])
 	}
+	m.view.noteReached(p[0], false)
 	raw, err := m.config.DialTCP(ctx, addr)
-	if err != nil {
+	if m.view.noteReached(p[0], err == nil); err != nil {
 		m.noteFailedExit(p[0].Site())
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) && len(p) == 1 {

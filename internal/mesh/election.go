@@ -59,13 +59,18 @@ func (m *Mesh) claim() claim {
 	c := claim{From: m.Self()}
 	if r := m.currentReign(); r != nil {
 		c.Followers = r.followers()
-	} else if s := m.following.Load(); s != nil && s.ended.Err() == nil {
-		c.Content = uptime()-time.Duration(s.heard.Load()) < stallLimit
+	} else {
+		c.Content = m.hearsLead()
 	}
 	m.view.mu.Lock()
 	defer m.view.mu.Unlock()
 	c.Lead, c.Term = m.view.roster[m.view.lead].Member, m.view.term
 	return c
+}
+
+func (m *Mesh) hearsLead() bool {
+	s := m.following.Load()
+	return s != nil && s.ended.Err() == nil && uptime()-time.Duration(s.heard.Load()) < stallLimit
 }
 
 // takePart follows the site's lead, or is it, for as long as the mesh runs.

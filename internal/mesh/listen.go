@@ -91,6 +91,9 @@ func (m *Mesh) admit(s *socket) {
 		return
 	}
 	state := secure.ConnectionState()
+	if s.aside && strings.HasPrefix(state.NegotiatedProtocol, anyVersion) && pki.NodeOf(state.PeerCertificates[0]).Site() == m.Self().Site() {
+		m.called.Store(true)
+	}
 	if s.aside && state.NegotiatedProtocol != thisVersion+healthService {
 		s.Close()
 		return

@@ -90,6 +90,8 @@ type Mesh struct {
 	mismatches               mismatches
 	duty                     duty
 	exitFailed               atomic.Bool // a dial to another site has failed since checkExits last looked
+	doubts                   chan doubt  // for checkDialling
+	called                   atomic.Bool // a neighbour has connected since checkDialling last looked
 
 	mu       sync.Mutex
 	services map[string]*listener
@@ -113,6 +115,7 @@ func Start(config Config) (*Mesh, error) {
 		config:     config,
 		log:        config.Log,
 		complaints: rate.Sometimes{Interval: time.Minute},
+		doubts:     make(chan doubt, 1),
 		services:   map[string]*listener{},
 		routed:     map[*conn]*routedConn{},
 		refusals:   map[piece.Node]refusal{},
@@ -132,6 +135,7 @@ func Start(config Config) (*Mesh, error) {
 	m.tasks.Go(m.breakStuckConns)
 	m.tasks.Go(m.rememberPeers)
 	m.tasks.Go(m.checkPort)
+	m.tasks.Go(m.checkDialling)
 	m.tasks.Go(m.checkRival)
 	m.tasks.Go(m.checkExits)
 	return m, nil

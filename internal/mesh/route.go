@@ -78,11 +78,11 @@ func (v *view) contactAddress(node piece.Node) string {
 
 // paths lists the ways to a node, best first.
 func (v *view) paths(target piece.Node, detours bool) []path {
-	if target.Site() == v.site {
-		return []path{{target}}
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if target.Site() == v.site {
+		return v.shunnedLast(v.pathsInside(target, detours))
+	}
 	var via []piece.Site
 	if detours {
 		via, _ = v.detour(target.Site())
@@ -103,6 +103,41 @@ func (v *view) paths(target piece.Node, detours bool) []path {
 	for choice := range maxPaths - 1 {
 		add(v.pathThrough(append(slices.Clone(via), target.Site()), choice, target))
 	}
+	return v.shunnedLast(paths)
+}
+
+// pathsInside adds ways through the lead and one other neighbour, if a live node of this site has not taken this one's connection.
+// One wrong route or firewall rule would otherwise keep its files from this node for ever. A slow handshake opens no
+// other way, since a site that is starved must not be given more of them.
+func (v *view) pathsInside(target piece.Node, detours bool) []path {
+	paths := []path{{target}}
+	if !detours || !v.unreached[target] || !v.roster[target].Alive {
+		return paths
+	}
+	others := slices.DeleteFunc(v.members(), func(m Member) bool {
+		return !m.Alive || m.Node == target || m.Node == v.self.Node || m.Node == v.lead
+	})
+	if v.lead != "" && v.lead != target && v.lead != v.self.Node {
+		paths = append(paths, path{v.lead, target})
+	}
+	if len(others) > 0 {
+		paths = append(paths, path{others[int(crc32.ChecksumIEEE([]byte(v.self.Node))>>1)%len(others)].Node, target})
+	}
+	return paths
+}
+
+// noteReached says whether the latest connection to a node's port has been taken yet.
+func (v *view) noteReached(node piece.Node, reached bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if reached {
+		delete(v.unreached, node)
+	} else if node.Site() == v.site {
+		v.unreached[node] = true
+	}
+}
+
+func (v *view) shunnedLast(paths []path) []path {
 	now := time.Now()
 	slices.SortStableFunc(paths, func(a, b path) int {
 		return falseFirst(now.Before(v.shunned[a[0]]), now.Before(v.shunned[b[0]]))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"braid/internal/piece"
@@ -20,8 +21,12 @@ const (
 	recheckEvery = time.Second
 	// strikes is how many checks in a row must fail, since one can meet a lost packet or a link that has just healed.
 	strikes = 3
+	// uncalledLimit is how many checks in a row a node that cannot dial stands aside without a call from a neighbour. A lead calls
+	// its absent nodes all the time, so after that the node may be the last one, and could not learn that its fault is over.
+	uncalledLimit = 15
 
 	closedPort Trouble = "port"
+	mute       Trouble = "mute"
 	outcast    Trouble = "outcast"
 )
 
@@ -35,13 +40,66 @@ func (m *Mesh) checkPort() {
 		}
 		// Where a site's nodes all fail to reach each other, the last one that is left stays.
 		answers := slices.DeleteFunc(m.consult(m.ctx, neighbours, q), func(h health) bool { return h.Aside != "" })
-		if len(answers) == 0 || slices.ContainsFunc(answers, func(h health) bool { return h.Knocked }) {
+		vouched := slices.ContainsFunc(answers, func(h health) bool { return h.Knocked })
+		if failed > 0 && (vouched || len(m.exits(m.ctx)) > 0) {
+			unable := slices.DeleteFunc(neighbours, func(n Member) bool {
+				return !slices.ContainsFunc(answers, func(h health) bool { return h.Claim.From == n.Node && !h.Knocked })
+			})
+			m.consult(m.ctx, unable, healthQuestion{Doubt: &doubt{Vouched: vouched}})
+		}
+		if len(answers) == 0 || vouched {
 			failed, pause = 0, portEvery
 			m.StandAside(closedPort, "")
 		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
 			m.StandAside(closedPort, fmt.Sprintf("its neighbours cannot connect to %s; open that port in its firewall", m.config.Self.Addr))
 		}
 	}
+}
+
+// A doubt comes from a neighbour that this node could not connect to, and that has a sign of its own health.
+type doubt struct {
+	from piece.Node
+	// Vouched says that a third node has connected to it. Otherwise the sign is that it reaches another site.
+	Vouched bool
+}
+
+// checkDialling has the node stand aside while it can be dialled and can dial no neighbour. It could fetch no file, and
+// at a site of two it would have the sound node take the blame. While it can dial one, it reaches the rest through that.
+func (m *Mesh) checkDialling() {
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case d := <-m.doubts:
+			for uncalled := 0; uncalled < uncalledLimit && m.isMute(d); uncalled++ {
+				m.StandAside(mute, "it cannot connect to any of its neighbours; check its routes, its firewall and its free ports")
+				if sleep(m.ctx, recheckEvery); m.called.Swap(false) {
+					uncalled = 0
+				}
+			}
+			m.StandAside(mute, "")
+		}
+	}
+}
+
+func (m *Mesh) isMute(d doubt) bool {
+	lead, _ := m.Lead(m.Self().Site())
+	nodes, neighbours := []piece.Node{d.from, lead}, m.neighbours()
+	for _, n := range neighbours[:min(consulted, len(neighbours))] {
+		nodes = append(nodes, n.Node)
+	}
+	var reached atomic.Bool
+	var knocking sync.WaitGroup
+	for _, node := range nodes {
+		knocking.Go(func() {
+			if node != m.Self() && m.knock(m.ctx, m.view.address(node)) {
+				reached.Store(true)
+			}
+		})
+	}
+	leaves := !d.Vouched && len(m.exits(m.ctx)) > 0
+	knocking.Wait()
+	return !reached.Load() && !leaves && m.ctx.Err() == nil
 }
 
 // checkRival has a lead stand aside while its site has a stronger one that it can reach only by way of another site.

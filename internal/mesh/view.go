@@ -63,6 +63,8 @@ type view struct {
 	seeds   map[piece.Site][]contact // of other sites, from before this start
 	learned map[piece.Node]string    // wide addresses that gateways gave
 	shunned map[piece.Node]time.Time // first hops that lost a race, and until when
+	// unreached has the nodes of this site whose port has not taken the latest connection from here.
+	unreached map[piece.Node]bool
 
 	// rival is the last notice that this node has outbid as its site's lead, if another node issued it.
 	rival notice
@@ -83,13 +85,14 @@ type rosterEntry struct {
 func newView(self Member, peers ...[]Member) *view {
 	v := &view{
 		self: self, site: self.Node.Site(), changed: make(chan struct{}),
-		roster:   map[piece.Node]rosterEntry{},
-		notices:  map[piece.Site]notice{},
-		seeds:    map[piece.Site][]contact{},
-		learned:  map[piece.Node]string{},
-		shunned:  map[piece.Node]time.Time{},
-		decrees:  map[string]Decree{},
-		welcomes: map[piece.Node]welcome{},
+		roster:    map[piece.Node]rosterEntry{},
+		notices:   map[piece.Site]notice{},
+		seeds:     map[piece.Site][]contact{},
+		learned:   map[piece.Node]string{},
+		shunned:   map[piece.Node]time.Time{},
+		unreached: map[piece.Node]bool{},
+		decrees:   map[string]Decree{},
+		welcomes:  map[piece.Node]welcome{},
 	}
 	for _, peer := range slices.Concat(peers...) {
 		if site := peer.Node.Site(); site == v.site {

@@ -113,7 +113,7 @@ type Missing struct {
 	ListOf piece.Owner `cbor:",omitempty"`
 	// Attached says that the file was made from an attached table's, so that a new listing would make it again.
 	Attached bool `cbor:",omitempty"`
-	// Absent lists the site's nodes that are down, and so might bring it back.
+	// Absent lists the site's nodes that are down or have read errors, and so might bring it back.
 	Absent []piece.Node
 	// Unread, in place of Split, says why an attached file cannot be fetched just now.
 	Unread string `cbor:",omitempty"`

@@ -32,6 +32,8 @@ type View struct {
 	Nodes  []explain.Node
 	Absent []piece.Node
 	Links  map[piece.Site]order.Link
+	// MayBringBack has the absent nodes, and those whose files give read errors.
+	MayBringBack []piece.Node
 	replica.Health
 }
 
@@ -167,6 +169,6 @@ func (o *Office) serveQuestions() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		l := t.decider
-		return &View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.View().Absent(), Links: l.View().Links(), Health: l.Health()}, nil
+		return &View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.View().Absent(), MayBringBack: l.View().MayBringBack(), Links: l.View().Links(), Health: l.Health()}, nil
 	})
 }

@@ -144,10 +144,10 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 		}
 		news, synced := s.inventory.takeNews()
 		news.Links, news.Refused = s.links.changes(), s.carrier.TakeRefused()
-		now := lead.Disk{Synced: synced}
+		now := lead.Disk{Synced: synced, Unreadable: s.store.HasUnreadable()}
 		now.Free, now.Size = s.store.Space()
 		// The lead adds free space to what it knows the node to hold, so the two are told together.
-		if news.Full = now.Free <= 0; !news.Empty() || max(now.Free-told.Free, told.Free-now.Free) > now.Size/256 {
+		if news.Full = now.Free <= 0; !news.Empty() || now.Unreadable != told.Unreadable || max(now.Free-told.Free, told.Free-now.Free) > now.Size/256 {
 			news.Disk, told = &now, now
 		}
 		if !news.Empty() {

@@ -37,6 +37,7 @@ type asideCopy struct {
 	hash       piece.Hash
 	since      time.Time
 	unreadable bool
+	erring     bool                 // it is unreadable, and not for being absent
 	holds      map[piece.Owner]Hold // guarded by Store.mu, as is retried
 	retried    bool
 }
@@ -48,7 +49,7 @@ func (s *Store) condemn(e *entry, why error) {
 	owners := slices.Collect(maps.Keys(e.owners))
 	for _, owner := range owners { // first, so that holdsOf never misses one
 		if h := s.owned[owner][e.Hash]; h.Durable {
-			s.setAside(h, errors.Is(why, syscall.EIO) || errors.Is(why, ErrMissing))
+			s.setAside(h, why)
 		}
 	}
 	s.mu.Unlock()
@@ -76,9 +77,13 @@ func wake(c chan<- struct{}) {
 }
 
 // setAside's caller has mu.
-func (s *Store) setAside(h Hold, unreadable bool) {
+func (s *Store) setAside(h Hold, why error) {
 	if s.aside[h.Hash] == nil {
-		s.aside[h.Hash] = &asideCopy{hash: h.Hash, since: time.Now(), unreadable: unreadable, holds: map[piece.Owner]Hold{}}
+		erring := errors.Is(why, syscall.EIO)
+		s.aside[h.Hash] = &asideCopy{hash: h.Hash, since: time.Now(), unreadable: erring || errors.Is(why, ErrMissing), erring: erring, holds: map[piece.Owner]Hold{}}
+		if erring {
+			s.erring.Add(1)
+		}
 	}
 	s.aside[h.Hash].holds[h.Owner] = h
 	wake(s.toRetry)
@@ -89,7 +94,9 @@ func (s *Store) takeAside(owner piece.Owner, hash piece.Hash) (h Hold, found boo
 	if a := s.aside[hash]; a != nil {
 		h, found = a.holds[owner]
 		if delete(a.holds, owner); len(a.holds) == 0 {
-			delete(s.aside, hash)
+			if delete(s.aside, hash); a.erring {
+				s.erring.Add(-1)
+			}
 		}
 	}
 	return h, found
@@ -231,3 +238,6 @@ func (s *Store) visitAside(ctx context.Context, woken <-chan struct{}, visit fun
 		}
 	}
 }
+
+// HasUnreadable reports whether a copy is set aside for an error of the disk, so that its bytes may well be sound.
+func (s *Store) HasUnreadable() bool { return s.erring.Load() > 0 }

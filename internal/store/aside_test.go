@@ -50,8 +50,11 @@ func TestACopyThatFailsForAWhileIsNotOfferedAndThenComesBack(t *testing.T) {
 				if tend(t, s, time.Hour, false); len(holds(s)) > 0 || isGone(s.keptPath(h)) {
 					t.Fatalf("it should be kept and not offered; the holds are %v", holds(s))
 				}
+				if s.HasUnreadable() != (name == "read errors") {
+					t.Errorf("HasUnreadable is %v", s.HasUnreadable())
+				}
 				mend()
-				if tend(t, s, time.Second, false); !slices.Equal(holds(s), []Hold{h}) {
+				if tend(t, s, time.Second, false); !slices.Equal(holds(s), []Hold{h}) || s.HasUnreadable() {
 					t.Fatalf("once it reads again, the holds are %v", holds(s))
 				}
 				must(t, s.Verify(h.Hash))

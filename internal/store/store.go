@@ -68,6 +68,7 @@ type Store struct {
 	toRetry chan struct{} // tells TendAside that one was set aside
 	fetches fetches
 	count   counters
+	erring  atomic.Int64 // counts the copies that are set aside for an error of the disk
 
 	noting sync.Mutex             // orders the writing of notes
 	found  map[piece.Owner][]Note // by Open, until they are taken

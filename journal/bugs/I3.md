@@ -28,4 +28,4 @@ One TLS handshake inside the site every ten seconds, for each node.
 
 ## Attempts to break it
 
-An independent reader turned the fault round, so that one node can be dialled but cannot dial its neighbours. Jobs can still hang on that: see [M71](M71.md).
+An independent reader turned the fault round, so that one node can be dialled but cannot dial its neighbours. That showed [M71](M71.md) and [M180](M180.md), which are fixed.

@@ -94,7 +94,7 @@ func (w *Watch) missingSplit(st *rules.Stage) (why string, lost *order.Missing) 
 		}
 		hopeless := since > goneAfter
 		if len(m.Absent) > 0 {
-			why, hopeless = fmt.Sprintf("%s, or on nodes that are down: %v", why, m.Absent), since > absentFor && (w.config.Deadline == 0 || m.Attached)
+			why, hopeless = fmt.Sprintf("%s, or on nodes that are down or cannot read their disks: %v", why, m.Absent), since > absentFor && (w.config.Deadline == 0 || m.Attached)
 		}
 		if hopeless {
 			return why, m
