@@ -33,7 +33,7 @@ Checkpoints are Parquet, and DuckDB turns them into the JSON of a commit, so one
 |---|---|
 | Read each new file once, as for plain files | A night's 8 TB at a site would be read twice, before any job could start |
 | Trust the name, as the formats' own engines do | A file that is overwritten under a job is read without a word |
-| **Pin the store's version: one request for each new file** | Restoring the files, or `chown` in a folder, fails jobs until `braid attach` is repeated |
+| **Pin the store's version: one request for each new file** | Restoring the files, or `chown` in a folder, fails jobs until `braid attach` is repeated, unless the site has read those files before ([M6](bugs/M6.md)) |
 
 A map also checks the size and the count of rows against the log, a deletion vector against its CRC and count, and an object against the checksum that the store
 kept, if it kept one. It checks the CRCs of Parquet's pages, and the hash that the site first read the file with ([B8](bugs/B8.md)). What is left uncovered is a byte that

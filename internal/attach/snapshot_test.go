@@ -144,6 +144,7 @@ func TestIcebergAndDeltaTables(t *testing.T) {
 			"beside loaded rows":          lakeWorld.joinsLoadedRows,
 			"NaN in plain files":          lakeWorld.keepsNaN,
 			"a cut list of manifests":     lakeWorld.waitsForACutList,
+			"touched files":               lakeWorld.knowsFilesByTheirBytes,
 			"refusals":                    lakeWorld.refusesByName,
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -314,12 +315,6 @@ func (w lakeWorld) refusesByName() {
 	w.expect("odd", "odd_delta")
 	w.Check(job)
 
-	// A file that has been written again is read only when someone says so.
-	w.Must(os.Chtimes(w.py("tables['odd_delta'].files()[0]"), time.Now(), time.Now()))
-	w.refused("c", "has changed or vanished.*repeat `braid attach`", "sql", "FROM odd")
-	w.Do("b", "attach", "odd", delta)
-	w.checkAll("odd", "FROM @")
-
 	w.refused("b", "is in no catalog that this node knows", "attach", "odd_ice", inCatalog+"odd_ice")
 	w.refused("a", "404 Not Found", "attach", "odd_ice", inCatalog+"nothing")
 	w.refused("a", "the request for a token got 401 Unauthorized; check", "attach", "odd_ice", "iceberg://wrong/freight/raw data/odd_ice")
@@ -336,6 +331,38 @@ func (w lakeWorld) refusesByName() {
 	w.checkAll("odd_ice", "FROM @")
 	w.py("tables['odd_ice'].table.update_spec().remove_field('at_day').commit(), tables['odd_ice'].delete_by_equality()")
 	w.refused("c", "it uses equality deletes .*, which braid does not implement; compact it", "sql", "FROM odd_ice")
+}
+
+func (w lakeWorld) knowsFilesByTheirBytes() {
+	location := w.shared + "/touched"
+	w.create("Delta", "touched", location)
+	w.py("tables['touched'].append(few(0))")
+	w.expect("touched", "touched")
+	path := w.py("tables['touched'].files()[0]")
+	sound, err := os.ReadFile(path)
+	w.Must(err)
+	writeAndAttach := func(data []byte) {
+		w.Must(os.WriteFile(path, data, 0o644))
+		w.Do("b", "attach", "touched", location)
+	}
+	// Bytes that no map could read are not remembered, or the file could not be restored.
+	writeAndAttach(make([]byte, len(sound)))
+	w.refused("c", "parquet", "sql", "FROM touched")
+	writeAndAttach(sound)
+
+	// A file that nobody knows, and that has been written again, is read only when someone says so.
+	w.Must(os.Chtimes(path, time.Now(), time.Now()))
+	w.refused("c", "has changed or vanished.*repeat `braid attach`", "sql", "FROM touched")
+	w.Do("b", "attach", "touched", location)
+	w.checkAll("touched", "FROM @")
+
+	w.Must(os.Chmod(path, 0o664))
+	w.checkAll("touched", "SELECT sum(id)::BIGINT AS ids FROM @")
+
+	writeAndAttach(bytes.Replace(sound, []byte("delta-rs"), []byte("delta-rt"), 1)) // in the footer, so that it still reads
+	w.refused("c", "has other bytes than when it was first read", "sql", "SELECT max(id) FROM touched")
+	writeAndAttach(sound)
+	w.checkAll("touched", "SELECT min(id) AS low FROM @")
 }
 
 // failsOnOddFiles has files that are found out only when they are read.

@@ -40,20 +40,24 @@ func (w *Worker) fetchInPlace(ctx context.Context, splits []piece.Split, dir str
 	return files, all.Wait()
 }
 
-// copies has the hashes of a task's local copies of attached files, by path.
-type copies struct{ sync.Map }
+// copies has the hashes of a task's local copies of attached files.
+type copies struct {
+	byPath sync.Map
+	// unwitnessed has, by their own names, those of a table's files that some witness does not know yet.
+	unwitnessed sync.Map
+}
 
 func (w *Worker) fetchCopy(ctx context.Context, name, version, to string, made *copies) (piece.File, error) {
 	got, err := w.places.Fetch(ctx, name, version, to)
 	if err == nil {
-		made.Store(to, got)
+		made.byPath.Store(to, got)
 	}
 	return got, err
 }
 
 // check finds a copy that this node's disk has changed since it was fetched.
 func (c *copies) check() error {
-	for path, fetched := range c.Range {
+	for path, fetched := range c.byPath.Range {
 		if err := kernel.CheckFile(path.(string), fetched.(piece.File)); err != nil {
 			return err
 		}
@@ -66,11 +70,9 @@ func (c *copies) check() error {
 // says of them, and to the bytes that the site first read (journal/table-formats.md).
 func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to string, made *copies, fetchOnce func(piece.Deletes) (string, error)) (*kernel.TableFile, error) {
 	file := &kernel.TableFile{Name: split.Origin.Name, TableFile: *split.Origin.Table}
-	got, err := w.fetchCopy(ctx, file.Name, split.Origin.Version, to, made)
+	got, err := w.fetchWitnessed(ctx, file.Name, split.Origin.Version, to, made)
 	if err == nil && got.Size != split.Size {
 		err = fmt.Errorf("%s %w", file.Name, origin.ErrChanged)
-	} else if err == nil {
-		err = w.checkWithWitnesses(ctx, file.Name, split.Origin.Version, got)
 	}
 	for i := 0; i < len(file.Deletes) && err == nil; i++ {
 		deletes, local := file.Deletes[i], ""
@@ -97,11 +99,8 @@ func (w *Worker) deletesFetcher(ctx context.Context, dir string, made *copies) f
 		id := piece.Name(deletes.Name, deletes.Version)
 		local := filepath.Join(dir, fmt.Sprintf("deletes-%x", id[:]))
 		fetch, _ := begun.LoadOrStore(id, sync.OnceValue(func() error {
-			got, err := w.fetchCopy(ctx, deletes.Name, deletes.Version, local, made)
-			if err != nil {
-				return err
-			}
-			return w.checkWithWitnesses(ctx, deletes.Name, deletes.Version, got)
+			_, err := w.fetchWitnessed(ctx, deletes.Name, deletes.Version, local, made)
+			return err
 		}))
 		return local, fetch.(func() error)()
 	}

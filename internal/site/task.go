@@ -189,6 +189,9 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 			return fmt.Errorf("check an input: %w", err)
 		}
 	}
+	if err == nil {
+		err = w.tellWitnesses(ctx, &attached)
+	}
 	if err != nil {
 		return err
 	}

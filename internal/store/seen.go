@@ -31,17 +31,27 @@ const (
 
 // Witness notes the hash that a file elsewhere was read with, unless it has one for that id. It reports whether that is another.
 func (s *Store) Witness(id piece.ID, hash piece.Hash) (differs bool, err error) {
+	_, differs, err = s.compareSeen(id, hash, true)
+	return differs, err
+}
+
+// Seen reports whether Witness has noted a hash for an id, and whether that is another. It notes nothing.
+func (s *Store) Seen(id piece.ID, hash piece.Hash) (known, differs bool, err error) {
+	return s.compareSeen(id, hash, false)
+}
+
+func (s *Store) compareSeen(id piece.ID, hash piece.Hash, note bool) (known, differs bool, err error) {
 	s.seeing.Lock()
 	defer s.seeing.Unlock()
 	file, err := os.OpenFile(filepath.Join(s.dir, seenFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return false, fmt.Errorf("note a file's hash: %w", classify(err))
+		return false, false, fmt.Errorf("note a file's hash: %w", classify(err))
 	}
 	defer file.Close()
 	var bucket [seenPerBucket * seenEntry]byte
 	start := int64(xxh3.Hash(id[:]) % seenBuckets * uint64(len(bucket)))
 	if _, err := file.ReadAt(bucket[:], start); err != nil && !errors.Is(err, io.EOF) {
-		return false, fmt.Errorf("look up a file's hash: %w", err)
+		return false, false, fmt.Errorf("look up a file's hash: %w", err)
 	}
 	entry := append(bytes.Clone(id[:seenPart]), hash[:seenPart]...)
 	entry = binary.BigEndian.AppendUint64(entry, xxh3.Hash(entry))
@@ -51,11 +61,14 @@ func (s *Store) Witness(id piece.ID, hash piece.Hash) (differs bool, err error) 
 		case binary.BigEndian.Uint64(old[2*seenPart:]) != xxh3.Hash(old[:2*seenPart]):
 			free = i
 		case bytes.Equal(old[:seenPart], entry[:seenPart]):
-			return !bytes.Equal(old, entry), nil
+			return true, !bytes.Equal(old, entry), nil
 		}
 	}
-	if _, err := file.WriteAt(entry, start+int64(free*seenEntry)); err != nil {
-		return false, fmt.Errorf("note a file's hash: %w", classify(err))
+	if !note {
+		return false, false, nil
 	}
-	return false, nil
+	if _, err := file.WriteAt(entry, start+int64(free*seenEntry)); err != nil {
+		return false, false, fmt.Errorf("note a file's hash: %w", classify(err))
+	}
+	return false, false, nil
 }

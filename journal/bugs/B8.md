@@ -35,5 +35,5 @@ The reproduction failed without the fix. It now also rots a file with CRCs befor
 
 An independent reader let a byte rot in a Delta file that had been read, at a site of two nodes. The job failed and named the file, also after the whole site had restarted, and after `braid attach` was repeated.
 
-**One attempt broke it.** After a `chmod` of the rotten file the job fails, and its error advises `braid attach`. After that the job gave a wrong sum, with exit code 0. The witnesses remember a hash under the file's name and
-version, and a `chmod`, a `touch` or a copy makes a new version. This is open as [M6](M6.md).
+**One attempt broke it.** After a `chmod` of the rotten file the job fails, and its error advises `braid attach`. After that the job gave a wrong sum, with exit code 0. The witnesses remembered a hash under the file's name and
+version, and a `chmod`, a `touch` or a copy makes a new version. That was [M6](M6.md), which is fixed.

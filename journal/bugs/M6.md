@@ -1,17 +1,25 @@
 # M6: A rotten Delta or Iceberg file is taken for sound once it has been touched and attached again
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
 An independent reader found this while trying to break [B8](B8.md). A site remembers a data file's first hash under the file's version, which includes its times. After a `chmod` or a copy, braid asks for
 `braid attach` to be repeated, and then reads the rotten file as a new one. The sum is wrong, with exit code 0.
 
-## What was tried
+## The fix
 
-Only B8's fix. A fix is left to try: remember the hash under the file's name and size alone, since these formats never rewrite a data file.
+The witnesses remember a hash under the file's name and size, since these formats never write a data file twice. They note it only once a map has read the file without an error, so a file that came damaged can still be restored.
+
+The same hashes mend a nuisance. A `chown`, a `chmod` or a restore used to fail jobs until `braid attach` was repeated. Now a file whose version has changed is read if a witness knows its bytes.
+One that no job has read yet still needs `braid attach`, because nothing can tell its new owner from new contents.
+
+## What it cost
+
+A second round of calls to the witnesses for a file's first map. The hashes that were noted under the old key are forgotten. `site.Witness` has another request and answer.
+A table that is made again with a file of the same name and size, and other bytes, is refused until that file is renamed or compacted; Spark and delta-rs put a UUID in each name.
 
 ## The test
 
-M6_rot_is_taken_once_the_file_is_touched.py is expected to fail.
+`TestIcebergAndDeltaTables` in `internal/attach`, "touched files", and M6_rot_is_taken_once_the_file_is_touched.py. Both failed without the fix.

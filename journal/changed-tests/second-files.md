@@ -1,0 +1,10 @@
+# Tests that changed with the fixes to files and tables
+
+## `TestAFileIsHeldToTheBytesThatAnyNodeFirstRead` (internal/site)
+
+Its last step demanded that other bytes are accepted under another version of the file. That was the bug [M6](../bugs/M6.md). The step now uses another size; the rest is as it was.
+
+## `TestIcebergAndDeltaTables` (internal/attach)
+
+"refusals" touched a file that a job had read, and demanded a failure until `braid attach` was repeated. Such a file is now read, since its bytes are known. The same steps, with the same
+expected error, moved to "touched files", where no job has read the file yet. That case also demands that changed bytes fail after `braid attach`, which the old one did not.
