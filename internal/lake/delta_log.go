@@ -34,6 +34,7 @@ const logFilesAtOnce = 8
 // An action is one line of a commit, or one row of a checkpoint. Readers may ignore the other kinds.
 type action struct {
 	Add, Remove, Sidecar *fileAction
+	CDC                  *struct{} // a file of the change feed, which is only counted
 	MetaData             *deltaMetadata
 	Protocol             *protocol
 	CommitInfo           json.RawMessage // which may be any JSON
@@ -234,29 +235,6 @@ func (l *deltaLog) readCommits(ctx context.Context, names []string) error {
 	return all.Wait()
 }
 
-// checkWhole finds a commit that is cut at the end of a line, by the counts with which Spark and delta-rs begin a write. Both the
-// files and the rows must fall short, since a writer may count empty files that it leaves out, or the rows of its change feed.
-func checkWhole(name string, commit []action) error {
-	var info struct{ OperationMetrics map[string]json.RawMessage }
-	var files, rows int64
-	for _, a := range commit {
-		_ = json.Unmarshal(a.CommitInfo, &info) // if it is absent or has another form, it claims nothing
-		if a.Add != nil {
-			var stats struct{ NumRecords int64 }
-			_ = json.Unmarshal([]byte(a.Add.Stats), &stats) // without them, the files decide
-			files, rows = files+1, rows+stats.NumRecords
-		}
-	}
-	claimed := func(bySpark, byRust string) int64 {
-		count, _ := strconv.ParseInt(strings.Trim(cmp.Or(string(info.OperationMetrics[bySpark]), string(info.OperationMetrics[byRust])), `"`), 10, 64)
-		return count
-	}
-	if want := claimed("numFiles", "num_added_files"); files < want && rows < claimed("numOutputRows", "num_added_rows") {
-		return fmt.Errorf("%s is cut short or is still being written: it adds %d of the %d files that it counts; restore it", name, files, want)
-	}
-	return nil
-}
-
 func readActions(name string, lines io.Reader, each func(action) error) error {
 	line := &allowance{of: "one action; rewrite the table", limit: mostAction}
 	for decoder := json.NewDecoder(io.TeeReader(lines, line.writer(name, io.Discard))); ; line.spent.Store(0) {
@@ -338,7 +316,7 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		vector := cmp.Or(a.DeletionVector, new(vectorDescriptor))
 		return key{name, vector.StorageType + vector.PathOrInlineDv, vector.Offset}, err
 	}
-	settled := map[key]bool{}
+	settled, found := map[key]bool{}, totals{}
 	add := func(a action) error {
 		if a.Add == nil {
 			return nil
@@ -347,6 +325,7 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		if err != nil || settled[k] {
 			return err
 		}
+		found.Files, found.Bytes = found.Files+1, found.Bytes+a.Add.Size
 		file, err := table.file(k.name, a.Add)
 		if err != nil || file.Rows == 0 {
 			return err
@@ -368,7 +347,10 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		}
 		maps.Copy(settled, named)
 	}
-	return l.addCheckpoint(ctx, add)
+	if err := l.addCheckpoint(ctx, add); err != nil {
+		return err
+	}
+	return l.checkTotals(ctx, found)
 }
 
 // addCheckpoint gives the actions of the checkpoint's own files, and then those of the sidecars that they name.

@@ -17,15 +17,19 @@ Reproduced 3 of 3 times with F11_cut_manifest_list.py.
 
 The data files and delete files that a snapshot's manifests give are counted against the totals in its summary, and fewer make jobs wait. The list's version is part of the snapshot's ID, so a list that is restored is read again, even where there is no summary.
 
-A Delta commit that is cut at the end of a line makes jobs wait if it adds both fewer files and fewer rows than its `commitInfo` counts, as Spark and delta-rs do for a write. A commit records no length, so a cut in one without those counts, or among its removals, cannot be seen. Delta's protocol demands that a commit appears at once or not at all.
+A Delta commit that is cut at the end of a line makes jobs wait if it adds or removes fewer files than its `commitInfo` counts, as Spark and delta-rs do for every operation on rows (`lake/delta_counts.go`).
+The whole replay is also compared with the version's checksum file, where the writer made one. That covers commits without counts, and checkpoints.
+
+No fix is possible for a commit that has neither. It records no length, so what is left of it is, byte for byte, another valid commit, which every reader of Delta takes. The protocol demands that a commit appears at once or not at all.
 
 ## What it cost
 
-One more request for each listing of an Iceberg table. A table whose writer overstates those totals holds its jobs, with that reason.
+One more request for each listing of an Iceberg table, and for a Delta version with a checksum file. A table whose writer overstates those totals holds its jobs, with that reason.
 
 ## The test
 
 `TestIcebergAndDeltaTables` in `internal/attach`, "a cut list of manifests", seen to fail without the fix.
+`TestARealDeltaCommitThatLosesAFileToACutIsFound` cuts every commit of Spark's and delta-rs's at every line, and `TestADeltaLogIsHeldToItsChecksumFile` has one without counts. Both failed without their checks.
 
 ## Attempts to break it
 
