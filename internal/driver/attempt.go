@@ -45,14 +45,13 @@ type attempt struct {
 	inquiry   *inquiry
 
 	// These are set once it is admitted.
-	driver     *job.Driver
-	overtook   bool // it has one of the small jobs' places
-	starved    bool // it has one of the places for those that were queued too long
-	stirred    bool // something has happened since it last decided
-	checkedAt  time.Duration
-	heldUp     bool          // the last check found it waiting for something other than disk space
-	late       int           // checks in a row that expected it to miss its deadline
-	strandedAt time.Duration // see failIfStranded
+	driver    *job.Driver
+	overtook  bool // it has one of the small jobs' places
+	starved   bool // it has one of the places for those that were queued too long
+	stirred   bool // something has happened since it last decided
+	checkedAt time.Duration
+	heldUp    bool // the last check found it waiting for something other than disk space
+	late      int  // checks in a row that expected it to miss its deadline
 	// slowToPublish says that a try ran out of time. The next go without the account of each group,
 	// which may be far larger than the manifest, and must never keep a job from finishing.
 	slowToPublish bool
@@ -85,11 +84,15 @@ func (a *attempt) prepare(recall bool) {
 		return
 	}
 	inquiry := a.inquire(tables, recall)
+	tables, ok = persist(a, "find its input", func(ctx context.Context) ([]ledger.Table, error) { return gate.located(ctx, tables) })
+	if !ok {
+		return
+	}
 	program, ok := persist(a, "read its program", func(ctx context.Context) (*piece.Program, error) { return a.term.Ledger.Program(ctx, a.record) })
 	if !ok {
 		return
 	}
-	config, err := a.configure(gate.pinID, tables, recall)
+	config, err := a.configure(gate.running.PinID, tables, recall)
 	if err != nil {
 		a.fail(err.Error())
 		return
@@ -190,7 +193,6 @@ func (a *attempt) check() {
 	a.checkedAt, a.heldUp = a.term.now(), a.driver.Stalled() || a.inquiry.holdUp() != ""
 	a.watchDeadline()
 	a.rereadIfDue()
-	a.failIfStranded()
 }
 
 // lateChecks in a row must agree, since the first estimates go by links not yet measured.
@@ -266,6 +268,9 @@ func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status) {
 
 // fail tries until the ledger has answered, or the job is no longer this driver's.
 func (a *attempt) fail(reason string) {
+	if a.term.isRemoved(a.term.self) {
+		return // the fault is likely this site's own, and another takes the job over
+	}
 	slog.Info("job failed", "job", a.record.ID, "reason", reason)
 	if _, err := a.term.Ledger.Fail(a.ctx, a.record.Attempt, a.record.Epoch, reason); err != nil && a.ctx.Err() == nil {
 		slog.Warn("record a job's failure", "job", a.record.ID, "err", err)

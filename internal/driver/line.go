@@ -29,10 +29,11 @@ type line struct {
 // connect keeps a line to the present lead of every site.
 func (t *term) connect() (changed <-chan struct{}) {
 	changed = t.Mesh.Changed()
-	sites := t.Mesh.Sites()
+	// In this order, since a job that still counted on a site which the rules already bar could be failed for it.
+	rules, sites := t.Mesh.Rules(), t.Mesh.Sites()
 	serving := slices.DeleteFunc(slices.Clone(sites), t.isLeaving)
 	t.with(func() {
-		t.atlas.Rules = t.Mesh.Rules()
+		t.atlas.Rules = rules
 		if len(t.lines) == 1 && len(sites) > 1 || slices.ContainsFunc(serving, func(s piece.Site) bool { return !slices.Contains(t.serving, s) }) {
 			t.startOver()
 		}

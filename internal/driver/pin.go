@@ -30,7 +30,7 @@ type gate struct {
 	*attempt
 	listed   listings
 	relistAt time.Time
-	pinID    string // once it is pinned
+	running  ledger.Job // the record, once it is pinned
 
 	// These are set at the first look, once the jobs and listings that it needs are there.
 	inspection Inspection
@@ -46,7 +46,7 @@ type gate struct {
 	settling settling
 }
 
-// pinned returns the job's input, once all that it waits for is there (rule 1).
+// pinned returns the job's input, once all that it waits for is there (rule 1). Its loads are those of the pin, wherever the rows lie by now.
 func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 	j, book := g.record, g.term.Ledger
 	for from := book.Local(); j.State == ledger.Waiting; {
@@ -77,16 +77,17 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 			pause(ctx, lookEvery)
 		}
 	}
-	g.pinID = j.PinID
-	tables, err := book.Pinned(ctx, j.Pin...)
-	for i, pin := range j.Pin {
-		if err == nil && pin.Reading == nil {
-			tables[i].Loads = slices.DeleteFunc(slices.Clone(tables[i].Loads), func(load ledger.Load) bool {
-				return slices.ContainsFunc(j.Partial, func(s ledger.Shortfall) bool { return s.LeftOut && s.Site == load.Site })
-			})
-		}
+	g.running = j
+	j.MovedBy = nil
+	return book.Input(ctx, j)
+}
+
+// located gives the pinned tables with their rows where this attempt reads them.
+func (g *gate) located(ctx context.Context, pinned []ledger.Table) ([]ledger.Table, error) {
+	if len(g.running.MovedBy) == 0 {
+		return pinned, nil
 	}
-	return tables, err
+	return g.term.Ledger.Input(ctx, g.running)
 }
 
 // giveUp gives the reason to fail a job that has waited long enough, or nil.

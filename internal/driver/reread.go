@@ -3,6 +3,9 @@ package driver
 // Each part of an output is at two sites, and a job that reads it picks one. That choice is fixed with the pin (rule 1),
 // so to go on from the other copy takes a new attempt. It has the very same input, as outputs never change and the pins of
 // loaded tables are carried over.
+//
+// A job whose loaded rows have been handed to an heir goes on in the same way. It does so only when it has to, once the drained site
+// has gone, so a drain neither waits for a job nor throws its work away.
 
 import (
 	"context"
@@ -81,14 +84,26 @@ func toAvoid(sites []piece.Site, flaws ...func(piece.Site) bool) (avoid []piece.
 	return avoid
 }
 
+func (t *term) isRemoved(s piece.Site) bool { return t.Mesh.SiteStanding(s) == mesh.Removed }
+
 // A trouble is a reason to read elsewhere.
 type trouble struct {
 	why     string // as a warning ends
 	missing *order.Missing
+	// final says that a site has been removed, so that no wait can bring it back.
+	final bool
 }
 
 func (a *attempt) trouble() trouble {
-	at := a.rereading.readAt
+	at, used := a.rereading.readAt, slices.Concat(a.rereading.loadedAt, a.rereading.readAt)
+	if i := slices.IndexFunc(used, a.term.isRemoved); i >= 0 && a.heldUp {
+		return trouble{why: fmt.Sprintf("at other sites than %s, which has been removed", used[i]), final: true}
+	}
+	for _, s := range a.rereading.loadedAt {
+		if a.term.isLeaving(s) {
+			at = append(slices.Clip(at), s)
+		}
+	}
 	if i := slices.IndexFunc(at, a.term.isDark); i >= 0 && a.heldUp {
 		return trouble{why: fmt.Sprintf("at other sites than %s, which was dark", at[i])}
 	}
@@ -108,9 +123,11 @@ func (a *attempt) rereadIfDue() {
 		r.soundAt, r.goneLooks = now, 0
 		return
 	}
-	// A new attempt would need the loaded rows of a dark site again, and this one may not.
-	waited := now - r.soundAt
-	if r.looking || now < r.lookAt || waited < max(leastReread, r.soundAt-r.began) || slices.ContainsFunc(r.loadedAt, a.term.isDark) {
+	waited, patience := now-r.soundAt, leastReread
+	if !trouble.final {
+		patience = max(leastReread, r.soundAt-r.began)
+	}
+	if r.looking || now < r.lookAt || waited < patience {
 		return
 	}
 	r.looking = true
@@ -134,7 +151,7 @@ func (a *attempt) rereadIfDue() {
 	})
 }
 
-// reread starts the job again if every part of the outputs that it reads can be had, and some at other sites
+// reread starts the job again if all of its input can be had, and some of it at other sites
 // than now. It reports whether the part that the job waits for is at no site.
 func (a *attempt) reread(trouble trouble) (gone bool, err error) {
 	book := a.term.Ledger
@@ -142,8 +159,13 @@ func (a *attempt) reread(trouble trouble) (gone bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	j.Attempt, j.Epoch = a.record.Attempt, a.record.Epoch
+	j, differs, ok, err := a.followMoves(j)
+	if !ok || err != nil {
+		return false, err
+	}
 	var outputs []ledger.Table
-	whole, differs := true, false
+	whole := true
 	for _, pin := range j.Pin {
 		if pin.Reading == nil {
 			continue
@@ -173,8 +195,30 @@ func (a *attempt) reread(trouble trouble) (gone bool, err error) {
 	}
 	slog.Info("job starts again, to read other copies of its input", "job", a.record.ID, "where", trouble.why)
 	warning := fmt.Sprintf("job %s started again, to read its input %s", a.record.ID, trouble.why)
-	_, err = book.Reread(a.ctx, a.record.Attempt, a.record.Epoch, outputs, warning)
+	_, err = book.Reread(a.ctx, j, outputs, warning)
 	return false, err
+}
+
+// followMoves has a job read its loaded rows at their heirs, if a site at which it reads them now is dark. It reports whether that
+// changes anything, and whether all of them can then be had: a new attempt would need those of a dark site again, and this one may not.
+//
+// It fails a job whose rows are only at a site that has been removed, by force or before the ledger was restored from a backup.
+func (a *attempt) followMoves(j ledger.Job) (_ ledger.Job, differs, ok bool, err error) {
+	isAway := func(s piece.Site) bool { return a.term.isRemoved(s) || a.term.isDarkNow(s) }
+	if !slices.ContainsFunc(a.rereading.loadedAt, isAway) {
+		return j, false, true, nil
+	}
+	if j, err = a.term.Ledger.WithMoves(a.ctx, j); err != nil {
+		return j, false, false, err
+	}
+	loaded := j
+	loaded.Pin = slices.DeleteFunc(slices.Clone(j.Pin), func(p ledger.Pin) bool { return p.Reading != nil })
+	tables, err := a.term.Ledger.Input(a.ctx, loaded)
+	sites := rereadingOf(tables).loadedAt
+	if i := slices.IndexFunc(sites, a.term.isRemoved); i >= 0 {
+		a.fail(fmt.Sprintf("its input has rows at site %s, which has been removed; do what `braid doctor` says, if anything, and then `braid retry %s`", sites[i], j.ID))
+	}
+	return j, !slices.Equal(sites, a.rereading.loadedAt), !slices.ContainsFunc(sites, isAway), err
 }
 
 // A stock is what the sites of an output have of it just now.
@@ -221,7 +265,7 @@ func (t *term) takeStock(ctx context.Context, output ledger.Job) (stock, error) 
 
 func (t *term) stockAt(ctx context.Context, at piece.Site, owner piece.Owner, hashes []piece.Hash) (has map[piece.Hash][]piece.Node, complete bool) {
 	if t.isDarkNow(at) {
-		return nil, t.Mesh.SiteStanding(at) == mesh.Removed
+		return nil, t.isRemoved(at)
 	}
 	has, err := site.LocateOwned(ctx, t.Mesh, at, map[piece.Owner][]piece.Hash{owner: hashes})
 	if err != nil {

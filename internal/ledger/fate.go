@@ -173,20 +173,10 @@ func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 }
 
 func (l Load) neededBy(versions []int64) Load {
-	return l.Only(func(p Partition) bool {
-		return p.isReplaced() || slices.ContainsFunc(versions, func(v int64) bool { return l.had(p, v) })
-	})
+	return l.Only(func(p Partition) bool { return p.isReplaced() || l.carriesAny(p, versions) })
 }
 
 func (t *txn) versionsInUse(h history) ([]int64, error) {
 	open, err := t.jobs(openPrefix)
-	versions := []int64{h.Version}
-	for _, j := range open {
-		for _, pin := range j.Pin {
-			if pin.Table == h.Name && !slices.Contains(versions, pin.Version) {
-				versions = append(versions, pin.Version)
-			}
-		}
-	}
-	return versions, err
+	return append(h.pinnedVersions(open...), h.Version), err
 }

@@ -127,6 +127,8 @@ type Job struct {
 	Crashes []int64 `cbor:"50,keyasint,omitempty"`
 	// Rereads counts the attempts that began only to read the same input at other sites.
 	Rereads int `cbor:"51,keyasint,omitempty"`
+	// MovedBy has, for a pinned table, the later version whose loads this attempt reads the pinned rows from; see moved_pin.go.
+	MovedBy map[string]int64 `cbor:"120,keyasint,omitempty"`
 
 	revision int64 // of the record that this was read from, while it waits
 }
@@ -266,7 +268,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	}
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}
-	j.Crashes = nil
+	j.Crashes, j.MovedBy = nil, nil
 	j.Awaited, j.Partial = nil, nil
 	return j, nil
 }

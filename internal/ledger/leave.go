@@ -124,7 +124,12 @@ func (t *txn) checkDiscounted(site piece.Site, discounted []piece.Node) error {
 }
 
 // A Stake names the tables in which a site has something to lose.
-type Stake struct{ Rows, Attached, Loading []string }
+type Stake struct {
+	Rows, Attached, Loading []string
+	// Readers are the jobs that have pinned rows which the site alone has, and no table any more. ReadersInPlace are
+	// those whose rows are attached files, which no heir can take.
+	Readers, ReadersInPlace []JobID
+}
 
 // StakeOf includes tables that are being loaded for the first time. It fails if any table cannot be read.
 func (l *Ledger) StakeOf(ctx context.Context, site piece.Site) (Stake, error) {
@@ -133,6 +138,10 @@ func (l *Ledger) StakeOf(ctx context.Context, site piece.Site) (Stake, error) {
 
 func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
 	all, err := t.peekHistories(passOverNone)
+	if err != nil {
+		return stake, err
+	}
+	open, err := t.jobs(openPrefix)
 	slices.SortFunc(all, func(a, b history) int { return cmp.Compare(a.Name, b.Name) })
 	there := func(load Load) bool { return load.Site == site }
 	for _, h := range all {
@@ -146,8 +155,30 @@ func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
 		if slices.ContainsFunc(table.Loading, there) {
 			stake.Loading = append(stake.Loading, h.Name)
 		}
+		stake.addReaders(h, site, open)
 	}
 	return stake, err
+}
+
+func (s *Stake) addReaders(h history, site piece.Site, open []Job) {
+	var ended []Load
+	for _, load := range h.toMove(h.committedAt(site), h.pinnedVersions(open...)) {
+		if load = load.Only(Partition.hasEnded); len(load.Partitions) > 0 {
+			ended = append(ended, load)
+		}
+	}
+	for i := 0; i < len(open) && len(ended) > 0; i++ {
+		versions := h.pinnedVersions(open[i])
+		for _, load := range ended {
+			readers := &s.Readers
+			if load.isAttached() {
+				readers = &s.ReadersInPlace
+			}
+			if !slices.Contains(*readers, open[i].ID) && len(load.pinnedIn(versions).Partitions) > 0 {
+				*readers = append(*readers, open[i].ID)
+			}
+		}
+	}
 }
 
 func passOverNone(string, error) bool { return false }
@@ -181,7 +212,7 @@ func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGai
 		}
 		if tables := slices.Concat(stake.Rows, stake.Attached, stake.Loading); len(tables) > 0 {
 			return fmt.Errorf("%w: site %s has gained rows or a load of table %s; run `braid drain %[2]s` again", ErrInvalid, site, tables[0])
-		} else if gain != checkedGain {
+		} else if gain != checkedGain || len(stake.Readers)+len(stake.ReadersInPlace) > 0 {
 			return fmt.Errorf("what site %s holds has %w", site, ErrChanged)
 		}
 		return s.update(t, string(site), change)

@@ -8,9 +8,61 @@ import (
 	"braid/internal/piece"
 )
 
+// A Move is a load with just the partitions that its site has yet to hand to an heir.
+type Move struct {
+	Table string
+	Load  Load
+}
+
+// MovesFrom lists what a site must hand over: its rows of each table, and those that only a job's pin still has. Attached files cannot be moved.
+func (l *Ledger) MovesFrom(ctx context.Context, site piece.Site) ([]Move, error) {
+	return view(ctx, l, func(t *txn) (moves []Move, err error) {
+		all, err := t.histories()
+		if err != nil {
+			return nil, err
+		}
+		open, err := t.jobs(openPrefix)
+		for _, h := range all {
+			for _, load := range h.toMove(h.committedAt(site), h.pinnedVersions(open...)) {
+				if !load.isAttached() {
+					moves = append(moves, Move{h.Name, load})
+				}
+			}
+		}
+		return moves, err
+	})
+}
+
+// LeftToMove reads a load with just the partitions that MovesFrom would now give.
+func (l *Ledger) LeftToMove(ctx context.Context, id piece.Owner) (Load, error) {
+	table, _ := parseLoad(id)
+	return view(ctx, l, func(t *txn) (Load, error) {
+		h, err := t.history(table)
+		if err != nil {
+			return Load{}, err
+		}
+		return t.leftToMove(h, id)
+	})
+}
+
+// leftToMove need not guard the pins, since no new one can have rows that have left the table.
+func (t *txn) leftToMove(h history, id piece.Owner) (load Load, err error) {
+	load, _ = h.load(id)
+	var versions []int64
+	if slices.ContainsFunc(load.Partitions, Partition.hasEnded) {
+		if versions, err = t.versionsInUse(h); err != nil {
+			return load, err
+		}
+	}
+	if due := h.toMove([]Load{load}, versions); len(due) > 0 && load.Since != 0 {
+		return due[0], nil
+	}
+	return load, fmt.Errorf("the move of %s is %w: its rows have been moved or dropped", id, ErrFenced)
+}
+
 // CommitMove gives a load's rows to the one that BeginEmpty opened, in one write,
 // so every version of the table has each row once. The old load's splits must be
-// safely held for the new, at this node's site. Partitions that were dropped meanwhile stay dropped.
+// safely held for the new, at this node's site. Partitions that were dropped meanwhile stay dropped, and go along only if a job has pinned them.
 func (l *Ledger) CommitMove(ctx context.Context, from Load, to piece.Owner) error {
 	sources, err := l.copyLists(ctx, from, to)
 	if err != nil {
@@ -57,8 +109,14 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 		return err
 	}
 	old, _ := h.load(from.ID)
-	moved := old.in(h.Version)
-	if !found || len(moved.Partitions) == 0 || slices.ContainsFunc(moved.Partitions, func(p Partition) bool { return !from.has(p.Name) }) {
+	moved, err := t.leftToMove(h, from.ID)
+	if err != nil {
+		return err
+	}
+	for i := range moved.Partitions {
+		moved.Partitions[i].Replaced = nil
+	}
+	if !found || slices.ContainsFunc(moved.Partitions, func(p Partition) bool { return !from.has(p.Name) }) {
 		return fmt.Errorf("the move of %s is %w: it was given up, or its partitions have changed", from.ID, ErrFenced)
 	}
 	// Rows that were replaced here cannot come back once those that replaced them may be elsewhere.

@@ -105,35 +105,33 @@ func AsStored(columns []piece.Column) (stored []piece.Column) {
 	return stored
 }
 
-// PinnedBy reads one version of a table that an attempt has pinned. It gives
-// ErrFenced if that is an output, and the attempt is over.
+// PinnedBy reads one version of a table, where an attempt that has pinned it reads it. It may give ErrFenced if the attempt is over.
 func (l *Ledger) PinnedBy(ctx context.Context, attempt piece.Owner, pin Pin) (Table, error) {
-	if pin.Version >= 0 {
-		tables, err := l.Pinned(ctx, pin)
-		if err != nil {
-			return Table{}, err
-		}
-		return tables[0], nil
+	id, try, _ := parseAttempt(attempt)
+	if pin.Version >= 0 && try <= 1 { // it reads the rows where it pinned them, so the nearest voter need not have heard of the job
+		return l.inputOf(ctx, Job{}, pin)
 	}
-	id, _ := JobOf(attempt)
 	for _, from := range []*Ledger{l.Local(), l} {
 		j, err := from.Job(ctx, id)
 		if err != nil {
 			return Table{}, err
 		}
 		if i := slices.IndexFunc(j.Pin, func(p Pin) bool { return p.Table == pin.Table }); i >= 0 && j.Attempt == attempt {
-			return l.readingTable(ctx, j.Pin[i])
+			if pin.Version < 0 {
+				pin = j.Pin[i]
+			}
+			return l.inputOf(ctx, j, pin)
 		}
 	}
 	return Table{}, fmt.Errorf("%s is %w", attempt, ErrFenced)
 }
 
-// Reread replaces a running attempt by one that reads the same rows, but reads these outputs at other sites. The
-// job stays open and keeps its other pins in the one write, so nothing that it had pinned can be deleted meanwhile.
+// Reread replaces a running attempt by one that reads the same rows at other sites: these outputs as they are given, and its loaded
+// tables by from.MovedBy. The job stays open and keeps its pins in the one write, so nothing that it had pinned can be deleted meanwhile.
 // It gives ErrFenced, or ErrChanged if an output's holders have changed since it was read.
-func (l *Ledger) Reread(ctx context.Context, attempt piece.Owner, epoch int64, outputs []Table, warning string) (Job, error) {
-	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
-		if err := j.drivenBy(attempt, epoch); err != nil {
+func (l *Ledger) Reread(ctx context.Context, from Job, outputs []Table, warning string) (Job, error) {
+	return l.changeAttempt(ctx, from.Attempt, func(t *txn, j Job) (Job, error) {
+		if err := j.drivenBy(from.Attempt, from.Epoch); err != nil {
 			return j, err
 		}
 		pins := slices.Clone(j.Pin)
@@ -148,7 +146,7 @@ func (l *Ledger) Reread(ctx context.Context, attempt piece.Owner, epoch int64, o
 			pins[i] = pin
 		}
 		j.Attempt, j.Epoch, j.Rereads = attemptID(j.ID, j.Try()+1, nonce()), j.Epoch+1, j.Rereads+1
-		j.Pin, j.PinID, j.Crashes = pins, nonce(), nil
+		j.Pin, j.PinID, j.MovedBy, j.Crashes = pins, nonce(), from.MovedBy, nil
 		if !slices.Contains(j.Warnings, warning) {
 			j.Warnings = append(slices.Clip(j.Warnings), warning)
 		}

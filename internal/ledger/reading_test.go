@@ -61,7 +61,7 @@ func TestAJobThatReadsAnOutputElsewhereKeepsItsOtherPins(t *testing.T) {
 
 	// Both sites are short of a part, and a is the worse.
 	mixed := ok(f.OutputTable(f.ctx, "x", first, []piece.Site{"b", "a"}, ledger.PartAt{Part: hash("part1"), Site: "a"}))
-	again := ok(f.Reread(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{mixed}, "it started again"))
+	again := ok(f.Reread(f.ctx, reader, []ledger.Table{mixed}, "it started again"))
 	f.same([]any{again.State, again.Try(), *again.Pin[1].Reading, again.Partial}, []any{ledger.Running, 2, *reader.Pin[1].Reading, reader.Partial})
 	readAt := map[piece.Site]piece.Hash{}
 	for _, load := range ok(f.PinnedBy(f.ctx, again.Attempt, ledger.Pin{Table: "x", Version: mixed.Version})).Loads {
@@ -69,9 +69,9 @@ func TestAJobThatReadsAnOutputElsewhereKeepsItsOtherPins(t *testing.T) {
 	}
 	f.same(readAt, map[piece.Site]piece.Hash{"b": hash("part0"), "a": hash("part1")})
 
-	f.is(errOf(f.Reread(f.ctx, reader.Attempt, reader.Epoch, atA, "")), ledger.ErrFenced)
+	f.is(errOf(f.Reread(f.ctx, reader, atA, "")), ledger.ErrFenced)
 	ok(f.Cancel(f.ctx, again.Attempt, "by ada"))
-	f.is(errOf(f.Reread(f.ctx, again.Attempt, again.Epoch, atA, "")), ledger.ErrFenced)
+	f.is(errOf(f.Reread(f.ctx, again, atA, "")), ledger.ErrFenced)
 }
 
 func TestAnOutputWithoutANameStaysForAJobThatWaitsToReadIt(t *testing.T) {

@@ -211,25 +211,7 @@ func (l *Ledger) Tables(ctx context.Context) ([]Table, error) {
 }
 
 // Pinned reads the tables that a running job pinned. Their columns and loads are
-// the same on every node, until the attempt ends.
+// the same on every node, until the attempt ends. For where the job reads them, see Input.
 func (l *Ledger) Pinned(ctx context.Context, pins ...Pin) ([]Table, error) {
-	tables := make([]Table, len(pins))
-	for i, pin := range pins {
-		var err error
-		if pin.Reading != nil {
-			tables[i], err = l.readingTable(ctx, pin)
-		} else {
-			tables[i], err = view(ctx, l.Local(), func(t *txn) (Table, error) {
-				h, err := t.history(tableID(pin.Table))
-				if err == nil && h.Version < pin.Version {
-					err = fmt.Errorf("version %d of table %s: %w", pin.Version, pin.Table, ErrNotFound)
-				}
-				return h.at(pin.Version), err
-			})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return tables, nil
+	return l.Input(ctx, Job{Pin: pins})
 }

@@ -77,24 +77,23 @@ func (d *Desk) startMoves(ctx context.Context, m *moves) error {
 	for id := range m.underWay.Range {
 		begun[id] = true
 	}
-	tables, err := d.Ledger.Tables(ctx)
-	for _, table := range tables {
-		for _, load := range table.Loads {
-			if load.Site != here || load.Attached != 0 || begun[load.ID] || d.Mesh.SiteStanding(here) != mesh.Draining {
-				continue
-			}
-			if err := m.room.Acquire(ctx, weight(load)); err != nil {
-				return err
-			}
-			m.underWay.Store(load.ID, true)
-			m.group.Go(func() {
-				defer m.room.Release(weight(load))
-				defer m.underWay.Delete(load.ID)
-				if err := d.move(ctx, table.Name, load, drained.Heir); err != nil && ctx.Err() == nil {
-					slog.Warn("cannot hand a load over; will try again", "table", table.Name, "load", load.ID, "err", err)
-				}
-			})
+	due, err := d.Ledger.MovesFrom(ctx, here)
+	for _, next := range due {
+		table, load := next.Table, next.Load
+		if begun[load.ID] || d.Mesh.SiteStanding(here) != mesh.Draining {
+			continue
 		}
+		if err := m.room.Acquire(ctx, weight(load)); err != nil {
+			return err
+		}
+		m.underWay.Store(load.ID, true)
+		m.group.Go(func() {
+			defer m.room.Release(weight(load))
+			defer m.underWay.Delete(load.ID)
+			if err := d.move(ctx, table, load, drained.Heir); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot hand a load over; will try again", "table", table, "load", load.ID, "err", err)
+			}
+		})
 	}
 	return err
 }
@@ -209,7 +208,7 @@ func isHeir(site, heir piece.Site) pki.Statement {
 
 // inherit is the one way in which a site signs for rows that it did not load.
 func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
-	from, err := d.Ledger.Load(ctx, b.From)
+	from, err := d.Ledger.LeftToMove(ctx, b.From) // the other partitions were not sent
 	if err != nil {
 		return nil, err
 	}
@@ -220,7 +219,6 @@ func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 	if here := d.Mesh.Self().Site(); !d.Mesh.Identity().Warranted(isHeir(from.Site, here), drained.Warrant) {
 		return nil, refuse("no administrator has made %s the heir of %s", here, from.Site)
 	}
-	from = from.Only(func(p ledger.Partition) bool { return p.Until == 0 }) // the others were not sent
 	splits, err := d.Ledger.Splits(ctx, from)
 	if err != nil {
 		return nil, err

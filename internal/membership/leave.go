@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -28,8 +29,8 @@ func (n Name) covers(node piece.Node) bool { return n == Name(node) || n == Name
 // A decree is the ledger's record of a name's standing.
 type decree struct {
 	mesh.Decree
-	// LastJob is the Seq of the last job submitted before a site began to drain.
-	LastJob int64
+	// Began is when it got this standing.
+	Began time.Time `cbor:",omitzero"`
 	// Heir is the site that takes a draining site's input, if any may.
 	Heir piece.Site
 	// Warrant shows the heir that an administrator named it.
@@ -227,19 +228,10 @@ var anyDecree basis
 // decree records a standing, and then spreads it. It is refused unless it follows the given decree.
 // One that must follow another, and removes a site, is also refused if the site has anything in a table, or has gained an output.
 func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site, follows basis) (err error) {
-	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Heir: heir, Forgets: name.isSite() && standing == mesh.Removed}
+	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Began: time.Now().UTC(), Heir: heir, Forgets: name.isSite() && standing == mesh.Removed}
 	if heir != "" {
 		if next.Warrant, err = d.Warrant(ctx, isHeir(name.site(), heir)); err != nil {
 			return err
-		}
-	}
-	if name.isSite() && standing == mesh.Draining {
-		jobs, err := d.Ledger.FindJobs(ctx, ledger.JobSearch{Limit: 1})
-		if err != nil {
-			return err
-		}
-		for _, j := range jobs {
-			next.LastJob = max(next.LastJob, j.Seq)
 		}
 	}
 	// The mesh is ahead of a ledger that was restored from a backup.

@@ -8,7 +8,6 @@ import (
 
 	"braid/internal/keep"
 	"braid/internal/lead/explain"
-	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/piece"
@@ -70,11 +69,16 @@ func (d *Desk) siteObstacles(ctx context.Context, q inquiry) (found, unread note
 		found.addIf(true, "attached files cannot be moved: `braid detach %s --site %s`, and attach them elsewhere before the next job", table, leaving)
 	}
 	found.addIf(len(stake.Loading) > 0, "a load there has not ended")
-	jobs, outputs, err := d.jobObstacles(ctx, leaving, drained.LastJob)
+	found.addIf(len(stake.Readers) > 0 && drained.Heir != "", "rows that have been dropped or replaced, and that running jobs have pinned, are still to be moved to %s", drained.Heir)
+	found.addIf(len(stake.Readers) > 0 && drained.Heir == "", "jobs %v have pinned rows there that have since been dropped or replaced: "+
+		"let those leave the site with `braid drain %s --to SITE`, or start each job again without them with `braid retry JOB`", stake.Readers, leaving)
+	found.addIf(len(stake.ReadersInPlace) > 0, "jobs %v read files that were attached there, which cannot be moved: "+
+		"once those are attached elsewhere, start each job again with `braid retry JOB`", stake.ReadersInPlace)
+	outputs, fresh, err := d.outputsAt(ctx, departure{leaving, staying}, drained.Began)
 	if err != nil {
 		return nil, nil, err
 	}
-	found = append(found, jobs...)
+	unread.addIf(fresh > 0, "outputs that jobs have just published there, and that are still to be copied: %d", fresh)
 	v := d.judgeOutputs(ctx, q, departure{leaving, staying}, outputs)
 	found.addIf(len(v.Failed) > 0, "outputs still to be copied: %d", len(v.Failed))
 	unread.addIf(v.Unchecked > 0, "outputs whose other copies are still to be read back: %d", v.Unchecked)
@@ -133,38 +137,4 @@ func (d *Desk) listedObstacles(ctx context.Context, node piece.Node) (found note
 	found.addIf(n.Draining && !counted, "its site's lead has yet to list its files")
 	found.addIf(stranded > 0, "files still to be copied: %d", stranded)
 	return found
-}
-
-func tablesAt(at piece.Site, tables []ledger.Table) (names []string) {
-	for _, t := range tables {
-		if slices.ContainsFunc(t.Loads, func(l ledger.Load) bool { return l.Site == at }) {
-			names = append(names, t.Name)
-		}
-	}
-	return names
-}
-
-// jobObstacles also lists the outputs that name the site.
-func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (found notes, outputs []ledger.Job, err error) {
-	open, err := d.Ledger.OpenJobs(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	kept, err := d.Ledger.KeptJobs(ctx) // second, so that a job which finishes meanwhile is not missed
-	if err != nil {
-		return nil, nil, err
-	}
-	var running int
-	for _, j := range slices.Concat(open, kept) {
-		if !j.State.Ended() {
-			pinned, err := d.Ledger.Pinned(ctx, j.Pin...)
-			if err != nil || j.Seq <= lastJob || j.Driver == at || len(tablesAt(at, pinned)) > 0 {
-				running++
-			}
-		} else if j.Life(j.Attempt) == ledger.Kept && slices.Contains(j.Output.Sites, at) {
-			outputs = append(outputs, j)
-		}
-	}
-	found.addIf(running > 0, "jobs that may still use it: %d", running)
-	return found, outputs, nil
 }

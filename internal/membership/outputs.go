@@ -44,6 +44,25 @@ func outputClaim(j ledger.Job, terms any, check func(context.Context) ([]string,
 	return claim{fmt.Sprint(j.Attempt, j.Output.Manifest, terms), "job " + string(j.ID), check}
 }
 
+// copiedWithin is how long the keepers may take to notice that a new output needs another copy.
+const copiedWithin = 2 * time.Minute
+
+// outputsAt lists the outputs that name the leaving site. A job that began before the drain may publish there at any moment,
+// even between `braid drain` and `braid remove`. Such a fresh output is only counted while its copies are being made, so that a removal waits for it and is not refused.
+func (d *Desk) outputsAt(ctx context.Context, p departure, drainBegan time.Time) (outputs []ledger.Job, fresh int, err error) {
+	kept, err := d.Ledger.KeptJobs(ctx)
+	for _, j := range kept {
+		switch {
+		case j.Life(j.Attempt) != ledger.Kept || !slices.Contains(j.Output.Sites, p.leaving):
+		case p.isShort(j.Output) && j.Ended.After(drainBegan) && time.Since(j.Ended).Abs() < copiedWithin+timeToRead(j.Output.Bytes):
+			fresh++
+		default:
+			outputs = append(outputs, j)
+		}
+	}
+	return outputs, fresh, err
+}
+
 // judgeOutputs finds the outputs that keep a site from leaving. A drain asks again and again, perhaps
 // for days, so it reads nothing for as long as the records alone show that some do.
 func (d *Desk) judgeOutputs(ctx context.Context, q inquiry, p departure, outputs []ledger.Job) (v verdict) {

@@ -1,19 +1,34 @@
 # M1: A drain waits for every job that began before it, however long that job lives
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
 Seeds 1800, 1843 and 1844 of the recorded check took over 90 s to retire a site, and last waited for "jobs that may still use it". Promise 31 says that a drain ends while jobs go on.
-`jobObstacles` (internal/membership/obstacles.go) counts each open job that was submitted before the drain, is driven at the site, or has pinned rows there. A job keeps reading the
-leaving site's copy after its rows have moved to the heir, so one that runs for hours holds the drain for hours. Nothing is lost, and cancelling the job ends the wait.
+`jobObstacles` (internal/membership/obstacles.go) counted each open job that was submitted before the drain, was driven at the site, or had pinned rows there. A job kept reading the
+leaving site's copy after its rows had moved to the heir, so one that ran for hours held the drain for hours. Nothing was lost, and cancelling the job ended the wait.
 
-## What was tried
+## The fix
 
-Nothing yet. `Ledger.Reread` ([B6](B6.md)) can already begin a new attempt with the same input. It would have to pin the heir's copies of the moved loads, which `Load.Was` names, and
-to record that its driver knew of the drain.
+A drain now waits for copies, and never for jobs. It ends once every row that the tables or a job's pin have at the site is at the heir too (`ledger/moved_pin.go`).
+Rows that were dropped or replaced after a job pinned them move with the rest, and the heir keeps its copy for every pin that has those rows.
+
+Jobs go on using the site until it has gone. One that then waits for it begins a new attempt with the same pin, and with `Job.MovedBy`, a later version of each table that says only where the pinned
+rows lie (`followMoves` in `driver/reread.go`). A job that was driven there is taken over, and pieces that lay there are made again, as after any loss of a site. To start jobs again during the drain was the
+other choice. It would throw away the work of a job that is about to end, also for a drain that is then undone, and would make the drain depend on each job's driver.
+
+A job from before the drain can now publish at the site between `braid drain` and `braid remove`. The removal waits for the copies of such an output, where it would have been refused (`outputsAt`).
+
+Two kinds of pinned rows can have no copy at an heir: those at a site that was given none, and attached files, which braid does not own. To start such a job again by itself would run it without a site's rows,
+perhaps between a `detach` and the `attach` that follows. So the drain names the job, and `braid retry` releases it at once.
+
+## What it cost
+
+A job that still needs the site when it is removed loses its work and about ten seconds. A pinned row that was dropped crosses the link to the heir.
+A job's record has a new field. A lead reads that record before it looks up the splits of any attempt but the first.
 
 ## The test
 
-M1_drain_waits_for_a_long_job.py is expected to fail.
+M1_drain_waits_for_a_long_job.py, which printed BUG before. `TestAJobOutlivesTheSiteAtWhichItPinnedItsRows` removes the site that drives a job and has its rows, some of them dropped, and checks the answer.
+`TestAJobReadsItsPinnedRowsOnceThroughMovesDropsAndReplacements` holds jobs' splits against their pins in random histories.

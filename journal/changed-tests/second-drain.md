@@ -1,0 +1,3 @@
+# Tests that were changed with the fixes to drains and removal
+
+- `internal/ledger/reading_test.go`: `Reread` takes the job's record in place of its attempt and epoch. Only the calls have changed, and nothing that they expect.
