@@ -92,7 +92,7 @@ func TestASitesRemovalAndItsFirstLoadNeverBothSucceed(t *testing.T) {
 	var begun ledger.Loading
 	f.kv.overtake.Store(new(func() { once.Do(func() { begun = ok(other.begin("new", "b", file{"x", ""})) }) }))
 	f.is(f.removeIfEmpty("b"), ledger.ErrInvalid)
-	f.same(ok(f.StakeOf(f.ctx, "b")), "{[] [] [new]}")
+	f.same(ok(f.StakeOf(f.ctx, "b")), ledger.Stake{Loading: []string{"new"}})
 	ok(other.commit(begun, numbers))
 	f.is(f.removeIfEmpty("b"), ledger.ErrInvalid)
 

@@ -1,3 +1,4 @@
 # Tests that were changed with the fixes to drains and removal
 
 - `internal/ledger/reading_test.go`: `Reread` takes the job's record in place of its attempt and epoch. Only the calls have changed, and nothing that they expect.
+- `TestASitesRemovalAndItsFirstLoadNeverBothSucceed` spelled a `Stake` as text, which has gained two fields. It expects the same stake as a value, and so also that those are empty.
