@@ -56,8 +56,15 @@ class Haul:
             file.unlink()
         self.client.ask(verb, "cargo", self.partition, *flags, site=self.site, what="give up", **self.notes)
 
+    def is_sealed(self):
+        """Whether the site has closed this day already, on giving up an earlier lot. It then owes no more of it."""
+        calls = self.client.lab.history().all("give up", site=self.site, partition=self.partition, exit=0)
+        return any(call["sent"][0] == "seal" for call in calls)
+
     def try_to_slip_past(self):
         """The load has failed. Jobs on its day must wait and a seal must be refused, but a job on a whole day must run."""
+        if self.is_sealed():
+            return None
         client, ask = self.client, {"query": "cargo", "date": str(self.day)}
         client.lab.record("owed", client.lab.now(), site=self.site, **self.notes)
         held = client.submit(ask)
