@@ -16,7 +16,10 @@ func forgoVerb() *cobra.Command {
 has not been repeated with success. If those files are not to be loaded, this
 says so, for some partitions or for the whole table. Jobs then go on without
 them, and are not marked as partial. Unlike a seal, it leaves the date open to
-later loads.`,
+later loads.
+
+A load that is still open counts as failed if its loader has been silent for
+10 s, so the command may take that long. One that is running is left alone.`,
 		Example: "  braid forgo scans day=2027-01-04",
 		Args:    cobra.MinimumNArgs(1),
 	}

@@ -523,16 +523,15 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 	for _, load := range awaited {
 		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
 		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Brings(load.Files) && loadedAt(l) == load.Site }
-		i := slices.IndexFunc(table.Loading, same)
-		if i >= 0 && table.Loading[i].Announces { // its search may since have shown that it has nothing which the job reads
-			load.Partitions = nil
-			if now := slices.IndexFunc(v.open, func(l ledger.AwaitedLoad) bool { return l.ID == table.Loading[i].ID }); now >= 0 {
-				load.Partitions = v.open[now].Partitions
+		var owed []string // a search may since have shown that it has nothing which the job reads, or it may have been forgone
+		for _, now := range v.open {
+			if slices.ContainsFunc(table.Loading, func(l ledger.Load) bool { return l.ID == now.ID && same(l) }) {
+				owed = append(owed, now.Partitions...)
 			}
 		}
-		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Clone(load.Partitions), table.SealedAt(load.Site))}
+		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owed))), table.SealedAt(load.Site))}
 		d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired) // which took the load and the seal with it
-		if i < 0 || len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
+		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue
 		}
 		// What the load brings need not be told twice.

@@ -47,7 +47,8 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		table ledger.Table
 		want  lack
 	}{
-		"it is open":                    {ledger.Table{Loading: []ledger.Load{{ID: "awaited"}}}, loading},
+		"it is open":                    {ledger.Table{Loading: []ledger.Load{{ID: "awaited", Partitions: []ledger.Partition{{Name: day}}}}}, loading},
+		"it was killed, and forgone":    {ledger.Table{Loading: []ledger.Load{{ID: "awaited"}}}, ""},
 		"it has found nothing to read":  {ledger.Table{Loading: []ledger.Load{{ID: "awaited", Announces: true}}}, ""},
 		"it is committed":               {ledger.Table{Loads: []ledger.Load{{ID: "awaited"}}}, ""},
 		"its files are loading again":   {ledger.Table{Loading: load(1, day)}, loading},
@@ -62,7 +63,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		c.table.Name = "t"
 		var got lack
 		delays := func(s mesh.Standing) []delay {
-			var v Verdict
+			v := Verdict{open: openLoads(c.table, [][]string{{day}})}
 			standing := func(piece.Site) mesh.Standing { return s }
 			v.noteSetbacks(c.table, c.table.OpenSetbacks(), failed[0].Partitions, standing)
 			return v.withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}, standing).delays

@@ -35,7 +35,11 @@ import (
 )
 
 const (
-	renewMethod = "keep.Renew"
+	renewMethod, silenceMethod = "keep.Renew", "keep.Silence"
+
+	// SilentAfter is how long a loader must go without renewing its load to be taken for dead, at the least.
+	SilentAfter  = 2 * api.RenewEvery
+	silenceEvery = 250 * time.Millisecond
 
 	roundEvery = 3 * time.Second
 	askTimeout = 5 * time.Second
@@ -112,9 +116,10 @@ func New(config Config) *Keeper {
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		delete(t.idle, *load)
+		t.idle[*load] = time.Now()
 		return &struct{}{}, nil
 	})
+	mesh.Serve(k.Mesh, silenceMethod, k.silence)
 	return k
 }
 
@@ -122,6 +127,40 @@ func New(config Config) *Keeper {
 func Renew(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner) error {
 	_, err := ask[piece.Owner, struct{}](ctx, m, site, renewMethod, load)
 	return err
+}
+
+// silence says for how long the lead has had no word of an open load.
+func (k *Keeper) silence(_ context.Context, load *piece.Owner) (*time.Duration, error) {
+	t := k.term.Load()
+	if t == nil {
+		return nil, errNotLead
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, known := t.idle[*load]; !known {
+		t.idle[*load] = time.Now()
+	}
+	return new(t.idle.length(time.Now(), *load)), nil
+}
+
+// Silent gives those of a site's open loads that nobody renews. It waits until each has been renewed, has ended,
+// or has been silent for SilentAfter.
+func Silent(ctx context.Context, m *mesh.Mesh, site piece.Site, loads []piece.Owner) (silent []piece.Owner, err error) {
+	for last := map[piece.Owner]time.Duration{}; len(loads) > 0; time.Sleep(silenceEvery) {
+		var undecided []piece.Owner
+		for _, load := range loads {
+			switch length, err := ask[piece.Owner, time.Duration](ctx, m, site, silenceMethod, load); {
+			case err != nil:
+				return nil, err
+			case length >= SilentAfter:
+				silent = append(silent, load)
+			case length >= last[load]:
+				last[load], undecided = length, append(undecided, load)
+			}
+		}
+		loads = undecided
+	}
+	return silent, nil
 }
 
 // Hold renews a load until the context ends.
@@ -143,7 +182,7 @@ func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method st
 }
 
 func (k *Keeper) newTerm() *term {
-	t := &term{Keeper: k}
+	t := &term{Keeper: k, idle: spells[piece.Owner]{}}
 	t.auditor = auditor{counts: map[ledger.JobID]int{}, suspects: map[ledger.JobID]bool{}, missing: map[ledger.JobID]gap{}}
 	t.adopter.seen = map[piece.Owner]int{}
 	t.watcher.heard = map[piece.Site]holdings{}

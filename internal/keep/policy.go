@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"braid/api"
 	"braid/internal/ledger"
 	"braid/internal/replica"
 )
@@ -69,8 +68,8 @@ func FollowPolicy(ctx context.Context, l *ledger.Ledger, each func(Policy)) {
 // ChangePolicy sets the fields that are not zero.
 func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
 	p := change.over(defaults)
-	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode, p.InterruptedLoad) < time.Second || p.IdleLoad < 2*api.RenewEvery {
-		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, 2*api.RenewEvery)
+	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode, p.InterruptedLoad) < time.Second || p.IdleLoad < SilentAfter {
+		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, SilentAfter)
 	}
 	if p.LedgerQuota < leastLedgerQuota {
 		return fmt.Errorf("%w: the ledger's quota must be at least 1MiB; write it like 8GiB", ledger.ErrInvalid)

@@ -191,6 +191,7 @@ func (h history) hasBegun(run Run) bool {
 
 // lacking has a stand-in for each partition in which a notice may have files that the table lacks, and the names of those. No bytes
 // have been read, so it goes by the names. If a partition's files were written after its last load, it cannot tell which, and counts them all.
+// Only the site's own loads count, wherever they lie now, since sites give their files the same names.
 func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Source, names []uint32, err error) {
 	lastLoaded := map[string]time.Time{}
 	for _, f := range n.Found {
@@ -198,7 +199,7 @@ func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Sou
 	}
 	var beside []Load
 	for _, load := range table.Loads {
-		if n.Stage == Searching || load.Site != n.Loader.Site() || load.isAttached() {
+		if n.Stage == Searching || load.Origin() != n.Loader.Site() || load.isAttached() {
 			continue
 		}
 		load = load.Only(func(p Partition) bool { _, found := lastLoaded[p.Name]; return found })
@@ -295,7 +296,7 @@ func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arr
 			continue
 		}
 		later := slices.DeleteFunc(slices.Clone(table.Loads), func(load Load) bool {
-			return load.Site != site || load.Healed || load.isAttached() || !s.precedes(load)
+			return load.Origin() != site || load.Healed || load.isAttached() || !s.precedes(load)
 		})
 		names, contents, err := l.filesOf(ctx, later[max(0, len(later)-loadsSearched):])
 		if err != nil {

@@ -1,11 +1,15 @@
 package ledger_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -169,4 +173,80 @@ func TestAFailureEndsItsOwnOpenLoadsSoThatTheyCanBeForgone(t *testing.T) {
 	f.same(f.owed("a"), []string{"day=2"})
 	open := ok(f.Table(f.ctx, "t")).Loading
 	f.same([]any{len(open), open[0].ID}, []any{1, another.ID})
+}
+
+func TestASilentLoadThatIsForgoneLeavesNoFailureUnlessItsLoaderReportsOne(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	begin := func(c command, partitions ...string) (open ledger.Loading) {
+		c.tell(ledger.Found, partitions...)
+		offer := ledger.Offer{Run: c.notice.Run}
+		for _, name := range partitions {
+			offer.Sources = append(offer.Sources, ledger.Source{ID: piece.Name(name), Partition: name})
+		}
+		return ok(f.BeginLoad(f.ctx, "t", "a/0", offer))
+	}
+	killed, failing := f.command(1), f.command(2)
+	left, _, stalled := begin(killed, "day=2", "day=3"), begin(failing, "day=4"), begin(f.command(3), "day=5")
+	forgone := []string{"day=2", "day=4", "day=5"}
+	ok(0, f.Forgo(f.ctx, "t", "a", forgone, ok(f.OpenLoadsIn(f.ctx, "t", "a", forgone))...))
+	ok(0, f.InterruptLoad(f.ctx, left.ID))
+	ok(0, f.InterruptLoad(f.ctx, killed.notice.Announcement))
+	f.same(f.owed("a"), []string{"day=3"})
+	failing.tell(ledger.GaveUp, "day=4")
+	f.same(f.owed("a"), []string{"day=3", "day=4"})
+	f.same(ok(f.commit(stalled, numbers)).Partitions[0].Name, "day=5")
+}
+
+func TestASealOrAForgoThatWasSentBeforeALoadDoesNotApplyToIt(t *testing.T) {
+	const day = "day=2027-01-04"
+	seal := ledger.Seal{Site: "a", Partition: day}
+	fail := func(f fixture) { f.command(1).tell(ledger.GaveUp, day) }
+	for name, c := range map[string]struct {
+		load    func(fixture)
+		request func(fixture, context.Context) error
+	}{
+		"seal":         {func(f fixture) { f.load("t", "a", file{"y", day}) }, func(f fixture, ctx context.Context) error { return f.Seal(ctx, "t", seal) }},
+		"seal despite": {fail, func(f fixture, ctx context.Context) error { return f.SealDespiteFailure(ctx, "t", seal) }},
+		"forgo":        {fail, func(f fixture, ctx context.Context) error { return f.Forgo(ctx, "t", "a", nil) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", file{"x", day})
+			call := ledger.Call{ID: "1", Table: "t", Site: "a", Since: ok(f.Table(f.ctx, "t")).Version}
+			c.load(f)
+			overtaken, is := errors.AsType[ledger.OvertakenError](c.request(f, call.Within(f.ctx)))
+			f.same(is, true)
+
+			f.load("t", "a", file{"z", "day=2027-01-05"}) // loads of other days must not keep a client that is still there from getting through
+			call.Since = overtaken.Revision
+			f.is(c.request(f, call.Within(f.ctx)), nil)
+		})
+	}
+}
+
+// loadNamed loads a file that has the same name at every site.
+func (f fixture) loadNamed(site piece.Site, partition string, name uint64) ledger.Load {
+	source := ledger.Source{ID: piece.Name(site, partition, name), Partition: partition}
+	source.Fingerprint = ledger.Fingerprint{Content: source.ID, Name: name, Paths: []uint64{xxh3.HashString(string(site) + partition)}}
+	return ok(f.commit(ok(f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), ledger.Offer{Sources: []ledger.Source{source}})), numbers))
+}
+
+func TestASiteDoesNotOweTheFilesThatItHasHandedToAnHeir(t *testing.T) {
+	f := setUp(t)
+	f.handOver(f.loadNamed("a", "day=1", 1), "b")
+	f.command(1).tell(ledger.GaveUp, "day=1", "day=2")
+	f.same(f.owed("a"), []string{"day=2"})
+}
+
+func TestAnInheritedFileDoesNotStandForTheHeirsOwnOfThatName(t *testing.T) {
+	f := setUp(t)
+	f.handOver(f.loadNamed("b", "day=1", 1), "a")
+	f.command(1).tell(ledger.GaveUp, "day=1")
+	f.same(f.owed("a"), []string{"day=1"})
+
+	f.command(1).tell(ledger.GaveUp, "day=2")
+	f.handOver(f.loadNamed("b", "day=2", 1), "a")
+	f.command(2).tell(ledger.Loaded, "day=3")
+	f.same(f.owed("a"), []string{"day=1", "day=2"})
 }

@@ -78,6 +78,15 @@ func (t *txn) checkNotOvertaken(c Call) error {
 	return err
 }
 
+// checkSentAfter turns back a copy of a request that may have been sent before a revision. It is for what a load has changed,
+// since a load is no call, and would turn back every request about its table if it were.
+func (t *txn) checkSentAfter(revision int64) error {
+	if c, within := t.ctx.Value(callKey{}).(Call); within && revision > c.Since {
+		return OvertakenError{t.revision}
+	}
+	return nil
+}
+
 // Answer must succeed before the client is told the outcome of a call. Its context is not Within the call.
 func (l *Ledger) Answer(ctx context.Context, c Call, refused bool) error {
 	return l.update(ctx, func(t *txn) error {

@@ -75,6 +75,9 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 			if !despiteFailure && slices.ContainsFunc(now.Failures(seal.Site), func(s Setback) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
 				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", ErrInvalid, seal.Partition, seal.Site)
 			}
+			if err := t.checkSentAfter(h.lastLoadUnder(seal)); err != nil {
+				return err
+			}
 			t.put(sealKey(table, seal), seal)
 			t.put(h.sealedKey(seal.Site), true)
 			return t.commute(h, h.begunKey(seal.Site))
@@ -87,6 +90,21 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 func (t Table) shutOutBy(seal Seal) func(partition string) bool {
 	sealed := sealedBy(t.Declaration, []Seal{seal}, seal.Site)
 	return func(partition string) bool { return sealed(partition) || Overlap(seal.Partition, partition) }
+}
+
+// lastLoadUnder is a revision by which the ledger had heard of all the loads, committed or failed, that a seal would cover.
+func (h history) lastLoadUnder(seal Seal) (revision int64) {
+	now := h.latest()
+	covers := now.shutOutBy(seal)
+	if slices.ContainsFunc(now.Failures(seal.Site), func(s Setback) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
+		revision = h.headRevision
+	}
+	for _, load := range slices.Backward(now.Loads) { // the newest first, so that few names are read
+		if load.Site == seal.Site && load.created > revision && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return covers(p.Name) }) {
+			revision = load.created
+		}
+	}
+	return revision
 }
 
 // stillLoading finds an open load that a seal would shut out, so that jobs took the partition for complete without it.

@@ -316,7 +316,7 @@ func (s Setback) isMadeGoodBy(l Load) bool {
 	if l.Healed || !s.precedes(l) {
 		return false
 	}
-	return l.Site == s.Site && s.ByName.equals(l.ByName) || s.ByContent.equals(l.ByContent) ||
+	return l.Origin() == s.Site && s.ByName.equals(l.ByName) || s.ByContent.equals(l.ByContent) ||
 		s.ByContent.isListed() && !slices.ContainsFunc(s.ByContent.Hashes, func(hash uint32) bool { return !slices.Contains(l.Marks, hash) })
 }
 
@@ -325,8 +325,27 @@ func (s Setback) isAttachedBy(a Attachment) bool {
 	return a.Site == s.Site && slices.Equal(s.Roots, []uint32{uint32(xxh3.HashString(a.Location))})
 }
 
+// isNamedBy reports whether a command that was given some partitions, or none for all, means this one.
+func isNamedBy(named []string, partition string) bool {
+	return len(named) == 0 || slices.ContainsFunc(named, func(name string) bool { return selects(name, partition) })
+}
+
+// OpenLoadsIn lists a site's open loads that bring new rows to some partitions or, if none is given, to any.
+func (l *Ledger) OpenLoadsIn(ctx context.Context, table string, site piece.Site, partitions []string) (ids []piece.Owner, err error) {
+	h, err := view(ctx, l, func(t *txn) (history, error) { return t.peekHistory(tableID(table)) })
+	for _, open := range h.latest().Loading {
+		if open.Site == site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return isNamedBy(partitions, p.Name) }) {
+			ids = append(ids, open.ID)
+		}
+	}
+	return ids, err
+}
+
 // Forgo says that a site will do without the files of its failed loads, in some partitions or, if none is given, in all.
-func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, partitions []string) error {
+//
+// The silent loads are open, but their loaders seem to have been killed. They only stop being owed, and stay open, so a loader
+// that was merely stalled can still commit, and its files are owed again if it reports a failure.
+func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, partitions []string, silent ...piece.Owner) error {
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table))
 		if err != nil {
@@ -335,11 +354,9 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, parti
 		if h.Name == "" {
 			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, ErrNotFound)
 		}
-		named := func(own string) bool {
-			return len(partitions) == 0 || slices.ContainsFunc(partitions, func(name string) bool { return selects(name, own) })
-		}
+		named := func(own string) bool { return isNamedBy(partitions, own) }
 		var others []string
-		found, open := false, h.latest().OpenSetbacks()
+		found, open, newest := false, h.latest().OpenSetbacks(), h.headRevision
 		for i, s := range open {
 			if s.Site == site && !s.Dropped {
 				found = found || slices.ContainsFunc(s.Partitions, named)
@@ -347,9 +364,16 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, parti
 				others = append(others, open[i].Partitions...)
 			}
 		}
+		for _, load := range h.latest().Loading {
+			if slices.Contains(silent, load.ID) {
+				found, newest = true, max(newest, load.created)
+				t.put(load.key, load.Only(func(p Partition) bool { return !named(p.Name) }))
+			}
+		}
 		if found {
 			h.Setbacks = open
 			t.extend(h.head)
+			return t.checkSentAfter(newest)
 		} else if len(others) > 0 && !t.unsure {
 			return fmt.Errorf("%w: no load into %s has failed at %s, but one has failed in %s; check the spelling, or name no partition to do without them all",
 				ErrInvalid, strings.Join(partitions, " or "), site, cmp.Or(others[0], "partitions that are not known"))

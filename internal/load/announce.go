@@ -96,7 +96,7 @@ func (n *notice) end(ctx context.Context, failure error) error {
 		return failure
 	}
 	if n.insist(ctx, api.LoadStage_GAVE_UP) != nil {
-		failure = fmt.Errorf("%w\nthe site could not be told, so it counts this load as open, and does not let it be forgone, until the policy's idle-load has passed", failure)
+		failure = fmt.Errorf("%w\nthe site could not be told, so it counts this load as open until it is forgone, or the policy's idle-load has passed", failure)
 	}
 	return fmt.Errorf("%w\nif table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` is run here", failure, n.table)
 }

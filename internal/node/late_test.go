@@ -157,6 +157,23 @@ func beginLoad(c *labtest.Cluster, site piece.Site, file, partition string) *cli
 	return load
 }
 
+func TestForgoGivesUpAKilledLoadButNotOneThatIsRunning(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("c", "t/"+yesterday, thousandRows("c", yesterday))
+	c.Load("c", "t/"+today, thousandRows("c", today))
+	c.Do("a", "policy", "--idle-load", "1h")
+	id := piece.Name("killed")
+	_, err := c.At("c").BeginLoad(c.Context(), &api.BeginLoadRequest{Table: "t", Sources: []*api.Source{{Id: id[:], Partition: today}}})
+	c.Must(err)
+	beginLoad(c, "c", "running", yesterday)
+	job := c.Submit("a", ofToday)
+	awaitHoldUp(t, c, "a", job, "site c is still loading "+today)
+	c.Do("c", "forgo", "t")
+	c.Check(job)
+	awaitHoldUp(t, c, "a", c.Submit("a", "SELECT count(*) FROM t"), "site c is still loading "+yesterday+" of")
+}
+
 func TestAJobWaitsForTheLoadsThatBeganBeforeIt(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))

@@ -72,14 +72,31 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	if err := cmp.Or(s.checkSite(req.Site), cmp.Or(each(req.Partitions, checkPartition)...)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := patiently(ctx)
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+keep.SilentAfter)
 	defer cancel()
-	err := outbox.Flush(ctx, s.Mesh, s.site, req.Table)
+	silent, err := s.silentLoads(ctx, req.Table, req.Partitions)
 	if err == nil {
-		err = s.Ledger.Forgo(ctx, req.Table, s.site, req.Partitions)
+		err = s.Ledger.Forgo(ctx, req.Table, s.site, req.Partitions, silent...)
 	}
 	auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions)
 	return new(api.Done), err
+}
+
+// silentLoads lists this site's open loads into some partitions whose loaders have gone. Those would otherwise
+// become failures a minute later, and hold jobs again.
+func (s *Service) silentLoads(ctx context.Context, table string, partitions []string) ([]piece.Owner, error) {
+	if err := outbox.Flush(ctx, s.Mesh, s.site, table); err != nil {
+		return nil, err
+	}
+	open, err := s.Ledger.OpenLoadsIn(ctx, table, s.site, partitions)
+	if err != nil {
+		return nil, err
+	}
+	silent, err := keep.Silent(ctx, s.Mesh, s.site, open)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("ask which loads are still running: %w", err))
+	}
+	return silent, nil
 }
 
 // maxOptions, in bytes, allows a --type for each of a thousand columns. Every job reads the record that holds it.

@@ -38,4 +38,4 @@ An independent reader broke it in two ways, and both are fixed.
 The ledger now notes the latest call about each table, each site's part of a table, and the settings. A drop of rows counts as one. A try that was sent without knowledge of that call is turned back, before any work and again in
 each write. A client that is still there sends it again. That costs two more reads of the ledger and one more exchange with the node for each such command, a header, and one more write for a drop of rows.
 `TestARequestThatArrivesAfterItsClientGaveUpUndoesNoLaterOne`, `TestALateCopyOfAnAttachDoesNotBringTheRowsBack` and `TestACallThatWasNeverAnsweredUndoesNoLaterOne` failed without it.
-A load is not such a call, so a `seal` or a `forgo` that was never answered may still take effect after one.
+For a late `seal` or `forgo` that meets a load, see [M131](M131.md).

@@ -16,7 +16,7 @@ The likely cause, by reading: a command's success ends those of its own loads th
 ## The fix
 
 A command's failure now ends its own open loads, as its success does, so they are failures by the time that the loader exits. The loader also goes on trying to say so for 20 s, whatever its
-`--patience`. If even that reaches no node, its error says that `braid forgo` must wait for `idle-load`.
+`--patience`. If even that reaches no node, its error says so, and `braid forgo` finds the open load ([M42](M42.md)).
 
 ## What it cost
 

@@ -1,7 +1,7 @@
 # M42: `braid forgo` misses an earlier try of the load that was killed
 
 Kind: broken promise
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,17 @@ No answer was wrong, and the job's status names the remedy, which is to run `bra
 It is what the fix of [M40](M40.md) left. A command's success ends the open records of earlier commands that it repeats; its failure does not, and `forgo` acts only on failures.
 
 `M42_forgo_misses_a_killed_try.py` shows it if its kill falls while the load is open, as it did in its one run at `688a4d6`.
+
+## The fix
+
+`forgo` now looks at the site's open loads in the partitions that it names, and asks the site's lead which of them nobody has renewed for 10 s (`keep.Silent`). It takes those partitions out of their records,
+so jobs stop waiting at once, and nothing is left to become a failure. That also serves a killed load that was never repeated. It does not end the load: a loader that was only stalled
+still commits, or is owed again when it reports a failure. A load that is being renewed is left alone.
+
+## What it cost
+
+`forgo` takes up to 10 s while a load is open in those partitions. There is one new call to a site's lead. A loader that has been stalled for 10 s when `forgo` names its partitions counts as failed, and jobs do not wait for it.
+
+## The test
+
+`TestForgoGivesUpAKilledLoadButNotOneThatIsRunning` in `internal/node`, and `TestASilentLoadThatIsForgoneLeavesNoFailureUnlessItsLoaderReportsOne` in `internal/ledger`. Both were seen to fail without the fix.

@@ -1,7 +1,7 @@
 # M43: After a drain is undone, a failed load at that site holds jobs on days that are whole
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -9,8 +9,16 @@ Seed 8021 of the recorded check, `--with requests`, at `688a4d6`. A site's rows 
 `_temporary` in the newest day. A job on an old day, which the table had whole, waited because that site "gave up a load of" that day, and failed at its deadline. The same job had finished beside such a failure before the drain.
 No answer was wrong. Repeating the load with success, or `braid forgo`, is the remedy that the job names.
 
-It is a sibling of [J2](J2.md). The likely cause, by reading: `Ledger.lacking` (internal/ledger/announce.go) looks for a file's name only in loads that lie at the loader's site, and not in those that came from it.
+It is a sibling of [J2](J2.md). `Ledger.lacking` looked for a file's name only in loads that lie at the loader's site, and not in those that came from it.
+
+## The fix
+
+It goes by the site that made each load. The same mistake gave a short answer at the heir ([M130](M130.md)).
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-M43_failed_load_after_undone_drain_holds_old_days.py is expected to fail. It showed the bug in 3 runs of 3.
+`TestASiteDoesNotOweTheFilesThatItHasHandedToAnHeir` in `internal/ledger`, seen to fail without the fix, and `M43_failed_load_after_undone_drain_holds_old_days.py`.
