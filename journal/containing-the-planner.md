@@ -85,8 +85,7 @@ Recovering would have hidden deciders' panics from every test that only looks fo
 
 ## What is left
 
-- A `job.Driver` that loops holds up its site's jobs until the node is restarted. One that eats memory is ended by the kernel, which
-  leaves no evidence. Neither is known to happen.
-- A panic in a site's scheduler (`lead`) ends the node and counts against no job, since its state is all jobs'.
+- A `job.Driver` that eats memory is ended by the kernel, which leaves no evidence. That is not known to happen. For one that loops, see [M182](bugs/M182.md).
+- A panic in a site's scheduler counts against no job, since its state is all jobs' ([M183](bugs/M183.md)).
 - A crash is counted only if its node restarts with its disk.
 - A good query that needs over 2 s to plan, such as one of 300 joins, waits behind bad ones for up to 30 s each.

@@ -44,7 +44,7 @@ their sum would also fail a right job on a node with many slots. So all but the 
 Keeping the count in the ledger would cost a write for each job every few seconds. Keeping it in the driver loses it at each
 takeover, and summing the leads' counts charges seven sites' minute as seven minutes. Taking the highest, and telling it back to
 all, has neither fault. A job of under 5 s sends nothing for it. In a cluster of one site the lead is the driver too, so there
-its death does start the count afresh.
+the count is saved with the job's memo ([M184](bugs/M184.md)).
 
 The simulator checks that no count passes the attempt's age. Seed 188 of `TestRunaways` broke that by a few milliseconds: a lead
 took the driver's count, and then added the whole time since its last decision (`921649e`).

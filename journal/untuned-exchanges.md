@@ -58,8 +58,8 @@ Seed 2 then took 76 s, with one driver and 268 failed handshakes. That is one ru
 - **`skew-uplinks`: filler, and a barrier.** Probes still sent 21 to 34 MB beside 50 MB of pieces, and behind an uplink filler displaces pieces. Sparing them needs the [inference that was
   deleted](shared-uplinks.md). The quantiles' stage also waits for the distinct count's, so the links idle for a few seconds between them. The slowest uplinks give each link about 0.2 Mbps,
   where headers and pings weigh far more than at real speeds.
-- **Redials still overlap.** `wan` starts two TLS handshakes every half second until one ends, even when TCP has connected and the earlier ones are only slow. That prolongs any congestion which
-  has ended a session. `mesh/link.go` allows one handshake with a node at a time, and `wan` should do the same.
+- **Redials overlapped,** until [M181](bugs/M181.md). `wan` started two TLS handshakes every half second until one ends, even when TCP has connected and the earlier ones are only slow. That prolongs any congestion which
+  has ended a session. `mesh/link.go` allows one handshake with a node at a time, and so does `wan` now.
 
 **Wrong guesses.** I expected the misses to lie in the matching, on rings and stars that it had never seen. And I took a first run of `skew-oceans`, at 1.31, for a slow tail; its last tasks
 had taken seconds on a machine at a load of 367, and the tail did not recur at lower loads, with the nodes' folders in memory.

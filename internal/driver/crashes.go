@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"braid/internal/crash"
@@ -24,11 +25,11 @@ import (
 
 // This file keeps a job that crashes its driver from crashing every site's in turn.
 //
-// The ledger counts an attempt's crashes, and fails it at the third. Only two things
-// count, and both are evidence that the job's own work was at fault: a panic that was
-// recovered from its job.Driver, and a report by Go's runtime that the node died in a
+// The ledger counts an attempt's crashes, and fails it at the third. Only three things
+// count, and each is evidence that the job's own work was at fault: a panic that was
+// recovered from its job.Driver, a call of that which does not end, and a report by Go's runtime that the node died in a
 // goroutine which was driving that job. A node that is killed, paused or cut off leaves
-// neither, so no number of takeovers can fail a job.
+// none, so no number of takeovers can fail a job.
 
 // PanicMessage is in the log for each panic that a node has survived.
 const PanicMessage = "a job's driver panicked"
@@ -46,6 +47,7 @@ func (a *attempt) use(work func(*job.Driver)) {
 	}
 	pprof.SetGoroutineLabels(a.ctx)
 	defer pprof.SetGoroutineLabels(a.term.ctx)
+	defer a.term.using.Store(a.term.using.Swap(&call{a}))
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error(PanicMessage, "job", a.record.ID, "panic", cause, "stack", string(debug.Stack()))
@@ -56,6 +58,53 @@ func (a *attempt) use(work func(*job.Driver)) {
 	}()
 	crash.Misbehave("job.Driver", a.record.SQL)
 	work(a.driver)
+}
+
+// A call is one use of an attempt's decider.
+type call struct{ attempt *attempt }
+
+const (
+	loopEvery = 5 * time.Second
+	// loopLimit is far beyond the longest decision, which takes about a second.
+	loopLimit = time.Minute
+)
+
+// awaitLoop returns the attempt whose decider has been in one call for loopLimit, or nil once the context ends. Time counts
+// only as far as the process has used a processor, so a node that was paused, starved or waiting for its disk blames no job.
+func (t *term) awaitLoop(ctx context.Context, used func() time.Duration) *attempt {
+	var last *call
+	var spent time.Duration
+	for before := used(); ctx.Err() == nil; pause(ctx, loopEvery) {
+		now, current := used(), t.using.Load()
+		if spent += min(now-before, loopEvery); current == nil || current != last {
+			spent = 0
+		}
+		if before, last = now, current; spent >= loopLimit {
+			return current.attempt
+		}
+	}
+	return nil
+}
+
+// endIfLooping ends the node if a decider loops. That holds the lock of all the site's jobs, and Go cannot stop a goroutine.
+func (t *term) endIfLooping(ctx context.Context) {
+	a := t.awaitLoop(ctx, processorTime)
+	if a == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(a.ctx), loopEvery)
+	defer cancel()
+	how := fmt.Sprintf("a decision that did not end in %v, which stopped node %s", loopLimit, t.Mesh.Self())
+	_, _ = t.Ledger.Crashed(ctx, a.record.Attempt, a.record.Epoch, how) // or else the crash log tells it after the restart
+	pprof.SetGoroutineLabels(a.ctx)
+	debug.SetTraceback("all")
+	panic(how)
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a wrong argument
+	return time.Duration(usage.Utime.Nano())
 }
 
 // nextSite is the site after this one among those that it hears, or else this one.

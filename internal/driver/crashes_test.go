@@ -1,6 +1,13 @@
 package driver
 
-import "testing"
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"braid/internal/job"
+)
 
 // The tests of package node have the runtime write real reports. These are the ones
 // that a test cannot bring about at will.
@@ -22,5 +29,36 @@ func TestOnlyACrashInAJobsOwnWorkIsBlamedOnIt(t *testing.T) {
 		if attempt, _, _ := blame(report); attempt != "" {
 			t.Errorf("%s was blamed on %s", what, attempt)
 		}
+	}
+}
+
+func TestOnlyOneLongCallThatUsesTheProcessorIsTakenForALoop(t *testing.T) {
+	for name, c := range map[string]struct {
+		call        time.Duration
+		busy, loops bool
+	}{
+		"a loop":                          {10 * time.Minute, true, true},
+		"long calls without a gap":        {loopLimit / 2, true, false},
+		"a call in a node that is paused": {10 * time.Minute, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			a, began := &attempt{term: &term{ctx: ctx}, ctx: ctx, driver: new(job.Driver)}, time.Now()
+			go func() {
+				for ctx.Err() == nil {
+					a.use(func(*job.Driver) { pause(ctx, c.call) })
+				}
+			}()
+			found := a.term.awaitLoop(ctx, func() time.Duration {
+				if !c.busy {
+					return 0
+				}
+				return time.Since(began)
+			})
+			if (found == a) != c.loops {
+				t.Errorf("%s: it is %v that the job is blamed", name, found == a)
+			}
+		})
 	}
 }

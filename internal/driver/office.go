@@ -49,6 +49,7 @@ type term struct {
 	kick   chan struct{}
 	work   sync.WaitGroup
 	policy *policy
+	using  atomic.Pointer[call] // nil unless a decider is running
 
 	mu      sync.Mutex
 	atlas   *job.Atlas
@@ -77,6 +78,10 @@ func (o *Office) Run(ctx context.Context) {
 	changed := t.connect()
 	o.term.Store(t)
 	defer o.term.CompareAndSwap(t, nil)
+	// The watch outlasts the context, since a loop would keep this term from ever ending.
+	watching, endWatch := context.WithCancel(context.WithoutCancel(ctx))
+	defer endWatch()
+	go t.endIfLooping(watching)
 	defer t.work.Wait()
 	t.work.Go(func() { o.Ledger.Follow(ctx, t.recorded) })
 	t.policy = followPolicy(ctx, o.Ledger, &t.work)

@@ -55,6 +55,8 @@ type Lead struct {
 
 	now time.Duration
 	out Decisions
+	// busyWith is the job that Decide is planning, and so the one to blame for a panic.
+	busyWith *Job
 
 	nodes    []*Node // connected, by name
 	roster   []piece.Node
@@ -99,8 +101,10 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	l.Scheduler.Admit(l.View(), Proposals{l}, elapsed)
 	for _, a := range l.attempts {
 		if a.isDue(now) && !l.regroups(a) {
+			l.busyWith = a
 			l.plan(a)
 			l.report(a)
+			l.busyWith = nil
 		}
 		l.saveMemo(a)
 	}
@@ -120,4 +124,12 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	out := l.out
 	l.out = Decisions{}
 	return out
+}
+
+// BusyWith names the attempt, if any, that the lead was planning when it panicked, and its driver's epoch.
+func (l *Lead) BusyWith() (attempt piece.Owner, epoch int64) {
+	if l.busyWith == nil {
+		return "", 0
+	}
+	return l.busyWith.owner, l.busyWith.epoch
 }

@@ -22,7 +22,7 @@ import (
 // is above their own, as with a Lamport clock. So work that sites do at once
 // counts once, and work that they do in turn adds up. No count ever passes the
 // time that has really gone by. And since every site has a copy, a new driver or
-// a new lead loses at most the last few seconds, provided that there is another site.
+// a new lead loses at most the last few seconds. Where there is no other site, nodes save the count (restart.go).
 
 // A meter is one attempt's use of the site's slots.
 type meter struct {

@@ -28,6 +28,8 @@ type SavedMemo struct {
 	// Epoch and Version tell the newer of two. The epoch is that of the driver whose orders it has.
 	Epoch, Version int64
 	Memo           order.Memo
+	// Ran is the job's running time.
+	Ran time.Duration `cbor:",omitempty"`
 }
 
 func (m *SavedMemo) compare(other *SavedMemo) int {
@@ -48,6 +50,7 @@ type saving struct {
 	version int64
 	savers  []*Node       // that have it as it is now
 	saveAt  time.Duration // at the earliest
+	ran     time.Duration // the running time that they have
 }
 
 // hearOfRestart takes the first news on a connection.
@@ -105,15 +108,23 @@ func (l *Lead) recallFromDisks(a *Job) {
 // Each job begins at another place among the nodes.
 func (l *Lead) saveMemo(a *Job) {
 	s := &a.saving
+	known := l.recovery.memos[a.owner]
+	if known != nil {
+		a.meter.ran = max(a.meter.ran, known.Ran)
+	}
+	// No other site has the running time of a job in a cluster of one. A memo can be large, so it is saved less and less often.
+	if len(l.links.sites) == 1 && a.meter.ran >= s.ran+max(order.RanStep, s.ran/ranParts) {
+		s.savers = nil
+	}
 	s.savers = slices.DeleteFunc(s.savers, func(n *Node) bool { return l.node(n.name) != n })
 	if len(a.stages) == 0 || l.now < s.saveAt || len(s.savers) >= min(memoCopies, len(l.nodes)) {
 		return
 	}
-	if known := l.recovery.memos[a.owner]; known != nil {
+	if known != nil {
 		s.version = max(s.version, known.Version)
 	}
-	s.version, s.saveAt = s.version+1, l.now+saveEvery
-	saved := SavedMemo{Attempt: a.owner, Epoch: a.epoch, Version: s.version, Memo: *a.memo()}
+	s.version, s.saveAt, s.ran = s.version+1, l.now+saveEvery, a.meter.ran
+	saved := SavedMemo{Attempt: a.owner, Epoch: a.epoch, Version: s.version, Memo: *a.memo(), Ran: s.ran}
 	first := int(piece.Name(a.owner)[0]) * len(l.nodes) / 256
 	for _, n := range slices.Concat(l.nodes[first:], l.nodes[:first]) {
 		if len(s.savers) < memoCopies && !slices.Contains(s.savers, n) && !l.View().IsFull(n) {

@@ -71,3 +71,26 @@ func TestFoundScratchThatNoDriverAsksForGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneSitesNewLeadKnowsForHowLongAJobHasRun(t *testing.T) {
+	var memos []lead.SavedMemo
+	var ran time.Duration
+	for _, term := range []time.Duration{time.Minute, 2 * time.Second} {
+		s := newScene()
+		s.Members(nil, nil, []piece.Site{"a"})
+		s.Heard("a/0", lead.News{Slots: 2, Memos: memos, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}, {Owner: "load", File: splits[1].File, Durable: true}}})
+		s.tell(t, "feed")
+		for ran = 0; s.now <= term; s.now += lead.Tick {
+			decisions := decideWithAnswers(s.Lead, s.now)
+			for _, d := range decisions.Directives {
+				memos = append(memos, d.Save...)
+			}
+			for _, r := range decisions.Reports {
+				ran = max(ran, r.Ran)
+			}
+		}
+	}
+	if ran < 50*time.Second || ran > 62*time.Second {
+		t.Errorf("after a minute under one lead, the next says that the job has run for %v", ran)
+	}
+}

@@ -50,6 +50,8 @@ const (
 	memoCopies = 2
 	// saveEvery is the least time between two saves of a job's memo, and before the first. So a job that is quick to redo saves none.
 	saveEvery = time.Second
+	// In a cluster of one site, a lead's death loses at most a ranParts-th of a job's running time.
+	ranParts = 16
 	// When a site restarts, its jobs wait for absent nodes until none has come back for regroupFor, and at most until
 	// the lead is longestRegrouping old. So a node that is dead for good costs them regroupFor, once. Chosen.
 	regroupFor, longestRegrouping = 5 * time.Second, 30 * time.Second

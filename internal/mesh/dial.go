@@ -52,6 +52,13 @@ func (m *Mesh) DialDirect(ctx context.Context, node piece.Node, service string) 
 	return c, nil
 }
 
+type connectedKey struct{}
+
+// WhenConnected gives a context with which a dial calls back as each of its handshakes begins. Those cost kilobytes, and a connection that is not taken only a few packets.
+func WhenConnected(ctx context.Context, connected func()) context.Context {
+	return context.WithValue(ctx, connectedKey{}, connected)
+}
+
 type refusal struct {
 	service string
 	err     error
@@ -193,6 +200,9 @@ func (m *Mesh) open(ctx context.Context, p path) (*socket, net.Conn, error) {
 		return nil, nil, fmt.Errorf("%w: %w", errNotListening, err)
 	} else if err != nil {
 		return nil, nil, err
+	}
+	if connected, asked := ctx.Value(connectedKey{}).(func()); asked {
+		connected()
 	}
 	s := m.newSocket(raw)
 	if len(p) == 1 {

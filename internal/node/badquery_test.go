@@ -98,6 +98,19 @@ func TestAJobThatKeepsCrashingItsDriverFails(t *testing.T) {
 	remove()
 }
 
+// The cluster fails this test if any node dies.
+func TestAJobThatKeepsCrashingALeadFailsAlone(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 1))
+	c.MayPanic = true
+	loadRows(c, "t", "a", "b")
+	loadRows(c, unlucky, "a", "b")
+	defer plant(c, crash.Panic, "lead.Ordered")()
+	bad, good := c.Submit("a", "SELECT k, count(*) FROM "+unlucky+" GROUP BY k"), c.Submit("b", rollup)
+	wantFailure(t, c.Wait(bad), "keeps crashing the lead", "panic: a planted bug")
+	c.Check(good)
+}
+
 // Each driver is stopped while it is at work on the job, which a loop keeps it at.
 func TestDriversThatAreKilledOrPausedAreNotHeldAgainstAJob(t *testing.T) {
 	t.Parallel()

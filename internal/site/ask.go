@@ -109,6 +109,8 @@ func (o *Office) Ship(ctx context.Context, owner piece.Owner, file piece.File, t
 			return errors.New(cmp.Or(outcome.Error, "the node that carried the link has left"))
 		}
 		return nil
+	case <-t.ctx.Done():
+		return o.notLeading()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -132,9 +134,7 @@ func (o *Office) Room() (share float64) {
 
 func (o *Office) look(read func(lead.View)) {
 	if t := o.term.Load(); t != nil {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		read(t.decider.View())
+		t.read(func(l *lead.Lead) { read(l.View()) })
 	}
 }
 
@@ -166,9 +166,13 @@ func (o *Office) serveQuestions() {
 			return nil, err
 		}
 		<-t.settled
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		l := t.decider
-		return &View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.View().Absent(), MayBringBack: l.View().MayBringBack(), Links: l.View().Links(), Health: l.Health()}, nil
+		var view *View
+		t.read(func(l *lead.Lead) {
+			view = &View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.View().Absent(), MayBringBack: l.View().MayBringBack(), Links: l.View().Links(), Health: l.Health()}
+		})
+		if view == nil {
+			return nil, o.notLeading()
+		}
+		return view, nil
 	})
 }

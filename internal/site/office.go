@@ -44,6 +44,7 @@ type Office struct {
 type term struct {
 	*Office
 	ctx     context.Context
+	end     context.CancelFunc
 	began   time.Time
 	kick    chan struct{}
 	settled chan struct{}
@@ -51,6 +52,7 @@ type term struct {
 
 	mu       sync.Mutex
 	decider  *lead.Lead
+	mishap   *mishap // nil unless the decider has panicked
 	nodes    map[piece.Node]*follower
 	drivers  map[piece.Site]*mesh.Stream[order.Update, order.Orders]
 	loads    []order.Load
@@ -85,10 +87,12 @@ func NewOffice(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool) *Office {
 	return o
 }
 
-// Lead runs the site until the context ends.
-func (o *Office) Lead(ctx context.Context) {
+// serveTerm runs the site until the context ends, or the decider panics.
+func (o *Office) serveTerm(ctx context.Context) *mishap {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	t := &term{
-		Office: o, ctx: ctx, began: time.Now(),
+		Office: o, ctx: ctx, end: end, began: time.Now(),
 		kick: make(chan struct{}, 1), settled: make(chan struct{}), sweeper: newSweeper(),
 		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: Copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
 		nodes:   map[piece.Node]*follower{},
@@ -119,7 +123,9 @@ func (o *Office) Lead(ctx context.Context) {
 	t.with(func(l *lead.Lead) { l.Replicas.WasAway(away) })
 	for pace := lead.Tick; ; {
 		t.mu.Lock()
-		took, next := t.decide(), t.pace()
+		var took time.Duration
+		t.use(nil, func() { took = t.decide() })
+		next := t.pace()
 		t.mu.Unlock()
 		if next != pace {
 			pace = next
@@ -129,7 +135,9 @@ func (o *Office) Lead(ctx context.Context) {
 		pause(ctx, min(restFactor*took, lead.Tick/2))
 		select {
 		case <-ctx.Done():
-			return
+			t.mu.Lock()
+			defer t.mu.Unlock() // before the janitors are awaited
+			return t.mishap
 		case <-changed:
 			changed = t.members()
 		case <-t.kick:
@@ -157,11 +165,10 @@ func Copies(owner piece.Owner) int {
 	return 3
 }
 
-func (t *term) allHere() bool {
+func (t *term) allHere() (all bool) {
 	roster := t.mesh.Roster()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.decider.View().Nodes().Len() >= len(roster)
+	t.read(func(l *lead.Lead) { all = l.View().Nodes().Len() >= len(roster) })
+	return all
 }
 
 func (t *term) members() (changed <-chan struct{}) {
@@ -184,15 +191,24 @@ func (t *term) members() (changed <-chan struct{}) {
 }
 
 // with tells the decider something.
-func (t *term) with(tell func(*lead.Lead)) {
+func (t *term) with(tell func(*lead.Lead)) { t.withOrders(nil, tell) }
+
+func (t *term) withOrders(orders *order.Orders, tell func(*lead.Lead)) {
 	t.mu.Lock()
 	if t.idle && time.Since(t.decidedAt) > lead.Tick {
-		t.decide() // brings its clock up to date
+		t.use(nil, func() { t.decide() }) // brings its clock up to date
 	}
 	t.idle = false
-	tell(t.decider)
+	t.use(orders, func() { tell(t.decider) })
 	t.mu.Unlock()
 	wake(t.kick)
+}
+
+// read asks the decider something, unless it has panicked.
+func (t *term) read(ask func(*lead.Lead)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.use(nil, func() { ask(t.decider) })
 }
 
 // pace is the longest to leave between decisions. A bulletin may be waiting for its turn. The caller holds mu.
@@ -304,12 +320,17 @@ func (t *term) hearDriver(stream *mesh.Stream[order.Update, order.Orders]) {
 	})
 	for {
 		orders, err := stream.Recv()
-		t.with(func(l *lead.Lead) {
+		t.withOrders(&orders, func(l *lead.Lead) {
 			switch {
 			case t.drivers[from] != stream:
 			case err != nil:
 				delete(t.drivers, from)
 			default:
+				for _, feed := range orders.Feeds {
+					for table := range feed.Versions {
+						crash.Misbehave("lead.Ordered", table)
+					}
+				}
 				l.Ordered(from, orders)
 			}
 		})

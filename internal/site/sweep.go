@@ -112,9 +112,8 @@ func (t *term) sweep() {
 			return
 		case <-t.sweeper.doubted:
 		case <-ticker.C:
-			t.mu.Lock()
-			owners := t.decider.Owners()
-			t.mu.Unlock()
+			var owners []piece.Owner
+			t.read(func(l *lead.Lead) { owners = l.Owners() })
 			for _, owner := range owners {
 				t.sweeper.askAfter(owner, 0)
 			}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"braid/internal/mesh"
@@ -19,6 +20,8 @@ const (
 	dialTimeout = 5 * time.Second
 	// After so many attempts the link is taken to be cut, and tried half as often.
 	eagerAttempts = 10
+	// mostShaking is how many attempts may be at their handshakes, each with its own gateway. The second gets past one that is paused.
+	mostShaking = 2
 )
 
 // A dialer makes sessions with the gateways of one site.
@@ -35,11 +38,16 @@ func (d dialer) connect(ctx context.Context, prefer, avoid piece.Node) *session 
 	racing, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won, refused := make(chan *session), make(chan struct{}, 1)
+	var begun []*attempt
 	for i := 0; ; i++ {
 		changed, gateways := d.mesh.Changed(), d.gateways(prefer, avoid)
+		begun = slices.DeleteFunc(begun, func(a *attempt) bool { return a.ended.Load() })
 		if len(gateways) > 0 {
 			changed = nil
-			attempts.Go(func() { d.race(ctx, racing, gateways[i%len(gateways)], won, refused) })
+			if a := choose(gateways, i, begun); a != nil {
+				begun = append(begun, a)
+				attempts.Go(func() { d.race(ctx, racing, a, won, refused) })
+			}
 		}
 		hurry, pause := refused, redialEvery
 		if i+1 >= len(gateways) {
@@ -58,6 +66,25 @@ func (d dialer) connect(ctx context.Context, prefer, avoid piece.Node) *session 
 		case <-time.After(pause):
 		}
 	}
+}
+
+// An attempt is one try at a session.
+type attempt struct {
+	gateway          piece.Node
+	connected, ended atomic.Bool
+}
+
+// choose gives the next attempt, or nil if those under way must end first. One that has connected is slow
+// and not lost, and more handshakes would only add to the congestion that slows it.
+func choose(gateways []piece.Node, turn int, begun []*attempt) *attempt {
+	shaking := slices.DeleteFunc(slices.Clone(begun), func(a *attempt) bool { return !a.connected.Load() })
+	for i := range gateways {
+		gateway := gateways[(turn+i)%len(gateways)]
+		if len(shaking) < mostShaking && !slices.ContainsFunc(shaking, func(a *attempt) bool { return a.gateway == gateway }) {
+			return &attempt{gateway: gateway}
+		}
+	}
+	return nil
 }
 
 // gateways lists the candidates. Each site starts at a different one, which
@@ -79,8 +106,9 @@ func (d dialer) gateways(prefer, avoid piece.Node) []piece.Node {
 }
 
 // race makes one attempt: the control connection and the first lane, side by side.
-func (d dialer) race(life, racing context.Context, gateway piece.Node, won chan<- *session, refused chan<- struct{}) {
-	began := time.Now()
+func (d dialer) race(life, racing context.Context, a *attempt, won chan<- *session, refused chan<- struct{}) {
+	began, gateway := time.Now(), a.gateway
+	racing = mesh.WhenConnected(racing, func() { a.connected.Store(true) })
 	var conns [2]net.Conn
 	var errs [2]error
 	var wg sync.WaitGroup
@@ -102,6 +130,7 @@ func (d dialer) race(life, racing context.Context, gateway piece.Node, won chan<
 			abort(conn)
 		}
 	}
+	a.ended.Store(true)
 	select {
 	case refused <- struct{}{}:
 	default:

@@ -176,11 +176,11 @@ func (n *Node) Crashes() []Crash {
 	return slices.Clone(n.crashes)
 }
 
-// Panicked reports whether a job's driver has panicked on the node. The node lives on,
+// Panicked reports whether a job's driver or a lead has panicked on the node. The node lives on,
 // and the job may well finish, so only the log shows that there is a bug.
 func (n *Node) Panicked() bool {
 	text, _ := os.ReadFile(n.Log())
-	return bytes.Contains(text, []byte(driver.PanicMessage))
+	return bytes.Contains(text, []byte(driver.PanicMessage)) || bytes.Contains(text, []byte(site.PanicMessage))
 }
 
 // Recoveries counts the times that the node has started, and found files of running jobs.

@@ -1,0 +1,21 @@
+# M183: A panic in a lead ends the site's nodes one after another
+
+Kind: crash or hang
+Status: fixed
+
+## How it showed, and its cause
+
+It takes another bug, and none is known; the test plants one. Nothing recovered the panic, the next lead was sent the same orders, and no job was ever blamed.
+
+## The fix
+
+The decider is thrown away, its streams break, and the same node begins a new term (`site/crashes.go`). A job whose orders or plan panic three times is failed.
+The scheduler and the repair of copies work for all jobs at once, so no job can be blamed for a panic there without failing good ones. The nodes then live, and the lead tries again every second.
+
+## What it cost
+
+Each panic ends the tasks under way at that site.
+
+## The test
+
+`TestAJobThatKeepsCrashingALeadFailsAlone` in `internal/node` fails without the fix.
