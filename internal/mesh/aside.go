@@ -83,6 +83,12 @@ func (m *Mesh) AllAil(ctx context.Context) bool {
 	return !slices.ContainsFunc(m.consult(ctx, m.neighbours(), healthQuestion{}), func(h health) bool { return !h.Ailing })
 }
 
+// MostAreWell reports whether most of the neighbours that answer serve, and have sound disks.
+func (m *Mesh) MostAreWell(ctx context.Context) bool {
+	answers := m.consult(ctx, m.neighbours(), healthQuestion{})
+	return 2*len(slices.DeleteFunc(slices.Clone(answers), func(h health) bool { return h.Ailing || h.Aside != "" })) > len(answers)
+}
+
 // WhyAside asks a node of this site why it stands aside. It gives nothing if the node does not, or does not answer.
 func (m *Mesh) WhyAside(ctx context.Context, node piece.Node) string {
 	h, _ := m.askHealth(ctx, path{node}, healthQuestion{})

@@ -34,6 +34,7 @@ type DiskWatch struct {
 		StandAside(mesh.Trouble, string)
 		SetAiling(bool)
 		AllAil(context.Context) bool
+		MostAreWell(context.Context) bool
 	}
 }
 
@@ -46,6 +47,12 @@ const (
 	// sharedAfter is for a trouble that the node's neighbours have too, or a node that has none. No other node could take
 	// its work, and to stand aside would end the tasks under way. But in the end the other sites must go on without it.
 	sharedAfter = 60
+	// A disk is slow while each write takes ailAfter or more. Every job and load that syncs a file there waits for several
+	// such writes, so after slowAfter its node stands aside, unless its neighbours are no better.
+	slowAfter = 30
+	// A disk that is quick again within easedWithin of that was only busy with the node's own tasks. The
+	// node then bears four times as much, so that those tasks do end, until it has had calmFor without a slow write.
+	easedWithin, calmFor = 60, 24 * 3600
 )
 
 // WatchDisk tries the disk that has a folder.
@@ -70,16 +77,20 @@ func probeDisk(path string) error {
 func (w DiskWatch) Run(ctx context.Context) {
 	ended := make(chan error, 1)
 	var failure error
-	writing, troubled, aside := false, 0, false
+	writing, began, troubled, aside := false, 0, 0, false
+	slow := slowness{patience: slowAfter}
 	for beats := 0; ctx.Err() == nil; beats++ {
-		if !writing && (troubled > 0 || beats%probeEvery == 0) {
-			writing = true
+		if !writing && (troubled > 0 || slow.spell > 0 || beats%probeEvery == 0) {
+			writing, began = true, beats
 			go func() { ended <- w.probe() }()
 		}
 		pause(ctx, time.Second)
 		select {
 		case failure = <-ended:
 			writing = false
+			if failure == nil {
+				slow.note(beats, beats-began, func() bool { return w.node.MostAreWell(ctx) })
+			}
 		default:
 		}
 		if troubled++; !writing && failure == nil {
@@ -89,12 +100,43 @@ func (w DiskWatch) Run(ctx context.Context) {
 		if failure != nil {
 			why, due = fmt.Sprintf("its disk refuses writes (%v); look at the disk, or replace it", failure), failedAfter
 		}
-		w.node.SetAiling(troubled >= ailAfter)
+		w.node.SetAiling(troubled >= ailAfter || slow.spell > 0)
 		if aside = aside || troubled >= sharedAfter || troubled >= due && !w.node.AllAil(ctx); !aside {
-			why = ""
+			why = slow.why
 		}
 		w.node.StandAside(badDisk, why)
 	}
+}
+
+// A slowness judges the writes that do end.
+type slowness struct {
+	spell    int // the beats that the latest slow writes in a row took
+	patience int
+	// slowAt is the beat of the last slow write, and leftAt that at which the node last stood aside.
+	slowAt, leftAt int
+	why            string // empty unless it stands aside
+}
+
+// note takes a write that has ended in this beat, and had lasted so many whole ones.
+func (s *slowness) note(beat, took int, othersAreWell func() bool) {
+	if took < ailAfter {
+		if s.why != "" && beat-s.leftAt < easedWithin {
+			s.patience *= 4
+		} else if beat-s.slowAt > calmFor {
+			s.patience = slowAfter
+		}
+		s.spell, s.why = 0, ""
+		return
+	}
+	// One long stall is not slowness, and has limits of its own.
+	if s.spell, s.slowAt = s.spell+min(took, slowAfter/3), beat; s.spell < s.patience || !othersAreWell() {
+		s.why = ""
+		return
+	}
+	if s.why == "" {
+		s.leftAt = beat
+	}
+	s.why = fmt.Sprintf("its disk takes %d s for one small write, and its neighbours' disks do not; look at the disk, or replace it", took)
 }
 
 // canRunTasks reports whether a task's crash is its own doing.

@@ -20,8 +20,9 @@ type patient struct {
 	aside  string
 }
 
-func (p *patient) SetAiling(bool)              {}
-func (p *patient) AllAil(context.Context) bool { return p.allAil }
+func (p *patient) SetAiling(bool)                   {}
+func (p *patient) AllAil(context.Context) bool      { return p.allAil }
+func (p *patient) MostAreWell(context.Context) bool { return !p.allAil }
 
 func (p *patient) StandAside(_ mesh.Trouble, why string) {
 	p.mu.Lock()
@@ -74,5 +75,38 @@ func TestAFullDiskPassesTheProbeAndAMissingOneDoesNot(t *testing.T) {
 	}
 	if probeDisk(filepath.Join(t.TempDir(), "unmounted", probeFile)) == nil {
 		t.Error("a missing folder passed")
+	}
+}
+
+func TestANodeStandsAsideForASlowDiskUnlessItIsOnlyBusyOrAllAreSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		allAil, busy bool
+		// It must stand aside for between least and most of an hour's seconds, and serve without a break for the longest.
+		least, most, longest int
+	}{
+		"a slow disk":            {least: 3550, most: 3575},
+		"every disk is slow":     {allAil: true},
+		"its own tasks are slow": {busy: true, least: 1, most: 60, longest: 1500},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &patient{allAil: c.allAil}
+			go DiskWatch{node: p, probe: func() error {
+				if !c.busy || p.after(0) == "" {
+					pause(t.Context(), 4500*time.Millisecond)
+				}
+				return nil
+			}}.Run(t.Context())
+			aside, served, longest := 0, 0, 0
+			time.Sleep(time.Second / 2) // so as to look between its beats
+			for range 3600 {
+				if served++; p.after(time.Second) != "" {
+					aside, served = aside+1, 0
+				}
+				longest = max(longest, served)
+			}
+			if aside < c.least || aside > c.most || longest < c.longest {
+				t.Errorf("%s: it stood aside for %d s, and served for %d s on end", name, aside, longest)
+			}
+		})
 	}
 }
