@@ -126,8 +126,8 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	return out
 }
 
-// BusyWith names the attempt, if any, that the lead was planning when it panicked, and its driver's epoch.
-func (l *Lead) BusyWith() (attempt piece.Owner, epoch int64) {
+// BusyWith names the attempt, if any, that a lead was planning when it panicked, and its driver's epoch.
+func BusyWith(l *Lead) (attempt piece.Owner, epoch int64) {
 	if l.busyWith == nil {
 		return "", 0
 	}

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"braid/internal/lead"
 	"braid/internal/order"
 	"braid/internal/piece"
 )
@@ -67,7 +68,7 @@ func (t *term) use(orders *order.Orders, work func()) {
 			return
 		}
 		m := &mishap{cause: cause}
-		if m.attempt, m.epoch = t.decider.BusyWith(); m.attempt == "" && orders != nil {
+		if m.attempt, m.epoch = lead.BusyWith(t.decider); m.attempt == "" && orders != nil {
 			m.attempt, m.epoch = orders.Attempt, orders.Epoch
 		}
 		t.mishap = m
