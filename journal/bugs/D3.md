@@ -35,13 +35,13 @@ One more dependency. A line such as `grep x | sort; next` now fails when nothing
 An independent reader moved the same pipelines into a script among the job's files, into `eval` and into `sh -c`. Each finished with rows missing. So did `dies | grep x || true` when nothing matched, and `echo "$(cat | dies)" && next`.
 The fix had also broken ordinary lines: `grep x | sort; next` and `n=$(... | grep -c x)` when nothing matched, a `while read` loop that ends in a test, and `a | b; status=$?`.
 
-All of these are mended. A job's shell scripts are judged as its command line is (`kernel/confine/nested.go`). The status 1 of a command that consists only of `grep`, `test` and the like is an answer, and no failure. A node without bash refuses what it cannot judge; no test covers that, since it takes such a machine.
+All of these are mended. A job's shell scripts are judged as its command line is (`kernel/confine/nested.go`). The status 1 of a command that consists only of `grep`, `test` and the like is an answer, and no failure. A node without bash refuses what it cannot judge.
 
 The reader also ran some 70 ordinary lines both in braid and in plain bash. The fix printed the parsed line again and put braces around background commands, which gave wrong answers in silence:
 `cat | wc -l & wait` read no rows, `m[a-b]=1` got the key `a - b`, and a quoted carriage return before a line feed was dropped. The checks are now put into the text as it was written, and such a pipeline keeps its input.
 `TestShellKeepsItsMeaningAroundPipelines` has these lines. A command line that only bash can parse, such as `$((a; b) | c)` without a space, is refused with its reason.
 
 It cost this: a script with a pipeline runs in bash even if it names sh, the line of its first statement has a few commands added, and the line numbers in its errors are off.
-A pipeline in text that is put together at run time, as by `eval "$line"`, cannot be parsed beforehand, and is still judged by its last command alone. So is one in a script that the parser cannot read.
+A pipeline in text that is put together at run time was left, and is [M5](M5.md).
 
 `TestFailureInAScriptsPipelineFailsTheCommand` and `TestFindingNothingIsNoFailure` failed without these changes. `TestJudgedScriptsKeepTheirMeaning` has what must go on working.

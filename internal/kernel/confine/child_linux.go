@@ -20,14 +20,12 @@ const (
 	// The new root is built over this folder, in the child's own mount namespace.
 	staging = "/tmp"
 	inner   = "/box"
-	workDir = "/job"
 	// maxProcesses counts threads too. It is for fork bombs, not for runtimes.
 	maxProcesses = 512
 )
 
 var (
-	software = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
-	devices  = []string{"/dev/null", "/dev/random", "/dev/urandom"}
+	devices = []string{"/dev/null", "/dev/random", "/dev/urandom"}
 	// The job's own files come first, or one that is called sum or join would never run.
 	// A fixed hash seed keeps Python's sets in one order from run to run.
 	environment = []string{"PATH=" + workDir + ":/usr/local/bin:/usr/bin:/bin", "HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2"}
@@ -36,6 +34,9 @@ var (
 // RunChildIfAsked confines this process and becomes the command, if Run started
 // it. Otherwise it does nothing.
 func RunChildIfAsked() {
+	if os.Args[0] == lateJudge {
+		judgeLate(os.Args[1], os.Args[2:])
+	}
 	asNobody, ok := os.LookupEnv(childVariable)
 	if !ok {
 		return
@@ -79,6 +80,7 @@ func become(control *os.File, asNobody bool) error {
 			return errNoBash
 		}
 	}
+	scripts[lateShell] = lateShellScript
 	for path, script := range scripts {
 		if err := os.WriteFile(path, []byte(script), 0o777); err != nil {
 			return fmt.Errorf("have its scripts judged: %w", err)
@@ -103,6 +105,9 @@ func (b *Box) buildRoot() error {
 	if err != nil {
 		return err
 	}
+	// This program may lie under the staging folder, and can then be reached only from within. A command that misses it fails.
+	self, _ := os.Executable()
+	hasSelf := unix.Chdir(filepath.Dir(self)) == nil
 	if err := unix.Mount("tmpfs", staging, "tmpfs", unix.MS_NOSUID, fmt.Sprint("nr_inodes=20k,size=", b.Memory)); err != nil {
 		return err
 	}
@@ -111,6 +116,9 @@ func (b *Box) buildRoot() error {
 	}
 	for _, path := range append(software, devices...) {
 		err = errors.Join(err, show(path, root+path))
+	}
+	if hasSelf {
+		_ = show(filepath.Base(self), root+lateJudge)
 	}
 	// It reads as /dev/zero does, whose shared mappings would be memory that nobody can weigh.
 	err = errors.Join(err, show("/dev/full", root+"/dev/zero"))

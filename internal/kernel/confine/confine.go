@@ -20,6 +20,11 @@ import (
 // ErrUnavailable means that the command did not run, as it could not be confined.
 var ErrUnavailable = errors.New("this node cannot confine programs, and so runs none")
 
+// workDir has the job's files.
+const workDir = "/job"
+
+var software = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
+
 // A Box is a command and its surroundings.
 type Box struct {
 	Command string

@@ -119,6 +119,69 @@ func TestFailureInAScriptsPipelineFailsTheCommand(t *testing.T) {
 	}
 }
 
+// lateScripts are the ways to run the text in $line, which is not known before the command starts.
+var lateScripts = []string{
+	`eval "$line"`, `eval $line`, `X=1 eval "$line"`, `command eval "$line" 2>&1`, "x=`eval \"$line\"`; echo $x", `eval 'eval "$line"'`,
+	`sh -c "$line"`, `timeout 60 /bin/bash -o nounset -ec "$line"`, `echo "$line" | sh`, "bash -s x <<E\n$line\nE", `echo "$line" | xargs -I@ sh -c @`,
+	`echo "$line" > made; sh made`, `echo "$line" > made; . ./made`, `. <(echo "$line")`, `echo "$line" > made; chmod +x made; ./made`,
+	`printf '#!/bin/sh\n%s' "$line" > made.sh; chmod +x made.sh; made.sh`, `evaluates "$line"`,
+}
+
+func TestPipelinesThatAreMadeAtRunTimeAreJudged(t *testing.T) {
+	files := map[string][]byte{"dies": []byte("#!/bin/sh\necho a; exit 3"), "evaluates": []byte("#!/bin/sh\neval \"$1\"")}
+	for _, shape := range lateScripts {
+		if out, err := run(t, Box{Command: "line='dies | sort > f; cat f'; " + shape + "\n:", Files: files}); err == nil || !strings.Contains(err.Error(), "exit status 3") {
+			t.Errorf("%s: got %q, %v", shape, out, err)
+		}
+		if out, err := run(t, Box{Command: "line='yes | head -1 | grep n | sort; yes | head -1 && :'; " + shape, Files: files}); out != "y\n" || err != nil {
+			t.Errorf("%s, when it is sound: got %q, %v", shape, out, err)
+		}
+	}
+}
+
+func TestScriptsThatAreNotAllShellAreJudgedOrRefused(t *testing.T) {
+	const pipeline = "sh -c 'exit 3' | sort\n"
+	for script, want := range map[string]string{
+		"#!/bin/sh\n" + pipeline + "exit\n)))":         "exit status 3",
+		"#!/bin/bash\n:\n: $((:; :) | :)\n" + pipeline: "cannot parse a script from its line 3",
+		pipeline: "exit status 3",
+	} {
+		if _, err := run(t, Box{Command: "script || :", Files: map[string][]byte{"script": []byte(script)}}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v", script, err)
+		}
+	}
+}
+
+func TestScriptsThatAreMadeAtRunTimeKeepTheirMeaning(t *testing.T) {
+	files := map[string][]byte{"both": []byte("#!/bin/sh\n\"exec\" echo other\nprint((1 | 2))\n")}
+	for command, want := range map[string]string{
+		`x='echo $? | cat'; set -e; false || eval "$x"`:                           "1\n",
+		`f() { eval "set -- $1"; eval "local v=$2"; echo $v; }; f 'a b'; echo $v`: "b\n\n",
+		`for i in 1 2; do eval "echo \$i | cat; continue$no"; echo no; done`:      "1\n2\n",
+		`x='echo a | grep -q b'; if eval "$x"; then echo yes; else echo no; fi`:   "no\n",
+		`x='head -c 10 | cat'; eval "$x" > f; sh -c "$x" < f`:                     "// Package",
+		`f() { echo $1 | cat; }; export -f f; echo a | xargs bash -c 'f $0'`:      "a\n",
+		`f() { if : | false; then :; fi; }; bash -c "$(declare -f f); f"`:         "",
+		`echo 'echo $0 $1 | cat' > made; sh made x`:                               "made x\n",
+		`cp /bin/echo made; ./made x; ./missing 2> /dev/null || echo $?`:          "x\n127\n",
+		`echo x | xargs echo sh; env S=/bin/sh find . -name sh`:                   "sh x\n",
+		`command -v bash > /dev/null && both`:                                     "other\n",
+	} {
+		if out, err := run(t, Box{Command: command, Files: files}); out != want || err != nil {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+}
+
+func TestANodeWithoutBashRefusesWhatItCannotJudge(t *testing.T) {
+	for _, command := range []string{"cat | sort", `eval "$line"`, `sh -c "$line"`, "script"} {
+		box := Box{Command: command, Files: map[string][]byte{"script": []byte("#!/bin/sh\ncat &")}, Hidden: []string{"/bin"}, Memory: 64 << 20, Patience: time.Hour}
+		if err := box.Run(os.Stdin, func(io.Reader) error { return nil }); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "install /bin/bash") {
+			t.Errorf("%s: got %v", command, err)
+		}
+	}
+}
+
 func TestJudgedScriptsKeepTheirMeaning(t *testing.T) {
 	files := map[string][]byte{
 		"own":        []byte("#!/bin/sh\n# data\nsed -n '2p;$p' \"$0\" | cat\nexit\n# more\n"),

@@ -1,14 +1,16 @@
 package confine
 
 // This file has the pipelines of a job's shell scripts judged as those of its command line are, and
-// those of a script that is written out as an argument of eval or sh -c. Installed software is left alone.
+// those of a script that either gives to eval or to a shell. Installed software is left alone.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"mvdan.cc/sh/v3/expand"
 	"mvdan.cc/sh/v3/syntax"
@@ -21,10 +23,14 @@ var (
 	errNoBash = errors.New("without bash it cannot see a failure in a pipeline or in the background; install /bin/bash on it")
 	// shellLine is the first line of a shell script.
 	shellLine = regexp.MustCompile(`^#! *\S*/(env +(-S +)?)?(sh|dash|bash)\s`)
+	// beforeStatements matches a script's first comments.
+	beforeStatements = regexp.MustCompile(`^([ \t\n]|#.*)*`)
 	// scriptOption comes before a shell's script, as -c and -ec do.
 	scriptOption = regexp.MustCompile(`^-[a-z]*c[a-z]*$`)
+	// programName matches no option, number or assignment.
+	programName = regexp.MustCompile(`^[a-zA-Z_./][^=]*$`)
 	// launchers run the command that their later arguments make up.
-	launchers = []string{"exec", "command", "env", "nice", "timeout", "stdbuf"}
+	launchers = []string{"exec", "env", "nice", "timeout", "stdbuf", "setsid", "nohup", "xargs", "find"}
 )
 
 // judgedFiles gives what to write, by path, so that the job's shell scripts are judged.
@@ -35,15 +41,14 @@ func judgedFiles(files map[string][]byte) map[string]string {
 	judged := map[string]string{}
 	for name, content := range files {
 		text := string(content)
-		if !shellLine.MatchString(text) && (path.Ext(name) != ".sh" || len(text) < 2 || text[:2] == "#!") {
+		if !isScript(name, content) {
 			continue
 		}
-		script, err := withJudges(text, files)
-		if err != nil || script == text { // if it is not all shell, it has data or another language after an exit
+		script := judgedScript(text, files)
+		if script == text {
 			continue
 		}
-		file, _ := parse(text) // it has been parsed before
-		first, copied := file.Stmts[0].Pos().Offset(), fmt.Sprint("/dev/.judged", len(judged))
+		first, copied := len(beforeStatements.FindString(text)), fmt.Sprint(copyPrefix, len(judged))
 		judged[copied] = script
 		judged[path.Join(workDir, path.Clean("/"+name))] = text[:first] + fmt.Sprintf(`[ -n "${BASH_VERSION-}" ] || exec %s ${-:+-$-} "$0" "$@"; `+
 			`eval "$(<%s)"; braid_status=$?; [ "${BASH_SOURCE-}" = "$0" ] || return "$braid_status"; exit "$braid_status"; `, bashAsSh, copied) + text[first:]
@@ -51,49 +56,173 @@ func judgedFiles(files map[string][]byte) map[string]string {
 	return judged
 }
 
-// judgeScriptIn judges the script that a call hands to eval or to a shell, if that is known before it runs.
-func (j *judging) judgeScriptIn(call *syntax.CallExpr) {
-	if len(call.Args) == 2 && call.Args[0].Lit() == "eval" {
-		j.judgeWord(call.Args[1])
+// judgedScript is withJudges for a script, which a shell reads only as far as it runs it. What follows the part
+// that can be parsed is usually data, or another language. If the shell gets there after all, the command fails.
+func judgedScript(text string, files map[string][]byte) string {
+	end := len(text)
+	file, err := parse(text)
+	for err != nil {
+		if failure, ok := errors.AsType[syntax.ParseError](err); ok {
+			end = min(end, int(failure.Pos.Offset())+1)
+		}
+		end = strings.LastIndexByte(text[:end-1], '\n') + 1
+		if file, err = parse(text[:end]); err == nil && strings.HasSuffix(text[:end], "\\\n") {
+			err = errors.New("the line goes on")
+		}
+	}
+	script, _ := withJudges(text[:end], files) // it has been parsed
+	rest := text[end:]
+	if slices.ContainsFunc(file.Stmts, endsShell) || !slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(rest, sign) }) {
+		return script + rest
+	}
+	return script + fmt.Sprintf("echo 'braid cannot parse a script from its line %d on, and so cannot check its pipelines; correct or simplify it there' >&2; "+
+		"echo 2 >> %s; exit 2\n", 1+strings.Count(text[:end], "\n"), verdictFile)
+}
+
+// endsShell reports whether a statement is an exit, or an exec of a program.
+func endsShell(s *syntax.Stmt) bool {
+	call, ok := s.Cmd.(*syntax.CallExpr)
+	if !ok || len(call.Args) == 0 || s.Background {
+		return false
+	}
+	name, _ := constant(call.Args[0])
+	return name == "exit" || name == "exec" && len(call.Args) > 1
+}
+
+func isShell(name string) bool {
+	return slices.Contains([]string{"sh", "dash", "bash"}, path.Base(name))
+}
+
+func isScript(name string, text []byte) bool {
+	return shellLine.Match(text) || path.Ext(name) == ".sh" && !bytes.HasPrefix(text, []byte("#!"))
+}
+
+// judgeScriptIn judges the script that a statement runs: now if that is known, and otherwise when it is.
+func (j *judging) judgeScriptIn(s *syntax.Stmt) {
+	call, ok := s.Cmd.(*syntax.CallExpr)
+	if !ok || len(call.Args) == 0 {
 		return
 	}
-	shell := slices.IndexFunc(call.Args, func(w *syntax.Word) bool { return slices.Contains([]string{"sh", "dash", "bash"}, path.Base(w.Lit())) })
-	if shell < 0 || shell > 0 && !slices.Contains(launchers, call.Args[0].Lit()) {
-		return
+	args := call.Args
+	if name := args[0].Lit(); len(args) > 1 && (name == "builtin" || name == "command") && !strings.HasPrefix(args[1].Lit(), "-") {
+		args = args[1:]
 	}
-	option := slices.IndexFunc(call.Args[shell:], func(w *syntax.Word) bool { return scriptOption.MatchString(w.Lit()) })
-	if script := shell + option + 1; option > 0 && script < len(call.Args) && j.judgeWord(call.Args[script]) && path.Base(call.Args[shell].Lit()) != "bash" {
-		j.replace(call.Args[shell], bashAsSh)
+	name, _ := constant(args[0])
+	shell := shellIn(args)
+	switch {
+	case name == "eval" && len(args) > 1:
+		j.judgeEval(s, args)
+	case (name == "." || name == "source") && len(args) > 1:
+		if !j.isSettled(args[1]) {
+			j.enclose(args[1].Pos().Offset(), args[1].End().Offset(), `"$(`+lateJudge+" sourced ", `)"`)
+		}
+	case shell >= 0:
+		j.judgeShell(args[shell:], name != "xargs" && name != "find") // those two would fill in their placeholder in what is added
+	case j.mayBeUnjudged(name):
+		j.enclose(args[0].Pos().Offset(), args[0].End().Offset(), lateJudge+" run ", "")
 	}
 }
 
-// judgeWord reports whether the word was a script with something to judge.
-func (j *judging) judgeWord(word *syntax.Word) bool {
-	written := j.command[word.Pos().Offset():word.End().Offset()]
-	constant := masked(written) == written
+// shellIn gives the place of the shell that a call starts, or -1. A launcher's other arguments can have a shell's name too, as in xargs grep sh.
+func shellIn(args []*syntax.Word) int {
+	words := make([]string, len(args))
+	for i, arg := range args {
+		words[i], _ = constant(arg)
+	}
+	shell := slices.IndexFunc(words, func(word string) bool { return isShell(word) && !strings.Contains(word, "=") })
+	if shell <= 0 {
+		return shell
+	}
+	isOther := func(word string) bool { return programName.MatchString(word) && !slices.Contains(launchers, word) }
+	isFirst := words[0] != "find" && !slices.ContainsFunc(words[:shell], isOther)
+	if slices.Contains(launchers, words[0]) && (isFirst || words[shell-1] == "-exec" || shell+1 < len(words) && scriptOption.MatchString(words[shell+1])) {
+		return shell
+	}
+	return -1
+}
+
+// isSettled reports whether a word names one of the job's shell scripts, which are judged already, or an installed one.
+func (j *judging) isSettled(word *syntax.Word) bool {
+	name, _ := constant(word)
+	text, isJobs := j.files[jobsName(name)]
+	return isJobs && isScript(name, text) || isInstalled(name)
+}
+
+func jobsName(name string) string { return strings.TrimPrefix(path.Clean(name), workDir+"/") }
+
+// mayBeUnjudged reports whether a command's name may be that of a script which the job has written, or that has no sign of being one.
+func (j *judging) mayBeUnjudged(name string) bool {
+	if text, isJobs := j.files[jobsName(name)]; isJobs {
+		return !isScript(name, text) && !bytes.HasPrefix(text, []byte("#!")) && !bytes.ContainsRune(text, 0) && len(text) > 0
+	}
+	return !isInstalled(name) && !strings.HasPrefix(name, "/dev/") && (strings.Contains(name, "/") || path.Ext(name) == ".sh")
+}
+
+func (j *judging) judgeEval(s *syntax.Stmt, args []*syntax.Word) {
+	if known, _ := j.judgeWord(args[1], len(args) == 2); known {
+		return
+	}
+	from, to := args[1].Pos().Offset(), args[len(args)-1].End().Offset()
+	if startOf(s) == args[0].Pos().Offset() && from >= j.noSemicolonsBefore && (len(s.Redirs) == 0 || s.Redirs[0].Pos().Offset() >= to) {
+		j.enclose(startOf(s), to, "{ ", ` && :; eval "$braid_text"; }`)
+		j.replace(args[0], "braid_prepare")
+	} else { // this can stand anywhere, but starts a process
+		j.enclose(from, to, `"$(braid_prepare `, ` && :; printf %s "$braid_text")"`)
+	}
+}
+
+// judgeShell takes a shell and its arguments.
+func (j *judging) judgeShell(args []*syntax.Word, asWritten bool) {
+	if len(args) > 1 && j.isSettled(args[1]) {
+		return
+	}
+	option := slices.IndexFunc(args, func(w *syntax.Word) bool { return scriptOption.MatchString(w.Lit()) })
+	if option > 0 && option+1 < len(args) {
+		if known, changed := j.judgeWord(args[option+1], asWritten); known {
+			if name, _ := constant(args[0]); changed && path.Base(name) != "bash" {
+				j.replace(args[0], bashAsSh)
+			}
+			return
+		}
+	}
+	j.enclose(args[0].Pos().Offset(), args[0].End().Offset(), lateShell+" ", "")
+}
+
+// constant gives the text of a word that is the same whenever it is expanded.
+func constant(word *syntax.Word) (text string, ok bool) {
+	ok = true
 	syntax.Walk(word, func(node syntax.Node) bool {
 		switch node.(type) {
 		case nil, *syntax.Word, *syntax.Lit, *syntax.SglQuoted, *syntax.DblQuoted:
 		default:
-			constant = false
+			ok = false
 		}
-		return constant
+		return ok
 	})
-	if !constant {
-		return false
+	if !ok {
+		return "", false
 	}
-	text, err := expand.Fields(nil, word)
-	if err != nil || len(text) != 1 {
-		return false
+	fields, err := expand.Fields(nil, word)
+	if err != nil || len(fields) != 1 {
+		return "", false
 	}
-	script, err := withJudges(text[0], j.files)
-	if err != nil || script == text[0] { // the shell will report its syntax
-		return false
+	return fields[0], true
+}
+
+// judgeWord reports whether the word is a whole script that is known now, and whether that had something to judge.
+func (j *judging) judgeWord(word *syntax.Word, whole bool) (known, changed bool) {
+	written := j.command[word.Pos().Offset():word.End().Offset()]
+	text, ok := constant(word)
+	if !ok || !whole || masked(written) != written || word.Pos().Offset() < j.noQuotingBefore {
+		return false, false
+	}
+	script := judgedScript(text, j.files)
+	if script == text {
+		return true, false
 	}
 	quoted, err := syntax.Quote(script, syntax.LangBash)
-	if err != nil {
-		return false
+	if err == nil {
+		j.replace(word, quoted)
 	}
-	j.replace(word, quoted)
-	return true
+	return err == nil, err == nil
 }

@@ -6,7 +6,7 @@ package confine
 // does not mend this: it also fails `yes | head -1 && next`, and nothing looks at it before a semicolon. So the command
 // line is parsed, and a call of the function judge is put after each pipeline, wherever that stands. A command in the
 // background or in a process substitution is judged too, since the shell never reports those. nested.go does the same
-// for the scripts that the line runs.
+// for the scripts that the line runs, and late.go for those that it makes as it runs.
 //
 // The calls are put into the text as it was written. To print the parsed script again would change the meaning of some,
 // such as one with m[a-b], which is arithmetic to the parser and may be a key to bash.
@@ -70,18 +70,19 @@ func withJudges(command string, files map[string][]byte) (string, error) {
 		return true
 	})
 	syntax.Walk(file, func(node syntax.Node) bool {
-		if call, ok := node.(*syntax.CallExpr); ok {
-			j.judgeScriptIn(call)
+		if c, ok := node.(*syntax.CmdSubst); ok && c.Backquotes {
+			j.noQuotingBefore = max(j.noQuotingBefore, c.End().Offset())
+		} else if s, ok := node.(*syntax.Stmt); ok {
+			j.judgeScriptIn(s)
 		}
-		substitution, ok := node.(*syntax.CmdSubst)
-		return !ok || !substitution.Backquotes // which would take the backslashes out of a script that is quoted anew
+		return true
 	})
 	if len(j.edits) == 0 {
 		return command, nil
 	}
 	slices.SortFunc(j.edits, func(a, b edit) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.rank, b.rank)) })
 	var script strings.Builder
-	script.WriteString(judge)
+	script.WriteString(prelude)
 	copied, escapes := uint(0), escapesOfBackquotes(file)
 	for _, e := range j.edits {
 		script.WriteString(command[copied:e.from-escapes[e.from]] + e.text)
@@ -130,6 +131,8 @@ type judging struct {
 	edits  []edit
 	// noSemicolonsBefore is the end of the last substitution that was seen to have a here-document.
 	noSemicolonsBefore uint
+	// noQuotingBefore is the end of the last backquotes that were seen, which would take the backslashes out of a script that is quoted anew.
+	noQuotingBefore uint
 }
 
 // An edit puts a text in the place of some bytes of the command, or of none. Those at one place go by their ranks.
@@ -276,6 +279,9 @@ func (j *judging) allowed(list ...*syntax.Stmt) string {
 	return "0"
 }
 
+// isJudged matches what follows a pipeline that has been here before, as one has that declare -f printed.
+var isJudged = regexp.MustCompile(`^[\s;]*braid_judge `)
+
 // judgeStatement has a statement judged if it is a pipeline, or is in the background.
 func (j *judging) judgeStatement(s *syntax.Stmt, inner map[*syntax.Stmt]bool) {
 	commands := commandsOf(s, inner)
@@ -283,7 +289,7 @@ func (j *judging) judgeStatement(s *syntax.Stmt, inner map[*syntax.Stmt]bool) {
 	if s.Background && s.Cmd != nil {
 		j.judgeInBackground(s, isPipeline)
 	}
-	if !isPipeline {
+	if !isPipeline || isJudged.MatchString(j.command[min(int(endOf(s)), len(j.command)):]) {
 		return
 	}
 	call := "braid_judge unheeded "
