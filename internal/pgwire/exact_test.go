@@ -23,6 +23,7 @@ func TestClientsGetWhatPostgresWouldGiveOrAnError(t *testing.T) {
 		"a message is a transaction for its settings":            localSettings,
 		"a prepared statement never mislabels its columns":       relabelledColumns,
 		"a value without a type is not rounded":                  untypedValues,
+		"nor is it by way of a column or a macro":                indirectValues,
 		"a result's values are those of its own types":           convertedValues,
 		"a value keeps its spaces":                               unusualSpaces,
 		"a cursor that has lost rows to an error gives no other": interruptedCursors,
@@ -185,6 +186,31 @@ func untypedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 	}
 	if got, err := send(c, conn, "SELECT count(*) FROM crates WHERE price >= '0.25_1'"); err == nil && got != "0" {
 		t.Errorf("%s rows cost 0.25_1 or more", got)
+	}
+}
+
+func indirectValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	mustSend(c, conn, "CREATE MACRO weighs(w) AS w = '2.6'", "CREATE MACRO same(a, b) AS a = b", "CREATE MACRO weighing() AS TABLE FROM crates WHERE weighs(kg)")
+	for _, query := range []string{
+		"FROM crates JOIN (VALUES ('2.6')) v(x) ON kg = x", "WITH v AS (SELECT '2.6' AS x) FROM crates, v WHERE x = kg",
+		"FROM crates WHERE kg IN (VALUES " + strings.Repeat("(1), ('2.6'), ", 40) + "(0))", "FROM crates JOIN (SELECT '0.251' AS price) USING (price)",
+		"FROM crates WHERE weighs(kg)", "SELECT 1 WHERE weighs(3)", "FROM weighing()", "FROM crates WHERE same(kg, '2.6')", "FROM crates WHERE kg = '2.6'::int",
+		"FROM crates WHERE kg = trim('2.6')", "FROM crates WHERE kg = '2.6'::text", "FROM crates WHERE [kg] = '[2.6]'",
+		"FROM crates, unnest(string_split('1,2.6', ',')) v(x) WHERE kg = x", "SELECT 1 FROM (VALUES ('2.6')) v(x) WHERE x = 3",
+		"CREATE VIEW near AS FROM crates JOIN (VALUES ('2.6')) v(x) ON kg = x",
+	} {
+		if got, err := send(c, conn, query); err == nil || !strings.Contains(err.Error(), "SQLSTATE 22000") {
+			t.Errorf("%.100s: got %q, %v", query, got, err)
+		}
+	}
+	for _, query := range []string{
+		"FROM crates JOIN (VALUES ('2.50')) v(x) ON version = x", "FROM crates JOIN (VALUES ('3')) v(x) ON kg = x",
+		"FROM crates JOIN (VALUES ('2.6')) v(x) ON kg > x::DOUBLE AND kg = version::INT", "FROM crates WHERE version IN (VALUES " + strings.Repeat("('2.50'), ", 40) + "('0'))",
+		"FROM crates WHERE version = '2.50' AND kg = '3' AND price = '0.251'::DECIMAL(9, 2)",
+	} {
+		if got, err := send(c, conn, query); got != "3" {
+			t.Errorf("%.100s: got %q, %v", query, got, err)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"braid/client"
 	"braid/internal/kernel"
+	"braid/internal/pgwire/catalog"
 	"braid/internal/pgwire/value"
 	"braid/internal/plan/syntax"
 	"braid/internal/sqltext"
@@ -115,11 +116,11 @@ func (p *parser) text() (string, bool) {
 // withExactLiterals gives a type to each string that DuckDB would change as it converted it. For an
 // integer kg, DuckDB reads kg > '2.5' as kg > 3, and Postgres refuses it; it compares a decimal exactly.
 // Drivers send numbers and bytes as such strings, in the SQL or as parameters, which are in the SQL by now.
-// The query is the one that the statement runs or stores, if any.
+// The query is the one that the statement runs or stores, if any. It is refused if a string may be rounded all the same.
 func (s *session) withExactLiterals(ctx context.Context, sql, query string) (string, error) {
 	strs, inStatement := changeableStrings(query), changeableStrings(sql)
 	if len(strs) == 0 || len(strs) != len(inStatement) {
-		return sql, nil
+		return sql, s.refuseRounding(ctx, query)
 	}
 	kinds, err := s.kindsOf(ctx, query, strs)
 	if isUsers(err) { // the query is wrong, which running it will show, or one of the strings must be a constant
@@ -139,7 +140,40 @@ func (s *session) withExactLiterals(ctx context.Context, sql, query string) (str
 			forms[i] = "(" + literal + ")"
 		}
 	}
-	return replaceWords(sql, inStatement, forms), nil
+	return replaceWords(sql, inStatement, forms), s.refuseRounding(ctx, replaceWords(query, strs, forms))
+}
+
+// refuseRounding is for the strings that could not be given a type: one that is first a column of text, as in
+// JOIN (VALUES ('2.5')), one in a macro's body, and those in a long list. It leaves other errors to the query's run.
+func (s *session) refuseRounding(ctx context.Context, query string) error {
+	if query == "" {
+		return nil
+	}
+	reads, err := s.inspect(ctx, query)
+	q := catalog.Query{SQL: query}
+	if err == nil && (reads.Source == catalog.Tables || hasFraction(query)) {
+		q, err = s.localQuery(ctx, query, reads)
+	}
+	if err == nil && hasFraction(q.SQL) {
+		if err = catalog.RefuseRounding(ctx, s.pool, q); isUsers(err) && strings.HasPrefix(err.Error(), "Conversion Error") {
+			return err
+		}
+	}
+	if isUsers(err) {
+		return nil
+	}
+	return err
+}
+
+// hasFraction reports whether a query has a string with a fraction in it, other than a typed parameter's.
+func hasFraction(query string) bool {
+	for p := newParser(query); !p.done(); {
+		text := unquoted(p.words[0].text)
+		if p.words = p.words[1:]; value.NeedsPlaces(text, 0) && !p.take(": : double", ": : float", ": : decimal") {
+			return true
+		}
+	}
+	return false
 }
 
 // kindsOf gives the types that a query would convert some of its strings to.

@@ -40,7 +40,11 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	case !mayCallMacro(err):
 		return nil, err
 	}
-	switch expanded, failure := s.localQuery(ctx, sql, catalog.Reads{Source: catalog.Tables}); {
+	expanded, failure := s.localQuery(ctx, sql, catalog.Reads{Source: catalog.Tables})
+	if failure == nil {
+		failure = s.refuseRounding(ctx, expanded.SQL)
+	}
+	switch {
 	case failure != nil:
 		return nil, failure
 	case len(expanded.Relations) > 0:

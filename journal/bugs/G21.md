@@ -32,4 +32,4 @@ A query with such a string is described before it runs, which takes milliseconds
 An independent reader tried some 50 places and spellings of such a value. These were still rounded, and are now exact or refused: `$1::numeric`, which has three places in DuckDB; a string in `CREATE VIEW`; one among numbers in `VALUES`; `E'0.251'`, `$$0.251$$` and `'0.25_1'`.
 One string whose type could not be inferred also left all the query's others unchecked; each is now tried alone. The cases are in the same test.
 
-What stays as DuckDB has it: a string in a macro's body, more than 32 of them in `VALUES`, and a column of text that is compared with a number, as `x` is in `JOIN (VALUES ($1)) v(x) ON kg = x`. Postgres refuses that last query, and DuckDB converts the text by rounding, as it would a stored column's.
+What was left then, such as a string in a macro's body or in `JOIN (VALUES ($1))`, is [M4](M4.md).

@@ -1,17 +1,25 @@
 # M4: A Postgres parameter without a type is still rounded in a few places
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
 The attempt to break [G21](G21.md) left these. Braid checks a string that DuckDB would convert to a column's type. It does not see one that is first a column of text, as in
 `JOIN (VALUES ($1)) v(x) ON kg = x`, one in a macro's body, or more than 32 in `VALUES`. DuckDB then rounds `'2.6'` to 3, where Postgres gives an error.
 
-## What was tried
+So it did through a WITH, a subquery, `trim($1)`, `string_split($1, ',')`, `$1::text`, and `$1::int`, which Postgres refuses for a fraction.
 
-Only G21's fix, which goes by the query's tokens. A fix is left to try: refuse, for Postgres clients, any comparison of text with a number.
+## The fix
+
+G21's fix goes by the query's tokens, and gives a type to the strings that it finds. After that, if the query with its views and macros written out still has a string with a fraction, the node asks DuckDB for its plan, and looks at the conversions in it (`catalog.RefuseRounding`).
+It refuses a constant that its conversion would change, and any conversion of other text to an integer or a decimal that the user did not write as a cast. Postgres refuses that comparison too.
+
+## What it cost
+
+A query on tables costs one more look at the catalog, and one with such a string a plan, which take milliseconds. A query that has such a string and also compares a column of text with a number needs a cast, even if the two have nothing to do with each other.
+Where Postgres would compare a macro's `'0.251'` with a decimal exactly, braid gives an error.
 
 ## The test
 
-M4_parameter_in_values_is_rounded.py is expected to fail.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "nor is it by way of a column or a macro". Without the fix, 14 of its 15 queries gave a rounded answer.

@@ -43,19 +43,32 @@ func (in describing) describe(db *kernel.Database) (d Description, err error) {
 	if err != nil {
 		return d, err
 	}
+	err = p.overEmptyTables(in.Query.Relations, func() (err error) {
+		d, err = p.description(in.Declared)
+		return err
+	})
+	return d, err
+}
+
+// overEmptyTables lets a query of any Source be bound while some work is done.
+func (p prepared) overEmptyTables(tables []Relation, work func() error) (err error) {
 	if p.source == Tables {
 		defer func() {
-			for _, t := range in.Query.Relations {
+			for _, t := range tables {
 				err = cmp.Or(err, p.Exec("DROP VIEW IF EXISTS main."+sqltext.Name(t.Name)))
 			}
 		}()
-		for _, t := range in.Query.Relations {
+		for _, t := range tables {
 			if _, err := p.Query(emptyView(t)); err != nil { // which is one statement, whatever a type's record says
-				return d, err
+				return err
 			}
 		}
 	}
-	kinds, err := p.inferParameters(in.Declared)
+	return work()
+}
+
+func (p prepared) description(declared []uint32) (d Description, err error) {
+	kinds, err := p.inferParameters(declared)
 	if err != nil {
 		return d, err
 	}

@@ -36,6 +36,20 @@ func (k Kind) Changes(text string) bool {
 	return k.OID() == pgtype.ByteaOID && hexBytes.MatchString(text)
 }
 
+// NeedsPlaces reports whether a text is a number, or a list of them, that so many places after the point cannot hold.
+func NeedsPlaces(text string, places int) bool {
+	unit := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(places)), nil))
+	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(`,;|[]{}'"`, r) }) {
+		if fraction.MatchString(field) {
+			exact, ok := new(big.Rat).SetString(strings.ReplaceAll(strings.TrimSpace(field), "_", ""))
+			if !ok || !exact.Mul(exact, unit).IsInt() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Scale gives the places that a number needs after its point. It is 0 for other text.
 func Scale(text string) int {
 	parts := decimal.FindStringSubmatch(strings.TrimSpace(text))

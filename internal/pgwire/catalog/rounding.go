@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+
+	"braid/internal/kernel"
+	"braid/internal/pgwire/value"
+	"braid/internal/plan/syntax"
+)
+
+// RefuseRounding refuses a query in which DuckDB could round a number that is written as a string. Its views and macros must be written out.
+//
+// It goes by the conversions in DuckDB's own plan, so it does not matter how the string gets to one. Where it does so as a column of text, the plan
+// cannot say which values that column holds. Then any comparison of text with an exact number is refused, as Postgres refuses them all.
+func RefuseRounding(ctx context.Context, pool *kernel.Pool, q Query) error {
+	_, err := refuseRounding.Try(ctx, pool, q, q.cpuLimit())
+	return err
+}
+
+var refuseRounding = kernel.Define("catalog.RefuseRounding", func(db *kernel.Database, q Query) (bool, error) {
+	p, err := prepare(db, q)
+	if err == nil {
+		err = p.overEmptyTables(q.Relations, p.refuseRounding)
+	}
+	return err == nil, users(err)
+})
+
+func (p prepared) refuseRounding() error {
+	// The plan does not tell the casts that a user wrote from those that DuckDB added, so the former become TRY_CAST.
+	// One of a string to an integer stays, since that is how $1::int looks by now.
+	p.tree.Walk(func(n syntax.Node) bool {
+		if n.Text("class") == "CAST" && (n.Child("child").Text("class") != "CONSTANT" || castType(n) == "decimal") {
+			n["try_cast"] = true
+		}
+		return true
+	})
+	sql, err := syntax.Print(p.Query, p.tree)
+	if err != nil {
+		return err
+	}
+	rows, err := p.Query("SELECT json_serialize_plan($1::VARCHAR)", sql)
+	if err != nil {
+		return err
+	}
+	var plan syntax.Node // a query that is wrong has none, and running it will say why
+	if err := json.Unmarshal([]byte(rows[0][0]), &plan); err != nil {
+		return refuse("the query is nested too deeply: %v", err)
+	}
+	plan.Any(func(n syntax.Node) bool {
+		if n.Text("type") == "OPERATOR_CAST" && !n.Child("function_data").Flag("try_cast") && len(n.List("children")) == 1 {
+			from := n.Children("children")[0]
+			if from.Text("type") == "VALUE_CONSTANT" {
+				from = from.Child("value")
+				err = checkConversion(from.Child("type"), n.Child("return_type"), from)
+			} else {
+				err = checkConversion(from.Child("return_type"), n.Child("return_type"), nil)
+			}
+		}
+		return err != nil
+	})
+	return err
+}
+
+var exactTypes = syntax.Set("TINYINT SMALLINT INTEGER BIGINT HUGEINT UTINYINT USMALLINT UINTEGER UBIGINT UHUGEINT BIGNUM DECIMAL")
+
+// checkConversion is given the value if it is a constant.
+func checkConversion(from, to, constant syntax.Node) error {
+	isText := from.Text("id") == "VARCHAR" && from.Child("type_info").Text("alias") == "" // and not JSON
+	switch text, into := constant.Text("value"), parts(to); {
+	case !isText:
+		for i, part := range parts(from) {
+			if i < len(into) {
+				if err := checkConversion(part, into[i], nil); err != nil {
+					return err
+				}
+			}
+		}
+	case len(into) > 0: // as in '[2.5]'::INTEGER[]
+		for _, part := range into {
+			if err := checkConversion(from, part, constant); err != nil {
+				return err
+			}
+		}
+	case !exactTypes[to.Text("id")]:
+	case constant == nil:
+		return refuse("Conversion Error: the query has a number with a fraction as a string, and converts text to %s, which would round it; "+
+			"give the number a type, as in '2.5'::DOUBLE, or cast the text", to.Text("id"))
+	default:
+		places, _ := to.Child("type_info")["scale"].(float64) // an integer has none
+		if value.NeedsPlaces(text, int(places)) {
+			return refuse("Conversion Error: %.40q would be rounded to %d places as it is converted to %s; write it as a number, or give it a type such as DOUBLE",
+				text, int(places), to.Text("id"))
+		}
+	}
+	return nil
+}
+
+// parts gives the types inside a list, a struct or the like.
+func parts(typ syntax.Node) (inside []syntax.Node) {
+	info := typ.Child("type_info")
+	if element := info.Child("child_type"); element != nil {
+		return []syntax.Node{element}
+	}
+	for _, field := range info.Children("child_types") {
+		inside = append(inside, field.Child("second"))
+	}
+	return inside
+}
