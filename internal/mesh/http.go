@@ -28,7 +28,7 @@ type callerKey struct{}
 func (m *Mesh) startHTTP() {
 	m.nodeRoutes, m.publicRoutes, m.users = http.NewServeMux(), http.NewServeMux(), m.newListener()
 	m.postgres = m.newListener()
-	m.handshakes, m.strangers = newLobby(maxHandshakes), newLobby(maxStrangers)
+	m.handshakes, m.strangers = newLobby(maxHandshakes, maxHandshakeBytes), newLobby(maxStrangers, maxStrangersBytes)
 	m.publicRoutes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Connection", "close") // or it would be cut off as a stranger's, perhaps during a later check
 		fmt.Fprintln(w, "ok")
@@ -39,7 +39,11 @@ func (m *Mesh) startHTTP() {
 			return context.WithValue(ctx, callerKey{}, Peer(c))
 		},
 	})
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // as it seems to the server; see http2Conn
 	m.serveHTTP(m.users, &http.Server{
+		Protocols: protocols,
 		// HTTP/2 lets a stranger repeat a header for one byte, so these bound what each connection holds.
 		Handler: countingStrangers(m.publicRoutes), MaxHeaderBytes: 8 << 10,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 64 << 10},

@@ -70,8 +70,10 @@ func (m *Mesh) acceptAll() {
 func (m *Mesh) admit(s *socket) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
 	defer cancel()
-	defer m.handshakes.enter(s).leave()
+	handshake := m.handshakes.enter(s)
+	defer handshake.leave()
 	peeked, first, err := peek(s)
+	peeked.visitor = handshake
 	if err != nil || first == 0 && s.aside {
 		s.Close()
 		return
@@ -100,7 +102,11 @@ func (m *Mesh) admit(s *socket) {
 	}
 	if !strings.HasPrefix(state.NegotiatedProtocol, anyVersion) {
 		peeked.visitor = m.strangers.enter(s)
-		m.users.offer(secure)
+		if state.NegotiatedProtocol == "h2" {
+			m.users.offer(newHTTP2Conn(secure, peeked.visitor))
+		} else {
+			m.users.offer(secure)
+		}
 		return
 	}
 	c := &conn{Conn: secure, socket: s, peer: pki.NodeOf(state.PeerCertificates[0])}
@@ -123,15 +129,17 @@ func (m *Mesh) Postgres() net.Listener { return m.postgres }
 type peekedSocket struct {
 	*socket
 	all     io.Reader
-	visitor *visitor // nil unless it came as a user's
+	visitor *visitor // its place among the handshakes, and then among the strangers if it came as a user's
 }
 
-func (p *peekedSocket) Read(b []byte) (int, error) { return p.all.Read(b) }
+func (p *peekedSocket) Read(b []byte) (int, error) {
+	n, err := p.all.Read(b)
+	p.visitor.weigh(n)
+	return n, err
+}
 
 func (p *peekedSocket) Close() error {
-	if p.visitor != nil {
-		p.visitor.leave()
-	}
+	p.visitor.leave()
 	return p.socket.Close()
 }
 

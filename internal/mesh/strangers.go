@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,22 +22,28 @@ const (
 	maxHandshakes = 4096
 	// maxStrangers and maxStrangersRequests are for those that come as users do. Each holds some tens of kilobytes.
 	maxStrangers, maxStrangersRequests = 512, 1024
+	// maxHandshakeBytes and maxStrangersBytes bound what those connections have sent, since any of it may still be held.
+	maxHandshakeBytes, maxStrangersBytes = 16 << 20, 64 << 20
+	// requestBytes is added for each request of HTTP/2. The server answers some without asking a handler, and
+	// holds any answer that its caller will not take, so counting in handlers misses those.
+	requestBytes = 32 << 10
 	// strangerLimit is longer than a join may take, which is the slowest thing that needs no user's token.
 	strangerLimit = 45 * time.Second
 )
 
 // A lobby has the connections of strangers.
 type lobby struct {
-	capacity int
+	capacity, maxBytes int
 
 	mu       sync.Mutex
 	visitors []*visitor // the oldest first
 	byHost   map[string]int
 	requests int
+	bytes    int
 }
 
-func newLobby(capacity int) *lobby {
-	return &lobby{capacity: capacity, byHost: map[string]int{}}
+func newLobby(capacity, maxBytes int) *lobby {
+	return &lobby{capacity: capacity, maxBytes: maxBytes, byHost: map[string]int{}}
 }
 
 type visitor struct {
@@ -45,7 +52,8 @@ type visitor struct {
 	host     string
 	timer    *time.Timer
 	requests int // that are being answered
-	left     bool
+	bytes    int
+	left     atomic.Bool // it is set under the lock
 }
 
 func (l *lobby) enter(conn net.Conn) *visitor {
@@ -68,16 +76,17 @@ func (l *lobby) enter(conn net.Conn) *visitor {
 
 // expel and remove need the lock.
 func (l *lobby) expel(v *visitor) {
-	if !v.left {
+	if !v.left.Load() {
 		l.remove(v)
 		go v.conn.Close()
 	}
 }
 
 func (l *lobby) remove(v *visitor) {
-	if !v.left {
+	if !v.left.Load() {
 		v.timer.Stop()
-		v.left, l.requests = true, l.requests-v.requests
+		v.left.Store(true)
+		l.requests, l.bytes = l.requests-v.requests, l.bytes-v.bytes
 		l.visitors = slices.DeleteFunc(l.visitors, func(other *visitor) bool { return other == v })
 		if l.byHost[v.host]--; l.byHost[v.host] == 0 {
 			delete(l.byHost, v.host)
@@ -97,7 +106,7 @@ func (v *visitor) count(change int) {
 	l := v.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if v.left {
+	if v.left.Load() {
 		return
 	}
 	v.requests += change
@@ -106,10 +115,58 @@ func (v *visitor) count(change int) {
 	}
 }
 
+// weigh notes bytes that the node may now hold. If there are too many, the connection with the most is closed.
+func (v *visitor) weigh(bytes int) {
+	if v.left.Load() { // as for nearly all reads, which so need no lock
+		return
+	}
+	l := v.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !v.left.Load() {
+		v.bytes, l.bytes = v.bytes+bytes, l.bytes+bytes
+	}
+	for l.bytes > l.maxBytes {
+		l.expel(slices.MaxFunc(l.visitors, func(a, b *visitor) int { return cmp.Compare(a.bytes, b.bytes) }))
+	}
+}
+
+// An http2Conn weighs the requests that a stranger begins. It hides its TLS from the server, which would otherwise read past it.
+type http2Conn struct {
+	net.Conn
+	visitor *visitor
+	skip    int    // the bytes before the next frame
+	header  []byte // what has come of that frame's
+}
+
+func newHTTP2Conn(secure net.Conn, v *visitor) *http2Conn {
+	const preface = 24
+	return &http2Conn{Conn: secure, visitor: v, skip: preface}
+}
+
+func (c *http2Conn) Read(b []byte) (int, error) {
+	const headerSize, headersFrame = 9, 1
+	n, err := c.Conn.Read(b)
+	rest := b[:n]
+	for len(rest) > c.skip {
+		rest, c.header, c.skip = rest[c.skip+1:], append(c.header, rest[c.skip]), 0
+		if h := c.header; len(h) == headerSize {
+			if c.skip, c.header = int(h[0])<<16|int(h[1])<<8|int(h[2]), h[:0]; h[3] == headersFrame {
+				c.visitor.weigh(requestBytes)
+			}
+		}
+	}
+	c.skip -= len(rest)
+	return n, err
+}
+
 type visitorKey struct{}
 
 // visitorOf finds the place in the lobby of a connection that came as a user's.
 func visitorOf(c net.Conn) *visitor {
+	if multiplexed, ok := c.(*http2Conn); ok {
+		return multiplexed.visitor
+	}
 	if secure, ok := c.(*tls.Conn); ok {
 		c = secure.NetConn()
 	}

@@ -61,6 +61,37 @@ func TestStrangersRequestsAreBoundedAndAUsersAreNot(t *testing.T) {
 	}
 }
 
+// None of these requests stays in a handler. The server holds their answers, since the caller allows it to send no byte of them.
+func TestStrangersWhoTakeNoAnswersAreCutOff(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0")
+	const connections, allowed = 30, 20
+	flood := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00") // a window of 0
+	for stream := range byte(100) {
+		flood = append(flood, 0, 0, 3, 1, 5, 0, 0, 0, 2*stream+1, 0x82, 0x87, 0x84) // GET https /
+	}
+	config := pki.UserTLS(c.Authority.Certificate())
+	config.NextProtos = []string{"h2"}
+	closed := make(chan struct{}, connections)
+	for range connections {
+		conn := check(tls.Dial("tcp", c.Member("a/0").Addr, config))
+		t.Cleanup(func() { conn.Close() })
+		check(conn.Write(flood))
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			closed <- struct{}{}
+		}()
+	}
+	late := time.After(30 * time.Second)
+	for n := range connections - allowed {
+		select {
+		case <-closed:
+		case <-late:
+			t.Fatalf("strangers hold %d answers", 100*(connections-n))
+		}
+	}
+}
+
 func TestTheOldestOfTooManyStrangersIsCutOff(t *testing.T) {
 	t.Parallel()
 	c := meshtest.Start(t, "a/0")

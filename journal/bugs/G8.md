@@ -30,4 +30,8 @@ If over 512 nodes join through one node at the same moment, some must try again.
 ## Attempts to break it
 
 An independent reader found that one address could push out a user who was logging in, with 512 connections of one byte each. The oldest of the address that has the most is now closed; `TestOneStrangerCannotCrowdOutAUserWhoIsLoggingIn` failed without that.
-By reading: nodes that start show certificates, so they count only against the 4,096 handshakes. A node already held at most some 300 joins, and told the rest to try again. The memory that oversized headers can hold was not measured again.
+By reading: nodes that start show certificates, so they count only against the 4,096 handshakes. A node already held at most some 300 joins, and told the rest to try again.
+
+A second reader found that requests were counted only while they were in a handler. A stranger who grants no window for the answers makes the server hold each after its handler has returned, and some, such as those with oversized headers, never reach one.
+So the limit was really 100 requests on each of 512 connections. Nor were bodies counted, or the messages of a handshake. Each connection is now weighed where it is read: by its bytes, and 32 kB for each request that it begins (`http2Conn`).
+Over 64 MiB in all, or 16 MiB for handshakes, the heaviest is closed. Such a flood grew a real node by 854 MiB before, and by 96 MiB after. `TestStrangersWhoTakeNoAnswersAreCutOff` failed without that.
