@@ -63,10 +63,11 @@ func (c *Client) Drop(ctx context.Context, req *api.DropRequest) (err error) {
 func (c *Client) dropAsNow(ctx context.Context, req *api.DropRequest) error {
 	if req.GetTable() == "" {
 		out, err := c.Output(ctx, req.GetOutput())
-		if err != nil {
+		if err == nil {
+			req.Subject = &api.DropRequest_Output{Output: out.Job.Id}
+		} else if connect.CodeOf(err) != connect.CodeDataLoss { // a record that cannot be decoded can still be dropped
 			return err
 		}
-		req.Subject = &api.DropRequest_Output{Output: out.Job.Id}
 	} else if req.Version == 0 {
 		tables, err := c.Tables(ctx)
 		if err != nil {

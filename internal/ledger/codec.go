@@ -25,8 +25,8 @@ const (
 var (
 	// errCorrupt is the fault of one member's disk. Others have the record, so it is never passed over.
 	errCorrupt = errors.New("a ledger record is corrupt")
-	// errUndecodable means that a record is as it was written, and so no node can read it.
-	errUndecodable = errors.New("a ledger record cannot be decoded")
+	// ErrUndecodable means that a record is as it was written, and so no node can read it.
+	ErrUndecodable = errors.New("a ledger record cannot be decoded")
 )
 
 // Smaller values shrink more in the links' compression, which has seen their like.
@@ -111,7 +111,7 @@ func content(value []byte) []byte { return value[:max(0, len(value)-2*crc32.Size
 // One record that nobody can read must not stop the listing, dropping or expiry of all others.
 // Whatever needs that very record still gets the error, so its files are kept.
 func passOver(key string, err error) bool {
-	if !errors.Is(err, errUndecodable) {
+	if !errors.Is(err, ErrUndecodable) {
 		return false
 	}
 	slog.Warn("ledger: a listing leaves out a record", "key", key, "err", err)
@@ -133,7 +133,7 @@ func decode(value []byte, into any) (err error) {
 		err = codec().decode.Unmarshal(plain, into)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", errUndecodable, err)
+		return fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}
 	return nil
 }

@@ -103,6 +103,43 @@ func TestWhatIsWrittenCanBeReadBack(t *testing.T) {
 	f.is(ledger.NewShelf[any](f.Ledger, "any").Put(f.ctx, "deep", deep), ledger.ErrInvalid)
 }
 
+func TestARecordThatDoesNotDecodeCanBeDropped(t *testing.T) {
+	for _, prefix := range []string{"load/", "table/"} {
+		t.Run(prefix, func(t *testing.T) {
+			f := setUp(t)
+			f.load("bad", "a", file{"old", ""})
+			old := ok(f.Table(f.ctx, "bad")).Loads[0].ID
+			f.is(f.DropUndecodableTable(f.ctx, "bad"), ledger.ErrNotFound)
+			f.forge(string(f.oldest(prefix).Key), []byte{1, 0xff})
+			fresh := f.near()
+			f.is(fresh.DropUndecodableTable(f.ctx, "bad"), nil)
+			f.same(ok(fresh.Fate(f.ctx, old)).Life, ledger.Dead)
+			ok(fresh.StakeOf(f.ctx, "a"))
+			f.load("bad", "a", file{"new", ""})
+			loads := ok(fresh.Table(f.ctx, "bad")).Loads
+			f.same(len(loads), 1)
+			f.same(ok(fresh.Fate(f.ctx, loads[0].ID)).Life, ledger.Kept)
+		})
+	}
+}
+
+func TestAJobThatDoesNotDecodeCanBeDroppedAndStopsNoUpkeep(t *testing.T) {
+	f := setUp(t)
+	bad, good := ok(f.publish(f.submit("bad", "bad"))), ok(f.publish(f.submit("good", "good")))
+	open := f.submit("open", "")
+	f.forge("job/kept/"+string(bad.ID), []byte{1, 0xff})
+	f.forge("job/open/"+string(open.ID), []byte{1, 0xff})
+	f.forge("blob/"+string(open.Attempt)+"/0/0", []byte{1, 0})
+	fresh := f.near()
+	ok(fresh.Tidy(f.ctx))
+	f.is(fresh.DropUndecodableJob(f.ctx, good.ID), ledger.ErrNotFound)
+	for _, j := range []ledger.Job{bad, open} {
+		f.is(fresh.DropUndecodableJob(f.ctx, j.ID), nil)
+		f.same(ok(fresh.Fate(f.ctx, j.Attempt)).Life, ledger.Dead)
+	}
+	f.same(ok(fresh.Names(f.ctx)), map[string]ledger.JobID{"good": good.ID})
+}
+
 func TestARecordThatDoesNotDecodeStopsNoListing(t *testing.T) {
 	f := setUp(t)
 	for _, name := range []string{"bad", "good"} {

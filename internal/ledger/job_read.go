@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -66,7 +67,9 @@ func (t *txn) findJob(id JobID) (j Job, found, expired bool, err error) {
 		return Job{}, false, kvs[recordPlaces] != nil, nil
 	}
 	t.guard(string(kv.Key), kv.ModRevision)
-	j, err = decodeJob(kv)
+	if j, err = decodeJob(kv); errors.Is(err, ErrUndecodable) {
+		err = fmt.Errorf("job %s: %w; an administrator can remove it with `braid drop %[1]s`", id, err)
+	}
 	return j, true, false, err
 }
 

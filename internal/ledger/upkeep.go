@@ -70,7 +70,7 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 			err := t.clear(owner)
 			dead = len(t.writes) > 0
 			return err
-		}); err != nil {
+		}); err != nil && !passOver(string(owner), err) {
 			return cleared, fmt.Errorf("clear away %s: %w", owner, err)
 		}
 		if dead {

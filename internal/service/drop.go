@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"braid/api"
 	"braid/internal/auth"
@@ -30,6 +31,11 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 		if err == nil {
 			_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), rows, req.Version)
 		}
+		if rows == (ledger.Selection{}) && (errors.Is(err, ledger.ErrUndecodable) || errors.Is(err, ledger.ErrNotFound)) {
+			if failure := s.Ledger.DropUndecodableTable(ctx, req.GetTable()); !errors.Is(failure, ledger.ErrNotFound) {
+				err = failure
+			}
+		}
 	case rows != ledger.Selection{}:
 		err = invalid("a column is dropped from the whole table, not from a partition, a site or a load")
 	default:
@@ -47,6 +53,11 @@ func (s *Service) dropOutput(ctx context.Context, ref string) error {
 		find = s.findNear // the write checks the rest
 	}
 	j, err := find(ctx, ref)
+	if errors.Is(err, ledger.ErrUndecodable) && isJobID(ref) && auth.From(ctx).May(auth.Administer) {
+		err = s.Ledger.DropUndecodableJob(ctx, ledger.JobID(ref))
+		auth.Audit(ctx, "drop a job that cannot be decoded", err, "job", ref)
+		return err
+	}
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ func coded(err error) error {
 		code = connect.CodeNotFound
 	case errors.Is(err, ledger.ErrFinished), errors.Is(err, ledger.ErrFenced), errors.Is(err, ledger.ErrForged):
 		code = connect.CodeFailedPrecondition
+	case errors.Is(err, ledger.ErrUndecodable):
+		code = connect.CodeDataLoss
 	case errors.Is(err, keep.ErrLedgerFull):
 		code = connect.CodeResourceExhausted
 	case errors.Is(err, ledger.ErrChanged):

@@ -32,4 +32,8 @@ Each write decodes its records once more.
 ## Attempts to break it
 
 By reading only. The fate of a job's or a load's files is decided by reading that very record, so leaving it out of a listing deletes nothing, and a table's loads are never passed over, so
-no job misses rows. No request was found that still stores such a record. One could still not be dropped.
+no job misses rows. No request was found that still stores such a record.
+
+A second reader forged such records. One job's stopped `Tidy` from clearing away the blobs of the owners after it, and a table's stopped every drain, with no way to remove either. `Tidy` now passes over it.
+An administrator's `braid drop --table NAME` now removes a table or a definition that cannot be decoded, and `braid drop ID` such a job, by their keys (`ledger/undecodable.go`). A table goes whole, so that it is never read without some of its rows.
+`TestARecordThatDoesNotDecodeCanBeDropped` and `TestAJobThatDoesNotDecodeCanBeDroppedAndStopsNoUpkeep` show it.

@@ -1,0 +1,103 @@
+package ledger
+
+// This file removes a record that no node can decode. No write stores one, but another version of braid may have,
+// or a node that was taken over. Every ordinary way to remove a record begins by reading it, so these go by its keys.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/ddl"
+)
+
+// DropUndecodableTable removes a loaded table, or a definition, that has such a record. It gives ErrNotFound if there is none.
+// All of the table goes in one write, since it must never be read without some of its rows.
+func (l *Ledger) DropUndecodableTable(ctx context.Context, name string) error {
+	return l.update(ctx, func(t *txn) error {
+		schema, inner, qualified := strings.Cut(name, ".")
+		if !qualified {
+			schema, inner = ddl.Public, name
+		}
+		for _, key := range []ddl.Key{ddl.KeyOf(ddl.Table, schema, inner), ddl.KeyOf(ddl.Macro, schema, inner)} {
+			if _, err := t.get(definitionKey(key), new(Definition)); errors.Is(err, ErrUndecodable) {
+				t.delete(definitionKey(key))
+				t.put(undefinedKey(key), true)
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		if _, err := t.peekHistory(tableID(name)); errors.Is(err, ErrUndecodable) {
+			return t.emptyTable(name)
+		} else if err != nil || t.unsure {
+			return err
+		}
+		return fmt.Errorf("table %s: %w", name, ErrNotFound)
+	})
+}
+
+// emptyTable leaves a head that says that all of a table's loads are dead.
+func (t *txn) emptyTable(name string) error {
+	id := tableID(name)
+	open, err := t.jobs(openPrefix)
+	if err != nil {
+		return err
+	}
+	for _, j := range open {
+		if slices.ContainsFunc(j.Pin, func(pin Pin) bool { return tableID(pin.Table) == id }) {
+			return fmt.Errorf("%w: job %s reads table %s; cancel it first", ErrInvalid, j.ID, name)
+		}
+	}
+	kvs, err := t.peek(versionPrefix + id)
+	if err != nil {
+		return err
+	}
+	version := kvs[0].GetModRevision()
+	t.guard(versionPrefix+id, version)
+	t.delete(loadPrefix+id+"/", clientv3.WithPrefix())
+	t.delete(sealPrefix+id+"/", clientv3.WithPrefix())
+	h := head{id: id}
+	h.Name, h.Version, h.DroppedAt, h.BegunBefore = name, version, version+1, version+1
+	t.advance(h)
+	return nil
+}
+
+// DropUndecodableJob forgets a job whose record is such a one, with its output. It gives ErrNotFound for any other.
+func (l *Ledger) DropUndecodableJob(ctx context.Context, id JobID) error {
+	return l.update(ctx, func(t *txn) error {
+		switch _, _, forgotten, err := t.findJob(id); {
+		case forgotten && t.unsure:
+			return nil
+		case err == nil:
+			return fmt.Errorf("job %s: %w", id, ErrNotFound)
+		case !errors.Is(err, ErrUndecodable):
+			return err
+		}
+		if err := t.refuseIfRead(Job{ID: id, Spec: Spec{Name: "unknown"}}); err != nil {
+			return err
+		}
+		for _, index := range []string{namePrefix, namedPrefix, endedPrefix} {
+			kvs, err := t.list(index)
+			if err != nil {
+				return err
+			}
+			for _, kv := range kvs {
+				key := string(kv.Key)
+				if index == namePrefix && named(kv.Value) == id || index != namePrefix && strings.Contains(key, string(id)) {
+					t.guard(key, kv.ModRevision)
+					t.delete(key)
+				}
+			}
+		}
+		for _, key := range append(jobKeys(id)[:recordPlaces], unsettledPrefix+string(id)) {
+			t.delete(key)
+		}
+		t.put(gonePrefix+string(id), true)
+		return nil
+	})
+}
