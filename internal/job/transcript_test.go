@@ -49,6 +49,7 @@ type conversation struct {
 	atlas   *job.Atlas
 	driver  *job.Driver
 	slowed  [2]piece.Site
+	begun   int64 // on that link
 	plan    []piece.Stage
 	now     time.Duration
 	epoch   int64
@@ -76,7 +77,7 @@ func (c *conversation) bulletin(site piece.Site, cut ...string) order.Bulletin {
 			link.Rate, link.RTT = 1e6, 200*time.Millisecond
 		}
 		if c.slowed == [2]piece.Site{site, to} {
-			link.Rate /= 10
+			link.Rate, link.Begun = link.Rate/10, c.begun
 		}
 		b.Links[to] = link
 	}
@@ -106,7 +107,8 @@ func (c *conversation) tell(t *testing.T, command string, words []string) {
 	case "yield": // the plan expects parts as large as their pieces
 		c.plan[0].Yield = 1
 		c.tell(t, "drive", nil)
-	case "slow": // FROM TO, to a tenth
+	case "slow": // FROM TO [BYTES of the present file that have crossed], to a tenth
+		c.begun = int64(number(words[len(words)-1]))
 		c.slowed = [2]piece.Site{piece.Site(words[0]), piece.Site(words[1])}
 		c.atlas.Heard(c.slowed[0], c.bulletin(c.slowed[0]), c.now)
 	case "wait":

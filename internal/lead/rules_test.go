@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -139,6 +140,28 @@ func TestATaskThatWouldDropAWinnerIsRefused(t *testing.T) {
 		{"an outline reduced", reducePruned, func(j *job) { j.reads[1] = outline }},
 		{"an outline judged against a part", judge, func(j *job) { j.reads[1] = part }},
 	})
+}
+
+// A map's file that is found after a restart is known only by the number of its batch. So if this test
+// fails, raise mesh.WireVersion, which has nodes pass over older files, and then accept the new batches.
+func TestSplitsFormTheSameBatchesAsInEarlierReleases(t *testing.T) {
+	var splits []piece.Split
+	for i := range int64(14) {
+		splits = append(splits, piece.Split{File: piece.File{Size: 1 + i}, Rows: 20_000 * (1 + i*i%11), Home: uint32(i % 4)})
+	}
+	splits[5].Size, splits[9].Home, splits[9].Rows = 40e6, 9, 10 // wide rows, and a home with too few of them
+	st := &Stage{feed: verifiedStage().feed}
+	st.batchSplits(0, splits)
+	var sizes [][]int64
+	for _, b := range st.batches {
+		sizes = append(sizes, nil)
+		for _, f := range b.splits {
+			sizes[len(sizes)-1] = append(sizes[len(sizes)-1], f.Size)
+		}
+	}
+	if got, want := fmt.Sprint(sizes), "[[1 5 9] [2 40000000] [3 7 11] [4 8] [10 13] [12] [14]]"; got != want {
+		t.Errorf("the batches hold the splits of sizes %s, and held %s", got, want)
+	}
 }
 
 func TestBatchesMustHoldEachSplitOnce(t *testing.T) {

@@ -36,6 +36,9 @@ type Link struct {
 	RTT  time.Duration
 	Down bool
 	Flow int64 // bytes a second that it carries just now
+	// Begun is the bytes that it has carried of files that have yet to arrive. Drivers
+	// hear only of whole files, and would otherwise count all of those as still to go.
+	Begun int64
 }
 
 // Differs reports whether a link has changed by enough to tell anyone: its rate
@@ -44,8 +47,9 @@ func (l Link) Differs(was Link, share float64) bool {
 	apart := func(x, y, share float64) bool { return max(x, y) > (1+share)*min(x, y) }
 	rate := apart(float64(l.Rate), float64(was.Rate), share)
 	flow := l.Rate > 0 && 10*max(l.Flow-was.Flow, was.Flow-l.Flow) > l.Rate
-	delay := apart(l.RTT.Seconds()+0.01, was.RTT.Seconds()+0.01, 0.25) // a few milliseconds are always noise
-	return rate || flow || delay || l.Down != was.Down
+	delay := apart(l.RTT.Seconds()+0.01, was.RTT.Seconds()+0.01, 0.25)        // a few milliseconds are always noise
+	begun := max(l.Begun-was.Begun, was.Begun-l.Begun) > max(2*l.Rate, 1<<20) // two seconds' worth, so small files never show
+	return rate || flow || delay || begun || l.Down != was.Down
 }
 
 // A Load is one attempt's unsent bytes.

@@ -105,3 +105,10 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// In this seed a broadcast of 89 MB needs minutes to reach one site, and seconds to reach the others.
+func TestNoGroupWaitsForABroadcastAtTheSiteThatGetsItLast(t *testing.T) {
+	if violation := chaos(5000004509, nil).violation; violation != "" {
+		t.Error(violation)
+	}
+}

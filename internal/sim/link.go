@@ -88,6 +88,9 @@ func (l *link) watch() {
 		l.book()
 		seen := l.seen
 		seen.Flow = int64((l.carried - carried) / every.Seconds())
+		if seen.Begun = 0; l.serving != nil {
+			seen.Begun = int64(l.sent[l.serving.Product.File.Hash])
+		}
 		if full := l.busy-busy > every*9/10; full {
 			seen.Rate = seen.Flow
 		}

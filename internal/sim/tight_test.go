@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"testing"
 	"time"
 
 	"braid/internal/ledger"
@@ -152,3 +153,14 @@ func (w *trial) drawTooLarge() *program {
 
 // mayNotFit allows the failure only of the job that was made too large.
 func (w *trial) mayNotFit(q *query) bool { return q.Name == tooLarge }
+
+// In these seeds a site has room for a job, but no one node has room for its next file.
+func TestAJobIsCutFinerBeforeItIsSaidNotToFit(t *testing.T) {
+	defer func(was float64) { *margin = was }(*margin)
+	*margin = 1.25
+	for _, n := range []uint64{50118, 50254} {
+		if violation := chaos(firstTight+n, nil).violation; violation != "" {
+			t.Errorf("go test ./internal/sim -run 'Chaos$' -margin 1.25 -seed %d\n%s", firstTight+n, violation)
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (k *links) changes() map[piece.Site]order.Link {
 	}
 	changes := map[piece.Site]order.Link{}
 	for to, s := range k.carrier.Stats() {
-		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down, Flow: int64(s.Flow)}
+		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down, Flow: int64(s.Flow), Begun: s.Begun}
 		if was, carried := k.told[to]; carried && link.Differs(was, 0.02) {
 			k.told[to], changes[to] = link, link
 		}

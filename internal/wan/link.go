@@ -287,7 +287,7 @@ func (l *link) ping(now stamp, interval time.Duration) time.Duration {
 
 func (l *link) show(now stamp) {
 	stats := l.pacer.stats(now)
-	stats.Queued, stats.Down = l.queue.unsent, l.down
+	stats.Queued, stats.Begun, stats.Down = l.queue.unsent, l.queue.sent(), l.down
 	if stats.Flow > 0 && now-l.logged >= logEvery {
 		l.logged = now
 		slog.Debug("link", "to", l.dialer.to, "rate", int64(stats.Rate), "flow", int64(stats.Flow), "full", stats.Full,

@@ -63,6 +63,7 @@ type queue struct {
 	begun     map[piece.Hash]bool
 	lastID    uint64
 	turn      int
+	size      int64 // of all
 	unsent    int64
 	users     fair.Meter
 }
@@ -76,7 +77,7 @@ func (q *queue) add(now stamp, t *transfer) {
 	t.id, t.since = q.lastID, now
 	q.rerank(t.Owner, t.Rank.Work)
 	q.all[t.id] = t
-	q.unsent += t.Size
+	q.size, q.unsent = q.size+t.Size, q.unsent+t.Size
 	q.begin(t)
 }
 
@@ -129,6 +130,9 @@ func (q *queue) seek(t *transfer, offset int64) {
 	t.offset = offset
 }
 
+// sent is the bytes that have left of the parcels that are not finished.
+func (q *queue) sent() int64 { return q.size - q.unsent }
+
 func (q *queue) setAside(t *transfer) {
 	is := func(u *transfer) bool { return u == t }
 	q.ready, q.questions = slices.DeleteFunc(q.ready, is), slices.DeleteFunc(q.questions, is)
@@ -144,6 +148,7 @@ func (q *queue) finish(t *transfer, err error) {
 	}
 	q.setAside(t)
 	q.seek(t, t.Size)
+	q.size -= t.Size
 	delete(q.all, t.id)
 	t.result <- err
 }

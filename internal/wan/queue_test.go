@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,18 @@ func TestSmallParcelsShareABatchInOrderOfRankThenSeq(t *testing.T) {
 	enqueue(q, "a", 2, 10)
 	if got := q.next(0, 1000); string(got.bytes) != "abcd" || q.unsent != 0 {
 		t.Errorf("the batch holds %q, and %d bytes are unsent", got.bytes, q.unsent)
+	}
+}
+
+func TestOnlyUnfinishedParcelsCountAsBegun(t *testing.T) {
+	q := newQueue()
+	parcel := enqueue(q, strings.Repeat("a", 5000), 0, 1)
+	enqueue(q, "untouched", 0, 2)
+	if left := int64(len(q.next(0, 1000).bytes)); left == 0 || q.sent() != left {
+		t.Errorf("%d bytes have left, and %d count as sent", left, q.sent())
+	}
+	if q.finish(parcel, nil); q.sent() != 0 {
+		t.Errorf("%d bytes of a finished parcel count as sent", q.sent())
 	}
 }
 

@@ -67,6 +67,7 @@ type LinkStats struct {
 	Full bool    // Flow is all that the link gives
 
 	Queued    int64 // bytes of parcels that have yet to be sent
+	Begun     int64 // bytes of unfinished parcels that have been sent
 	Delivered int64 // bytes that have arrived, probes included
 	Down      bool  // cut in either direction, or no gateway answers
 }

@@ -12,3 +12,14 @@ At 99beb76, **2 of 1,721 fail at twice the peak** (4000060080 and 4000060568), a
 In the one trace that I read, a combine needs its whole band on one node, which has 5.4 MB free while the site has 20. The job may not fit alone on those disks either, since the test measures its peak for each site.
 On real disks a band is small, so this matters only when nodes are nearly full. When a combine is refused for space, cut the stage finer before giving up. The journal's own seed, 4000050961, now passes.
 Reproduced 2 of 2 times with go/internal/sim/bug_B13_test.go.
+
+## What was tried
+
+**Mended for every stage that can be cut.** When a site has room but no one node has enough for the job's next file, the driver cuts the job's stages 8 and then 64 times finer, in groups and in bands, before it gives up
+(`finerMayFit` in `job/watch/disk.go`, `Router.Refine`). `TestAJobIsCutFinerBeforeItIsSaidNotToFit` plays two seeds that failed before. It costs a job that does not fit up to two more starts.
+A first version did the same when a part of the output was refused. Jobs whose output has no end then filled the disks slowly while others waited, and 6 of 500 seeds did not end in time, so the output's reduces are left as they were.
+
+**Still open for a stage that goes through one reducer,** such as a recursion or a PIVOT. It has one group, so each site's rows must meet on one node. All three of the 500 seeds from 4000050000 that still fail at 1.25 times the peak have such a stage, and so
+do the two that were reported at twice the peak. Each of those five jobs was run again alone on the same disks. Three failed again, so they do not fit alone, and the test's premise is wrong for them.
+Two finished (4000050369, and 4000060568 at twice the peak), because their maps or their reducer happened to lie better. Trying the reducer at every site, and not at half of them, did not mend the first and was taken out.
+What is left to try is a combine in two levels, and a placement that knows each node's free space. The job fails with the bytes that it needs on one node, and nothing is lost.

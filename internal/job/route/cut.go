@@ -64,7 +64,7 @@ func (r *Router) cut(st *stage, open piece.Cover) rules.Cut {
 			// go by all shares' bytes, and are not made as large as its many batches would call for.
 			guide, batches = totals(st.proposed), batches/finerIfOpen
 		}
-		cut.Bands = append(cut.Bands, bands(samples[i].Mapped(), batches, r.bulletin(sh.Site).Slots, guide))
+		cut.Bands = append(cut.Bands, bands(samples[i].Mapped(), batches, r.bulletin(sh.Site).Slots, r.finer(), guide))
 	}
 	return cut
 }

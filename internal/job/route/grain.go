@@ -14,8 +14,12 @@ func (r *Router) bounds(st *stage, samples []sample.Share) piece.Bounds {
 	if st.Spec().Single {
 		return nil
 	}
-	return sample.Cut(samples, r.groupsFor(st, samples))
+	groups := r.groupsFor(st, samples)
+	return sample.Cut(samples, max(groups, min(groups*r.finer(), finest)))
 }
+
+// finer is how many times smaller than usual the groups and bands must be, to fit on nearly full nodes.
+func (c *cluster) finer() int { return 1 << (refineBits * c.refinements) }
 
 // groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
 // slow link keeps the later hops of its group waiting, and processors are to spare,
@@ -76,7 +80,7 @@ func bytesOf(samples []sample.Share) (total int64) {
 //
 // No link has anything to carry until the first tasks end, so the first on each
 // slot is small, and they grow from there.
-func bands(bytes int64, batches, slots int, held []int64) (edges []int) {
+func bands(bytes int64, batches, slots, finer int, held []int64) (edges []int) {
 	var total int64
 	for _, h := range held {
 		total += h + 1
@@ -85,11 +89,11 @@ func bands(bytes int64, batches, slots int, held []int64) (edges []int) {
 	// Every band reads some of every batch, so many batches take larger bands.
 	least := min(batches*leastExcerpt, largestBand)
 	size := func(band int) float64 {
-		return float64(max(least, min(usualBand, leastBand<<min(2*(band/slots), 4))))
+		return float64(max(least, min(usualBand, leastBand<<min(2*(band/slots), 4))) / finer)
 	}
 	var filled, left float64 = 0, float64(bytes)
 	for g, h := range held {
-		if filled >= size(len(edges)) && left >= leastBand/2 {
+		if filled >= size(len(edges)) && left >= float64(leastBand/2/finer) {
 			edges, filled = append(edges, g), 0
 		}
 		mapped := float64(bytes) * float64(h+1) / float64(total)

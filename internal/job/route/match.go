@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -128,6 +129,7 @@ func (r *Router) problem(st *stage, groups []*group, standsFor float64, net *net
 		p.Groups = append(p.Groups, enlarged(*want, standsFor))
 	}
 	p.Overlap, p.Sites = st.sizes.presences(st.Shares()), r.behindChores(st, net)
+	passOverLate(p.Sites, r.wholesDue(st, r.stages, net))
 	p.Links = net.linksWith(func(from, to int, others int64) int64 { return others + r.owed[from][to] })
 	return p
 }
@@ -173,6 +175,45 @@ func (r *Router) behindChores(st *stage, net *network) []place.Site {
 		}
 	}
 	return sites
+}
+
+// wholesDue is, by site, the seconds until it has the broadcasts that a stage's reduces read.
+func (c *cluster) wholesDue(st *stage, stages []*stage, net *network) []float64 {
+	due, coming := make([]float64, len(c.sites)), newMatrix(len(c.sites))
+	for _, earlier := range stages {
+		if !slices.Contains(st.Spec().Wholes, earlier.Spec().ID) {
+			continue
+		}
+		for _, g := range earlier.groups {
+			for _, h := range g.owes {
+				coming[h.From][h.To] += h.size
+			}
+		}
+	}
+	for from, links := range net.links {
+		for to, link := range links {
+			if coming[from][to] > 0 && link.Rate > 0 {
+				due[to] = max(due[to], float64(link.Backlog+coming[from][to]-c.begun(from, to))/link.Rate)
+			}
+		}
+	}
+	return due
+}
+
+// passOverLate takes the processors out of the matching at sites that can begin to reduce only long after another.
+// A queue would not do: the link that makes a site late makes the whole stage look as long, and so the queue harmless.
+func passOverLate(sites []place.Site, due []float64) {
+	soonest := math.Inf(1)
+	for i, s := range sites {
+		if s.Up && !s.Barred && s.Compute > 0 {
+			soonest = min(soonest, due[i])
+		}
+	}
+	for i := range sites {
+		if due[i] > soonest+longestHorizon.Seconds() {
+			sites[i].Compute = 0
+		}
+	}
 }
 
 // chores is, by site, the bytes that processors have yet to work through for a

@@ -18,6 +18,8 @@ type cluster struct {
 	Evicted, LastResort rules.SiteSet
 	// shunned are the sites whose disks the job has filled once. They are given no groups to reduce.
 	shunned rules.SiteSet
+	// refinements counts the times that the job's files were too large for any one node's free space.
+	refinements int
 
 	config Config
 	view   *rules.View
@@ -116,6 +118,9 @@ func (c *cluster) usualQueue() time.Duration {
 	}
 	return all / max(slots, 1)
 }
+
+// begun is the bytes that a link has carried of the files that drivers still count in full.
+func (c *cluster) begun(from, to int) int64 { return c.bulletin(from).Links[c.sites[to]].Begun }
 
 func (c *cluster) bulletin(site int) order.Bulletin { return c.config.Atlas.Bulletin(c.sites[site]) }
 

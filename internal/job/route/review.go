@@ -46,8 +46,10 @@ func (r *Router) isMoving(st *stage, g *group) bool {
 // isLate reports whether a hop, behind so many bytes, would end well after the
 // usual seconds, or would end after them on a link that has slowed since it was chosen.
 func (r *Router) isLate(g *group, h hop, behind int64, usual float64) bool {
-	rate := r.network().links[h.From][h.To].Rate
-	seconds := float64(behind+h.size) / rate
+	link := r.network().links[h.From][h.To]
+	done := max(0, r.begun(h.From, h.To)-link.Backlog) // the jobs that go first have the link until they are through
+	rate := link.Rate
+	seconds := float64(behind+h.size-done) / rate
 	behindOthers := seconds > overtaken*usual && r.view.Now() > g.committed+settle
 	fallen := rate < slowed*h.rate && seconds > min(horizon.Seconds(), usual)
 	return seconds > bearable.Seconds() && (behindOthers || fallen)

@@ -200,6 +200,14 @@ func (r *Router) Shun(site int, why string) {
 // ShunNone lets every site reduce again.
 func (r *Router) ShunNone() { r.shunned = 0 }
 
+// Refine has stages cut into smaller groups and bands from now on, unless that has been tried enough.
+func (c *cluster) Refine() (will bool) {
+	if will = c.refinements < mostRefinements; will {
+		c.refinements++
+	}
+	return will
+}
+
 // IsRollup reports whether a stage has one side, whose rows shrink as they are combined.
 func IsRollup(spec *piece.Stage) bool { return len(spec.Sides) == 1 && spec.Sides[0].Combine != "" }
 

@@ -65,7 +65,8 @@ func (r *Router) soonestHop(st *stage, g *group, reached rules.SiteSet, arrival 
 				continue
 			}
 			h := st.weigh(g, r.delivery(st, g, g.owes, from, to))
-			at := arrival[from] + link.Delay.Seconds() + float64(link.Backlog+r.owed[from][to]+h.size)/link.Rate
+			ahead := max(0, link.Backlog+r.owed[from][to]-r.begun(from, to))
+			at := arrival[from] + link.Delay.Seconds() + float64(ahead+h.size)/link.Rate
 			if st.IsOutput() && net.sites[to].Leaving {
 				at += lastResort
 			}

@@ -30,6 +30,9 @@ const (
 	leastExcerpt, largestBand = 64 << 10, 512 << 20
 	// finerIfOpen is how many times smaller those bands are for a share whose keys are unknown. Source: by hand.
 	finerIfOpen = 4
+	// A job whose next file fits on no one node is cut again, refineBits halvings finer, up to mostRefinements times.
+	// Source: bugs/B13.md.
+	refineBits, mostRefinements = 3, 2
 )
 
 // Matching groups to sites, and committing them.

@@ -55,6 +55,8 @@ func (w *Watch) ReviewDisks() (relief Relief, tooLarge string) {
 		case s.shortage.State != order.Exhausted || w.isPatient():
 		case w.canShun(i):
 			relief = w.shun(i)
+		case allLive && isScattered(s.shortage) && w.finerMayFit(i) && w.router.Refine():
+			relief = w.relieve(w.view.Live(), (*rules.Stage).IsFed)
 		case allLive && w.canRestart(s):
 			relief = w.restart()
 		case allLive:
@@ -80,6 +82,25 @@ func (w *Watch) shun(site int) Relief {
 	w.router.Shun(site, fmt.Sprintf("the disks at %s were full", w.sites[site].name))
 	return w.relieve(1<<site, func(st *rules.Stage) bool {
 		return st.UnderWay() && st.Own(site) != 0 && slices.ContainsFunc(st.Spec().Sides, func(side piece.Side) bool { return side.Scan == nil })
+	})
+}
+
+// isScattered reports whether a site has room left, but too little on any one node for the job's next file.
+func isScattered(short order.Shortage) bool { return short.Least < short.Room-short.Room/8 }
+
+// finerMayFit reports whether the file that a site has no node for would be smaller if its stage were cut finer.
+// That is not asked of the job's output: one without end would then fill the disks slowly, while other jobs wait.
+func (w *Watch) finerMayFit(site int) bool {
+	return slices.ContainsFunc(w.view.Stages(), func(st *rules.Stage) bool {
+		if !st.IsNeeded() || !st.IsCut() || st.Spec().Single {
+			return false
+		}
+		for g := range st.Groups() {
+			if !st.IsOutput() || !g.Seen().Contains(st.Own(site)) {
+				return true
+			}
+		}
+		return false
 	})
 }
 
@@ -117,7 +138,7 @@ func doesNotFit(s *site) string {
 	needs := fmt.Sprintf("it needs at least %s there, and has room for %s", size(short.Least), size(short.Room))
 	switch {
 	case short.State == order.TooLarge:
-	case short.Least < short.Room-short.Room/8:
+	case isScattered(short):
 		needs = fmt.Sprintf("it has room for %s there and holds %s, but it needs more than %s on one node for its next file",
 			size(short.Room), size(s.usage.Total()), size(short.Least-s.usage.Total()))
 	default:
