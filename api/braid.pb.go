@@ -2548,7 +2548,9 @@ type OutputRequest struct {
 	Unconfirmed bool `protobuf:"varint,2,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// A name means its newest job, and is refused unless that has finished. With
 	// this it means the newest that has finished, which may be last night's.
-	LastFinished  bool `protobuf:"varint,3,opt,name=last_finished,json=lastFinished,proto3" json:"last_finished,omitempty"`
+	LastFinished bool `protobuf:"varint,3,opt,name=last_finished,json=lastFinished,proto3" json:"last_finished,omitempty"`
+	// Only find the job. That works even if the output's manifest is lost.
+	JobOnly       bool `protobuf:"varint,4,opt,name=job_only,json=jobOnly,proto3" json:"job_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2600,6 +2602,13 @@ func (x *OutputRequest) GetUnconfirmed() bool {
 func (x *OutputRequest) GetLastFinished() bool {
 	if x != nil {
 		return x.LastFinished
+	}
+	return false
+}
+
+func (x *OutputRequest) GetJobOnly() bool {
+	if x != nil {
+		return x.JobOnly
 	}
 	return false
 }
@@ -7912,11 +7921,12 @@ const file_braid_proto_rawDesc = "" +
 	"\x05input\"0\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"h\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"\x83\x01\n" +
 	"\rOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12#\n" +
-	"\rlast_finished\x18\x03 \x01(\bR\flastFinished\"\x9d\x01\n" +
+	"\rlast_finished\x18\x03 \x01(\bR\flastFinished\x12\x19\n" +
+	"\bjob_only\x18\x04 \x01(\bR\ajobOnly\"\x9d\x01\n" +
 	"\x06Output\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +

@@ -62,7 +62,7 @@ func (c *Client) Drop(ctx context.Context, req *api.DropRequest) (err error) {
 
 func (c *Client) dropAsNow(ctx context.Context, req *api.DropRequest) error {
 	if req.GetTable() == "" {
-		out, err := c.Output(ctx, req.GetOutput())
+		out, err := c.FindOutput(ctx, &api.OutputRequest{Job: req.GetOutput(), JobOnly: true})
 		if err == nil {
 			req.Subject = &api.DropRequest_Output{Output: out.Job.Id}
 		} else if connect.CodeOf(err) != connect.CodeDataLoss { // a record that cannot be decoded can still be dropped

@@ -455,7 +455,7 @@ Seed 1712, which led to the rule that `f642e70` narrows, has not been played aga
 Also open, from the simulator and from reading:
 
 - `go test ./internal/sim -run Chaos -seed 5000004509` passes its limit by 16 s, with an 89 MB broadcast on a link of 360 kB/s. The router had moved it off a faster link, whose other transfer was nearer its end than it knew.
-- `sweep` and `review` can judge one owner at once, and `replica.Judged` keeps the last answer, which may be the older. The keeper also reads the nearest voter just after it hears of a change. Both could leave files for longer, and neither deletes any.
+- `sweep` and `review` can judge one owner at once, and `replica.Judged` kept the last answer, which may be the older (since fixed, as [M124](bugs/M124.md)). The keeper also reads the nearest voter just after it hears of a change. Both could leave files for longer, and neither deletes any.
 - The heir's own copies (`f221b45`) pass through its lead unthrottled, which has not been measured on a large drain.
 
 ## The round of 141 bugs: a stricter check, on a crowded machine

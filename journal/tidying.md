@@ -60,7 +60,7 @@ A cluster was set up by the operators' guide, and its verbs were given wrong inp
 - **`service.Submit`** carried one error through five steps. It is now a straight line, and the look for an earlier submission
   stands apart. Names, drops and error codes have their own files.
 
-Left as it is: a `braid drain` that is still waiting begins the drain again after an `--undo`, as its help now says; two
+Left as it is: a `braid drain` that is still waiting begins the drain again after an `--undo` (since fixed, as [I6](bugs/I6.md)); two
 administrators who revoke each other at once may both succeed; the claim on a name is freed by `drop` but not by expiry; and a
 link cap for a mistyped site caps nothing, since that site may be yet to join.
 
@@ -70,7 +70,7 @@ Files that held two ideas were parted: floors from a path's measurements, rerout
 The two ways to begin a load became one. `DropPartitions`, which only tests called, went in `42ea073`. `pki` needed nothing. Besides [a node that never came back to its lead](site-leads.md), there were three bugs:
 
 - A process that ran out of open files just as it confirmed a durable hold took that for a failed sync, and deleted its copy (`8618e45`).
-- Submitting a finished program's job again left the program, of up to 4 MiB, in the ledger (`42ea073`). One whose job is never recorded still stays, since nothing proves it dead.
+- Submitting a finished program's job again left the program, of up to 4 MiB, in the ledger (`42ea073`). One whose job is never recorded stayed until [M123](bugs/M123.md).
 - If writing the file of peers and decrees failed, it was not tried again until they changed (`a536dea`). This one has no test.
 
 ## The planner and the kernel

@@ -148,7 +148,7 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 		stale[0].Run--
 		return order.Report{Holdings: stale}
 	case "confirms", "denies":
-		return order.Report{Confirmed: &order.Confirmed{Round: c.round, All: command == "confirms"}}
+		return order.Report{Confirmed: &order.Confirmed{Round: c.round, All: command == "confirms", Witnesses: []piece.Node{"a node"}}}
 	case "exhausted": // its disks, with nobody else in the way
 		return order.Report{Shortage: &order.Shortage{State: order.Exhausted, Least: 5e6, Room: 5e6}, Usage: &order.Usage{Scratch: 5e6}}
 	case "evicts":
@@ -222,6 +222,9 @@ func (c *conversation) decide() string {
 	}
 	if m := decisions.Publish; m != nil {
 		fmt.Fprintf(&c.out, "publish part%d at %v\n", m.Parts[0].Hash[0], m.Parts[0].Sites)
+		if len(m.Witnesses) != len(m.Parts[0].Sites) {
+			fmt.Fprintf(&c.out, "but not on the word of one node at each: %v\n", m.Witnesses)
+		}
 	}
 	if decisions.Fail != "" {
 		fmt.Fprintln(&c.out, "fail:", decisions.Fail)

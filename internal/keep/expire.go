@@ -16,6 +16,8 @@ import (
 const (
 	tidyEvery    = time.Minute
 	writesAtOnce = 8
+	// unclaimedFor is twice as long as a submission may take to store its program. One that was slower still would store it again.
+	unclaimedFor = 10 * time.Minute
 )
 
 // inCharge picks one site for what concerns them all.
@@ -60,7 +62,7 @@ func (t *term) abandon(ctx context.Context, policy Policy) error {
 // expire applies the policy to outputs and to the history, and each table's own to its partitions.
 func (t *term) expire(ctx context.Context, policy Policy) error {
 	if !t.inCharge() {
-		t.replaced = nil
+		t.replaced, t.unclaimed = nil, nil
 		return nil
 	}
 	// Looking goes through every record, which was measured at 40 ms with ninety nights kept. So while
@@ -120,11 +122,15 @@ func (t *term) expireJobs(ctx context.Context, policy Policy, agreed time.Time) 
 	writing.SetLimit(writesAtOnce)
 	for _, j := range kept {
 		if reason := policy.expiry(j, agreed, t.replaced.length(now, j.ID)); reason != "" {
+			drop := t.Ledger.DropOutput
+			if j.Creates == nil && t.replaced.length(now, j.ID) >= policy.Replaced {
+				drop = t.Ledger.DropSuperseded
+			}
 			writing.Go(func() error {
 				slog.Info("dropping an output", "job", j.ID, "why", reason)
-				_, err := t.Ledger.DropOutput(ctx, j.ID, reason)
+				_, err := drop(ctx, j.ID, reason)
 				if errors.Is(err, ledger.ErrInvalid) {
-					return nil // a job still reads it
+					return nil // a job still reads it, or the listing was wrong
 				}
 				return err
 			})
@@ -150,5 +156,21 @@ func (t *term) tidy(ctx context.Context, agreed Time) error {
 		unexpired = errors.Join(unexpired, err)
 	}
 	_, untidy := t.Ledger.Tidy(ctx)
-	return errors.Join(unexpired, untidy)
+	return errors.Join(unexpired, untidy, t.dropUnclaimedPrograms(ctx))
+}
+
+// dropUnclaimedPrograms deletes the programs whose submissions have not recorded their jobs for a long time.
+func (t *term) dropUnclaimedPrograms(ctx context.Context) error {
+	ids, err := t.Ledger.UnclaimedPrograms(ctx)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	t.unclaimed = t.unclaimed.see(now, ids)
+	for _, id := range ids {
+		if t.unclaimed.length(now, id) >= unclaimedFor {
+			err = errors.Join(err, t.Ledger.DropUnclaimedProgram(ctx, id))
+		}
+	}
+	return err
 }

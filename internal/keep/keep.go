@@ -88,6 +88,7 @@ type term struct {
 	underWay            [trim]*semaphore.Weighted // bytes, for each kind of copy
 
 	replaced         spells[ledger.JobID]
+	unclaimed        spells[ledger.JobID] // the programs that have no job
 	tidied, released time.Time
 	toCompact        checkpoint
 

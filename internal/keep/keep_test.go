@@ -196,6 +196,18 @@ func TestAManifestsFileIsRepairedAndNeverReadsAsEmpty(t *testing.T) {
 	awaitWords(t, c, "b", "no copy of its manifest can be read", "get", "--patience", "2s", job.Id, filepath.Join(t.TempDir(), "out"))
 	awaitWords(t, c, "b", "lacks 1 part", "doctor")
 	awaitFiles(t, c, "", job.Attempt, 2)
+
+	t.Log("such an output holds a drain up by name, and can be dropped")
+	leaving := out.Parts[0].Sites[slices.IndexFunc(out.Parts[0].Sites, func(site string) bool { return site != "a" })]
+	labtest.Eventually(t, func() error {
+		if obstacles, err := c.At("a").Drain(c.Context(), leaving, ""); !strings.Contains(fmt.Sprint(obstacles), "that of job "+job.Id) {
+			return fmt.Errorf("the obstacles are %v, %v", obstacles, err)
+		}
+		return nil
+	})
+	c.Do("a", "drop", "--patience", "20s", "wide")
+	c.Do("a", "drain", leaving)
+	awaitFiles(t, c, "", job.Attempt, 0)
 }
 
 func TestADownloadResumesWhenItsPartsAreBack(t *testing.T) {

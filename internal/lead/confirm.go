@@ -1,6 +1,9 @@
 package lead
 
 import (
+	"maps"
+	"slices"
+
 	"braid/internal/order"
 	"braid/internal/piece"
 )
@@ -14,16 +17,20 @@ import (
 // An answer bears its round's number, and a new round or a new driver drops the old one unanswered, so
 // what was seen for one question never answers another. From then on rule 6 keeps the files: the attempt is
 // alive until the write that publishes, and after it the manifest names them.
+// The answer names the nodes that it rests on, so that this write cannot cross the removal of one (ledger/leave.go).
 
 // A confirmation is one round of asking nodes to read their disks.
 type confirmation struct {
 	round   int
 	unseen  map[piece.Hash]bool
 	waiting int // for so many nodes
+	// witness has a node that has seen each file, and doubtful those files that only draining nodes have.
+	witness  map[piece.Hash]piece.Node
+	doubtful map[piece.Hash]bool
 }
 
 func (l *Lead) startConfirming(a *Job, ask *order.Confirm) {
-	c := &confirmation{round: ask.Round, unseen: map[piece.Hash]bool{}}
+	c := &confirmation{round: ask.Round, unseen: map[piece.Hash]bool{}, witness: map[piece.Hash]piece.Node{}, doubtful: map[piece.Hash]bool{}}
 	a.confirm = c
 	byNode := map[*Node][]Input{}
 	for _, f := range ask.Files {
@@ -44,7 +51,7 @@ func (l *Lead) startConfirming(a *Job, ask *order.Confirm) {
 			c.waiting--
 			if o.Fault == None {
 				for _, in := range inputs {
-					delete(c.unseen, in.File.Hash)
+					c.see(in.File.Hash, n)
 				}
 			}
 			a.answer(c)
@@ -53,10 +60,22 @@ func (l *Lead) startConfirming(a *Job, ask *order.Confirm) {
 	a.answer(c)
 }
 
-// answer ends a confirmation as soon as its result is certain.
+// see prefers a witness that stays, since to rest on one that is draining makes its removal begin again.
+func (c *confirmation) see(file piece.Hash, n *Node) {
+	if !c.unseen[file] && !c.doubtful[file] {
+		return
+	}
+	delete(c.unseen, file)
+	delete(c.doubtful, file)
+	if c.witness[file] = n.Name(); n.draining {
+		c.doubtful[file] = true
+	}
+}
+
+// answer ends a confirmation as soon as no node can better its result.
 func (a *Job) answer(c *confirmation) {
-	if a.confirm == c && (len(c.unseen) == 0 || c.waiting == 0) {
+	if a.confirm == c && (len(c.unseen)+len(c.doubtful) == 0 || c.waiting == 0) {
 		a.confirm = nil
-		a.report.Confirmed = &order.Confirmed{Round: c.round, All: len(c.unseen) == 0}
+		a.report.Confirmed = &order.Confirmed{Round: c.round, All: len(c.unseen) == 0, Witnesses: slices.Compact(slices.Sorted(maps.Values(c.witness)))}
 	}
 }

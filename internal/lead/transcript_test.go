@@ -106,6 +106,8 @@ func (s *scene) fromNodes(command string, words []string) (known bool) {
 			holds := []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}, {Owner: "load", File: splits[1].File, Durable: true}}
 			s.Heard(piece.Node(name), lead.News{Slots: 1, Gained: holds})
 		}
+	case "drain":
+		s.Drain([]piece.Node{piece.Node(words[0])})
 	case "lose":
 		s.Left(piece.Node(words[0]))
 	case "arrives": // COVER, as a number [RUN, if not the one named]
@@ -287,7 +289,7 @@ func (s *scene) describeReport(r order.Report) {
 		s.say("%s", strings.Join(words, " "))
 	}
 	if r.Confirmed != nil {
-		s.say("report: confirmed: %v", r.Confirmed.All)
+		s.say("report: confirmed: %v, by %v", r.Confirmed.All, r.Confirmed.Witnesses)
 	}
 	if r.Failure != "" {
 		s.say("report: failure: %s", r.Failure)

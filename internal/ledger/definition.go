@@ -9,7 +9,7 @@ package ledger
 // Rule 6 for a table's files. The output of a table's job is kept while a record points to it, or an open job
 // has it as an input. Only publishing makes a record point to a job that none pointed to, and a job is submitted or
 // reopened only if the records that it read are unchanged. So once an output has neither at some revision, it never
-// has either again, and DropOutput needs no guard on them.
+// has either again, and no race calls for a guard in DropOutput. It guards the table's record all the same, since one member may have lost that.
 
 import (
 	"context"
@@ -214,6 +214,9 @@ func (c Change) write(t *txn) error {
 		d := *c.Put
 		d.Seq = 0
 		t.put(definitionKey(d.Key()), d)
+		if d.Job != "" {
+			t.put(renamedPrefix+string(d.Job), d.Key())
+		}
 	}
 	for _, key := range c.Absent {
 		t.put(undefinedKey(key), true)
@@ -302,6 +305,16 @@ func (j Job) refuseIfTable(t *txn) error {
 	if j.Creates == nil {
 		return nil
 	}
+	last := j.Creates.Found.Key
+	if _, err := t.get(renamedPrefix+string(j.ID), &last); err != nil {
+		return err
+	}
+	t.delete(renamedPrefix + string(j.ID))
+	kvs, err := t.peek(definitionKey(last))
+	if err != nil {
+		return err
+	}
+	t.guard(definitionKey(last), kvs[0].GetModRevision())
 	defined, err := t.defined.read(t)
 	if key, held := defined.Tables[j.ID]; held {
 		return fmt.Errorf("%w: the output of job %s is the table %s; remove it with `braid sql 'DROP TABLE %[3]s'`", ErrInvalid, j.ID, key)

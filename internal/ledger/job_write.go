@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -21,7 +22,7 @@ const maxReason = 4 << 10
 // made before. If ready is set the job awaits nothing, and is pinned to the
 // given tables in the same write, unless one of them has changed since it was
 // read. A job that comes back Waiting is for its driver to pin. It gives ErrChanged
-// if a definition that was consulted has changed.
+// if a definition that was consulted has changed, or its program must be stored again.
 func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []Table, ready bool) (Job, error) {
 	if spec.RequestID == "" {
 		return Job{}, fmt.Errorf("%w: a submission needs a request id", ErrInvalid)
@@ -82,6 +83,7 @@ func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, ap
 		for _, use := range job.Consulted {
 			t.guard(definitionKey(use.Key), use.Revision)
 		}
+		t.guardProgram(job)
 		t.putJob(Job{}, job)
 		t.expectReading(job)
 		resp, err := t.commit()
@@ -98,7 +100,7 @@ func (l *Ledger) submitted(ctx context.Context, job Job) (stored Job, found bool
 	expired := false
 	stored, err = view(ctx, l.Local(), func(t *txn) (j Job, err error) {
 		if j, found, expired, err = t.findJob(job.ID); !found && !expired && err == nil {
-			err = checkUses(t, job.Consulted)
+			err = cmp.Or(checkUses(t, job.Consulted), t.checkProgram(job))
 		}
 		return j, err
 	})
@@ -179,7 +181,7 @@ func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.
 }
 
 // Publish finishes a job, or gives ErrFenced. Two sites must just have confirmed each part, and it gives
-// ErrChanged if one of them has been removed. The story is kept for Story, and the job's name passes to this
+// ErrChanged if one of them, or a node that it went by, has been removed. The story is kept for Story, and the job's name passes to this
 // output unless a newer job has it. The story is the short form of the manifest's Detail.
 // A job that creates a table does so in the same write, or else comes back Failed.
 func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, story []byte) (Job, error) {
@@ -214,7 +216,7 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 			finished.publishTable(t, m.Columns)
 		}
 		if j.State == Running && err == nil {
-			if err := t.admitOutput(out); err != nil {
+			if err := t.admitOutput(out, slices.Concat(m.Witnesses, catalog.witnesses)); err != nil {
 				return j, err
 			}
 			finished.Unsettled = l.voters.Lopsided()
@@ -296,12 +298,34 @@ func (l *Ledger) changeOnce(ctx context.Context, attempt piece.Owner, step func(
 // DropOutput removes a finished job's output, and frees its name. The job stays
 // in the history, with the reason. It is refused while a running job reads it, or it is a table.
 func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, error) {
+	return l.dropOutput(ctx, id, reason, func(*txn, Job) error { return nil })
+}
+
+// DropSuperseded is DropOutput for an output that seems to have lost its name, and gives ErrInvalid if it has not. The write
+// guards the name's record, so that one member which has lost that record cannot have the others delete the output.
+func (l *Ledger) DropSuperseded(ctx context.Context, id JobID, reason string) (Job, error) {
+	return l.dropOutput(ctx, id, reason, func(t *txn, j Job) error {
+		kvs, err := t.peek(namePrefix + j.Name)
+		if err != nil {
+			return err
+		}
+		if t.guard(namePrefix+j.Name, kvs[0].GetModRevision()); kvs[0] != nil && string(kvs[0].Value) == j.nameValue() {
+			return fmt.Errorf("%w: the output of job %s still has the name %s", ErrInvalid, id, j.Name)
+		}
+		return nil
+	})
+}
+
+func (l *Ledger) dropOutput(ctx context.Context, id JobID, reason string, check func(*txn, Job) error) (Job, error) {
 	return l.change(ctx, id, func(t *txn, j Job) (Job, error) {
 		if j.State != Finished {
 			return j, fmt.Errorf("%w: job %s is %s, and has no output to drop", ErrInvalid, id, j.State)
 		}
 		if j.Output.Dropped != "" {
 			return j, nil
+		}
+		if err := check(t, j); err != nil {
+			return j, err
 		}
 		if err := j.refuseIfTable(t); err != nil {
 			return j, err

@@ -24,12 +24,14 @@ import (
 //	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
 //	undefined/<schema>/<name>      written by each statement that drops or renames a table of that name; see definition.go
+//	renamed/<job>                  the key of the table that a job's output is, once that has been renamed
 //	version/<table>                written by every change to a table; its revision is the table's version
 //	table/<table>                  a table's head; written by every change but those that commute
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	gained/<site>                  written as a site opens a load of any table, or gains an output while it drains; see leave.go
+//	gained/<node>                  written as an output is published on the word of a node that drains
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
 //	interrupted/<table>/<load>     a load that was given up, and whose splits are still kept; see interrupted.go
@@ -67,6 +69,7 @@ const (
 	interruptedPrefix = "interrupted/"
 	undefinedPrefix   = "undefined/"
 	gainedPrefix      = "gained/"
+	renamedPrefix     = "renamed/"
 )
 
 // tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.

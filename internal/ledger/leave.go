@@ -10,7 +10,9 @@ package ledger
 // Publishing an output guards the decrees of its sites too, and writes that key for one that is draining. The removal demands
 // that the key is as it was before the outputs were checked.
 //
-// A node needs no such key, since the fence is at the start of its drain. A load that is committed before that is among those whose
+// The same goes for the nodes on whose word those sites confirmed it, and their own keys under gained/.
+//
+// For a load, a node needs no such key, since the fence is at the start of its drain. A load that is committed before that is among those whose
 // files are read back. One that is committed later has been confirmed without the node's copies.
 
 import (
@@ -59,11 +61,17 @@ func (t *txn) admit(site piece.Site) error {
 	return nil
 }
 
-// admitOutput is part of the write that publishes an output. It gives ErrChanged if that counts on a site which has been removed.
-func (t *txn) admitOutput(out Output) error {
-	keys := make([]string, len(out.Sites))
-	for i, site := range out.Sites {
-		keys[i] = decreePrefix + string(site)
+// admitOutput is part of the write that publishes an output. It gives ErrChanged if that counts on a site or a node which has been removed.
+func (t *txn) admitOutput(out Output, witnesses []piece.Node) error {
+	var names, keys []string
+	for _, site := range out.Sites {
+		names = append(names, string(site))
+	}
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(witnesses))) {
+		names = append(names, string(node))
+	}
+	for _, name := range names {
+		keys = append(keys, decreePrefix+name)
 	}
 	kvs, err := t.peek(keys...)
 	if err != nil {
@@ -77,11 +85,13 @@ func (t *txn) admitOutput(out Output) error {
 				return err
 			}
 		}
-		switch d.Standing {
-		case draining:
-			t.put(gainedPrefix+string(out.Sites[i]), true)
-		case removed:
+		switch {
+		case d.Standing == draining:
+			t.put(gainedPrefix+names[i], true)
+		case d.Standing == removed && i < len(out.Sites):
 			gone = append(gone, out.Sites[i])
+		case d.Standing == removed:
+			return fmt.Errorf("the output counts on a copy on %s, and the cluster's nodes have %w", names[i], ErrChanged)
 		}
 	}
 	for _, s := range out.Spread {
@@ -183,18 +193,18 @@ func (s *Stake) addReaders(h history, site piece.Site, open []Job) {
 
 func passOverNone(string, error) bool { return false }
 
-// LastGain is the revision at which a site last opened a load, or was given an output while it drained.
-func (l *Ledger) LastGain(ctx context.Context, site piece.Site) (int64, error) {
-	return view(ctx, l, func(t *txn) (int64, error) { return t.lastGain(site) })
+// LastGain is the revision at which a site last opened a load, or at which a site or a node was last relied on for an output while it drained.
+func (l *Ledger) LastGain(ctx context.Context, name string) (int64, error) {
+	return view(ctx, l, func(t *txn) (int64, error) { return t.lastGain(name) })
 }
 
 // lastGain reads and guards.
-func (t *txn) lastGain(site piece.Site) (int64, error) {
-	kvs, err := t.peek(gainedPrefix + string(site))
+func (t *txn) lastGain(name string) (int64, error) {
+	kvs, err := t.peek(gainedPrefix + name)
 	if err != nil {
 		return 0, err
 	}
-	t.guard(gainedPrefix+string(site), kvs[0].GetModRevision())
+	t.guard(gainedPrefix+name, kvs[0].GetModRevision())
 	return kvs[0].GetModRevision(), nil
 }
 
@@ -202,7 +212,7 @@ func (t *txn) lastGain(site piece.Site) (int64, error) {
 // moment of the write, and ErrChanged if its LastGain is not the one from before its outputs were checked.
 func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGain int64, change func(old *T) (*T, error)) error {
 	return s.ledger.update(ctx, func(t *txn) error {
-		gain, err := t.lastGain(site)
+		gain, err := t.lastGain(string(site))
 		if err != nil {
 			return err
 		}
@@ -216,6 +226,18 @@ func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGai
 			return fmt.Errorf("what site %s holds has %w", site, ErrChanged)
 		}
 		return s.update(t, string(site), change)
+	})
+}
+
+// UpdateIfNoGain is Update for the record that removes a node. It gives ErrChanged if its LastGain is not the one from before its files were checked.
+func (s Shelf[T]) UpdateIfNoGain(ctx context.Context, node piece.Node, checkedGain int64, change func(old *T) (*T, error)) error {
+	return s.ledger.update(ctx, func(t *txn) error {
+		if gain, err := t.lastGain(string(node)); err != nil {
+			return err
+		} else if gain != checkedGain {
+			return fmt.Errorf("what node %s holds has %w", node, ErrChanged)
+		}
+		return s.update(t, string(node), change)
 	})
 }
 

@@ -26,8 +26,8 @@ type Files interface {
 	Put(ctx context.Context, owner piece.Owner, data []byte) error
 	// Mirror has another site sync a file that Put has stored, if the cluster has another.
 	Mirror(ctx context.Context, owner piece.Owner, file piece.File) error
-	// PutManifest has a site sync a file for an attempt.
-	PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) error
+	// PutManifest has a site sync a file for an attempt, and names a node that has.
+	PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) (piece.Node, error)
 	// Get reads a file at a site. GetAnywhere tries this site, then that one, then the rest. They give
 	// ErrListLost if no live node there has a sound copy. Do not change what they return.
 	Get(ctx context.Context, file piece.File, site piece.Site) ([]byte, error)

@@ -39,6 +39,8 @@ type catalog struct {
 	// Sets are the different holders that the files have, and SetOf has each file's: first the parts', then File's.
 	Sets  []Holders `cbor:"4,keyasint"`
 	SetOf []int     `cbor:"5,keyasint"`
+
+	witnesses []piece.Node // that have synced File, in a catalog that is yet to be published
 }
 
 func (c *catalog) setHolders(files []Holders) {
@@ -77,11 +79,11 @@ func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Ma
 		return c, out, nil, err
 	}
 	if out.summarize(files); len(data) > inlineUpTo {
-		sites, err := l.putManifest(ctx, attempt, data, out.Sites)
+		sites, witnesses, err := l.putManifest(ctx, attempt, data, out.Sites)
 		if err != nil {
 			return c, out, nil, fmt.Errorf("store the manifest of %s: %w", attempt, err)
 		}
-		c.File, files = fileOf(data), append(files, Holders{Sites: sites})
+		c.File, c.witnesses, files = fileOf(data), witnesses, append(files, Holders{Sites: sites})
 		out.summarize(files)
 	} else {
 		if len(m.Detail) > 0 {
@@ -94,19 +96,20 @@ func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Ma
 }
 
 // putManifest has two of the sites that hold parts sync the file, or the only one. This node's comes first.
-func (l *Ledger) putManifest(ctx context.Context, attempt piece.Owner, data []byte, among []piece.Site) ([]piece.Site, error) {
+func (l *Ledger) putManifest(ctx context.Context, attempt piece.Owner, data []byte, among []piece.Site) ([]piece.Site, []piece.Node, error) {
 	left := make(chan piece.Site, len(among))
 	for _, site := range l.nearestFirst(among) {
 		left <- site
 	}
 	close(left)
 	sites := make([]piece.Site, min(2, len(among)))
+	witnesses := make([]piece.Node, len(sites))
 	var putting errgroup.Group
 	for i := range sites {
 		putting.Go(func() error {
 			err := errors.New("no second site could take it")
 			for sites[i] = range left {
-				if err = l.files.PutManifest(ctx, attempt, data, sites[i]); err == nil {
+				if witnesses[i], err = l.files.PutManifest(ctx, attempt, data, sites[i]); err == nil {
 					return nil
 				}
 				err = fmt.Errorf("at %s: %w", sites[i], err)
@@ -114,7 +117,7 @@ func (l *Ledger) putManifest(ctx context.Context, attempt piece.Owner, data []by
 			return err
 		})
 	}
-	return sites, putting.Wait()
+	return sites, witnesses, putting.Wait()
 }
 
 func (l *Ledger) nearestFirst(sites []piece.Site) []piece.Site {

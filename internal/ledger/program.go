@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/piece"
 )
@@ -30,6 +33,57 @@ func (l *Ledger) PutProgram(ctx context.Context, id JobID, program piece.Program
 	return blob, l.update(ctx, func(t *txn) error {
 		t.writes = append(t.writes, last)
 		return nil
+	})
+}
+
+// guardProgram is part of the write that records a job. Nothing proves that a submission has died, so
+// its program may be deleted while it has no job; with this, the job is then not recorded.
+func (t *txn) guardProgram(j Job) {
+	for chunk := range j.Program.chunks() {
+		t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(j.Program.key(programOwner(j.ID), chunk)), ">", 0))
+	}
+}
+
+// checkProgram gives ErrChanged if guardProgram would fail.
+func (t *txn) checkProgram(j Job) error {
+	if j.Program == (Blob{}) {
+		return nil
+	}
+	stored, err := t.keys(j.Program.prefix(programOwner(j.ID)))
+	if err == nil && int(stored.Count) < j.Program.chunks() {
+		return fmt.Errorf("the job took so long to record that its stored program has %w", ErrChanged)
+	}
+	return err
+}
+
+// UnclaimedPrograms lists the jobs that have a program and no record. Their submissions are under way, or have failed.
+func (l *Ledger) UnclaimedPrograms(ctx context.Context) ([]JobID, error) {
+	return view(ctx, l.Local(), func(t *txn) (ids []JobID, err error) {
+		chunks, err := t.keys(blobPrefix + programPrefix)
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range chunks.Kvs {
+			id, _, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), blobPrefix+programPrefix), "/")
+			ids = append(ids, JobID(id))
+		}
+		ids = slices.Compact(ids)
+		recorded, err := t.jobsByID(ids)
+		return slices.DeleteFunc(ids, func(id JobID) bool { return slices.ContainsFunc(recorded, func(j Job) bool { return j.ID == id }) }), err
+	})
+}
+
+// DropUnclaimedProgram deletes a job's program, unless the job has been recorded.
+func (l *Ledger) DropUnclaimedProgram(ctx context.Context, id JobID) error {
+	return l.update(ctx, func(t *txn) error {
+		_, found, _, err := t.findJob(id)
+		if err == nil && !found {
+			for _, key := range jobKeys(id) {
+				t.guard(key, 0)
+			}
+			t.deleteBlobs(programOwner(id))
+		}
+		return err
 	})
 }
 

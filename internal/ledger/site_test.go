@@ -53,7 +53,7 @@ func (f fixture) decrees() ledger.Shelf[standing] {
 }
 
 func (f fixture) removeIfEmpty(site piece.Site) error {
-	return f.removeAfter(site, ok(f.LastGain(f.ctx, site)))
+	return f.removeAfter(site, ok(f.LastGain(f.ctx, string(site))))
 }
 
 func (f fixture) removeAfter(site piece.Site, gain int64) error {
@@ -73,6 +73,30 @@ func TestASitesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {
 	elsewhere := manifest("part", 1)
 	elsewhere.Parts[0].Sites = []piece.Site{"a", "b", "c"}
 	ok(f.Publish(f.ctx, second.Attempt, second.Epoch, elsewhere, nil))
+}
+
+func TestANodesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {
+	f := setUp(t)
+	other := f.near()
+	publish := func(request string, parts int, witness piece.Node) error {
+		j, m := other.submit(request, ""), manifest("part", parts)
+		m.Witnesses = []piece.Node{witness, "b/2"}
+		return errOf(f.Publish(f.ctx, j.Attempt, j.Epoch, m, nil))
+	}
+	remove := func(node piece.Node, gain int64) error {
+		return other.decrees().UpdateIfNoGain(f.ctx, node, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
+	}
+	f.is(f.decrees().Put(f.ctx, "a/1", standing{1}), nil)
+	f.is(publish("before the removal", 1, "a/1"), nil)
+	f.is(remove("a/1", 0), ledger.ErrChanged)
+
+	checked := ok(f.LastGain(f.ctx, "a/1"))
+	f.is(publish("on another's word", 1, "a/2"), nil)
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(remove("a/1", checked), nil) })))
+	f.is(publish("overtaken by the removal", 1, "a/1"), ledger.ErrChanged)
+
+	f.is(remove("a/0", 0), nil) // which takes the file of a large manifest
+	f.is(publish("large", 500, "a/2"), ledger.ErrChanged)
 }
 
 func TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain(t *testing.T) {

@@ -69,6 +69,26 @@ func TestTidyClearsAProgramThatCameAfterItsJob(t *testing.T) {
 	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named + 2})
 }
 
+func TestAProgramWithoutAJobIsDeletedAndNoJobIsRecordedWithoutItsProgram(t *testing.T) {
+	f := setUp(t)
+	other := f.near()
+	stored := func(request string) ledger.Spec {
+		return ledger.Spec{RequestID: request, Program: ok(f.PutProgram(f.ctx, ledger.IDOf("", request), piece.Program{Mapper: request}))}
+	}
+	slow, timely := stored("slow"), stored("timely")
+	f.same(len(ok(f.UnclaimedPrograms(f.ctx))), 2)
+	var j ledger.Job
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { j = ok(other.Submit(f.ctx, timely, "a", nil, true)) })))
+	f.is(f.DropUnclaimedProgram(f.ctx, ledger.IDOf("", "timely")), nil)
+	f.same(ok(f.near().Program(f.ctx, j)).Mapper, "timely")
+
+	f.same(ok(f.UnclaimedPrograms(f.ctx)), []ledger.JobID{ledger.IDOf("", "slow")})
+	f.is(f.DropUnclaimedProgram(f.ctx, ledger.IDOf("", "slow")), nil)
+	f.same(f.blobs(), 1)
+	f.is(errOf(f.Submit(f.ctx, slow, "a", nil, true)), ledger.ErrChanged)
+	ok(f.Submit(f.ctx, stored("slow"), "a", nil, true))
+}
+
 func TestAnAnsweredCallChangesNothingMore(t *testing.T) {
 	f := setUp(t)
 	notes := ledger.NewShelf[string](f.Ledger, "note")

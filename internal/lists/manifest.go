@@ -29,20 +29,20 @@ type manifestRequest struct {
 	Data    []byte
 }
 
-// PutManifest has a site sync a file for an attempt.
-func (f *Files) PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) error {
+// PutManifest has a site sync a file for an attempt, and names a node that has: one that stays, if there is any.
+func (f *Files) PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) (piece.Node, error) {
 	lead, _ := f.mesh.Lead(site)
 	ctx, cancel := f.mesh.WhileAlive(ctx, lead)
 	defer cancel()
-	_, err := mesh.CallLead[manifestRequest, struct{}](ctx, f.mesh, site, manifestMethod, manifestRequest{attempt, data})
+	witness, err := mesh.CallLead[manifestRequest, piece.Node](ctx, f.mesh, site, manifestMethod, manifestRequest{attempt, data})
 	if err == nil {
 		f.cache.add(sha256.Sum256(data), data)
 	}
-	return err
+	return witness, err
 }
 
 // takeManifest is content with one node if no second can store it, as the lead is for a part.
-func (m *Mirror) takeManifest(ctx context.Context, req *manifestRequest) (*struct{}, error) {
+func (m *Mirror) takeManifest(ctx context.Context, req *manifestRequest) (*piece.Node, error) {
 	// Only a file whose owner the ledger knows is ever deleted.
 	id, _ := ledger.JobOf(req.Attempt)
 	if j, err := m.ledger.Local().Job(ctx, id); err != nil {
@@ -54,18 +54,19 @@ func (m *Mirror) takeManifest(ctx context.Context, req *manifestRequest) (*struc
 	nodes := f.mesh.Live()
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	slices.SortStableFunc(nodes, func(a, b piece.Node) int { return int(f.mesh.Standing(a)) - int(f.mesh.Standing(b)) }) // draining nodes last
-	copies, failures := 0, []error{errors.New("no node could store a manifest")}
+	var holders []piece.Node
+	failures := []error{errors.New("no node could store a manifest")}
 	for _, node := range nodes {
 		pushing, cancel := f.mesh.WhileAlive(ctx, node)
 		err := store.Push(pushing, f.mesh, node, hold, bytes.NewReader(req.Data))
 		if cancel(); err != nil {
 			failures = append(failures, err)
-		} else if copies++; copies == manifestCopies {
+		} else if holders = append(holders, node); len(holders) == manifestCopies {
 			break
 		}
 	}
-	if copies == 0 {
+	if len(holders) == 0 {
 		return nil, errors.Join(failures...)
 	}
-	return &struct{}{}, nil
+	return &holders[0], nil
 }

@@ -117,7 +117,7 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 		return refuse("%s is not drained: run `braid drain %s` first", name, name)
 	default:
 		since.decree = drained.Count // it may be relied on again if it is put back in service meanwhile
-		if since.gain, err = d.Ledger.LastGain(ctx, name.site()); err != nil {
+		if since.gain, err = d.Ledger.LastGain(ctx, string(name)); err != nil {
 			return err
 		}
 		switch found, unread, err := d.obstacles(ctx, inquiry{name, since.decree, true}); {
@@ -216,7 +216,7 @@ func (d *Desk) checkForce(ctx context.Context, name Name) error {
 	return nil
 }
 
-// A basis is what the ledger had before a removal was checked: the Count of the drain's decree, and the site's LastGain.
+// A basis is what the ledger had before a removal was checked: the Count of the drain's decree, and the name's LastGain.
 type basis struct {
 	decree uint64
 	gain   int64
@@ -226,7 +226,7 @@ type basis struct {
 var anyDecree basis
 
 // decree records a standing, and then spreads it. It is refused unless it follows the given decree.
-// One that must follow another, and removes a site, is also refused if the site has anything in a table, or has gained an output.
+// One that must follow another is a removal. It is also refused if the name has gained an output, or is that of a site with anything in a table.
 func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site, follows basis) (err error) {
 	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Began: time.Now().UTC(), Heir: heir, Forgets: name.isSite() && standing == mesh.Removed}
 	if heir != "" {
@@ -252,10 +252,13 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		}
 		return &now, nil
 	}
-	if next.Forgets && follows != anyDecree {
-		err = d.decrees.UpdateIfEmpty(ctx, name.site(), follows.gain, change)
-	} else {
+	switch {
+	case follows == anyDecree:
 		err = d.decrees.Update(ctx, string(name), change)
+	case name.isSite():
+		err = d.decrees.UpdateIfEmpty(ctx, name.site(), follows.gain, change)
+	default:
+		err = d.decrees.UpdateIfNoGain(ctx, piece.Node(name), follows.gain, change)
 	}
 	if _, refused := errors.AsType[*connect.Error](err); refused {
 		return err

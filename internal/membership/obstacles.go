@@ -80,7 +80,7 @@ func (d *Desk) siteObstacles(ctx context.Context, q inquiry) (found, unread note
 	}
 	unread.addIf(fresh > 0, "outputs that jobs have just published there, and that are still to be copied: %d", fresh)
 	v := d.judgeOutputs(ctx, q, departure{leaving, staying}, outputs)
-	found.addIf(len(v.Failed) > 0, "outputs still to be copied: %d", len(v.Failed))
+	found.addIf(len(v.Failed) > 0, "outputs still to be copied: %d, such as that of %s", len(v.Failed), strings.Join(v.Failed[:min(len(v.Failed), 1)], ""))
 	unread.addIf(v.Unchecked > 0, "outputs whose other copies are still to be read back: %d", v.Unchecked)
 	return found, unread, nil
 }

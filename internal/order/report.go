@@ -170,4 +170,6 @@ type HeldPart struct {
 type Confirmed struct {
 	Round int
 	All   bool
+	// Witnesses are enough of the nodes that found the files to have a copy of each. One that is draining is named only for a file that no other found.
+	Witnesses []piece.Node `cbor:",omitempty"`
 }

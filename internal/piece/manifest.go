@@ -22,6 +22,8 @@ type Manifest struct {
 	Parts   []Part
 	// Detail is the driver's account of where each group went and why, for people. It may be empty.
 	Detail []byte `cbor:",omitempty"`
+	// Witnesses are the nodes on whose word the sites confirmed their files. They matter only to the write that publishes.
+	Witnesses []Node `cbor:"-"`
 }
 
 // Check says why the manifest may not be published in a cluster of so many

@@ -101,7 +101,17 @@ func (m *Manager) Recheck() { m.audit.recheck = m.wantWalk() }
 // Judged gives the ledger's word on which of an owner's files must stay. The others are deleted (rule 6).
 func (m *Manager) Judged(owner piece.Owner, keeps func(piece.Hash) bool) {
 	d := m.doubt(owner)
-	d.due, d.keeps = m.now, keeps
+	d.due = m.now
+	d.heed(keeps)
+}
+
+// heed adds an answer of the ledger's, if there is one. Two may come in either order, and what either has let go may be deleted for good.
+func (d *doubt) heed(keeps func(piece.Hash) bool) {
+	if other := d.keeps; other == nil {
+		d.keeps = keeps
+	} else if keeps != nil {
+		d.keeps = func(file piece.Hash) bool { return keeps(file) && other(file) }
+	}
 }
 
 // Finished says that the lead no longer looks after the files of a job.
@@ -222,9 +232,8 @@ func (m *Manager) conclude(l *listing) (found Findings) {
 			found.Owners = append(found.Owners, m.examine(owner, stocks[owner], d, suspects))
 		case d != nil: // it did not fit in this listing
 			again := m.doubt(owner)
-			if again.due, again.dropped = d.due, again.dropped || d.dropped; again.keeps == nil {
-				again.keeps = d.keeps
-			}
+			again.due, again.dropped = d.due, again.dropped || d.dropped
+			again.heed(d.keeps)
 		}
 	}
 	for _, c := range l.late {

@@ -590,6 +590,16 @@ func TestASiteAtRestAsksNothingAndOnlyNewFilesAreUnjudged(t *testing.T) {
 	}
 }
 
+func TestAnOlderAnswerOfTheLedgerDoesNotUndoANewerOne(t *testing.T) {
+	s := newFakeSite(t, 4)
+	file := s.store("job", 0, 1, 2)
+	s.start()
+	s.Judged("job", func(piece.Hash) bool { return false })
+	s.Judged("job", func(piece.Hash) bool { return true })
+	s.wait(soon)
+	s.expect("the dropped output's file", file, 0)
+}
+
 // The nodes' files are so uneven that pages end at different owners, and more are short than the backlog takes.
 func TestAWalkOfManyPagesMissesNothingWhenTheBacklogOverflows(t *testing.T) {
 	s := newFakeSite(t, 100)

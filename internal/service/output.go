@@ -43,6 +43,8 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 	}
 	if err != nil {
 		return nil, err
+	} else if req.JobOnly && j.Output.Dropped == "" {
+		return &api.Output{Job: jobOf(j), Unconfirmed: req.Unconfirmed}, nil
 	}
 	manifest, err := s.Ledger.Manifest(ctx, j)
 	job := jobOf(j)

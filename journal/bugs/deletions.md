@@ -20,8 +20,9 @@ All go through `Store.end`, except that a sound copy may take the name of anothe
 
 | What | On what proof | Found |
 |---|---|---|
-| An output and its name (`DropOutput`) | A user's word, or the agreed time, or a newer job. It is refused for a table, or while a job reads it | [M27](M27.md), [M30](M30.md) |
+| An output and its name (`DropOutput`) | A user's word, or the agreed time, or a newer job. It is refused for a table, or while a job reads it | [M27](M27.md), [M30](M30.md), [M121](M121.md) |
 | A job's record, program and blobs (`Forget`, `Tidy`) | Its attempt is dead | Nothing |
+| A program that has no job | The write guards the job's absence, and a job's first write guards its program ([M123](M123.md)) | Nothing |
 | An old catalog (`Copies`) | The write that replaces it, unless it is pinned | Nothing |
 | A load's rows and seals, by `drop` | A user's word, and only what the named version had | Nothing |
 | The same by retention, and replaced rows | The agreed time, and the table's newest partition | [M27](M27.md), [M28](M28.md) |
@@ -31,7 +32,7 @@ All go through `Store.end`, except that a sound copy may take the name of anothe
 | Definitions | A user's statement, guarded by what it read | Nothing |
 | Interrupted loads, turns, answered calls, indexes, absences, caps, an attachment's seals | None holds confirmed rows | Nothing |
 
-A removal deletes nothing, but locks a disk out for good, and so was audited too: [M24](M24.md), [M25](M25.md), [M26](M26.md).
+A removal deletes nothing, but locks a disk out for good, and so was audited too: [M24](M24.md), [M25](M25.md), [M26](M26.md), [M120](M120.md).
 
 ## Other files
 
@@ -45,6 +46,4 @@ A removal deletes nothing, but locks a disk out for good, and so was audited too
 
 ## What is left
 
-- The write that publishes guards sites, and not nodes. In a cluster of one site, a node would have to confirm a part's only copy and die, and then be drained and removed before that write arrives.
-- That an output has been replaced, or is no longer a table, is read from the ledger and not guarded by the write that drops it. Against a member that has silently lost that record there is only the scrub of its database.
 - A cluster of one machine has only its own clock.

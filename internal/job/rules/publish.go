@@ -94,6 +94,7 @@ func (j *Job) confirmed(site int, c order.Confirmed) {
 		j.Unpublished()
 	default:
 		delete(p.asked, site)
+		p.manifest.Witnesses = append(p.manifest.Witnesses, c.Witnesses...)
 		p.confirmed = len(p.asked) == 0
 	}
 }

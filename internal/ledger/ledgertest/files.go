@@ -68,11 +68,11 @@ func (f siteFiles) Mirror(ctx context.Context, owner piece.Owner, file piece.Fil
 	return f.At(MirrorSite).Put(ctx, owner, data)
 }
 
-func (f siteFiles) PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) error {
+func (f siteFiles) PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) (piece.Node, error) {
 	if site == FullSite {
-		return errors.New("no node has room")
+		return "", errors.New("no node has room")
 	}
-	return f.At(site).Put(ctx, attempt, data)
+	return piece.Node(site + "/0"), f.At(site).Put(ctx, attempt, data)
 }
 
 func (f siteFiles) Get(_ context.Context, file piece.File, site piece.Site) ([]byte, error) {
