@@ -158,7 +158,7 @@ func (w *trial) mayNotFit(q *query) bool { return q.Name == tooLarge }
 func TestAJobIsCutFinerBeforeItIsSaidNotToFit(t *testing.T) {
 	defer func(was float64) { *margin = was }(*margin)
 	*margin = 1.25
-	for _, n := range []uint64{50118, 50254} {
+	for _, n := range []uint64{50118, 50254, 50796, 50851, 51082} {
 		if violation := chaos(firstTight+n, nil).violation; violation != "" {
 			t.Errorf("go test ./internal/sim -run 'Chaos$' -margin 1.25 -seed %d\n%s", firstTight+n, violation)
 		}

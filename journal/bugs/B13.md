@@ -16,7 +16,7 @@ Reproduced 2 of 2 times with go/internal/sim/bug_B13_test.go.
 ## What was tried
 
 **Mended for every stage that can be cut.** When a site has room but no one node has enough for the job's next file, the driver cuts the job's stages 8 and then 64 times finer, in groups and in bands, before it gives up
-(`finerMayFit` in `job/watch/disk.go`, `Router.Refine`). `TestAJobIsCutFinerBeforeItIsSaidNotToFit` plays two seeds that failed before. It costs a job that does not fit up to two more starts.
+(`finerMayFit` in `job/watch/disk.go`, `Router.Refine`). `TestAJobIsCutFinerBeforeItIsSaidNotToFit` plays five seeds that failed before. It costs a job that does not fit up to two more starts.
 A first version did the same when a part of the output was refused. Jobs whose output has no end then filled the disks slowly while others waited, and 6 of 500 seeds did not end in time, so the output's reduces are left as they were.
 
 **Still open for a stage that goes through one reducer,** such as a recursion or a PIVOT. It has one group, so each site's rows must meet on one node. All three of the 500 seeds from 4000050000 that still fail at 1.25 times the peak have such a stage, and so

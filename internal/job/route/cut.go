@@ -64,6 +64,9 @@ func (r *Router) cut(st *stage, open piece.Cover) rules.Cut {
 			// go by all shares' bytes, and are not made as large as its many batches would call for.
 			guide, batches = totals(st.proposed), batches/finerIfOpen
 		}
+		if r.finer() > 1 {
+			guide = make([]int64, len(guide)) // a sample that put all of a share into one group would keep it in one band
+		}
 		cut.Bands = append(cut.Bands, bands(samples[i].Mapped(), batches, r.bulletin(sh.Site).Slots, r.finer(), guide))
 	}
 	return cut
