@@ -249,6 +249,12 @@ func (d *dispatcher) tidyPreemption() {
 				r.leaveQuota()
 			}
 		}
+		// A drain must not wait for a task that may never end. This counts as no failure, and the work is begun again elsewhere.
+		for run := range a.Slotted().All() {
+			if run.Node().IsDraining() && !run.IsCancelled() && run.Ran(d.now) >= drainingFor {
+				d.propose.Stop(run)
+			}
+		}
 		// A full or draining node resumes nothing, and a paused task may be what fills it.
 		for i := 0; a.Paused() > 0 && i < a.Wanted().Len(); i++ {
 			if r := workOf(a.Wanted().At(i)).pausedTask(); r != nil && d.IsSpared(r.Node()) {

@@ -44,6 +44,8 @@ const (
 	pauseAfter = time.Second
 	// standInAfter is how long a paused task waits for its own node before its work is begun on another too. It is within the promised five seconds.
 	standInAfter = 4 * time.Second
+	// drainingFor is how long a task may have run on a draining node before it is stopped. Nearly all end sooner.
+	drainingFor = 15 * time.Second
 )
 
 // Choosing a node, and trying again.
