@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -130,6 +131,8 @@ type call struct {
 type caller struct {
 	firstTry, lastTry *Pool
 	cpu               time.Duration
+	// lostChild says that a child has died, or not started, through no fault of its call.
+	lostChild atomic.Bool
 
 	mu sync.Mutex
 	// results spares the children the jobs that wait for their input, each of which
@@ -177,9 +180,14 @@ func (c *caller) call(ctx context.Context, name string, argument []byte, firstCP
 		slog.Warn("a call broke down in a child process", "function", name, "how", b.How, "stack", b.stack)
 	} else if err == nil {
 		c.cache(key, result)
+	} else if ClassOf(err) == Crash {
+		c.lostChild.Store(true)
 	}
 	return result, err
 }
+
+// LostChild reports whether, since it was last asked, a Function's process has died or not started for a reason that may be the machine's.
+func (p *Pool) LostChild() bool { return p.caller.lostChild.Swap(false) }
 
 func (c *caller) cached(key [sha256.Size]byte) (result []byte, known bool) {
 	c.mu.Lock()

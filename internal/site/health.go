@@ -149,10 +149,10 @@ func (w *Worker) canRunTasks(ctx context.Context) bool {
 }
 
 // WatchTasks has the node stand aside while it cannot start a task's process, as when its machine is out of memory
-// or of process ids. Being always idle, it would otherwise be given every task that waits.
+// or of process ids. Being always idle, it would otherwise be given every task that waits. And if it leads, no job of its site could be planned.
 func (w *Worker) WatchTasks(ctx context.Context) {
 	for failed := 0; ctx.Err() == nil; pause(ctx, time.Second) {
-		if doubted := w.stillborn.Swap(false); !doubted && failed == 0 {
+		if doubted := w.stillborn.Swap(false) || w.pool.LostChild(); !doubted && failed == 0 {
 			continue
 		}
 		if err := w.pool.Check(ctx); kernel.ClassOf(err) != kernel.Crash {

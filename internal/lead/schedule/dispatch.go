@@ -155,7 +155,9 @@ func (r *task) judge(fault lead.Fault, now time.Duration) {
 			a.longestSlice = max(a.longestSlice, w.slice())
 		}
 	case fault != lead.None:
-		w.failedOn = r.Node()
+		if w.failedOn = r.Node(); fault == lead.Crashed {
+			w.crashedOn = append(w.crashedOn, r.Node())
+		}
 	case r.Op() == lead.Send:
 		w.notBefore = now + resendAfter
 	default:
@@ -184,7 +186,7 @@ func (d *dispatcher) localNode(w *work, _ []*lead.Node) *lead.Node {
 	if !slices.ContainsFunc(holders, d.isFree) { // as for most work, at most decisions
 		return nil
 	}
-	return d.idlest(d.nearest(w, holders), w.failedOn)
+	return d.idlest(d.untried(w, d.nearest(w, holders)), w.failedOn)
 }
 
 // nearest keeps those of the nodes that hold about as much of the work's input as any of them does. The home of a
@@ -212,7 +214,7 @@ func (d *dispatcher) anyNode(w *work, free []*lead.Node) *lead.Node {
 	if w.isUnderWay() || w.Op() == lead.Map && d.now-w.offeredAt < w.patience() {
 		return nil
 	}
-	return d.idlest(free, w.shunned(d.now))
+	return d.idlest(d.untried(w, free), w.shunned(d.now))
 }
 
 // patience is how long a map waits for a node that has its input. That is as long as
@@ -230,6 +232,16 @@ func (w *work) shunned(now time.Duration) *lead.Node {
 		return nil
 	}
 	return w.failedOn
+}
+
+// untried leaves out the nodes on which the work has crashed, while the site has any other. A node that
+// kills its tasks is always the one that is free, and would use up all the crashes that a job is allowed.
+func (s *site) untried(w *work, nodes []*lead.Node) []*lead.Node {
+	tried := func(n *lead.Node) bool { return slices.Contains(w.crashedOn, n) }
+	if len(w.crashedOn) == 0 || !s.Nodes().Any(func(n *lead.Node) bool { return !tried(n) && !s.IsSpared(n) }) {
+		return nodes
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), tried)
 }
 
 // idlest picks the node with the most free slots, and of those the one that has

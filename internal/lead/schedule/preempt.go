@@ -60,7 +60,7 @@ func (d *dispatcher) preempt(free []*lead.Node) {
 			switch paused := w.pausedTask(); {
 			case t.pass == 0 && paused != nil:
 				victim = c.victimOn(paused.Node())
-			case t.pass == 1 && (!w.isUnderWay() || t.held == 0 && w.wantsStandIn(d.now)) && len(free) == 0:
+			case t.pass == 1 && (!w.isUnderWay() || t.held == 0 && w.wantsStandIn(d.now)) && len(d.untried(w, free)) == 0:
 				victim = c.victimFor(w, first)
 			case t.pass == 2 && t.quota == nil && first.job().lendsToRacesOf(t.job) && w.straggles(d.now):
 				victim = c.victimAwayFrom(w, first.job())

@@ -78,9 +78,10 @@ type work struct {
 	offeredAt time.Duration // first
 	notBefore time.Duration
 	failedOn  *lead.Node // last
-	evictions int        // of tasks that had had a whole time slice
-	moved     bool       // a paused task was given up for another node
-	recipe    *piece.ID  // once it has been worked out
+	crashedOn []*lead.Node
+	evictions int       // of tasks that had had a whole time slice
+	moved     bool      // a paused task was given up for another node
+	recipe    *piece.ID // once it has been worked out
 }
 
 // A task is the scheduler's note on one run of some work.

@@ -14,7 +14,7 @@ func (d *dispatcher) rival(w *work, free []*lead.Node) *lead.Node {
 	if !w.straggles(d.now) {
 		return nil
 	}
-	return d.idlest(slices.DeleteFunc(slices.Clone(free), w.runsOn), nil)
+	return d.idlest(slices.DeleteFunc(slices.Clone(d.untried(w, free)), w.runsOn), nil)
 }
 
 // straggles reports whether the work's latest task has taken far longer than its fellows.

@@ -32,7 +32,7 @@ const (
 var errNoVoter = errors.New("no member of the ledger is serving")
 
 // A finder keeps a node connected to the best member: its own site's, unless
-// that one is down or has no leader.
+// that one is down, is slow or has no leader.
 type finder struct {
 	*Voter
 	start sync.Once
@@ -110,7 +110,7 @@ func (f *finder) run() {
 	}
 }
 
-func good(a answer) bool { return a.Phase == Serving && a.Led }
+func good(a answer) bool { return a.Phase == Serving && a.Led && !a.Slow }
 
 // using is the member that the node has chosen, if any. Asking makes it choose one.
 func (f *finder) using() piece.Node {

@@ -30,6 +30,9 @@ const (
 	ledFor = 7 * time.Second
 	// A member whose mark has not reached its disk in hungAfter asks to be replaced. Its etcd goes on naming a leader, though it applies nothing.
 	hungAfter = 15 * time.Second
+	// A member is slow once slowMarks marks in a row have each taken slowAfter. A request needs several syncs, and so would
+	// outlast its time. It keeps its seat, since another at its site may be no better, and the quorum need not wait for it.
+	slowAfter, slowMarks = 1500 * time.Millisecond, 3
 	// After so many short runs in a row, a member asks to be replaced.
 	maxCrashes = 3
 	shortRun   = 30 * time.Second
@@ -59,6 +62,8 @@ type tenure struct {
 	child  *process // nil while none runs
 	// marking is when the write of its mark began, while one is under way.
 	marking time.Time
+	// late counts the latest marks in a row that were slow.
+	late int
 }
 
 // sit begins a tenure. A seat that was just made has no past to check.
@@ -103,6 +108,7 @@ func (t *tenure) hear(g greeting, roll Roll) answer {
 		t.marks[g.Seat] = max(t.marks[g.Seat], g.Mark)
 	}
 	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat], Alone: t.alone}
+	a.Slow = t.late >= slowMarks
 	if t.phase == Learning {
 		a.Copied = t.copied.Load()
 	}
@@ -302,7 +308,7 @@ func (t *tenure) keepMarks(ctx context.Context, child *process) error {
 		})
 		next[t.seat]++
 		err := writeMarks(filepath.Join(t.config.Dir, marksFile), next, true)
-		if t.set(func() { t.marking = time.Time{} }); err != nil {
+		if t.set(func() { t.noteMark(time.Since(t.marking)); t.marking = time.Time{} }); err != nil {
 			return err
 		}
 		t.set(func() { t.marks[t.seat] = next[t.seat] })
@@ -313,6 +319,13 @@ func (t *tenure) keepMarks(ctx context.Context, child *process) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// noteMark takes the time that a mark needed. The caller has the state's lock.
+func (t *tenure) noteMark(took time.Duration) {
+	if t.late++; took < slowAfter {
+		t.late = 0
+	}
 }
 
 // keepInTouch spreads the member's mark. At the leader it runs the steward too.

@@ -182,6 +182,8 @@ type answer struct {
 	Copied int64 `cbor:",omitempty"`
 	// Alone says that it is still Checking, but serves reads that may be behind.
 	Alone bool `cbor:",omitempty"`
+	// Slow says that its disk is, so that clients are better served by any other member.
+	Slow bool `cbor:",omitempty"`
 	// Uses is the member that a lead has chosen, for the nodes of its site.
 	Uses piece.Node `cbor:",omitempty"`
 }

@@ -1,0 +1,21 @@
+# M188: A member of the ledger with a slow disk cuts its site off from the ledger
+
+Kind: broken promise
+Status: fixed
+
+## How it showed, and its cause
+
+An attack on [H14](H14.md). Each sync at one site of three was delayed by 4 s. A submission there took 40 s, queries had not ended after 70 s, and loads failed with "the ledger is out of reach", while the other two voters were well.
+No mark took the 15 s that make a member unfit, so the site's nodes stayed with a member whose every answer came too late.
+
+## The fix
+
+A member says that it is slow once three marks in a row have each taken 1.5 s, and nodes then prefer any other (`ledger/voter/tenure.go`, `finder.go`). If all are slow, they stay with their own.
+
+## What it cost
+
+A field in a member's answer, in wire version 7. Meanwhile that site's reads cross a link.
+
+## The test
+
+`TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk` fails without the fix.
