@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"braid/api"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
@@ -65,7 +64,7 @@ func TestANodeThatCannotStartATaskOrThePlannerStandsAsideAndFailsNoJob(t *testin
 	awaitInLog(t, planner, words, func() {
 		ctx, cancel := context.WithTimeout(c.Context(), time.Second)
 		defer cancel()
-		_, _ = c.At("c").Submit(ctx, &api.SubmitRequest{Sql: "SELECT max(k) FROM t"})
+		_, _ = c.Braid(ctx, "c", "explain", "SELECT max(k) FROM t")
 	})
 	mend()
 	c.Check(c.Submit("a", rollup+" -- again"))
