@@ -29,6 +29,7 @@ from history import (
 )  # fmt: skip
 
 REPLACED = {"books": "replace", "stock": "restock"}  # The calls that replace each table's rows.
+SET_ASIDE = 15  # Seconds. A node has a file back some ten after its read errors have passed.
 
 
 def downloads(history, *more):
@@ -251,8 +252,18 @@ def no_file_counts_twice(history, _):
     """A copy of loaded files is refused, unless a flag says to pass over it. right_answers judges the jobs' rows."""
     for call in history.all("copy", exit=0) + history.all("copy", exit=3):
         rows = sum(reply["rows"] for reply in call["got"])
-        if rows or (call["exit"] == 0) != ("--skip-loaded" in call["sent"]):
+        may_succeed = "--skip-loaded" in call["sent"] or healed_unreadable_rows(history, call)
+        if rows or (call["exit"] == 0) != may_succeed:
             yield f"{call['sent']} at {call['began']} exited with {call['exit']} and {rows} rows: {call['error']}"
+
+
+def healed_unreadable_rows(history, call):
+    """Whether a copy says that it healed a load, while reads failed at its site or their files were still set aside."""
+    return any(reply.get("healed_files") for reply in call["got"]) and any(
+        fault["kind"].startswith("misread") and fault["nodes"][0].split("/")[0] == call["site"]
+        and fault["began"] < call["ended"] and call["began"] < fault["ended"] + SET_ASIDE
+        for fault in history.all("fault")
+    )  # fmt: skip
 
 
 def bad_files_change_nothing(history, _):

@@ -563,6 +563,19 @@ class Doctored(unittest.TestCase):
             self.expect(*checks)
             self.entries.pop()
 
+    def test_a_copy_heals_only_rows_that_cannot_be_read(self):
+        for node, began, reply, *checks in [
+            ["a/0", 2, {"rows": 0, "healed_files": 2}],
+            ["a/0", 2, {"rows": 0}, "no_file_counts_twice"],
+            ["a/0", 2, {"rows": 2000, "healed_files": 2}, "no_file_counts_twice"],
+            ["a/0", 60, {"rows": 0, "healed_files": 2}, "no_file_counts_twice"],
+            ["b/0", 2, {"rows": 0, "healed_files": 2}, "no_file_counts_twice"],
+        ]:
+            del self.entries[1:]
+            self.add("fault", kind="misread node", nodes=[node])
+            self.call("copy", site="a", got=[reply], began=began, ended=began + 1)
+            self.expect(*checks)
+
     def test_lot_is_there_twice(self):
         self.load("feed", 1)
         self.submit({"query": "feed"})

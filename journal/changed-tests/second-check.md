@@ -8,5 +8,6 @@ No limit or seed was changed, and no old seed's workload.
 | Under `--with sick`, the check waits until the node itself answers before it makes that node ill | The fault before it ends with a restart. In seed 8020 the node then met a read-only store as it started, and exited with that reason. The check counted a crash, and had tried a dead node where it meant an ill one | The node must answer within the 90 s, which is new. Any exit is still a crash, and the jobs have the same 90 s from the fault's start |
 | `removal_loses_no_copy` demands one site, and not two, of a file whose holder the check wiped during that very removal | Nothing was wrong. It goes with the new `--with wipe-during-removal`, which takes out the last guard that the audit doubted | No other run has such a wipe. Every other file still needs two sites, and all need two again after healing |
 | `--with failed-loads` does not count a failed load as owed if the check itself had already sealed that day at that site | In seed 9100 a draining site refused a lot, and the check sealed the day there with `--despite-failure`. It then spoilt a second lot of that day and expected jobs to wait. A seal says that the site has no more of the day (promise 18), and docs/sql.md said at 99beb76 that a failure in a sealed partition holds no job | The judge is unchanged. Only an acknowledged seal of that very day at that site counts, and the check makes one only after a refusal for a drain |
+| `no_file_counts_twice` lets a copy of loaded files heal their load, if reads were failing at that site | In seed 9104 the site's only node could read none of its files, and the copy healed the load, adding no row. Promise 17c demands that, and docs/reloading.md said at 99beb76 that it "does no harm if the nodes were only down". The judge was older than that fault | The reply must say that it healed, and must add no row. Reads must have failed at that site during the call or in the 15 s before. `right_answers` still counts every row of the jobs that follow |
 
 `no_site_has_most_votes` was suspected of asking too much in seed 6002, and is unchanged: it had found a false listing, M100.
