@@ -38,6 +38,7 @@ type lister struct {
 	notes         []string                    // for the user, about columns
 	partitionedBy []string
 	contents      map[piece.ID]ledger.Fingerprint // of the files that were read, by their sources' IDs
+	marked        map[string]bool                 // the folders that have a marker
 	ledger.Listing
 }
 
@@ -95,13 +96,14 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	before := at
 	if q.New == nil {
 		noteVanished(&at, table, listed, records)
+		l.noteHad(&at, before, table, records)
 		noteThinned(&at, table, listed, records)
 		listed = noteMarkers(&at, listed, records)
 	} else { // the user says that the files are as they should be
-		at.Unfinished, at.Emptied, at.Vanished, at.Thinned = nil, nil, nil, nil
+		at.Unfinished, at.Emptied, at.Vanished, at.Thinned, at.Had = nil, nil, nil, nil, nil
 	}
 	change, kept, unread := compare(listed, records, l.holders, q.New != nil)
-	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !slices.Equal(before.Vanished, at.Vanished) || !maps.Equal(before.Thinned, at.Thinned)
+	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !slices.Equal(before.Vanished, at.Vanished) || !maps.Equal(before.Thinned, at.Thinned) || !maps.Equal(before.Had, at.Had)
 	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || remarked {
 		if err := l.addKeptSplits(ctx, records, kept); err != nil {
 			return Answer{}, err
@@ -127,10 +129,10 @@ func (l *lister) files(ctx context.Context, location string) ([]file, error) {
 	l.tell("listing " + location)
 	found, err := l.Places.List(ctx, location, func(name string) bool { return name != marker && load.IsHidden(name) })
 	var listed []file
-	marked := map[string]bool{}
+	l.marked = map[string]bool{}
 	for _, f := range found {
 		if folder, name := path.Split(f.Name); name == marker {
-			marked[folder] = true
+			l.marked[folder] = true
 		} else if !kernel.Loadable(f.Name) {
 			return nil, refusal{load.Unloadable(f.Name)}
 		} else {
@@ -138,7 +140,7 @@ func (l *lister) files(ctx context.Context, location string) ([]file, error) {
 		}
 	}
 	for i := range listed {
-		listed[i].markers = markersAbove(listed[i].Name, marked)
+		listed[i].markers = markersAbove(listed[i].Name, l.marked)
 	}
 	return listed, err
 }

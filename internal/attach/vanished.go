@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"braid/internal/ledger"
 	"braid/internal/period"
@@ -20,14 +21,15 @@ const (
 	mostAgedOut = 400
 )
 
-// noteVanished sets the attachment's Vanished. A date of which nothing is left is one entry, and is back with its first file.
+func dateOf(partition string) string {
+	p, _ := period.Parse(partition)
+	return cmp.Or(p.Name, partition)
+}
+
+// noteVanished sets the attachment's Vanished. A date of which nothing is left is one entry.
 func noteVanished(at *ledger.Attachment, table ledger.Table, listed []file, records []record) {
 	if slices.Contains(at.Vanished, "") {
 		return
-	}
-	dateOf := func(partition string) string {
-		p, _ := period.Parse(partition)
-		return cmp.Or(p.Name, partition)
 	}
 	has := map[string]bool{"": true} // a table without partitions is empty, or else is merely rewritten
 	for _, f := range listed {
@@ -56,6 +58,33 @@ func noteVanished(at *ledger.Attachment, table ledger.Table, listed []file, reco
 	at.Vanished = slices.Concat(aged[max(0, len(aged)-mostAgedOut):], others)
 	if slices.Sort(at.Vanished); len(at.Vanished) > mostVanished {
 		at.Vanished = []string{""}
+	}
+}
+
+// noteHad sets the attachment's Had, once Vanished is set, so that files which come back one by one are waited for. That is needless
+// where a marker has gone with the files, since its return will say when they are whole.
+func (l *lister) noteHad(at *ledger.Attachment, before ledger.Attachment, table ledger.Table, records []record) {
+	markers := map[string]uint8{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			markers[s.Partition] = max(markers[s.Partition], s.Fingerprint.Markers)
+		}
+	}
+	lostMarker := map[string]bool{}
+	for partition, count := range markers {
+		if count > markersAbove(strings.TrimSuffix(at.Location, "/")+"/"+partition+"/", l.marked) {
+			lostMarker[partition], lostMarker[dateOf(partition)] = true, true
+		}
+	}
+	at.Had = map[string]ledger.Partition{}
+	for _, name := range slices.Concat(at.Vanished, table.PartlyBack(before), before.Vanished) {
+		had, known := before.Had[name]
+		if !known && name != "" && !lostMarker[name] && !slices.Contains(before.Vanished, name) {
+			had = table.Listed(at.Site, name)
+		}
+		if had.Files > 1 && !lostMarker[name] {
+			at.Had[name] = had
+		}
 	}
 }
 

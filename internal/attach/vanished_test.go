@@ -135,3 +135,41 @@ func TestAFileThatGoesFromAPartitionWhichWasCompleteHoldsTheJobsThatNeedIt(t *te
 	w.Do("b", "attach", "scans", w.shared+"/scans")
 	gives(marked, "1")
 }
+
+func TestAVanishedPartitionIsNotBackWithItsFirstFile(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const day, count = "scans/day=2024-03-02", "SELECT count(*) AS n FROM scans"
+	gives := func(want string) {
+		t.Helper()
+		if got := w.Do("c", "sql", count); got != "n\n"+want+"\n" {
+			t.Fatalf("got %q, want %s", got, want)
+		}
+	}
+	vanish := func() {
+		w.rewrite(day)
+		w.holds(count, "no longer has the files of day=2024-03-02")
+	}
+	w.rewrite("scans/day=2024-03-01", "0.csv")
+	w.write("scans/_SUCCESS", "") // it stays, and so says nothing of what comes back
+	w.rewrite(day, "0.csv", "1.csv", "2.csv")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	vanish()
+	w.write(day+"/0.csv", "note\nfirst\n")
+	w.holds(count, "has lost some of the files of day=2024-03-02")
+	w.write(day+"/1.csv", "note\nsecond\n")
+	w.holds(count, "has lost some of the files of day=2024-03-02")
+	w.write(day+"/2.csv", "note\nthird\n")
+	gives("4")
+
+	vanish()
+	w.write(day+"/compacted.csv", "note\nfirst\nsecond\nthird\n")
+	gives("4")
+
+	// A writer that takes its marker away says itself when it is done.
+	w.rewrite(day, "3.csv", "4.csv", "_SUCCESS")
+	gives("3")
+	vanish()
+	w.rewrite(day, "5.csv", "_SUCCESS")
+	gives("2")
+}

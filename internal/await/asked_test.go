@@ -174,3 +174,25 @@ func TestNoSiteOwesAnotherSitesCohorts(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoDatesTheOneThatComesWithTheNightsIsAwaited(t *testing.T) {
+	shipped := func(cohort string, from, to int) (partitions []string) {
+		for _, day := range days("shipped=2006-01-02", from, to) {
+			partitions = append(partitions, "cohort="+cohort+"/"+day)
+		}
+		return partitions
+	}
+	turned := func(from, to int) (partitions []string) {
+		for _, day := range days("shipped=2006-01-02", from, to) {
+			partitions = append(partitions, day+"/cohort=2027-01-01")
+		}
+		return partitions
+	}
+	const lacks4 = "c: shipped=2027-01-04"
+	judge(t, []story{
+		{"c is late", loaded(shipped("2027-01-01", 1, 4)), loaded(shipped("2027-01-01", 1, 3)), map[string]string{"true": lacks4, "cohort = '2027-01-01'": lacks4}},
+		{"c is late with the second night", loaded(shipped("2019-03-01", 3, 4)), loaded(shipped("2019-03-01", 3, 3)), map[string]string{"true": lacks4}},
+		{"the sites have other cohorts", loaded(shipped("2019-03-01", 4, 4), shipped("2019-04-01", 4, 4)), loaded(shipped("2019-03-01", 4, 4)), map[string]string{"true": ""}},
+		{"the first date is the nights'", loaded(turned(1, 4)), loaded(turned(1, 3)), map[string]string{"true": lacks4}},
+	}, waits)
+}

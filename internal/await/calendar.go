@@ -91,13 +91,19 @@ type history struct {
 
 // NewCalendar reads a table's partitions, for a job whose clock says now. It
 // reports false unless most of them have a date.
-func NewCalendar(sites []Site, now time.Time) (*Calendar, bool) {
+func NewCalendar(sites []Site, now time.Time) (*Calendar, bool) { return calendarBy(nil, sites, now) }
+
+// calendarBy chooses the columns of the date itself if it is given none.
+func calendarBy(columns period.Columns, sites []Site, now time.Time) (*Calendar, bool) {
 	var names []string
 	for _, site := range sites {
 		names = append(names, site.Loaded...)
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	c, periods := &Calendar{now: now, columns: period.ColumnsOf(names)}, map[string]period.Period{}
+	if columns == nil {
+		columns = period.ColumnsOf(names)
+	}
+	c, periods := &Calendar{now: now, columns: columns}, map[string]period.Period{}
 	for _, name := range names {
 		if p, dated := c.columns.Parse(name); dated {
 			periods[name] = p
@@ -121,9 +127,40 @@ func NewCalendar(sites []Site, now time.Time) (*Calendar, bool) {
 	return c, true
 }
 
-// BySecondDate gives the calendar of the other date that the partitions have, as in order_date=.../load_date=...
-// It reports false if they have none. A filter may name that one instead.
-func (c *Calendar) BySecondDate() (*Calendar, bool) {
+// Nightly gives the calendar of the date that comes with each night. That is this one, unless the partitions have two dates
+// whose names say nothing, as in cohort=.../event_date=..., and the second is the one that keeps up with the present.
+func (c *Calendar) Nightly() *Calendar {
+	second, dated := NewCalendar(c.withoutOwnDate(), c.now)
+	if !dated || !second.loaded[0].RanksWith(c.loaded[0]) {
+		return c
+	}
+	own, other := c.newestOf(c.loaded), second.newestOf(second.loaded)
+	if other.Sub(own) <= longestGap && (other.Before(own) || second.daysUpTo(other) <= c.daysUpTo(own)) {
+		return c
+	}
+	var sites []Site
+	for _, h := range c.sites {
+		sites = append(sites, h.Site)
+	}
+	if nightly, dated := calendarBy(second.columns, sites, c.now); dated {
+		return nightly
+	}
+	return c
+}
+
+// daysUpTo counts the days that have been loaded lately, as of some time.
+func (c *Calendar) daysUpTo(newest time.Time) int {
+	var days []time.Time
+	for _, p := range c.loaded {
+		if !p.Start.After(newest) && newest.Sub(p.Start) < lately {
+			days = append(days, p.Start.Truncate(day))
+		}
+	}
+	return len(distinct(days))
+}
+
+// withoutOwnDate gives the sites with only the other columns of their partitions.
+func (c *Calendar) withoutOwnDate() []Site {
 	rest := func(partitions []string) (others []string) {
 		for _, name := range partitions {
 			terms := slices.DeleteFunc(strings.Split(name, "/"), func(term string) bool { column, _, _ := strings.Cut(term, "="); return c.columns.Has(column) })
@@ -138,6 +175,13 @@ func (c *Calendar) BySecondDate() (*Calendar, bool) {
 		h.Loaded, h.Arrived, h.Empty, h.Sealed = rest(h.Loaded), nil, rest(h.Empty), rest(h.Sealed)
 		sites = append(sites, h.Site)
 	}
+	return sites
+}
+
+// BySecondDate gives the calendar of the other date that the partitions have, as in order_date=.../load_date=...
+// It reports false if they have none. A filter may name that one instead.
+func (c *Calendar) BySecondDate() (*Calendar, bool) {
+	sites := c.withoutOwnDate()
 	second, dated := NewCalendar(sites, c.now)
 	// One value at each site is an identifier that looks like a date.
 	if !dated || second.loaded[0].MayBeAnID() && !slices.ContainsFunc(second.sites, func(h history) bool { return len(slices.Compact(slices.Clone(h.starts))) > 1 }) {

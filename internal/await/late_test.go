@@ -54,7 +54,7 @@ func only(partitions ...string) []string { return partitions }
 var columns = []piece.Column{
 	{Name: "day", Type: "DATE"}, {Name: "hour", Type: "BIGINT"}, {Name: "dt", Type: "BIGINT"}, {Name: "ts", Type: "TIMESTAMP"}, {Name: "ym", Type: "VARCHAR"},
 	{Name: "year", Type: "BIGINT"}, {Name: "month", Type: "BIGINT"}, {Name: "d", Type: "BIGINT"}, {Name: "region", Type: "VARCHAR"}, {Name: "kg", Type: "BIGINT"},
-	{Name: "seen", Type: "TIMESTAMP WITH TIME ZONE"},
+	{Name: "seen", Type: "TIMESTAMP WITH TIME ZONE"}, {Name: "cohort", Type: "DATE"}, {Name: "shipped", Type: "DATE"},
 }
 
 // A story is two sites, a and c, and for each of some filters whom a job waits for.
@@ -230,6 +230,7 @@ func judgeIn(t *testing.T, zone string, stories []story, verdict func(*await.Cal
 		if !dated {
 			t.Fatalf("%s: the table is not taken for dated", s.name)
 		}
+		calendar = calendar.Nightly()
 		for filter, want := range s.waits {
 			query := plan.Query{SQL: filter, Now: now, TimeZone: zone, Tables: []plan.Table{{Name: "t", Columns: columns}}}
 			if !strings.HasPrefix(filter, "SELECT") && !strings.HasPrefix(filter, "WITH") {

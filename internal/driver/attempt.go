@@ -83,7 +83,7 @@ func (a *attempt) prepare(recall bool) {
 	if !ok {
 		return
 	}
-	inquiry := a.inquire(tables, recall)
+	inquiry := a.inquire(tables)
 	tables, ok = persist(a, "find its input", func(ctx context.Context) ([]ledger.Table, error) { return gate.located(ctx, tables) })
 	if !ok {
 		return

@@ -183,6 +183,14 @@ type lowerBounds struct {
 	any bool
 }
 
+func lowerBoundsOf(calendar *await.Calendar, filters await.Filters) lowerBounds {
+	b := lowerBounds{calendar: calendar, any: slices.ContainsFunc(filters.Asked, calendar.HasLowerBound)}
+	for _, scan := range filters.Read {
+		b.byScan = append(b.byScan, calendar.HasLowerBound(scan))
+	}
+	return b
+}
+
 // askWhichAreNamed finds those of some bygone partitions that a filter with a lower bound passes, wherever in the query it stands.
 // Blank says that some filter passes no date at all, so that it may name a time between those that were tried.
 func (b lowerBounds) askWhichAreNamed(q *questionnaire, table string, partitions []string, judge func(named []string, blank bool)) {
@@ -235,8 +243,8 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) 
 		if len(at.Vanished) > 0 {
 			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: at.Vanished}, func(passed plan.PartitionAnswer) { v.noteVanished(table, at, passedByAny(passed)) })
 		}
-		if len(at.Thinned) > 0 {
-			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: slices.Sorted(maps.Keys(at.Thinned))}, func(passed plan.PartitionAnswer) {
+		if short := slices.AppendSeq(table.PartlyBack(at), maps.Keys(at.Thinned)); len(short) > 0 {
+			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: short}, func(passed plan.PartitionAnswer) {
 				v.add(table, thinned, map[piece.Site][]string{at.Site: passedByAny(passed)})
 			})
 		}
@@ -260,11 +268,15 @@ func (in Inspection) askAboutDates(q *questionnaire, v *Verdict, table ledger.Ta
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(passed plan.PartitionAnswer) { read = passed })
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true}, func(asked plan.PartitionAnswer) { judge(await.Filters{Read: read, Asked: asked, Until: until}) })
 	}
+	// Rows expire by the first of two dates, whichever of them comes with the nights.
+	first, calendar := calendar, calendar.Nightly()
+	if first != calendar {
+		askOf(first, func(filters await.Filters) { *bounded = lowerBoundsOf(first, filters) })
+	}
 	askOf(calendar, func(filters await.Filters) {
-		for _, scan := range filters.Read {
-			bounded.byScan = append(bounded.byScan, calendar.HasLowerBound(scan))
+		if first == calendar {
+			*bounded = lowerBoundsOf(first, filters)
 		}
-		bounded.calendar, bounded.any = calendar, slices.ContainsFunc(filters.Asked, calendar.HasLowerBound)
 		if table.Irregular {
 			return
 		}

@@ -53,14 +53,13 @@ const (
 	debtor
 )
 
-// concernOf is what one table makes of a site. A driver that has taken over does not wait for a dark site
-// with rows, since that may have done its part, and have answered the last driver, before it went dark.
-func concernOf(site piece.Site, table ledger.Table, j ledger.Job, tookOver bool) concern {
+// concernOf is what one table makes of a site. One that has answered an earlier driver may have done its part too, and is not waited for if it goes dark.
+func concernOf(site piece.Site, table ledger.Table, j ledger.Job) concern {
 	hasRows := slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Site == site })
 	declared := slices.Contains(table.Sites, site)
 	unheardOf := declared && !hasRows && !j.AllowPartial && !slices.ContainsFunc(table.Seals, func(s ledger.Seal) bool { return s.Site == site })
 	switch {
-	case hasRows && !tookOver, unheardOf:
+	case (hasRows || unheardOf) && !slices.Contains(j.Heard, site):
 		return debtor
 	case hasRows, declared:
 		return loader
@@ -69,7 +68,7 @@ func concernOf(site piece.Site, table ledger.Table, j ledger.Job, tookOver bool)
 }
 
 // inquire begins to ask.
-func (a *attempt) inquire(pinned []ledger.Table, tookOver bool) *inquiry {
+func (a *attempt) inquire(pinned []ledger.Table) *inquiry {
 	q := &inquiry{mesh: a.term.Mesh, began: time.Now(), all: pinned, unheard: map[piece.Site]concern{}, heard: make(chan struct{})}
 	var names []string
 	for _, table := range pinned {
@@ -78,15 +77,38 @@ func (a *attempt) inquire(pinned []ledger.Table, tookOver bool) *inquiry {
 		}
 		q.tables, names = append(q.tables, table), append(names, table.Name)
 		for _, site := range q.mesh.Sites() {
-			q.unheard[site] = max(q.unheard[site], concernOf(site, table, a.record, tookOver))
+			q.unheard[site] = max(q.unheard[site], concernOf(site, table, a.record))
 		}
 	}
-	answered := make(chan piece.Site, len(q.unheard))
+	answered, debtors := make(chan piece.Site, len(q.unheard)), q.debtors()
 	for _, site := range slices.Collect(maps.Keys(q.unheard)) {
 		a.term.work.Go(func() { a.ask(q, site, names, answered) })
 	}
 	a.term.work.Go(func() { a.followUp(q, answered) })
+	a.term.work.Go(func() { a.remember(q, debtors) })
 	return q
+}
+
+func (q *inquiry) debtors() (sites []piece.Site) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for site, concern := range q.unheard {
+		if concern == debtor {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// remember records for the job's next driver which sites have been heard. It pauses first, so that a brief job costs no write.
+func (a *attempt) remember(q *inquiry, unrecorded []piece.Site) {
+	for pause(a.ctx, lookEvery); len(unrecorded) > 0 && a.ctx.Err() == nil; pause(a.ctx, lookEvery) {
+		unheard := q.debtors()
+		heard := slices.DeleteFunc(slices.Clone(unrecorded), func(site piece.Site) bool { return slices.Contains(unheard, site) })
+		if len(heard) > 0 && a.term.Ledger.Hear(a.ctx, a.record.Attempt, a.record.Epoch, heard) == nil {
+			unrecorded = slices.DeleteFunc(unrecorded, func(site piece.Site) bool { return slices.Contains(heard, site) })
+		}
+	}
 }
 
 // ask goes on until a site has told the ledger all that it knows of some tables.

@@ -250,3 +250,20 @@ func TestAnInheritedFileDoesNotStandForTheHeirsOwnOfThatName(t *testing.T) {
 	f.command(2).tell(ledger.Loaded, "day=3")
 	f.same(f.owed("a"), []string{"day=1", "day=2"})
 }
+
+func TestAClockThatIsAheadDoesNotLetEarlierWorkMakeGoodALaterFailure(t *testing.T) {
+	f := setUp(t)
+	f.loadNamed("a", "day=1", 1)
+	slow := f.command(1)
+	slow.notice.Began = time.Now().Add(time.Hour)
+	slow.tell(ledger.Found, "day=2")
+	f.command(1).tell(ledger.GaveUp, "day=2")
+	slow.tell(ledger.Loaded, "day=2")
+	f.same(f.owed("a"), []string{"day=2"})
+
+	corrected := f.command(1) // by its node's clock, it began before the file's first version was committed
+	corrected.notice.Began = time.Now().Add(-time.Hour)
+	corrected.notice.Found = []ledger.Finding{{Partition: "day=1", Files: []uint32{ledger.OwedName("day=1", 1, 0)}, Written: time.Now().Add(time.Minute)}}
+	corrected.tell(ledger.GaveUp)
+	f.same(f.owed("a"), []string{"day=1", "day=2"})
+}

@@ -42,6 +42,8 @@ type Attachment struct {
 	Vanished []string `cbor:",omitempty"`
 	// Thinned has the partitions that were complete and have lost some files, with the number that each had. Here too no name means all.
 	Thinned map[string]int `cbor:",omitempty"`
+	// Had has the files and rows of what has vanished, until as many of either are back.
+	Had map[string]Partition `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
@@ -60,6 +62,30 @@ func attachmentAt(all []Attachment, site piece.Site) (Attachment, bool) {
 		return all[i], true
 	}
 	return Attachment{}, false
+}
+
+// PartlyBack lists the partitions of an attachment that had vanished, and now have files, but fewer files and fewer rows than before.
+func (t Table) PartlyBack(at Attachment) (names []string) {
+	for name, had := range at.Had {
+		if slices.Contains(at.Vanished, name) {
+			continue
+		}
+		if has := t.Listed(at.Site, name); has.Files > 0 && has.Files < had.Files && has.Rows < had.Rows {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Listed counts the files and rows that a site's last listing found in a partition, or in all those of a date.
+func (t Table) Listed(site piece.Site, name string) (sum Partition) {
+	for _, load := range t.Loads {
+		if load.Site == site && load.isAttached() {
+			sum = sum.plus(load.Only(func(p Partition) bool { return selects(name, p.Name) }).Sum())
+		}
+	}
+	return Partition{Files: sum.Files, Rows: sum.Rows}
 }
 
 // without is the head with some attachments taken out.

@@ -118,6 +118,8 @@ type Job struct {
 	Awaited []AwaitedLoad `cbor:"61,keyasint,omitempty"`
 	// Partial is set with the pin, if the job runs without some of its input.
 	Partial []Shortfall `cbor:"62,keyasint,omitempty"`
+	// Heard has sites that have shown a driver that the pin overlooked none of their loads; see driver/owed.go.
+	Heard []piece.Site `cbor:"130,keyasint,omitempty"`
 	// Output is set once the job has finished.
 	Output Output `cbor:"20,keyasint,omitzero"`
 	// Unsettled marks a job that has finished, but may not be Reported so yet; see second_site.go.
@@ -269,7 +271,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}
 	j.Crashes, j.MovedBy = nil, nil
-	j.Awaited, j.Partial = nil, nil
+	j.Awaited, j.Partial, j.Heard = nil, nil, nil
 	return j, nil
 }
 

@@ -54,6 +54,18 @@ func (l *Ledger) Await(ctx context.Context, attempt piece.Owner, epoch int64, lo
 	})
 }
 
+// Hear adds to a running attempt's Heard.
+func (l *Ledger) Hear(ctx context.Context, attempt piece.Owner, epoch int64, sites []piece.Site) error {
+	_, err := l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+		err := j.drivenBy(attempt, epoch)
+		if err == nil && j.State == Running {
+			j.Heard = slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.Heard, sites))))
+		}
+		return j, err
+	})
+	return err
+}
+
 // Warn adds to a waiting attempt's warnings those that have come since the job was submitted.
 func (l *Ledger) Warn(ctx context.Context, attempt piece.Owner, epoch int64, warnings []string) (Job, error) {
 	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {

@@ -250,7 +250,15 @@ func (s Setback) isSame(other Setback) bool {
 // isIn reports whether a version of the table had it. That shows what came after it even if it was noted by a clock that was ahead.
 func (s Setback) isIn(version int64) bool { return s.Since != 0 && s.Since <= version }
 
-func (s Setback) precedes(l Load) bool { return l.Committed.After(s.At) || s.isIn(l.first()) }
+// beganAfter reports whether its command began after a version of the table had been overtaken, and so after any command
+// that began at that version. That holds whatever the nodes' clocks say.
+func (s Setback) beganAfter(version int64) bool {
+	return s.Announcement != "" && versionIn(s.Announcement) > version
+}
+
+func (s Setback) precedes(l Load) bool {
+	return l.Committed.After(s.At) && !s.beganAfter(l.first()-1) || s.isIn(l.first())
+}
 
 // dateOf reduces a partition to its date, if it has one.
 func dateOf(partition string) string {
@@ -296,7 +304,11 @@ func repeatOf(n Notice) repeat {
 func (r repeat) covers(s Setback, partition string) bool {
 	folder, known := s.Folders[partition]
 	samePaths := s.Arguments == r.Arguments && r.Arguments != 0 || isSubset(s.Roots, r.searched) || known && r.searched[folder]
-	return s.Site == r.site && !s.Dropped && samePaths && (s.At.Before(r.began) || r.Announcement != "" && s.isIn(versionIn(r.Announcement)))
+	later := s.At.Before(r.began)
+	if version := versionIn(r.Announcement); r.Announcement != "" && version > 0 { // 0 may mean that its node could not read the table
+		later = later && !s.beganAfter(version) || s.isIn(version)
+	}
+	return s.Site == r.site && !s.Dropped && samePaths && later
 }
 
 // leaves lists the partitions of a setback that a successful command has not made good. It must have found

@@ -166,6 +166,15 @@ func (l *Ledger) HasTable(ctx context.Context, name string) (bool, error) {
 	})
 }
 
+// IsUnused reports whether a table has never had rows, has no declaration, and is owed none.
+func (l *Ledger) IsUnused(ctx context.Context, name string) (bool, error) {
+	return view(ctx, l, func(t *txn) (bool, error) {
+		h, err := t.history(tableID(name))
+		table := h.latest()
+		return len(h.Shapes) == 0 && !table.exists() && len(table.Loading)+len(table.OpenSetbacks()) == 0, err
+	})
+}
+
 // tablesAtOnce is how many tables are read side by side. Each takes up to five round trips, which may cross a link.
 const tablesAtOnce = 512
 

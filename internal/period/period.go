@@ -145,6 +145,9 @@ const (
 	byUsualName                  // day=2027-01-04
 )
 
+// RanksWith reports whether the columns' names give no reason to take one of two periods for a partition's date.
+func (p Period) RanksWith(other Period) bool { return p.rank == other.rank }
+
 // MayBeAnID reports whether only its digits make the value a date.
 func (p Period) MayBeAnID() bool { return p.rank == bareNumber }
 

@@ -50,7 +50,15 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 }
 
 // recordNotice checks the table's name for the user who sent a notice, however long ago, since an announcement takes the name.
+//
+// A table's failures take little room, but there is no end of new tables. So a full ledger leaves a first load's notice
+// with its site, which keeps only so many, until there is room.
 func (s *Service) recordNotice(ctx context.Context, letter outbox.Letter) error {
+	if known, err := s.Ledger.Local().HasTable(ctx, letter.Table); err == nil && !known {
+		if err := s.checkLedgerQuota(ctx); err != nil {
+			return err
+		}
+	}
 	user := auth.User{Name: letter.User}
 	if letter.Administrator {
 		user.Roles = []auth.Role{auth.Administer}

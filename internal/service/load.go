@@ -78,6 +78,9 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	if err == nil {
 		err = s.Ledger.Forgo(ctx, req.Table, s.site, req.Partitions, silent...)
 	}
+	if err == nil {
+		err = releaseUnloaded(ctx, s.Ledger, req.Table)
+	}
 	auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions)
 	return new(api.Done), err
 }

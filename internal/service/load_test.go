@@ -16,6 +16,7 @@ import (
 	"braid/api"
 	"braid/internal/kernel"
 	"braid/internal/lab/oracle"
+	"braid/internal/ledger"
 	"braid/internal/load"
 	"braid/internal/piece"
 )
@@ -221,5 +222,23 @@ func TestALoadOfVeryManyFilesCanBeAnnounced(t *testing.T) {
 	must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t", Command: &api.LoadCommand{Id: id}, Stage: api.LoadStage_GAVE_UP, Found: []*api.FoundPartition{found}}, began))
 	if failures := must(c.ledger.Table(c.ctx, "t")).Failures("a"); len(failures) != 1 || !slices.Equal(failures[0].Partitions, []string{"day=7"}) {
 		t.Errorf("the failures are %+v", failures)
+	}
+}
+
+func TestForgoingAFailedFirstLoadGivesItsNameBack(t *testing.T) {
+	c := start(t, "a/0")
+	ada, admin := c.user("ada", "submit"), c.admin("a")
+	must(c.load("a", "dropped", days(t, 1)))
+	must(c.ledger.DropAsOf(c.ctx, "dropped", ledger.Selection{}, 0))
+	for name, want := range map[string]bool{"mistyped": true, "dropped": false} {
+		if _, err := c.load("a", name, filepath.Join(t.TempDir(), "missing")); err == nil {
+			t.Fatal("a folder that is not there was loaded")
+		}
+		_, err := ada.Submit(c.ctx, &api.SubmitRequest{Name: name, Sql: "SELECT 1"})
+		wantCode(t, "the name of a table that is owed rows", err, connect.CodePermissionDenied)
+		must(0, admin.Forgo(c.ctx, name, nil))
+		if _, err := ada.Submit(c.ctx, &api.SubmitRequest{Name: name, Sql: "SELECT 1"}); (err == nil) != want {
+			t.Errorf("a job named %s: %v", name, err)
+		}
 	}
 }

@@ -132,6 +132,19 @@ func claimForLoads(ctx context.Context, l *ledger.Ledger, name string) error {
 	return useAnothers(ctx, name, owner)
 }
 
+// releaseUnloaded gives back a name that only failed loads have reserved, once those have all been given up.
+func releaseUnloaded(ctx context.Context, l *ledger.Ledger, name string) error {
+	if unused, err := l.IsUnused(ctx, name); !unused || err != nil {
+		return err
+	}
+	return owners(l).Update(ctx, ownerKey(name), func(owner *string) (*string, error) {
+		if owner != nil && *owner == loadedTable {
+			return nil, nil
+		}
+		return owner, nil
+	})
+}
+
 // mayUseName is claimName for a name that is known to be taken, and leaves no trace.
 func (s *Service) mayUseName(ctx context.Context, name string) (bool, error) {
 	ctx, cancel := patiently(ctx)
