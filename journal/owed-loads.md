@@ -22,6 +22,7 @@ harder to make good. No bound errs the other way, as the samples of bug F5 did.
 If the ledger does not answer within 3 s, the node syncs the notice on three nodes of its site. They write it to the ledger when they can, in any order and
 any number of times. A seal waits for that. A job does not ask before its pin, which would have put a round trip before every job, and have kept a job from
 starting while a site is dark. It asks while it runs, and publishes only after the answers. If one brings a load that would have held it, it starts again.
+The job's record says which sites have answered, for a driver that takes over ([M132](bugs/M132.md)).
 
 ## What it cost
 
@@ -39,8 +40,6 @@ starting while a site is dark. It asks while it runs, and publishes only after t
 - A notice is lost if all three nodes that kept it lose their disks, and is late if they stay down for over 30 s while the rest of the site serves.
 - A job does not wait for a dark site that has never loaded the table and is not declared for it. Seen from outside, such a site is the same whether or not a first load has failed there,
   and to wait would let any dark site stop every job. `braid declare --sites` closes this.
-- A driver that has taken over does not wait for a site that has done its part and is dark again, unless that site has told it of a notice. The site must then have been in reach
-  for long enough to map its rows, and yet not have reached the ledger.
 
 ## Attempts to break it
 
@@ -60,4 +59,4 @@ of old files, a load that fails in its search holds their partitions too.
 
 Package `outbox` now has tests of its own, on a site of four nodes. Each of them, each test in `ledger/announce_test.go` and that of bug A2 was seen to fail with a line of its rule taken out.
 A failure that was noted by a clock which was ahead could be made good by no repeat. The table's versions now show the order too
-(`TestARepeatMakesGoodAFailureThatAClockHadPutInTheFuture`, seen to fail). Of two commands for the same paths that overlap, it is still the clocks of the site's nodes that say which began first.
+(`TestARepeatMakesGoodAFailureThatAClockHadPutInTheFuture`, seen to fail). They also order two commands that overlap ([M134](bugs/M134.md)).

@@ -39,7 +39,8 @@ with the 5th and the job must wait, as [J1](bugs/J1.md) checks. The partitions a
 The times of the loads do differ. So braid takes the least time from a day's start to its first load, over the table's latest ten days, and lets the job off a day that is not over and that, by this measure, cannot come
 before the job would give up. A day that is over is always needed, and so is one that any site has, or that is all which the filter passes. The job warns of the day that it did not wait for.
 
-A history that was loaded all at once is the same in the ledger in both cases, times included, and there the job waits. So it does if a recent load replaced, healed, moved or attached rows, since their partition may have had rows sooner than its record says.
+A history that was loaded all at once is the same in the ledger in both cases, times included, and there the job waits. No rule can mend that: whichever of today or tomorrow it let off, there is a table with
+the same ledger whose sites are all late with that day, and J1 plays both. So it does if a recent load replaced, healed, moved or attached rows, since their partition may have had rows sooner than its record says.
 
 ## What cannot be known
 
@@ -48,6 +49,9 @@ must finish on the first, so it finishes on the second, with a warning once the 
 
 A filter counts as open if braid cannot work out its dates before the job runs: they come from another table's rows or a recursive query, or are compared inside a lambda or with an aggregate such as `max(day)`.
 A date in an aggregate's `FILTER` does not narrow what the query reads. Such a job still waits for every date that any site has or has tried to load.
+
+To read the other table first would not close this. A calendar of holidays or of all days names dates that the table will never have, and a join with it must finish; a table of one row that says "yesterday" is
+the same to braid. The rows of a date that no site has, and none has tried to load, have left no sign in either case. A literal in the query is different only because it shows what its author expects.
 
 ## Attempts to break it
 

@@ -196,3 +196,49 @@ func TestOfTwoDatesTheOneThatComesWithTheNightsIsAwaited(t *testing.T) {
 		{"the first date is the nights'", loaded(turned(1, 4)), loaded(turned(1, 3)), map[string]string{"true": lacks4}},
 	}, waits)
 }
+
+// every spells so many times from the start of 2 January, a step apart and each so much later.
+func every(step, later time.Duration, n int) (partitions []string) {
+	for i := range n {
+		partitions = append(partitions, time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC).Add(time.Duration(i)*step+later).Format(stamp))
+	}
+	return partitions
+}
+
+func TestATableMayKeepAnyBeatAndEachSiteItsOwnMinute(t *testing.T) {
+	const hour, minute = time.Hour, time.Minute
+	judge(t, []story{
+		{"every other minute", loaded(every(2*minute, 0, 90)), loaded(every(2*minute, 0, 89)), map[string]string{"true": "c: ts=2027-01-02 02:58:00"}},
+		{"each at its own minutes", loaded(every(10*minute, minute, 30)), loaded(every(10*minute, 3*minute, 30)), map[string]string{"true": ""}},
+		{"c lacks the last of those", loaded(every(10*minute, minute, 30)), loaded(every(10*minute, 3*minute, 29)), map[string]string{"true": "c: ts=2027-01-02 04:51:00"}},
+		{"c lacks an hour at its own minute", loaded(every(hour, 7*minute, 72)), loaded(every(hour, 9*minute, 71)), map[string]string{
+			"ts IN ('2027-01-04 22:09:00', '2027-01-04 23:09:00')": "c: ts=2027-01-04 23:09:00", "ts = '2027-01-04 22:09:00'": "", "ts < '2027-01-04 23:00:00'": "",
+		}},
+		{"c lacks a day at its own minute", loaded(every(24*hour, 7*minute, 3)), loaded(every(24*hour, 9*minute, 2)), map[string]string{
+			"ts = '2027-01-04 00:09:00'": "c: ts=2027-01-04 00:09:00", "ts < '2027-01-04'": "",
+		}},
+		{"c keeps the half hours", loaded(every(hour, 0, 72)), loaded(every(hour, 30*minute, 71)), map[string]string{"ts::DATE = '2027-01-04'": "c: ts=2027-01-04 23:30:00"}},
+	}, waits)
+}
+
+func TestARunByHandAtARoundTimeIsOwedByNobody(t *testing.T) {
+	hourly, daily := every(time.Hour, 0, 72), days(stamp, -9, 4)
+	judge(t, []story{
+		{"on the half hour", loaded(hourly, only("ts=2027-01-03 02:30:00")), loaded(hourly), map[string]string{"true": ""}},
+		{"in the afternoon", loaded(daily, only("ts=2027-01-03 14:00:00")), loaded(daily), map[string]string{"ts::DATE = '2027-01-04'": ""}},
+		{"the table has just gone over to half hours", loaded(hourly, only("ts=2027-01-04 23:30:00")), loaded(hourly), map[string]string{"true": "c: ts=2027-01-04 23:30:00"}},
+		{"it did so a while ago", loaded(hourly, only("ts=2027-01-04 21:30:00", "ts=2027-01-04 22:30:00")), loaded(hourly, only("ts=2027-01-04 21:30:00")), map[string]string{
+			"true": "c: ts=2027-01-04 22:30:00",
+		}},
+	}, waits)
+}
+
+func TestAFilterNamesIcebergsDaysAsTextOrAsANumber(t *testing.T) {
+	const hidden, both = "seen_day=2006-01-02", "a: seen_day=2027-01-04; c: seen_day=2027-01-04"
+	judge(t, []story{{"c skipped a day, and nobody has yesterday", loaded(days(hidden, 0, 3)), loaded(days(hidden, 0, 1), days(hidden, 3, 3)), map[string]string{
+		"date_diff('day', seen, now()) = 1": both, "epoch(seen) BETWEEN 1799020800 AND 1799107199": both, "strftime(seen, '%Y-%m-%d %H') = '2027-01-04 05'": both,
+		"left(seen::VARCHAR, 10) = '2027-01-04'": both, "substr(seen::VARCHAR, 1, 10) = '2027-01-04'": both, "seen::VARCHAR LIKE '2027-01-04%'": both,
+		"date_diff('hour', seen, '2027-01-02 09:00:00') = 4": "c: seen_day=2027-01-02", "seen::VARCHAR LIKE '2027-01-02 05%'": "c: seen_day=2027-01-02",
+		"strftime(seen, '%H %d') = '05 02'": "c: seen_day=2027-01-02",
+	}}}, waits)
+}

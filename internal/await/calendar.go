@@ -65,6 +65,8 @@ type Calendar struct {
 	loaded []period.Period
 	// unloaded are some that no site has, the oldest first.
 	unloaded []period.Period
+	// ownTimes are other names of some periods, loaded or not; see addOwnTimes.
+	ownTimes []period.Period
 	// A filter that passes any of longAgo or of farOff has no bound on that side. One that
 	// passes several of ahead has none that matters.
 	longAgo, ahead, farOff []period.Period
@@ -124,6 +126,7 @@ func calendarBy(columns period.Columns, sites []Site, now time.Time) (*Calendar,
 		c.sites = append(c.sites, c.historyOf(site, periods))
 	}
 	c.addUnloaded(grain)
+	c.addOwnTimes(grain)
 	return c, true
 }
 
@@ -211,17 +214,17 @@ func align(periods map[string]period.Period, sites []Site) (grain time.Duration)
 	}
 	starts = distinct(starts)
 	if grain = beatOf(starts); grain == 0 {
-		// The times at which each site's export ran are compared by their day or, if it runs many times a day, by their hour.
-		grain = day
+		// The times at which each site's export ran are compared by their day or, if it runs many times a day, by their hour or by the slowest site's pace.
 		for _, site := range sites {
 			var times, days []time.Time
 			for _, name := range site.Loaded {
 				times, days = append(times, periods[name].Start), append(days, periods[name].Start.Truncate(day))
 			}
 			if len(distinct(times)) > 2*len(distinct(days)) {
-				grain = time.Hour
+				grain = max(grain, paceOf(distinct(times)))
 			}
 		}
+		grain = cmp.Or(grain, day)
 	}
 	for name, p := range periods {
 		if p.End.Sub(p.Start) < min(grain, time.Hour) {
@@ -261,11 +264,39 @@ func beatOf(starts []time.Time) time.Duration {
 		return 0
 	}
 	for _, beat := range []time.Duration{day, time.Hour, 30 * time.Minute, 15 * time.Minute} {
-		if keeping(beat) == round {
+		if onlyByHand(starts, beat) {
 			return beat
 		}
 	}
 	return 5 * time.Minute
+}
+
+// onlyByHand reports whether the round times that are off a beat are few and far apart. The newest may be the first of a quicker beat.
+func onlyByHand(starts []time.Time, beat time.Duration) bool {
+	const apart = 5 // places in the list
+	round, last := slices.DeleteFunc(slices.Clone(starts), func(at time.Time) bool { return !at.Truncate(5 * time.Minute).Equal(at) }), -apart
+	for i, at := range round {
+		if at.Truncate(beat).Equal(at) {
+			continue
+		}
+		if i-last < apart || i == len(round)-1 || len(round) < 2*apart {
+			return false
+		}
+		last = i
+	}
+	return true
+}
+
+// paceOf finds the step by which most of some sorted times follow each other, if an hour is a multiple of it. Otherwise it gives an hour.
+func paceOf(times []time.Time) time.Duration {
+	steps := map[time.Duration]int{}
+	for i := 1; i < len(times); i++ {
+		step := times[i].Sub(times[i-1])
+		if steps[step]++; 4*steps[step] >= 3*len(times) && step >= time.Minute && time.Hour%step == 0 {
+			return step
+		}
+	}
+	return time.Hour
 }
 
 func (c *Calendar) historyOf(site Site, periods map[string]period.Period) history {
@@ -393,6 +424,21 @@ func (c *Calendar) addUnloaded(grain time.Duration) {
 	c.ahead = sortedSet(c.ahead)
 }
 
+// addOwnTimes makes up the next partition of each site that exports at a time of its own within each period, since a filter may name just that time.
+func (c *Calendar) addOwnTimes(grain time.Duration) {
+	for _, site := range c.sites {
+		if len(site.active) == 0 {
+			continue
+		}
+		last := site.active[len(site.active)-1]
+		if exact, _ := c.columns.Parse(last.Name); exact.Start.After(last.Start) && last.End.Sub(last.Start) == grain && !last.End.After(c.now.Add(soon)) {
+			next := exact.At(exact.Start.Add(grain))
+			next.Start, next.End = last.End, last.End.Add(grain)
+			c.ownTimes = append(c.ownTimes, next)
+		}
+	}
+}
+
 // samplesFrom lists periods with every month, day of the month, day of the week and time of day. A filter
 // such as hour = 6 passes some of them, and is then not taken to name each six o'clock up to tomorrow's.
 func samplesFrom(first time.Time, like period.Period, grain time.Duration) (samples []period.Period) {
@@ -413,7 +459,7 @@ func sortedSet(periods []period.Period) []period.Period {
 // Candidates lists the partitions that the job's filters must be tried on. Each
 // gives only some of the columns: a filter passes it unless it rules those values out.
 func (c *Calendar) Candidates() (partitions []string) {
-	for _, p := range slices.Concat(c.loaded, c.unloaded, c.longAgo, c.ahead, c.farOff) {
+	for _, p := range slices.Concat(c.loaded, c.unloaded, c.ownTimes, c.longAgo, c.ahead, c.farOff) {
 		partitions = append(partitions, p.Name)
 	}
 	for _, site := range c.sites {

@@ -91,6 +91,10 @@ func (c *Calendar) needOf(filter filter, until time.Time) need {
 	case !open:
 		due := c.nextDue(c.newestOf(current))
 		n.unloaded = keep(unloaded, func(p period.Period) bool { return !p.Start.Before(due) || c.isUsualHour(p) })
+		n.unloaded = append(n.unloaded, keep(c.ownTimes, func(p period.Period) bool {
+			isOtherName := func(q period.Period) bool { return q.Start.Equal(p.Start) }
+			return passes(p) && !slices.ContainsFunc(loaded, isOtherName) && !slices.ContainsFunc(unloaded, isOtherName)
+		})...)
 		if len(current) > 0 && c.lag > 0 {
 			isEarly := func(p period.Period) bool { return p.End.After(c.now) && p.Start.Truncate(day).Add(c.lag).After(until) }
 			n.early = keep(n.unloaded, isEarly)

@@ -21,4 +21,5 @@ One more read at the nearest voter.
 
 ## Attempts to break it
 
-An independent reader read the change, and ran nothing. The ledger's clock is about a minute old, so just after midnight a slow node can still miss the one day that has just become due. While the ledger's clock is ahead, `--drop-now` is demanded needlessly.
+An independent reader read the change, and ran nothing. The ledger's clock is about a minute old, so just after midnight the check may go by the day before. That is no loss of its own: the same command, run a minute
+sooner with a right clock, is rightly accepted and drops that day at midnight, as its user asked. While the ledger's clock is ahead, `--drop-now` is demanded needlessly.

@@ -5,6 +5,7 @@ package reach
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,6 +20,10 @@ var (
 	byPart      = syntax.Set("date_trunc datetrunc date_part datepart")
 	partsOfDate = syntax.Set("year quarter month week day dow isodow doy")
 	dateFormat  = regexp.MustCompile(`^([^%]|%-?[YymdjaAbB])*$`)
+	// timeFormat gives text that sorts as the times do.
+	timeFormat = regexp.MustCompile(`^%Y[^%]?%m[^%]?%d[^%]?%H([^%]?%M([^%]?%S)?)?$`)
+	datePrefix = regexp.MustCompile(`^[0-9-]{1,10}%$`)
+	sinceEpoch = syntax.Set("epoch epoch_ms epoch_us epoch_ns")
 )
 
 // operands lists those of a cast or a call.
@@ -66,13 +71,34 @@ func isSteady(e syntax.Node, column string, length time.Duration) bool {
 	switch {
 	case len(args) == 1 && isColumn(args[0], column):
 		return castsTo(e) == "DATE" || ofTheDay[name] || name == "hour" && length <= time.Hour
+	case len(args) > 1 && isText(args[0], column):
+		return takesOnlyTheDate(name, args[1:])
 	case len(args) == 2 && byPart[name] && isColumn(args[1], column):
 		return partsOfDate[syntax.Fold(literal(args[0]))] || syntax.Fold(literal(args[0])) == "hour" && length <= time.Hour
 	}
 	return len(args) == 2 && name == "strftime" && isColumn(args[0], column) && literal(args[1]) != "" && dateFormat.MatchString(literal(args[1]))
 }
 
-// keepsOrder reports whether an expression never falls as the column rises.
+func isText(e syntax.Node, column string) bool {
+	return (castsTo(e) == "VARCHAR" || castsTo(e) == "TEXT") && isColumn(e.Child("child"), column)
+}
+
+// takesOnlyTheDate reports whether a function of a time's text, with these further arguments, looks at no more than its first ten characters.
+func takesOnlyTheDate(function string, args []syntax.Node) bool {
+	length, err := strconv.Atoi(literal(args[len(args)-1]))
+	short := err == nil && length >= 0 && length <= len(time.DateOnly)
+	switch function {
+	case "~~": // LIKE
+		return datePrefix.MatchString(literal(args[0]))
+	case "left":
+		return short
+	case "substr", "substring":
+		return short && len(args) == 2 && literal(args[0]) == "1"
+	}
+	return false
+}
+
+// keepsOrder reports whether an expression never falls as the column rises, or else never rises.
 func keepsOrder(e syntax.Node, column string) bool {
 	name, args := syntax.Fold(e.Text("function_name")), operands(e)
 	switch {
@@ -80,6 +106,10 @@ func keepsOrder(e syntax.Node, column string) bool {
 		return keepsOrder(args[0], column)
 	case len(args) == 2 && (name == "date_trunc" || name == "datetrunc" || name == "time_bucket" || name == "timezone"):
 		return !reads(args[0], column) && keepsOrder(args[1], column)
+	case len(args) == 1 && sinceEpoch[name], len(args) == 2 && name == "strftime" && timeFormat.MatchString(literal(args[1])):
+		return isColumn(args[0], column)
+	case len(args) == 3 && (name == "date_diff" || name == "datediff") && !reads(args[0], column):
+		return keepsOrder(args[1], column) && !reads(args[2], column) || keepsOrder(args[2], column) && !reads(args[1], column)
 	case len(args) == 2 && (name == "+" || name == "-"):
 		return keepsOrder(args[0], column) && !reads(args[1], column)
 	}

@@ -1,0 +1,21 @@
+# M132: After a takeover, a job can finish without a failed load at a site that has gone dark
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+It is what the fix of [B3](B3.md) left. A new driver did not know which sites had answered the last one, and waited for no dark site. A site could do its part while it kept a
+loader's notice, or the first driver could die between a site's answer and acting on it.
+
+## The fix
+
+The driver writes in the job's record which sites it has heard (`Job.Heard`), half a second after the pin and as more answer. A new driver waits for every other site with rows, dark or not.
+
+## What it cost
+
+One more write to the ledger for a job that lasts over half a second, and a field in its record. If a site did its part and went dark before that write, a job that is then taken over waits for it.
+
+## The test
+
+`TestANewDriverWaitsForADarkSiteUnlessTheLastOneHadItsAnswer` in `internal/driver`, seen to fail both without the write and with the old rule. It plays the drivers' parts; the race was not brought about on real processes.
