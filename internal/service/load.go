@@ -81,7 +81,9 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	if err == nil {
 		err = releaseUnloaded(ctx, s.Ledger, req.Table)
 	}
-	auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions)
+	if !errors.As(err, new(ledger.OvertakenError)) { // which only asks the client to send it again
+		auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions)
+	}
 	return new(api.Done), err
 }
 
