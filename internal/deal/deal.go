@@ -65,12 +65,13 @@ func complete(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Ho
 			}
 		}
 	}
-	need := enough(len(m.Live()), len(m.Roster()))
+	full := len(slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errors.Is(err, store.ErrFull) }))
+	need := enoughBeside(full, len(m.Live()), len(m.Roster()))
 	if len(holders) >= need {
 		return holders, nil
 	}
 	code := connect.CodeUnavailable
-	if len(failures) > 0 && !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, store.ErrFull) }) {
+	if full > 0 && full == len(failures) {
 		code = connect.CodeResourceExhausted
 	}
 	short := fmt.Errorf("a split needs %d nodes of %s, and only %d could store it", need, m.Self().Site(), len(holders))
@@ -80,6 +81,12 @@ func complete(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Ho
 // enough is the fewest copies that will do. It excuses one for a node that is down,
 // and no more: a node that is cut off sees only itself alive, and must not trust that.
 func enough(live, all int) int { return max(min(Copies, live), min(Copies, all)-1) }
+
+// enoughBeside excuses a node whose disk is full as it does one that is down, but never down to a single
+// copy: disks tend to fill together, and nothing would make a second one until somebody makes room.
+func enoughBeside(full, live, all int) int {
+	return max(enough(live-full, all), min(2, enough(live, all)))
+}
 
 // turn orders the nodes so that a load's splits go round them evenly, whichever node deals
 // each. Every load has an order of its own. Otherwise a node would share its files with a few

@@ -72,3 +72,11 @@ func TestOnlyOneCopyIsExcusedHoweverManyNodesSeemDown(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFullDiskIsExcusedButNeverDownToOneCopy(t *testing.T) {
+	for _, site := range []struct{ full, live, all, want int }{{0, 3, 3, 3}, {1, 3, 3, 2}, {2, 3, 3, 2}, {1, 2, 3, 2}, {1, 4, 4, 3}, {1, 2, 2, 2}, {1, 1, 1, 1}} {
+		if got := enoughBeside(site.full, site.live, site.all); got != site.want {
+			t.Errorf("%+v: a split needs %d copies", site, got)
+		}
+	}
+}

@@ -25,3 +25,8 @@ The smaller part of a divided site does no work until it is joined again.
 ## The test
 
 `TestANodeThatIsCutOffFromItsSiteDoesNotSpeakForIt` fails without the check. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader divided a site of four three times, with routing rules: the lead alone, two against two, and the lead unable to dial while it could be dialled. All nine queries were right, the slowest in 6.5 s,
+and the site was whole within 2 s of each repair.

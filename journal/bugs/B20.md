@@ -26,3 +26,7 @@ A new job may wait for a congested line, whatever its priority. A program's file
 ## The test
 
 The transcript `job/testdata/congested`, which fails without the wait; those of D2; and the reproduction, in which the stream now breaks 0 times.
+
+## Attempts to break it
+
+An independent reader let twenty jobs with files of 3.9 MB pile up for a site that was cut off, killed their driver's node, and cut the site off again. All finished rightly, a small query beside them took 11 s, and no stream was broken for its backlog.

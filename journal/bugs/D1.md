@@ -29,3 +29,7 @@ Wire version 6. A lead and each node remember up to 64 MiB of programs' files; t
 ## The test
 
 `TestAProgramsFilesCrossToANodeOnceAndReachEveryTask`, those of D2, and the reproduction, which printed BUG before.
+
+## Attempts to break it
+
+An independent reader ran twenty programs at once, each with another file of 3.9 MB, which is more than a stream remembers. The lead was killed meanwhile. Every job's tasks had their own file, by its hash.

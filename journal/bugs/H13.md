@@ -23,4 +23,8 @@ One more process for each crashed task. If no node of a site can start one, its 
 
 ## The test
 
-The reproduction printed BUG before, and is right now.
+`TestANodeThatCannotStartATaskOrThePlannerStandsAsideAndFailsNoJob` in `internal/node`. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader had one node's tasks killed after they had started, and had a node that could not start the planner. Both broke it: see [M186](M186.md) and [M187](M187.md), which are fixed.

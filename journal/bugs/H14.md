@@ -23,4 +23,8 @@ A disk that stalls for 15 s costs its member's seat, and a copy of the ledger fo
 
 ## The test
 
-The reproduction printed BUG before, and is right now.
+`TestAMemberWhoseDiskHangsIsLeftByItsSiteAndReplaced` fails without the fix. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader delayed the syncs of one member's files by 8 s, after which the first query took 17 s and the rest under 2 s. A delay of 4 s at all of a site's nodes broke it: see [M188](M188.md), which is fixed.

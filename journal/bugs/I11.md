@@ -25,3 +25,7 @@ Nothing.
 ## The test
 
 `TestASiteChoosesALeadThoughItsNodesDisagreeOnWhoIsFittest` fails without the bound. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader restarted a site of four in which two nodes had each missed other drains and their undoing, then paused the lead that it chose, and killed the next. A query was right after each, in 7, 9 and 3 s.

@@ -24,4 +24,8 @@ See there.
 
 ## The test
 
-The reproduction printed BUG before, and is right now.
+Those of H14 and H12. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader delayed every sync of a node that led and voted by 8 s, which is too little to count as hung. That broke it: see [M185](M185.md) and [M188](M188.md), which are fixed.

@@ -25,3 +25,8 @@ One more read of the ledger for each failed command, and up to 20 s before a loa
 ## The test
 
 `TestAFailureEndsItsOwnOpenLoadsSoThatTheyCanBeForgone` in `internal/ledger`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader paused the site, cut it off, and killed one of its two nodes, each a second into a load with a bad row, and ran `braid forgo` as soon as the loader had exited. No job was held after `idle-load`.
+For a loader that is itself killed, see [M42](M42.md).
