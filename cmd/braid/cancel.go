@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,9 @@ import (
 
 // cancelsAtOnce ends 2,000 jobs in about half a minute, at two round trips of 250 ms each.
 const cancelsAtOnce = 32
+
+// longestTurn is how long one cancel may hold up the next. While one of two sites is dark, each takes effect at once but is not answered.
+const longestTurn = 2 * time.Second
 
 func cancelVerb() *cobra.Command {
 	cmd := &cobra.Command{
@@ -95,9 +99,13 @@ func (s *session) cancelEach(ctx context.Context, jobs []*api.Job) error {
 	}
 	var calls errgroup.Group
 	var printing sync.Mutex
-	calls.SetLimit(cancelsAtOnce)
+	turns := make(chan struct{}, cancelsAtOnce)
 	for _, job := range slices.Backward(jobs) {
+		turns <- struct{}{}
 		calls.Go(func() error {
+			endTurn := sync.OnceFunc(func() { <-turns })
+			defer endTurn()
+			defer time.AfterFunc(longestTurn, endTurn).Stop()
 			change, err := s.Cancel(ctx, job.Id)
 			printing.Lock()
 			defer printing.Unlock()

@@ -20,6 +20,7 @@ type session struct {
 	*client.Client
 	profile     client.Profile
 	profilePath string
+	patience    time.Duration
 	json        bool
 }
 
@@ -27,14 +28,14 @@ type session struct {
 func withSession(cmd *cobra.Command, run func(context.Context, *session, []string) error) *cobra.Command {
 	var s session
 	cmd.Flags().StringVar(&s.profilePath, "profile", "", "the cluster's addresses and your token (default $BRAID_PROFILE, or ~/.config/braid/profile.yaml)")
-	patience := cmd.Flags().Duration("patience", time.Minute, "how long to go on trying while no node can answer; 0 is for ever")
+	cmd.Flags().DurationVar(&s.patience, "patience", time.Minute, "how long to go on trying while no node can answer; 0 is for ever")
 	cmd.Flags().BoolVar(&s.json, "json", false, "print JSON, one object a line")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		s.profilePath = cmp.Or(s.profilePath, client.DefaultProfilePath())
 		if s.profile, err = client.ReadProfile(s.profilePath); err != nil {
 			return err
 		}
-		if s.Client, err = client.New(s.profile, client.Options{Patience: *patience, LateSites: warnOfLateSites}); err != nil {
+		if s.Client, err = client.New(s.profile, client.Options{Patience: s.patience, LateSites: warnOfLateSites}); err != nil {
 			return err
 		}
 		defer s.Close()

@@ -3,11 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -69,7 +69,7 @@ func addUser(ctx context.Context, s *session, user *api.User, profile client.Pro
 	err = s.SetUserWithToken(ctx, user, profile.Token)
 	if connect.CodeOf(err) == connect.CodeUnauthenticated {
 		// If users renew their own token and the answer is lost, the repeat comes with a token that has been revoked.
-		err = tryToken(ctx, s.profile, profile.Token)
+		err = repeatWithToken(ctx, s, user, profile.Token)
 	}
 	switch {
 	case client.IsUnavailable(err) || err != nil && ctx.Err() != nil:
@@ -80,16 +80,17 @@ func addUser(ctx context.Context, s *session, user *api.User, profile client.Pro
 	return err
 }
 
-// tryToken gives no error if a token is some user's.
-func tryToken(ctx context.Context, profile client.Profile, token string) error {
+// repeatWithToken sets a user again, as that user. That the token works is not enough, since only one of two sites may have it.
+func repeatWithToken(ctx context.Context, s *session, user *api.User, token string) error {
+	profile := s.profile
 	profile.Token = token
-	c, err := client.New(profile, client.Options{Patience: time.Minute})
+	c, err := client.New(profile, client.Options{Patience: s.patience})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if _, err = c.Users(ctx); connect.CodeOf(err) == connect.CodePermissionDenied {
-		return nil
+	if err = c.SetUserWithToken(ctx, user, token); connect.CodeOf(err) == connect.CodePermissionDenied {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the change was not confirmed, and only an administrator can repeat it"))
 	}
 	return err
 }

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"braid/internal/lab/labtest"
@@ -12,17 +14,44 @@ func TestOneOfTwoSitesConfirmsNoDropOfRowsAlone(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(2, 1)) // a has the only vote
 	loadRows(c, "t", "a", "b")
-	job := c.Submit("a", "SELECT 42 AS n")
-	c.Wait(job)
 	c.Fault("kill: b")
 	if _, err := c.Braid(c.Context(), "a", "drop", "--table", "t", "--patience", "1s"); err == nil || !strings.Contains(err.Error(), "only one site has the record") {
 		t.Errorf("the drop gave %v while the other site was down", err)
 	}
 
-	// What an operator needs meanwhile still succeeds.
-	c.Do("a", "cancel", c.Submit("a", "SELECT 43 AS n").Id)
-	c.Do("a", "drop", job.Id)
 	c.Do("a", "remove", "b", "--force")
 	c.Load("a", "u", "SELECT 1 AS n")
 	c.Do("a", "drop", "--table", "u")
+}
+
+func TestOneOfTwoSitesMakesAChangeButDoesNotConfirmIt(t *testing.T) {
+	t.Parallel()
+	c, profile := labtest.Start(t, labtest.Sites(2, 1)), filepath.Join(t.TempDir(), "ada.yaml") // a has the only vote
+	output := c.Submit("a", "SELECT 42 AS n")
+	c.Wait(output)
+	c.Do("a", "user", "add", "ada", "--out", profile)
+	back := c.Fault("kill: b")
+	waiting := c.Submit("a", "SELECT 43 AS n")
+
+	commands := [][]string{{"cancel", waiting.Id}, {"user", "revoke", "ada"}, {"policy", "--outputs", "2400h"}, {"drop", output.Id}}
+	var all sync.WaitGroup
+	for _, command := range commands {
+		all.Go(func() {
+			if _, err := c.Braid(c.Context(), "a", append(command, "--patience", "1s")...); err == nil || !strings.Contains(err.Error(), "only one site has the record") {
+				t.Errorf("%v gave %v while the other site was down", command, err)
+			}
+		})
+	}
+	all.Wait()
+	if seen := c.Do("a", "jobs") + c.Do("a", "user", "list"); !strings.Contains(seen, "cancelled") || !strings.Contains(seen, "(revoked)") {
+		t.Errorf("the changes have not taken effect:\n%s", seen)
+	}
+	if printed, err := c.Braid(c.Context(), "a", "get", output.Id, "-"); err == nil {
+		t.Errorf("the dropped output gave %q", printed)
+	}
+
+	back()
+	for _, command := range commands[:3] { // the output is not there to be dropped again
+		c.Do("a", command...)
+	}
 }

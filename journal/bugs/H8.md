@@ -19,7 +19,7 @@ Evidence: reproduced with H8_two_sites_lose_one.py, which only cuts the link and
 While one site has most of the votes, the write that finishes a job or a statement marks its record as unsettled. Users see such a job as running, and a plain `get`
 waits. Once a member at another site has applied the write, the mark is taken off, by whoever waits for the job or else by a site's lead (`ledger/second_site.go`).
 The mark is in the record so that a site which has restarted, and whose partner is gone, still knows what it may report. `load`, `attach`, `seal`, `revert`,
-`declare` and `retain` wait for the second site before they answer (`service/second_site.go`). For other changes, see the last section.
+`declare` and `retain` wait for the second site before they answer (`service/second_site.go`). So do all other changes that a user makes, since [M170](M170.md).
 
 ## What it cost
 
@@ -34,8 +34,7 @@ Nothing with three sites or more.
 ## Attempts to break it
 
 An independent reader found that a drop of a table's rows was confirmed by one site alone, so that the rows would be back in every answer after that site's loss. `drop --table` and `detach` now wait as `load`
-does, and so are not confirmed while the other site is dark. `TestOneOfTwoSitesConfirmsNoDropOfRowsAlone` failed without that. Cancellations, retries, `forgo`, drops of outputs and changes of users and policies now wait for up to 3 s while the other
-site is in reach, which costs each a round trip. One that is made while that site is dark is still lost if the first site is then lost too, as is a job that has only been submitted.
+does, and so are not confirmed while the other site is dark. `TestOneOfTwoSitesConfirmsNoDropOfRowsAlone` failed without that. Cancellations and changes of users and policies had the same fault, which is [M170](M170.md).
 
 On a real cluster of two sites they also sealed eight partitions at once, tried to drain the second site's only node (which is refused), dropped rows across a cut of 20 s (which was confirmed when it ended),
 and drained the site with the votes. Nothing hung for want of a second site. Nothing waits for a site that is being drained, since the operator has then asked for a cluster of one.
