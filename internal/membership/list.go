@@ -55,13 +55,22 @@ func (d *Desk) duties(node piece.Node, seats []voter.Standing, signers []piece.N
 		}
 	}
 	lead, _ := d.Mesh.Lead(node.Site())
-	seat := slices.IndexFunc(seats, func(s voter.Standing) bool { return s.Node == node })
 	add("lead", node == lead)
 	add("gateway", slices.Contains(d.Mesh.Gateways(node.Site()), node))
-	votes := seat >= 0 && !seats[seat].Learner
-	add("voter", votes && seats[seat].Phase == voter.Serving)
-	add("lost-voter", votes && seats[seat].Phase != voter.Serving)
-	add("learner", seat >= 0 && seats[seat].Learner)
+	for _, duty := range []string{"voter", "lost-voter", "learner"} {
+		// A node that has lost its disk has two seats, until the new one has taken the old one's vote.
+		add(duty, slices.ContainsFunc(seats, func(s voter.Standing) bool { return s.Node == node && dutyOf(s) == duty }))
+	}
 	add("signer", slices.Contains(signers, node))
 	return duties
+}
+
+func dutyOf(seat voter.Standing) string {
+	switch {
+	case seat.Learner:
+		return "learner"
+	case seat.Phase == voter.Serving:
+		return "voter"
+	}
+	return "lost-voter"
 }

@@ -27,3 +27,8 @@ number of voters beside a learner, which is the moment between two steps of a ch
 ## The test
 
 `TestAKeeperDoesNotReportAllWellBeforeItHasLooked`, in `internal/keep`, and a case of `TestEachHarmIsFoundOnceAndHasAdvice`, in `internal/survey`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+On a real cluster, an independent reader found the doctor content with "1 of 1 voters" beside two learners that were about to vote, where replacing the voter's disk would have ended the ledger. It now warns then too, and a case of
+`TestEachHarmIsFoundOnceAndHasAdvice` failed without that. The other half of the documented wait could also end too soon, which is [M100](M100.md).
