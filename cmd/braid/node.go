@@ -31,6 +31,7 @@ from its cluster exits with code 3.`,
 		Args: cobra.NoArgs,
 	}
 	path, flags := nodeFlags(cmd, "")
+	trustClock := cmd.Flags().Bool("trust-clock", false, "let a cluster of one node renew a certificate that has expired")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := node.ReadConfig(*path)
 		if err != nil {
@@ -38,7 +39,7 @@ from its cluster exits with code 3.`,
 		}
 		c.Address, c.WideAddress = cmp.Or(flags.Address, c.Address), cmp.Or(flags.WideAddress, c.WideAddress)
 		c.Listen, c.Data = cmp.Or(flags.Listen, c.Listen), cmp.Or(flags.Data, c.Data)
-		c.Rack = cmp.Or(flags.Rack, c.Rack)
+		c.Rack, c.TrustClock = cmp.Or(flags.Rack, c.Rack), *trustClock
 		c.Slots, c.Memory = cmp.Or(flags.Slots, c.Slots), cmp.Or(flags.Memory, c.Memory)
 		if err := startLog(os.Getenv("BRAID_LOG"), c.Name); err != nil {
 			return err

@@ -83,6 +83,7 @@ func Open(config Config) (*Desk, error) {
 		decrees: ledger.NewShelf[decree](config.Ledger, ledger.DecreeShelf),
 	}
 	d.Mesh.HandlePublic("POST "+joinPath, d.joinHandler())
+	d.Mesh.HandlePublic("POST "+revivePath, d.reviveHandler())
 	mesh.Serve(d.Mesh, peersMethod, func(context.Context, *struct{}) (*[]mesh.Member, error) { return new(d.Mesh.Peers()), nil })
 	mesh.Serve(d.Mesh, inheritMethod, d.inherit)
 	mesh.Serve(d.Mesh, proveMethod, d.prove)
@@ -91,6 +92,7 @@ func Open(config Config) (*Desk, error) {
 		grant(d, warrantMethod, func(s pki.Statement) (pki.Warrant, error) { return authority.Warrant(s), nil })
 		mesh.Serve(d.Mesh, admitMethod, d.admit)
 		mesh.Serve(d.Mesh, renewMethod, d.signRenewal)
+		mesh.Serve(d.Mesh, reviveMethod, d.signRevival)
 	}
 	return d, nil
 }

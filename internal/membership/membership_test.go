@@ -1,7 +1,10 @@
 package membership_test
 
 import (
+	"crypto/rand"
 	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +14,7 @@ import (
 	"time"
 
 	"braid/internal/lab/labtest"
+	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -101,6 +105,78 @@ func TestACertificateRenewsItself(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// expire gives a stopped node a certificate that ended an hour ago.
+func (o *operator) expire(node, signer piece.Node) {
+	dir := filepath.Join(o.dir, string(node))
+	read := func(dir, name string) []byte {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		o.must(err)
+		block, _ := pem.Decode(text)
+		return block.Bytes
+	}
+	authority, errAuthority := x509.ParseCertificate(read(dir, pki.AuthorityFile))
+	cert, errCert := x509.ParseCertificate(read(dir, "node.crt"))
+	key, errKey := x509.ParseECPrivateKey(read(filepath.Join(o.dir, string(signer)), pki.AuthorityKeyFile))
+	o.must(errors.Join(errAuthority, errCert, errKey))
+	cert.NotAfter = time.Now().Add(-time.Hour)
+	der, err := x509.CreateCertificate(rand.Reader, cert, authority, cert.PublicKey, key)
+	o.must(err)
+	o.must(os.WriteFile(filepath.Join(dir, "node.crt"), pki.PEM(&x509.Certificate{Raw: der}), 0o600))
+}
+
+func TestAClusterStartsAgainAfterAllItsCertificatesHaveExpired(t *testing.T) {
+	o := newOperator(t, 2)
+	join := o.init("a/1")
+	o.join(join, "b/1", false)
+	o.await("a", "nodes", "b/1 +up")
+	o.join(join, "b/2", true) // which cannot reach the signer
+	o.do("a", join+o.flags("a/9", false))
+	o.load("a", "x,1\n")
+	o.await("a", "nodes", "b/2 +up")
+	o.start("a/9")
+	o.await("a", "nodes", "a/9 +up")
+	o.stops["a/9"]()
+	o.do("a", "remove a/9 --force")
+	for _, node := range []piece.Node{"a/1", "b/1", "b/2", "a/9"} {
+		o.stops[node]()
+		o.expire(node, "a/1")
+	}
+	for _, node := range []piece.Node{"b/2", "b/1", "a/9", "a/1"} {
+		o.start(node)
+	}
+	o.await("a", "nodes", "b/2 +up")
+	o.checkSums("a", "x,1\n")
+	labtest.Eventually(t, func() error {
+		if log, _ := os.ReadFile(filepath.Join(o.dir, "logs/a/9.log")); !strings.Contains(string(log), mesh.ErrRemoved.Error()) {
+			return fmt.Errorf("the removed node has not been refused:\n%s", log)
+		}
+		return nil
+	})
+}
+
+func TestALoneNodeRenewsAnExpiredCertificateOnlyIfItsClockIsVouchedFor(t *testing.T) {
+	o := newOperator(t, 2)
+	o.init("a/1")
+	o.stops["a/1"]()
+	o.expire("a/1", "a/1")
+	o.refused("a", "node --config a/1/node.yaml", "--trust-clock")
+	o.start("a/1", "--trust-clock")
+	o.await("a", "nodes", "a/1 +up")
+}
+
+func TestAJobThatWaitsForASecondSiteUsesOneThatJoins(t *testing.T) {
+	o := newOperator(t, 3)
+	join := o.init("a/1")
+	o.join(join, "b/1", false)
+	o.await("a", "nodes", "b/1 +up.*learner")
+	o.load("a", "x,1\n")
+	o.stops["b/1"]()
+	o.do("a", "submit --name early", "SELECT sum(v) AS s FROM t")
+	o.await("a", "status early", "no second site")
+	o.join(join, "c/1", false)
+	o.await("a", "get early -", "s\n1\n")
 }
 
 func TestANodeCanChangeItsAddress(t *testing.T) {

@@ -113,13 +113,13 @@ func (o *operator) join(line string, node piece.Node, private bool) {
 	o.start(node)
 }
 
-func (o *operator) start(node piece.Node) {
+func (o *operator) start(node piece.Node, flags ...string) {
 	path := filepath.Join(o.dir, "logs", string(node)+".log")
 	o.must(os.MkdirAll(filepath.Dir(path), 0o700))
 	log, err := os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	o.must(err)
 	defer log.Close()
-	cmd := o.command(context.Background(), node.Site(), "node", "--config", string(node)+"/node.yaml")
+	cmd := o.command(context.Background(), node.Site(), append([]string{"node", "--config", string(node) + "/node.yaml"}, flags...)...)
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true}
 	o.must(o.net.Within(node.Site(), cmd.Start))
 	exit := make(chan int, 1)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"sigs.k8s.io/yaml"
@@ -62,6 +63,8 @@ type Config struct {
 	AdminTokenHash string `json:"admin_token_hash,omitempty"`
 	// Peers are some nodes to start from. The node learns the rest, and remembers them.
 	Peers []Peer `json:"peers,omitempty"`
+	// TrustClock is the operator's word, for one start, that the machine's clock is right. See checkClock.
+	TrustClock bool `json:"-"`
 }
 
 // Bytes is a size, written as a number or like "8GiB". It can be a flag.
@@ -235,4 +238,15 @@ func (c Config) startMesh(log *slog.Logger) (*mesh.Mesh, error) {
 		listener.Close()
 	}
 	return m, err
+}
+
+// checkClock stops a cluster of one node whose certificate has expired. Its clock may be years ahead, and outputs
+// would then expire by it. A larger cluster goes by most of its clocks.
+func (c Config) checkClock(m *mesh.Mesh) error {
+	cert := m.Identity().Certificate().Leaf
+	if c.TrustClock || !pki.Expired(cert) || len(m.Roster()) > 1 || len(m.Sites()) > 1 {
+		return nil
+	}
+	return fmt.Errorf("this node's certificate expired on %s, and its clock says %s: put the clock right or, if it is, start the node once with --trust-clock",
+		cert.NotAfter.Format(time.DateOnly), time.Now().Format(time.DateOnly))
 }

@@ -134,6 +134,9 @@ func writeKey(path string, key *ecdsa.PrivateKey) error {
 	return WriteSecret(path, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: der}))
 }
 
+// TempPrefix begins the name of a file that WriteSecret has not finished.
+const TempPrefix = ".new-"
+
 // WriteSecret replaces a file that only its owner may read, so that a power
 // cut leaves the old contents or the new.
 func WriteSecret(path string, contents []byte) error {
@@ -141,7 +144,7 @@ func WriteSecret(path string, contents []byte) error {
 	if err := durable.MakeFolder(dir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, ".new-*")
+	file, err := os.CreateTemp(dir, TempPrefix+"*")
 	if err != nil {
 		return err
 	}

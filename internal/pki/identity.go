@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -21,11 +22,11 @@ type Identity struct {
 	current   atomic.Pointer[tls.Certificate]
 }
 
-// NewIdentity checks that the three belong together.
+// NewIdentity checks that the three belong together. The certificate may have expired, since a node must start in order to renew it.
 func NewIdentity(authority, cert *x509.Certificate, key *ecdsa.PrivateKey) (*Identity, error) {
 	id := &Identity{node: NodeOf(cert), authority: authority, roots: x509.NewCertPool(), key: key}
 	id.roots.AddCert(authority)
-	if err := id.Replace(cert); err != nil {
+	if err := id.replaceAsOf(cert, whileValid(cert)); err != nil {
 		return nil, err
 	}
 	return id, nil
@@ -44,8 +45,10 @@ func (id *Identity) Authority() *x509.Certificate { return id.authority }
 func (id *Identity) Certificate() *tls.Certificate { return id.current.Load() }
 
 // Replace makes new connections show a renewed certificate.
-func (id *Identity) Replace(cert *x509.Certificate) error {
-	node, err := id.Verify([]*x509.Certificate{cert})
+func (id *Identity) Replace(cert *x509.Certificate) error { return id.replaceAsOf(cert, time.Now()) }
+
+func (id *Identity) replaceAsOf(cert *x509.Certificate, when time.Time) error {
+	node, err := id.verifyAsOf(cert, when)
 	if err != nil {
 		return err
 	}
@@ -61,8 +64,28 @@ func (id *Identity) Verify(chain []*x509.Certificate) (piece.Node, error) {
 	if len(chain) == 0 {
 		return "", errors.New("no certificate was shown")
 	}
-	node := NodeOf(chain[0])
-	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: id.roots, DNSName: ServerName}); err != nil {
+	return id.verifyAsOf(chain[0], time.Now())
+}
+
+// VerifyForRenewal is Verify for a certificate that may have expired.
+func (id *Identity) VerifyForRenewal(cert *x509.Certificate) (piece.Node, error) {
+	return id.verifyAsOf(cert, whileValid(cert))
+}
+
+// Expired reports whether peers and users refuse a certificate for its age.
+func Expired(cert *x509.Certificate) bool { return time.Now().After(cert.NotAfter) }
+
+// whileValid is now, or the last moment of a certificate that has expired.
+func whileValid(cert *x509.Certificate) time.Time {
+	if Expired(cert) {
+		return cert.NotAfter
+	}
+	return time.Now()
+}
+
+func (id *Identity) verifyAsOf(cert *x509.Certificate, when time.Time) (piece.Node, error) {
+	node := NodeOf(cert)
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.roots, DNSName: ServerName, CurrentTime: when}); err != nil {
 		return "", fmt.Errorf("check the certificate of %q against this cluster's authority: %w", node, err)
 	}
 	return node, CheckName(node)

@@ -17,7 +17,7 @@ Evidence: reproduced with H5_clock_ahead_locks_the_signer_out.py.
 ## The fix
 
 A renewed certificate is valid from when the old one was, and the time to renew is counted back from its end. So a clock that is ahead only makes it last longer.
-A cluster that was switched off until its certificates had expired is another matter, and is unchanged.
+A cluster that was switched off until its certificates had expired is [M173](M173.md).
 
 ## What it cost
 
@@ -29,4 +29,4 @@ Nothing.
 
 ## Attempts to break it
 
-By reading only; nothing else depends on when a certificate begins. Letting a signer renew its own expired certificate at its start was considered and left out: that refusal is also what stops a node whose clock is years ahead.
+By reading only; nothing else depends on when a certificate begins. A certificate that had expired was still final, which is [M173](M173.md).

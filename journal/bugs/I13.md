@@ -23,4 +23,8 @@ Running jobs are planned again at such a moment.
 
 ## The test
 
-The reproduction, which failed without the fix. It needs a site that joins a running cluster, which the lab cannot do.
+The reproduction and `TestAJobThatWaitsForASecondSiteUsesOneThatJoins`, which both failed without the fix.
+
+## Attempts to break it
+
+An independent reader drained the third of three sites, stopped the second, and undid the drain while a job waited. The job finished within two seconds.
