@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -125,6 +126,27 @@ func TestAnInitThatFailedCanBeRunAgain(t *testing.T) {
 	c.Data = filepath.Join(dir, "data")
 	if _, err := Init(path, c, profile); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAnInitThatWasCutShortCanBeRunAgain(t *testing.T) {
+	dir := t.TempDir()
+	path, profile := filepath.Join(dir, "node.yaml"), filepath.Join(t.TempDir(), "admin.yaml")
+	c := Config{Peer: Peer{Name: "a/0", Address: "10.0.0.1:7400"}, Data: dir}
+	cutShort := func() {
+		_, err := Init(path, c, profile)
+		if err := errors.Join(err, os.Rename(path, path+unfinishedSuffix), os.WriteFile(filepath.Join(dir, pki.TempPrefix+"1"), nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cutShort()
+	cutShort()
+	if err := os.Mkdir(c.StoreDir(), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Init(path, c, profile)
+	if _, lost := pki.LoadAuthority(dir); err == nil || lost != nil {
+		t.Errorf("where a node has run, it gave %v, and reading the old key gave %v", err, lost)
 	}
 }
 

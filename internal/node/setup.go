@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/client"
+	"braid/internal/durable"
 	"braid/internal/ledger/voter"
 	"braid/internal/membership"
 	"braid/internal/mesh"
@@ -28,6 +30,7 @@ const ownFolder = "name a file in a new folder with --config"
 // with its certificates beside it. It returns a token for more nodes to join
 // with, and writes the first administrator's profile. After a failure it can be run again.
 func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
+	undoInit(path, profilePath)
 	dir, err := c.checkNew(path)
 	if err != nil {
 		return pki.Token{}, err
@@ -45,27 +48,50 @@ func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
 		return pki.Token{}, err
 	}
 	defer func() {
-		if err != nil { // none was there before, and each would stop the next try
-			for _, file := range append(pki.IdentityFiles(dir), profilePath) {
-				os.Remove(file)
-			}
-			os.RemoveAll(c.LedgerDir())
+		if err != nil {
+			undoInit(path, profilePath)
 		}
 	}()
 	token := client.NewToken()
+	c.Voter, c.AdminTokenHash = true, client.HashToken(token)
+	if err := c.Write(path + unfinishedSuffix); err != nil {
+		return pki.Token{}, err
+	}
 	if err := profile(authority, token, []Peer{c.Peer}).Write(profilePath); err != nil {
 		return pki.Token{}, err
 	}
-	c.Voter, c.AdminTokenHash = true, client.HashToken(token)
 	if err := c.writeIdentity(dir, authority, []piece.Node{c.Name}); err != nil {
 		return pki.Token{}, err
 	}
-	return authority.Invite("", time.Now().Add(firstInvitation)), c.Write(path)
+	return authority.Invite("", time.Now().Add(firstInvitation)), durable.Rename(path+unfinishedSuffix, path)
+}
+
+// unfinishedSuffix is on the name of a configuration until Init has written everything else. It is the
+// proof that the keys beside it belong to a cluster that has never run.
+const unfinishedSuffix = ".unfinished"
+
+// undoInit deletes what an Init has left that failed or was cut short, and that would stop the next try.
+func undoInit(path, profilePath string) {
+	c, err := ReadConfig(path + unfinishedSuffix)
+	if _, absent := os.Lstat(path); err != nil || absent == nil {
+		return
+	}
+	if _, err := os.Stat(c.StoreDir()); err == nil { // a node has run there
+		return
+	}
+	if p, err := client.ReadProfile(profilePath); err == nil && client.HashToken(p.Token) == c.AdminTokenHash {
+		os.Remove(profilePath)
+	}
+	os.RemoveAll(c.LedgerDir())
+	for _, file := range append(pki.IdentityFiles(filepath.Dir(path)), path+unfinishedSuffix) {
+		os.Remove(file)
+	}
 }
 
 // Join asks the node at an address to admit this one, and writes what Init
 // does. After a failure it can be run again.
 func Join(ctx context.Context, path string, c Config, address string, token pki.Token) error {
+	undoInit(path, "")
 	dir, err := c.checkNew(path)
 	if err != nil {
 		return err
@@ -128,7 +154,8 @@ func (c Config) checkUnused() error {
 	for _, entry := range entries {
 		path, _ := filepath.Abs(filepath.Join(c.Data, entry.Name()))
 		// A new file system has the first. The rest is what a join that failed has left.
-		if entry.Name() != "lost+found" && path != identity && !slices.Contains(pki.IdentityFiles(identity), path) {
+		halfWritten := filepath.Dir(path) == identity && strings.HasPrefix(entry.Name(), pki.TempPrefix)
+		if entry.Name() != "lost+found" && path != identity && !slices.Contains(pki.IdentityFiles(identity), path) && !halfWritten {
 			return fmt.Errorf("data: %s has been used, and has %s in it: name another folder, or empty this one", c.Data, entry.Name())
 		}
 	}

@@ -28,3 +28,7 @@ A few syncs in `init` and `user add`.
 ## The test
 
 `TestANewTokenIsKeptIfTheOldOneMayHaveBeenRevoked`, which failed without the fix. Only the reproduction can cut the power, and it failed too.
+
+## Attempts to break it
+
+An independent reader renewed the administrator's token onto a full disk, which failed and left the old token working, and while one of two sites was dark, which kept the new profile. A cut in the middle of `init` is [M174](M174.md).

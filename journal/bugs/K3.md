@@ -25,4 +25,8 @@ One sync for each.
 
 ## The test
 
-The reproduction, which cuts the power of a loop device, and failed without the fix.
+The reproduction, which cuts the power of a loop device, and `TestWhatIsReportedAsSavedIsSyncedWithItsFolder`, which reads the system calls. Both failed without the fix.
+
+## Attempts to break it
+
+An independent reader traced `backup`, `get` to a file and to a folder, and `user add`: each syncs, renames and then syncs the folder. On a full disk, each failed and left nothing under the name that was asked for.
