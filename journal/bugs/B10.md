@@ -25,3 +25,7 @@ Without the ledger's majority, a script must pass `--unconfirmed` to fetch an ou
 ## The test
 
 `TestWithoutTheMajorityOfTwoSitesAnOutputIsServedOnlyUnconfirmed`, which failed without the fix. The reproduction covers the long wait with three sites.
+
+## Attempts to break it
+
+An independent reader paused a site that held an output for over 75 s, dropped the output and a made table meanwhile, and resumed the site just as the two others were paused. `get` by name and by id, and queries on both, gave no row. Once all were back, the output was refused as dropped.

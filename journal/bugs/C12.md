@@ -16,7 +16,7 @@ Evidence: reproduced 2 of 2 times with C12_one_site_gets_most_votes.py.
 ## The fix
 
 If the members that can vote are at three sites or more, the voters are chosen so that no site has half of the votes (`chooseVoters`). A dark site then keeps its vote.
-Etcd changes one member at a time, so a site can still have half for the moment between two steps, as from three voters to five.
+The steps between two such choices are the subject of [M171](M171.md).
 
 ## What it cost
 
@@ -28,4 +28,10 @@ Two cases in `TestSeating`, which failed without the fix.
 
 ## Attempts to break it
 
-By reading only. No state of rest was found in which one of three sites has half of the votes. The moment between two steps cannot be avoided, since etcd has no call that changes two members at once.
+A test over random members found that draining a site's only voter could still give another site most of the votes, and that half could last for minutes ([M171](M171.md)).
+The recorded check's "two of three votes" in seed 6002 was a fault of the listing ([M100](M100.md)).
+
+## What cannot be fixed
+
+Half for a moment. Etcd's server has no call that changes two votes at once. Three voters at three sites can become only two, or four of which one site has two, and either way a site has half.
+A commit needs more than half, so every write is still at two sites, and nothing confirmed is lost. If that site is lost for good before the next step, which follows within seconds, the ledger needs a restore.

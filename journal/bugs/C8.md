@@ -21,7 +21,7 @@ rotted, a deletion whose key has rotted, and an entry whose revision is not that
 open load guards that load's record, so the sound members refuse it.
 
 Entries that vanish without a trace, as with a lost page, are found in two ways. Since the last compaction no revision may be missing. And each scrub leaves a digest of all records, which
-the next must find again at that revision. It cannot if the ledger was compacted past that revision in between; no member compares its database with another's.
+the next must find again at that revision. If the ledger was compacted past that revision in between, the comparison between members finds them ([M172](M172.md)).
 
 The first version of that walk ended sound members: etcd may repeat entries from a copy of its write buffer, and the walk took them to be out of order.
 `TestAScrubPassesEverySoundDatabase` plays random writes, reads and compactions, and showed it.
@@ -39,4 +39,4 @@ Four bytes for each record, and a new disk format.
 An independent reader looked for false alarms in the scrub, since one would end every member. They went through etcd's write buffer, compaction, defragmentation, snapshots
 and restores by reading. They then scrubbed three members without a pause, under random writes, deletions, compactions and defragmentations, through 45 restarts with a snapshot
 each and 16,000 revisions. No alarm was raised. A short form is kept as `TestAScrubPassesMembersThatRestartAndAreGivenSnapshotsUnderLoad`, which fails if the scrub minds the order of buffered entries.
-Members still do not compare their databases.
+A second reader cut off the end of a log and changed a database's place in its log, and neither was noticed: that is [M172](M172.md).

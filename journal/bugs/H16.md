@@ -25,3 +25,8 @@ A file `ledger-era` beside the certificates, and two more fields in the list of 
 ## The test
 
 `TestTheLatestRestoreCountsWhateverTheClocksSay`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader restored twice at one node, the first time by a clock half a day ahead, and the second counted. They then restored by a clock ahead at a node that stayed down while a second restore was in use;
+when it started, the second node stopped and kept its copy, as it should. Two restores in one minute broke the fix: that is [M175](M175.md).

@@ -28,4 +28,7 @@ Such a member starts etcd twice, which delays its return by the time of one star
 
 ## Attempts to break it
 
-By reading only. A lone member refuses every write and every read that goes by the leader, so it can neither confirm anything nor have anything changed. From an old disk it may show less than the node once knew, as `--unconfirmed` allows.
+A lone member refuses every write and every read that goes by the leader, so it can neither confirm anything nor have anything changed. From an old disk it may show less than the node once knew, as `--unconfirmed` allows.
+
+On a real cluster of three, an independent reader killed every node just after a job had finished, and started one alone three times, killing it once before and once just as its lone member began. It served that last output and an older one,
+by name and by id, refused one that had been dropped, took no revocation, and rejoined when the others were back.

@@ -26,3 +26,7 @@ Nothing.
 ## The test
 
 `TestANodeThatHasForgottenASiteLearnsOfItFromTheLedger`, which failed without the fix.
+
+## Attempts to break it
+
+On a real cluster, an independent reader deleted every node's `peers.json` and wiped the node that had missed the joining. The job rightly waited. After a restore it did not: that is [M176](M176.md).

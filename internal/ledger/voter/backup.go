@@ -3,17 +3,22 @@ package voter
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/bbolt"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"braid/internal/ledger"
@@ -82,9 +87,9 @@ func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 // when they hear of it, and are given new ones. A backup that is not whole
 // changes nothing. The folders are those of its Config.
 func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
-	_ = os.Rename(dir+replacedSuffix, dir) // it is there if an earlier try was cut short; this never takes the place of a folder
-	work, err := os.MkdirTemp(filepath.Dir(dir), "restore-")
-	if err != nil {
+	_ = os.Rename(dir+replacedSuffix, dir)                // it is there if an earlier try was cut short; this never takes the place of a folder
+	work := filepath.Join(filepath.Dir(dir), "restoring") // a fixed name, so that what an earlier try has left is cleared away
+	if err := errors.Join(os.RemoveAll(work), os.Mkdir(work, 0o700)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(work)
@@ -102,13 +107,43 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	}); err != nil {
 		return fmt.Errorf("restore the ledger: %w", err)
 	}
+	former, err := membersIn(database)
+	if err != nil {
+		return fmt.Errorf("read the ledger's former members: %w", err)
+	}
 	_, last, _ := readSeat(dir, self) // there may be none
 	after := max(last.Era, readEra(memoDir))
-	roll := Roll{Origin: Origin{max(uint64(time.Now().Unix()/60), after+1), after, self}, Members: []Member{member}}
+	roll := Roll{Origin: Origin{max(uint64(time.Now().Unix()/60), after+1), after, self, former}, Members: []Member{member}}
 	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, roll)); err != nil {
 		return err
 	}
 	return takePlace(restored, dir)
+}
+
+// membersIn names the nodes that were members by a database's account, as Origin.Former does.
+func membersIn(path string) (string, error) {
+	database, err := bbolt.Open(path, 0o400, &bbolt.Options{ReadOnly: true, Timeout: changeTimeout})
+	if err != nil {
+		return "", err
+	}
+	defer database.Close()
+	var nodes []string
+	err = database.View(func(tx *bbolt.Tx) error {
+		members := tx.Bucket(schema.Members.Name())
+		if members == nil {
+			return nil
+		}
+		return members.ForEach(func(_, record []byte) error {
+			var m membership.Member
+			if json.Unmarshal(record, &m) == nil { // one that has rotted must not stop a restore
+				if member, err := parseName(m.Name); err == nil {
+					nodes = append(nodes, string(member.Node))
+				}
+			}
+			return nil
+		})
+	})
+	return strings.Join(nodes, " "), err
 }
 
 const replacedSuffix = ".replaced"

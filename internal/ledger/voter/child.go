@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -89,20 +90,27 @@ func runChild(text string) error {
 	go calls.ServeConn(pipes{orphanReader{os.NewFile(uintptr(syscall.Stdin), "the pipe from the node")}, os.Stdout})
 
 	wal.SegmentSizeBytes = 8 << 20 // etcd would set aside twice 64 MB
+	appliedPath := filepath.Join(filepath.Dir(orders.Dir), appliedFile)
+	if !orders.Alone { // which neither votes nor confirms
+		if err := checkApplied(orders.Dir, appliedPath); err != nil {
+			return err
+		}
+	}
 	etcd, err := embed.StartEtcd(orders.config())
 	if err != nil {
 		return err
 	}
 	digestPath := filepath.Join(filepath.Dir(orders.Dir), digestFile)
-	if err := scrub(etcd.Server, digestPath); err != nil {
+	control.server = etcd.Server
+	if err := control.scrub(digestPath); err != nil {
 		return err
 	}
-	control.server = etcd.Server
 	close(control.started)
 	failed := make(chan error, 2)
-	go func() { failed <- keepScrubbing(etcd.Server, digestPath) }()
+	go func() { failed <- control.keepScrubbing(digestPath) }()
 	if !orders.Alone {
 		go keepMaintaining(etcd.Server)
+		go keepNotingApplied(etcd.Server, appliedPath)
 	}
 	go func() { failed <- serveClients(etcd.Server, orders.Alone) }()
 	select {
@@ -211,6 +219,8 @@ type Control struct {
 	server  *etcdserver.EtcdServer
 	started chan struct{}
 	origin  Origin
+	// digests are those of the last scrub.
+	digests atomic.Pointer[digests]
 }
 
 // A Report is what a child knows.
@@ -220,6 +230,8 @@ type Report struct {
 	Led, Leader bool
 	// Revision is the latest that it has applied.
 	Revision int64
+	// Digests are given only by the call of that name.
+	Digests digests
 }
 
 // Report waits until etcd has made or read its log.
@@ -268,6 +280,13 @@ func (c *Control) Reach(revision int64, r *Report) error {
 	// Its log has the write, but may not say yet that it is committed, and `restore --own-copy` reads only the database.
 	c.server.Backend().ForceCommit()
 	return err
+}
+
+// Digests gives those of the last scrub.
+func (c *Control) Digests(_ struct{}, r *Report) error {
+	<-c.started
+	r.Digests = *c.digests.Load()
+	return nil
 }
 
 // differs leaves out the revision and the roll's index, which every write raises.

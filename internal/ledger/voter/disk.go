@@ -17,11 +17,12 @@ import (
 
 // In the ledger's folder:
 const (
-	seatFile   = "seat.json" // without it the node holds no seat
-	digestFile = "digest"    // see scrub
-	marksFile  = "marks"
-	etcdDir    = "etcd"
-	socketDir  = "run"
+	seatFile    = "seat.json" // without it the node holds no seat
+	digestFile  = "digest"    // see scrub
+	appliedFile = "applied"   // see applied.go
+	marksFile   = "marks"
+	etcdDir     = "etcd"
+	socketDir   = "run"
 )
 
 // MemoFile, in the folder that outlives the data, repeats the node's own mark.

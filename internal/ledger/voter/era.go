@@ -4,7 +4,7 @@ package voter
 //
 // Of two ledgers the one with the higher era wins, and the other's members delete their copies. A clock cannot be
 // trusted to order restores, so every node remembers the highest era that it has met, and a restore goes above that.
-// A node may have missed one. If it then meets a higher era that was made without knowledge of its own restore,
+// A node may have missed one. If it then meets an era as high or higher that was made without knowledge of its own restore,
 // only the operator can say which is wanted.
 
 import (
@@ -42,7 +42,7 @@ func (v *Voter) rememberEra(era uint64) {
 // checkRival refuses a ledger that would replace one which was restored at this node, and which it did not know of.
 func (v *Voter) checkRival(other Origin) error {
 	own, _ := v.known()
-	if other.Era <= own.Era {
+	if other.Era < own.Era || other == own.Origin { // two restores in one minute have the same era
 		return nil
 	}
 	v.rememberEra(other.Era)

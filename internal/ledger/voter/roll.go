@@ -48,6 +48,8 @@ type Origin struct {
 	// After is the highest era that the restored node knew of.
 	After      uint64     `cbor:",omitempty"`
 	RestoredAt piece.Node `cbor:",omitempty"`
+	// Former names the members before the restore, with spaces between. Their sites still count, though they have no seat yet.
+	Former string `cbor:",omitempty" json:",omitempty"`
 }
 
 // A Roll lists the members, in order of seat, as of an index in the log.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"os"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 // It reads the database itself, where each entry is one revision of one key, or a deletion. Etcd
 // builds its index from those entries, so going by the index would miss what has dropped out of it.
 // The last scrub's digest is kept in a file, to find entries that have vanished without a trace, as with a lost page.
-func scrub(s *etcdserver.EtcdServer, digestPath string) error {
+func scrub(s *etcdserver.EtcdServer, digestPath string) (digests, error) {
 	latest := s.KV().Rev()
 	end := mvcc.RevToBytes(mvcc.Revision{Main: latest + 1}, mvcc.NewRevBytes())
 	s.Backend().ForceCommit()
@@ -37,24 +38,26 @@ func scrub(s *etcdserver.EtcdServer, digestPath string) error {
 	defer read.RUnlock()
 	compacted, _ := mvcc.UnsafeReadScheduledCompact(read)
 	if compacted > latest { // it has just been given a snapshot, which the next scrub checks
-		return nil
+		return nil, nil
 	}
 	walk := newEntryWalk(compacted, readDigest(digestPath))
+	walk.digests = wantedDigests(compacted, latest)
 	// Without a limit, since etcd would fill that from its write buffer first. The entries stay in the mapped file.
 	places, entries := read.UnsafeRange(schema.Key, []byte{0}, end, 0)
 	for i, place := range places {
 		if err := walk.check(place, entries[i]); err != nil {
-			return fmt.Errorf("the ledger's database is corrupt on this disk, at entry %x: %w", place, err)
+			return nil, fmt.Errorf("the ledger's database is corrupt on this disk, at entry %x: %w", place, err)
 		}
 	}
 	now, err := walk.end()
 	if err != nil {
-		return fmt.Errorf("the ledger's database is corrupt on this disk: %w", err)
+		return nil, fmt.Errorf("the ledger's database is corrupt on this disk: %w", err)
 	}
 	if now != walk.earlier {
 		_ = replace(digestPath, now.encode()) // if the disk is full, the earlier one still holds
 	}
-	return nil
+	maps.DeleteFunc(walk.digests, func(revision int64, _ uint64) bool { return revision > now.revision }) // if a snapshot is being put in place
+	return walk.digests, nil
 }
 
 // A digest sums up the records that existed at a revision. Compaction up to that revision does not change it.
@@ -81,7 +84,9 @@ type entryWalk struct {
 	// Entries up to the revision compacted may have been cleared away. After it, none may be missing.
 	compacted int64
 	earlier   digest
-	last      mvcc.Revision
+	// digests gets the sum at each of its revisions.
+	digests digests
+	last    mvcc.Revision
 	// live has a hash of each record that exists as of the last entry, and 0 for one that was deleted. The sum is of those.
 	live map[string]uint64
 	sum  uint64
@@ -106,7 +111,7 @@ func (w *entryWalk) check(place, entry []byte) error {
 	if err := w.compare(at.Main - 1); err != nil {
 		return err
 	}
-	if w.last = at; len(entry) == 0 && at.Main > revisionJump && at.Main <= w.compacted { // a restore leaves this to raise the revision
+	if w.last = at; len(entry) == 0 && at.Main >= revisionJump && at.Main <= w.compacted { // a restore leaves this to raise the revision
 		return nil
 	}
 	var kv mvccpb.KeyValue
@@ -135,7 +140,15 @@ func (w *entryWalk) check(place, entry []byte) error {
 }
 
 // compare checks the earlier digest, if that is of a revision from the last entry's up to one that has no later entry.
+// It also notes the sums that are wanted of those revisions.
 func (w *entryWalk) compare(upTo int64) error {
+	if from := max(w.compacted, w.last.Main); from <= upTo {
+		for r := range w.digests {
+			if r >= from && r <= upTo {
+				w.digests[r] = w.sum
+			}
+		}
+	}
 	if r := w.earlier.revision; r >= max(w.compacted, w.last.Main) && r <= upTo && w.sum != w.earlier.sum {
 		return fmt.Errorf("the records of revision %d are not what they were", r)
 	}
@@ -150,11 +163,17 @@ func (w *entryWalk) end() (digest, error) {
 	return now, w.compare(now.revision)
 }
 
-func keepScrubbing(s *etcdserver.EtcdServer, digestPath string) error {
+func (c *Control) scrub(digestPath string) error {
+	found, err := scrub(c.server, digestPath)
+	c.digests.Store(&found)
+	return err
+}
+
+func (c *Control) keepScrubbing(digestPath string) error {
 	for rest := scrubEvery; ; {
 		time.Sleep(rest)
 		began := time.Now()
-		if err := scrub(s, digestPath); err != nil {
+		if err := c.scrub(digestPath); err != nil {
 			return err
 		}
 		rest = min(max(scrubEvery, scrubShare*time.Since(began)), time.Hour)

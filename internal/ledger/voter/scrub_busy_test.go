@@ -60,15 +60,21 @@ func (d database) churn(ctx context.Context) {
 	}
 }
 
-// keepBusy changes and scrubs a member at once, until it is stopped.
-func keepBusy(t *testing.T, etcd *embed.Etcd) (stop func()) {
+// keepBusy changes and scrubs a member at once, until it is stopped. All members must find the same sum at a revision.
+func keepBusy(t *testing.T, etcd *embed.Etcd, sums *sync.Map) (stop func()) {
 	d := database{etcd.Server, filepath.Join(etcd.Config().Dir, digestFile)}
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.churn(ctx) })
 	tasks.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-			if err := d.scrub(); err != nil {
+			found, err := scrub(d.EtcdServer, d.digestPath)
+			for revision, sum := range found {
+				if first, _ := sums.LoadOrStore(revision, sum); first != sum {
+					err = fmt.Errorf("at revision %d it has the sum %d, and another scrub found %d", revision, sum, first)
+				}
+			}
+			if err != nil {
 				t.Errorf("member %s: %v", etcd.Config().Name, err)
 				return
 			}
@@ -87,9 +93,10 @@ func TestAScrubPassesMembersThatRestartAndAreGivenSnapshotsUnderLoad(t *testing.
 	core, logs := observer.New(zap.InfoLevel)
 	var members [3]*embed.Etcd
 	var stop [3]func()
+	var sums sync.Map
 	start := func(n int) {
 		members[n] = startOfThree(dir, host, n, zap.New(core))
-		stop[n] = keepBusy(t, members[n])
+		stop[n] = keepBusy(t, members[n], &sums)
 	}
 	// advance waits until a member is further ahead than the others' logs reach.
 	advance := func(n int, from int64) {

@@ -40,7 +40,10 @@ func (d database) put(key string) (revision int64) {
 	return must(d.Put(context.Background(), &pb.PutRequest{Key: []byte(key), Value: []byte(ledger.Stored(key, []byte("value")))})).Header.Revision
 }
 
-func (d database) scrub() error { return scrub(d.EtcdServer, d.digestPath) }
+func (d database) scrub() error {
+	_, err := scrub(d.EtcdServer, d.digestPath)
+	return err
+}
 
 // lose takes an entry away, as the loss of its page would.
 func (d database) lose(revision int64) {

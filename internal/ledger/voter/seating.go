@@ -70,9 +70,8 @@ func rank(good bool) int {
 }
 
 // seating decides the next change, if one is due, and which sites should get
-// another member; adding one comes first. It never takes a live voter away while
-// another member is in doubt, and never removes a dead one before its successor
-// can vote.
+// another member; adding one comes first. It never removes a dead voter before its successor
+// can vote, and takes a live one away while another member is in doubt only if its site has too many votes.
 func seating(sites []piece.Site, members []health) (step Step, short []piece.Site) {
 	staying := slices.DeleteFunc(slices.Clone(members), func(h health) bool {
 		// A node's old seat must not make up the numbers once its new one serves.
@@ -88,43 +87,96 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 		return []bool{h.Leader, !h.lost(), slices.Contains(firsts, h), !h.Learner, !h.gone()}
 	})
 	voters := chooseVoters(able)
+	if len(sites) >= 3 && !balanced(voters) {
+		// A voter that is leaving keeps its vote until a third site has a member that can take it.
+		leaving := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Learner || !h.Leaving })
+		if with := chooseVoters(slices.Concat(able, leaving)); balanced(with) {
+			voters = with
+		}
+	}
 	if short = shortSites(sites, staying); len(voters) == 0 {
 		return step, short
 	}
-	calm := !slices.ContainsFunc(members, func(h health) bool { return h.Phase != Serving && !(h.Learner && h.gone()) })
+	return nextStep(members, kept, voters), short
+}
 
-	first := func(act act, among []health, due func(health) bool) {
-		if i := slices.IndexFunc(among, due); i >= 0 && step.Act == 0 {
-			step = Step{act, among[i].Member}
+// nextStep leads from the present members towards those that should be kept, and those that should vote.
+//
+// Etcd changes one vote at a time, so every change passes through an even number of voters, and one of three sites may then
+// have half. Of the steps that are due, the one is taken that avoids that if any does, and that ends it soonest.
+func nextStep(members, kept, voters []health) Step {
+	calm := !slices.ContainsFunc(members, func(h health) bool { return h.Phase != Serving && !(h.Learner && h.gone()) })
+	present := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Learner })
+	rebalances := func(h health) bool {
+		rest := votersAfter(Step{remove, h.Member}, present)
+		serving := slices.DeleteFunc(slices.Clone(rest), func(h health) bool { return h.Phase != Serving })
+		return balanced(voters) && !balanced(present) && excess(rest) < excess(present) && len(serving) > len(rest)/2
+	}
+	var steps []Step
+	offer := func(act act, among []health, due func(health) bool) {
+		for _, h := range among {
+			if due(h) {
+				steps = append(steps, Step{act, h.Member})
+			}
 		}
 	}
-	first(remove, members, func(h health) bool { return !h.Learner && h.gone() && !slices.Contains(voters, h) })
-	first(promote, voters, func(h health) bool { return h.Learner })
-	if !voters[0].Leader {
-		first(handOver, voters, func(h health) bool { return h.Phase == Serving })
+	offer(remove, present, func(h health) bool { return h.gone() && !slices.Contains(voters, h) })
+	offer(promote, voters, func(h health) bool { return h.Learner })
+	if !slices.ContainsFunc(voters, func(h health) bool { return h.Leader || h.Learner }) {
+		offer(handOver, voters, func(h health) bool { return h.Phase == Serving })
 	}
-	first(remove, members, func(h health) bool { return !h.Learner && !h.Leader && calm && !slices.Contains(voters, h) })
-	first(remove, members, func(h health) bool {
+	offer(remove, present, func(h health) bool { return !h.Leader && !slices.Contains(voters, h) && (calm || rebalances(h)) })
+	offer(remove, members, func(h health) bool {
 		surplus := !slices.Contains(kept, h) && (h.gone() || h.Leaving || h.Phase == Serving)
 		return h.Learner && (surplus || h.Phase == Vacant || h.Phase == Unfit)
 	})
-	return step, short
+	switch {
+	case len(steps) == 0:
+		return Step{}
+	case !balanced(voters): // there are too few sites for that
+		return steps[0]
+	}
+	harm := func(s Step) int { return max(-1, excess(votersAfter(s, present))) }
+	return slices.MinFunc(steps, func(a, b Step) int { return harm(a) - harm(b) })
 }
+
+func votersAfter(step Step, voters []health) []health {
+	switch voters = slices.Clone(voters); step.Act {
+	case promote:
+		return append(voters, health{Standing: Standing{step.Member, Serving}})
+	case remove:
+		return slices.DeleteFunc(voters, func(h health) bool { return h.Member == step.Member })
+	}
+	return voters
+}
+
+// excess is how many more votes the site with most has than all the others together.
+func excess(voters []health) int {
+	votes, most := map[piece.Site]int{}, 0
+	for _, h := range voters {
+		votes[h.Node.Site()]++
+		most = max(most, votes[h.Node.Site()])
+	}
+	return 2*most - len(voters)
+}
+
+// balanced says that the voters can go on without any one site.
+func balanced(voters []health) bool { return excess(voters) < 0 }
 
 // chooseVoters takes the first members, but gives no site half of the votes if three sites have any. A dark
 // site then keeps its vote. It nearly always returns with its disk, and a site that had taken the vote over
 // would end the ledger if it were lost.
 func chooseVoters(able []health) []health {
 	for n := votersAmong(len(able)); n >= 3; n -= 2 {
-		var balanced []health
+		var chosen []health
 		votes := map[piece.Site]int{}
 		for _, h := range able {
 			if votes[h.Node.Site()]++; votes[h.Node.Site()] <= n/2 {
-				balanced = append(balanced, h)
+				chosen = append(chosen, h)
 			}
 		}
-		if len(balanced) >= n {
-			return balanced[:n]
+		if len(chosen) >= n {
+			return chosen[:n]
 		}
 	}
 	return able[:votersAmong(len(able))]

@@ -50,10 +50,12 @@ func TestSeating(t *testing.T) {
 		"a/0* a/1? b/0 c/0":           "[b c]",
 		"a/0* a/1? b/0 b/1? c/0":      "promote a/1 []",
 		"a/0* a/1 b/0 b/1- c/0":       "[b c]",
-		"a/0* a/1 b/0 b/1- c/0 c/1?":  "remove b/1 []",
+		"a/0* a/1 b/0 b/1- c/0 c/1?":  "promote c/1 []",
+		"a/0* a/1 b/0 b/1- c/0 c/1":   "remove b/1 []",
 		"a/0* a/1 b/0 c/0?":           "promote c/0 [b c]",
 		"a/0* a/1 b/0 c/0":            "remove a/1 [b c]",
-		"a/0* a/1 b/0 c/0-":           "[c b]",
+		"a/0* a/1 b/0 c/0-":           "remove a/1 [c b]",
+		"a/0* a/1 b/0 b/1> c/0 c/1-":  "[c b]",
 		"a/0* a/1 a/2 b/0 b/1 c/0":    "remove a/2 []",
 		"a/0*> a/1? b/0 c/0":          "promote a/1 [a b c]",
 		"a/0*> a/1 b/0 c/0":           "hand over a/1 [a b c]",
@@ -63,6 +65,8 @@ func TestSeating(t *testing.T) {
 		"a/0* b/0 b/1 c/0- c/0":       "remove c/0 [a c]",
 		"a/0* a/1? b/0! c/0":          "[b c]",
 		"a/0 a/1? b/0! c/0*":          "[b c]",
+		"a/0* a/1? b/0 c/0> c/1?~":    "[b c]",
+		"a/0> a/1 b/0* b/1?~ c/0":     "remove a/0 [a c]",
 		"a/0*>":                       "[a]",
 	} {
 		step, short := seating(parse(members))
@@ -90,16 +94,33 @@ func TestFounders(t *testing.T) {
 	}
 }
 
-func TestNoStepLosesTheQuorum(t *testing.T) {
-	quorate := func(members []health) bool {
-		margin := 0
-		for _, h := range members {
-			if !h.Learner {
-				margin += 1 - 2*rank(h.Phase == Serving)
-			}
+func quorate(members []health) bool {
+	margin := 0
+	for _, h := range members {
+		if !h.Learner {
+			margin += 1 - 2*rank(h.Phase == Serving)
 		}
-		return margin > 0
 	}
+	return margin > 0
+}
+
+// take gives the members after a step.
+func take(step Step, members []health) []health {
+	i := slices.IndexFunc(members, func(h health) bool { return h.Member == step.Member })
+	switch step.Act {
+	case promote:
+		members[i].Learner = false
+	case remove:
+		members = slices.Delete(members, i, i+1)
+	case handOver:
+		for j := range members {
+			members[j].Leader = i == j
+		}
+	}
+	return members
+}
+
+func TestNoStepLosesTheQuorum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		word := rapid.StringMatching(`[a-h]/[0-2]\??[-!~]?>?`)
 		sites, members := parse("a/3* " + strings.Join(rapid.SliceOfN(word, 0, 10).Draw(t, "members"), " "))
@@ -109,21 +130,35 @@ func TestNoStepLosesTheQuorum(t *testing.T) {
 		}
 		for steps := 0; quorate(members); steps++ {
 			step, _ := seating(sites, members)
-			i := slices.IndexFunc(members, func(h health) bool { return h.Member == step.Member })
-			switch step.Act {
-			case promote:
-				members[i].Learner = false
-			case remove:
-				members = slices.Delete(members, i, i+1)
-			case handOver:
-				for j := range members {
-					members[j].Leader = i == j
-				}
-			default:
+			if step.Act == 0 {
 				return
 			}
+			members = take(step, members)
 			if !quorate(members) || steps > 30 {
 				t.Fatalf("after %d steps, the last %v: %v", steps, step, members)
+			}
+		}
+	})
+}
+
+func TestNoStepGivesOneOfThreeSitesMostVotes(t *testing.T) {
+	excess := func(members []health) int {
+		return excess(slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Learner }))
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		text := "a/0*" + rapid.SampledFrom([]string{"", ">"}).Draw(t, "the leader")
+		for node := range strings.FieldsSeq(rapid.SampledFrom([]string{"b/0 c/0", "a/1 b/0 b/1 c/0", "b/0 b/1 c/0 c/1", "b/0 b/1 c/0 d/0"}).Draw(t, "voters")) {
+			text += " " + node + rapid.SampledFrom([]string{"", "", "", "-", "!", ">", "!>"}).Draw(t, node)
+		}
+		learners := rapid.SliceOfN(rapid.StringMatching(`[a-c]/[0-3]\?[-~]?`), 0, 4).Draw(t, "learners")
+		sites, members := parse(text + " " + strings.Join(learners, " "))
+		for range 30 {
+			if !quorate(members) {
+				return // the ledger takes no step
+			}
+			step, _ := seating(sites, members)
+			if members = take(step, members); excess(members) > 0 || excess(members) == 0 && step.Act == 0 {
+				t.Fatalf("%s %v: after the step %v, the members are %v", text, learners, step, members)
 			}
 		}
 	})

@@ -71,13 +71,18 @@ func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
 
 // reach says whether this node's member has a revision in its database, on disk.
 func (v *Voter) reach(ctx context.Context, m *milestone) (*bool, error) {
-	var child *process
-	if _, t := v.known(); t != nil {
-		t.set(func() { child = t.child })
-	}
+	child := v.runningChild()
 	if child == nil {
 		return new(false), nil
 	}
 	report, err := child.call(ctx, "Reach", m.Revision)
 	return new(err == nil && report.Roll.Era == m.Era && report.Revision >= m.Revision), nil
+}
+
+// runningChild gives nil unless this node's member runs.
+func (v *Voter) runningChild() (child *process) {
+	if _, t := v.known(); t != nil {
+		t.set(func() { child = t.child })
+	}
+	return child
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -28,6 +29,25 @@ func TestANodeThatHasForgottenASiteLearnsOfItFromTheLedger(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "a/0", "a/1", "b/0")
 	c.kill("a/0", "a/1", "b/0")
+	m := c.Restart("a/0", func(config *mesh.Config) {
+		config.PeersFile = ""
+		config.Peers = slices.DeleteFunc(config.Peers, func(m mesh.Member) bool { return m.Node.Site() == "b" })
+	})
+	v, err := Start(m, Config{Dir: c.data("a/0")})
+	c.check(err)
+	defer v.Close()
+	if sites := m.Sites(); len(sites) != 2 {
+		t.Fatalf("it knows the sites %v", sites)
+	}
+}
+
+func TestARestoredLedgerKnowsTheSitesThatItHad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "a/1", "b/0")
+	var backup bytes.Buffer
+	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
+	c.kill("a/0", "a/1", "b/0")
+	c.check(Restore(c.data("a/0"), "", "a/0", &backup))
 	m := c.Restart("a/0", func(config *mesh.Config) {
 		config.PeersFile = ""
 		config.Peers = slices.DeleteFunc(config.Peers, func(m mesh.Member) bool { return m.Node.Site() == "b" })

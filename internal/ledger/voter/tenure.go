@@ -133,7 +133,7 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 			crashes = 0
 		}
 		crashes++
-		lost := errors.Is(err, errOld) || errors.Is(err, errRemoved)
+		lost := errors.Is(err, errOld) || errors.Is(err, errDiffers) || errors.Is(err, errRemoved)
 		t.set(func() { t.phase, t.leader, t.unfit = Checking, false, lost || crashes >= maxCrashes })
 		switch {
 		case ctx.Err() != nil:
@@ -240,7 +240,11 @@ func (t *tenure) run(ctx context.Context) error {
 	group.Go(func() error { return t.follow(ctx, child, proxy) })
 	group.Go(func() error { return t.keepMarks(ctx, child) })
 	group.Go(func() error { return t.keepInTouch(ctx, child) })
-	return group.Wait()
+	group.Go(func() error { return t.keepComparing(ctx, child) })
+	if err = group.Wait(); errors.Is(err, errDiffers) {
+		return errors.Join(err, t.forgetMark())
+	}
+	return err
 }
 
 // follow keeps the phase, the roll and the routes up to date with the child.

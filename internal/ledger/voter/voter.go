@@ -21,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -89,7 +90,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	v := &Voter{config: config, mesh: m, roll: roll, learned: make(chan struct{}, 1), failed: make(chan error, 1)}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
-	m.AddSitesOf(roll.nodes())
+	m.AddSitesOf(roll.nodesEver())
 	v.rememberEra(roll.Era)
 	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
 	if seat != 0 {
@@ -98,6 +99,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	mesh.Serve(m, greetMethod, v.answer)
 	mesh.Serve(m, joinMethod, v.join)
 	mesh.Serve(m, reachMethod, v.reach)
+	mesh.Serve(m, digestsMethod, v.giveDigests)
 	return v, nil
 }
 
@@ -138,7 +140,7 @@ func (v *Voter) learn(roll Roll) {
 	defer v.mu.Unlock()
 	if roll.edition() > v.roll.edition() {
 		// A node that was down when a site joined must not take its own for the only one.
-		v.mesh.AddSitesOf(roll.nodes())
+		v.mesh.AddSitesOf(roll.nodesEver())
 		v.roll = roll
 		select {
 		case v.learned <- struct{}{}:
@@ -264,6 +266,15 @@ func (v *Voter) greet(ctx context.Context, nodes []piece.Node, g greeting, enoug
 func (r Roll) nodes() (nodes []piece.Node) {
 	for _, m := range r.Members {
 		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
+
+// nodesEver also has the members from before a restore.
+func (r Roll) nodesEver() []piece.Node {
+	nodes := r.nodes()
+	for node := range strings.FieldsSeq(r.Former) {
+		nodes = append(nodes, piece.Node(node))
 	}
 	return nodes
 }

@@ -353,3 +353,29 @@ func TestTheLatestRestoreCountsWhateverTheClocksSay(t *testing.T) {
 		t.Fatalf("the second restore was thrown away: %v", err)
 	}
 }
+
+func TestOfTwoRestoresInOneMinuteNeitherIsThrownAway(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a/0", "b/0")
+	c.start("a/0")
+	var backup bytes.Buffer
+	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
+	c.kill("a/0")
+	nodes, seats := []piece.Node{"a/0", "b/0"}, map[piece.Node]Seat{}
+	for _, node := range nodes {
+		c.check(os.MkdirAll(filepath.Dir(c.data(node)), 0o700))
+		c.check(Restore(c.data(node), "", node, bytes.NewReader(backup.Bytes())))
+		seat, roll, err := readSeat(c.data(node), node)
+		seats[node], roll.Era = seat, 1000
+		c.check(errors.Join(err, writeSeat(c.data(node), seat, roll)))
+	}
+	c.start(nodes...)
+	c.until("a node stops for the operator", func() bool {
+		for node, seat := range seats {
+			if now, _, _ := readSeat(c.data(node), node); now != seat {
+				t.Fatalf("the restore at %s was thrown away", node)
+			}
+		}
+		return len(c.voters["a/0"].failed)+len(c.voters["b/0"].failed) > 0
+	})
+}

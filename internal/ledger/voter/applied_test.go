@@ -1,0 +1,104 @@
+package voter
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// changeDatabase changes a stopped member's database behind etcd's back.
+func (c *cluster) changeDatabase(node piece.Node, change func(backend.BatchTx)) {
+	database := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(c.data(node), etcdDir, "member", "snap", "db"))
+	tx := database.BatchTx()
+	tx.Lock()
+	change(tx)
+	tx.Unlock()
+	c.check(database.Close())
+}
+
+func TestAMemberWhoseLogHasLostItsEndDoesNotVote(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	leader, others := c.roles()
+	short, lagging := others[0], others[1]
+	c.awaitDatabase(short)
+	c.kill(lagging)
+	path := must(filepath.Glob(filepath.Join(c.data(short), etcdDir, "member", "wal", "*.wal")))[0]
+	before := must(os.ReadFile(path))
+	c.write(leader, "acknowledged")
+	c.awaitDatabase(short)
+	c.kill(leader, short)
+	c.check(os.WriteFile(path, before, 0o600))
+
+	c.start(short, lagging)
+	c.until("the member is refused, or serves", func() bool { return c.status(short).Phase == Unfit || c.status(short).Phase == Serving })
+	if c.status(short).Phase == Serving {
+		t.Fatal("it has elected a leader, though no log that is left has an acknowledged write")
+	}
+	c.start(leader)
+	c.read(lagging, "acknowledged")
+	c.settle(leader, 3)
+}
+
+// Etcd would apply the later entries a second time.
+func TestADatabaseThatMisstatesItsPlaceInTheLogCostsTheSeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	for range 3 {
+		c.write("a/0", "note")
+	}
+	c.awaitDatabase("a/0")
+	_, held := c.voters["a/0"].known()
+	c.kill("a/0")
+	c.changeDatabase("a/0", func(tx backend.BatchTx) {
+		index, term := schema.UnsafeReadConsistentIndex(tx)
+		schema.UnsafeUpdateConsistentIndexForce(tx, index-4, term)
+	})
+	c.start("a/0")
+	c.until("the node serves", func() bool { return c.status("a/0").Phase == Serving })
+	if c.status("a/0").Seat == held.seat {
+		t.Fatal("it serves from the rotten database")
+	}
+}
+
+func TestAMemberThatDiffersFromTheOthersCostsTheSeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.write("a/0", "note")
+	c.awaitDatabase("a/0")
+	c.awaitDatabase("b/0")
+	c.awaitDatabase("c/0")
+	_, held := c.voters["a/0"].known()
+	_, sound := c.voters["b/0"].known()
+	c.kill("a/0", "b/0", "c/0") // each scrubs as it starts
+	// The record passes its checksum, and no earlier scrub has seen it.
+	c.changeDatabase("a/0", func(tx backend.BatchTx) {
+		places, entries := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+		var kv mvccpb.KeyValue
+		c.check(proto.Unmarshal(entries[0], &kv))
+		kv.Value = []byte(ledger.Stored(string(kv.Key), []byte("something else")))
+		tx.UnsafePut(schema.Key, bytes.Clone(places[0]), must(proto.Marshal(&kv)))
+	})
+	if err := os.Remove(filepath.Join(c.data("a/0"), digestFile)); !errors.Is(err, os.ErrNotExist) {
+		c.check(err)
+	}
+	c.start("a/0", "b/0", "c/0")
+	c.until("the node serves in a new seat", func() bool {
+		a := c.status("a/0")
+		return a.Phase == Serving && a.Seat != held.seat
+	})
+	if c.read("a/0", "note"); c.status("b/0").Seat != sound.seat {
+		t.Fatal("a sound member has lost its seat")
+	}
+}
