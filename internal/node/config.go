@@ -236,8 +236,13 @@ func (c Config) startMesh(log *slog.Logger) (*mesh.Mesh, error) {
 	m, err := mesh.Start(config)
 	if err != nil {
 		listener.Close()
+		return nil, err
 	}
-	return m, err
+	if err := c.checkClock(m); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
 }
 
 // checkClock stops a cluster of one node whose certificate has expired. Its clock may be years ahead, and outputs

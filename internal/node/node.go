@@ -63,9 +63,6 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer m.Close()
-	if err := c.checkClock(m); err != nil {
-		return err
-	}
 	listFiles := lists.New(m, files, site.Locate)
 	seat, err := voter.Start(m, voter.Config{Dir: c.LedgerDir(), MemoDir: c.Identity, Log: slog.Default(), Files: listFiles})
 	if err != nil {
