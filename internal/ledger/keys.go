@@ -27,7 +27,7 @@ import (
 //	renamed/<job>                  the key of the table that a job's output is, once that has been renamed
 //	version/<table>                written by every change to a table; its revision is the table's version
 //	table/<table>                  a table's head; written by every change but those that commute
-//	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
+//	turn/<table>/<node>/<ticket>   a writer that waits for its turn; see turn.go
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	gained/<site>                  written as a site opens a load of any table, or gains an output while it drains; see leave.go

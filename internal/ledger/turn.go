@@ -7,10 +7,14 @@ package ledger
 // among many writers the far one loses every time. A writer that loses therefore takes a place
 // in the table's queue, in the very transaction that failed, and every writer waits for those
 // ahead of it before it writes. The queue is only a hint: the swap still decides.
+//
+// A place that nobody will use holds everyone up for seconds, which makes more writers run out of time. So a writer that
+// gives up leaves the queue even so, and one that is taken for dead takes its node's others with it.
 
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"time"
 
@@ -59,7 +63,7 @@ func (u *turn) take(t *txn) (bool, error) {
 		return true, nil
 	}
 	if u.ticket == "" {
-		u.table, u.ticket = t.table, turnPrefix+t.table+"/"+nonce()
+		u.table, u.ticket = t.table, turnPrefix+t.table+"/"+string(t.self.Node())+"/"+nonce()
 	}
 	if ahead, err := u.ahead(t); err != nil || len(ahead) > 0 {
 		return false, err
@@ -85,7 +89,7 @@ func (u *turn) await(ctx context.Context, l *Ledger) error {
 		case ahead[0].CreateRevision != first:
 			first, firstSince = ahead[0].CreateRevision, time.Now()
 		case time.Since(firstSince) > longestTurn:
-			if err := l.leaveQueue(ctx, string(ahead[0].Key)); err != nil {
+			if err := l.leaveQueue(ctx, path.Dir(string(ahead[0].Key))+"/"); err != nil {
 				return err
 			}
 		}
@@ -93,9 +97,22 @@ func (u *turn) await(ctx context.Context, l *Ledger) error {
 	}
 }
 
-func (l *Ledger) leaveQueue(ctx context.Context, ticket string) error {
+// leave gives up the place of a change that has ended without using it. If that fails, a later writer does it.
+func (u *turn) leave(ctx context.Context, l *Ledger) {
+	if !u.queued || ctx.Err() == nil && l.leaveQueue(ctx, u.ticket) == nil {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), lastPatience)
+		defer cancel()
+		_ = l.leaveQueue(ctx, u.ticket)
+	}()
+}
+
+// leaveQueue deletes the tickets that begin so.
+func (l *Ledger) leaveQueue(ctx context.Context, tickets string) error {
 	return l.update(ctx, func(t *txn) error {
-		t.delete(ticket)
+		t.delete(tickets, clientv3.WithPrefix())
 		return nil
 	})
 }

@@ -216,10 +216,8 @@ func (l *Ledger) update(ctx context.Context, change func(*txn) error) error {
 		if !due && err == nil {
 			fresh, err = false, place.await(ctx, l)
 		}
-		if done && place.queued {
-			_ = l.leaveQueue(ctx, place.ticket) // or else the next writer does it
-		}
 		if done || errors.Is(err, ErrUnavailable) {
+			place.leave(ctx, l)
 			return err
 		}
 	}
