@@ -52,3 +52,6 @@ const CallHeader = "Braid-Call"
 // SinceHeader is on the error that turns a try back because another change may be newer. A client that still
 // wants its own sends the header's value with its next try. So a try that arrives after its client has given up undoes nothing.
 const SinceHeader = "Braid-Since"
+
+// DrawnRequestID begins the id that a client draws for a request without one. Such a request comes again only if its answer was lost.
+const DrawnRequestID = "drawn:"

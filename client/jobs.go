@@ -20,7 +20,7 @@ import (
 func (c *Client) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
 	if req.RequestId == "" {
 		req = proto.CloneOf(req)
-		req.RequestId = rand.Text()
+		req.RequestId = api.DrawnRequestID + rand.Text()
 	}
 	job, err := ask(ctx, c, api.BraidClient.Submit, req)
 	if err != nil && req.Name != "" && isUnreadable(req, err) {

@@ -4,8 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"braid/internal/job"
 	"braid/internal/ledger"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/order"
 	"braid/internal/piece"
 )
 
@@ -60,5 +64,34 @@ func TestAPartIsGoneOnlyIfEverySiteIsKnownToLackIt(t *testing.T) {
 		if got := s.isGone(piece.Hash{byte(i)}); got != want {
 			t.Errorf("part %d is gone: %v", i, got)
 		}
+	}
+}
+
+func TestAnOutputIsNotReadAtASiteThatCannotDialOut(t *testing.T) {
+	c := meshtest.Start(t, "a/0", "b/0", "c/0")
+	office := &term{Office: &Office{Config: Config{Mesh: c.Mesh("a/0")}}, self: "a", atlas: job.NewAtlas(), began: time.Now()}
+	meshtest.Eventually(t, "a reaches the others", func() bool { return office.Mesh.Reachable("b") && office.Mesh.Reachable("c") })
+	hear := func(site piece.Site, shutIn bool) {
+		office.atlas.Heard(site, order.Bulletin{Links: map[piece.Site]order.Link{"a": {Down: shutIn}}}, office.now())
+	}
+	for _, site := range []piece.Site{"b", "c"} {
+		office.atlas.Add(site, 0)
+		office.atlas.Connected(site)
+		hear(site, site == "b")
+	}
+	office.began = office.began.Add(-time.Minute)
+	copies := []piece.Site{"b", "c"}
+	choice := func() piece.Site {
+		return ledger.FirstChoice(copies, toAvoid(copies, office.isLeaving, office.isDarkNow))
+	}
+	if at := choice(); at != "c" {
+		t.Errorf("a new job reads at %s", at)
+	}
+	reader := &attempt{term: office, heldUp: true, rereading: rereading{readAt: copies[:1]}, driver: job.New(job.Config{Atlas: office.atlas}, 0)}
+	if why := reader.trouble().why; !strings.Contains(why, "other sites than b") {
+		t.Errorf("a job that reads at b has the trouble %q", why)
+	}
+	if hear("b", false); choice() != "b" {
+		t.Error("b is still avoided once it can dial out")
 	}
 }

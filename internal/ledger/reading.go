@@ -100,7 +100,7 @@ func (t Table) ReadsAlike(u Table) bool {
 // been published can no longer differ.
 func AsStored(columns []piece.Column) (stored []piece.Column) {
 	for _, c := range columns {
-		stored = append(stored, piece.Column{Name: c.Name, Type: cmp.Or(c.Declared, c.Type)})
+		stored = append(stored, piece.Column{Name: c.Name, Type: cmp.Or(c.Declared, c.Type), Collation: c.Collation})
 	}
 	return stored
 }

@@ -130,6 +130,8 @@ type Column struct {
 	Loose bool
 	// Declared is the type that an output's readers see, if Parquet cannot hold it: that of a column of bare NULLs.
 	Declared string `cbor:",omitempty" json:",omitempty"`
+	// Collation is that by which an output's readers compare the column's text, if it has one.
+	Collation string `cbor:",omitempty" json:",omitempty"`
 }
 
 // WholeView names the view through which SQL reads an earlier stage's output.

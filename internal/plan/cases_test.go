@@ -102,6 +102,56 @@ func TestALimitEndsARecursion(t *testing.T) {
 		"WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < 5) SELECT k, (FROM n WHERE n = k + 1 LIMIT 1) FROM w")
 }
 
+func TestAnExistsOrALimitAboveAJoinEndsARecursion(t *testing.T) {
+	const counter = "WITH RECURSIVE n(n) AS (SELECT 1::BIGINT UNION ALL SELECT n + 1 FROM n)"
+	agreeOn(t, "CREATE TABLE w AS SELECT range AS k FROM range(3)",
+		counter+" FROM w WHERE EXISTS (FROM n WHERE n = 5)",
+		counter+" SELECT k, NOT EXISTS (SELECT 1 FROM (FROM n) WHERE n > 5) FROM w",
+		counter+" SELECT EXISTS (FROM w JOIN n ON k = n)",
+		counter+" SELECT n FROM w JOIN n ON k = n LIMIT 2",
+		counter+" FROM w JOIN n ON k = n LIMIT 2",
+		counter+" FROM w AS v(n) JOIN n USING (n) LIMIT 2",
+		counter+" FROM w LEFT JOIN n ON k + 1 = n LIMIT 3",
+		counter+" SELECT count(*) FROM (FROM w, n LIMIT 7)",
+		counter+", paired AS (FROM w JOIN (SELECT n - 1 AS m FROM n) ON k = m) FROM paired LIMIT 3",
+		"WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < 2) SELECT k, EXISTS (FROM n WHERE n = k), EXISTS (FROM n WHERE n = 3) FROM w")
+}
+
+func TestNoKindOfConditionFailsOnRowsThatAJoinHasDropped(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, `CREATE TABLE u AS SELECT range AS k, range % 2 = 0 AS sound, if(sound, range::VARCHAR, 'x') AS val, [val] AS vals, {v: val} AS s,
+			if(sound, '2024-01-03', 'no') AS day, if(sound, 1.5, 1e30)::DOUBLE AS big, if(sound, 65, -2000000000)::INT AS code, sound::INT AS one,
+			if(sound, 't', 'x') AS flag FROM range(8);
+		CREATE TABLE w AS SELECT range * 2 AS k FROM range(4); CREATE TABLE kept AS FROM u WHERE sound`)
+	w.spread(t, "u", "k // 4", 1)
+	w.spread(t, "w", "k // 4", 1)
+	for _, condition := range []string{
+		"day = DATE '2024-01-03'", "val = k", "val IN (k, 9)", "upper(val) = 2", "s.v = 2", "vals[1] = k", "vals = [k]", "s = {v: 2}",
+		"big::DECIMAL(5, 1) > 1", "big::BIGINT > 1", "vals::INT[] = [4]", "code::UBIGINT > 1", "chr(code) = 'A'", "k // one > 1", "k % one = 0", "code * 2 > 0",
+		"nullif(val, 2) IS NULL", "CASE val WHEN 2 THEN true END", "k < 0 OR flag", "NOT flag", "list_filter(vals, lambda v: v = 2) <> []",
+	} {
+		want := must(w.rows("SELECT count(*) FROM kept WHERE " + condition))
+		for _, scale := range []int64{1, 1e6} {
+			got, err := w.newRun(t, 1, scale).answer("WITH n AS (SELECT u.* FROM u JOIN w USING (k)) SELECT count(*) FROM n WHERE " + condition)
+			if err != nil || got[0][0] != want[0][0] {
+				t.Errorf("%s: got %v, %v, want %v", condition, got, err, want)
+			}
+		}
+	}
+}
+
+func TestAConditionThatCannotFailIsTriedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, "CREATE TABLE u AS SELECT range AS k, k::INT AS n, k::VARCHAR AS s, k / 2 AS f, k::DECIMAL(5, 2) AS d, DATE '2024-01-01' + n AS day FROM range(4)")
+	w.spread(t, "u", "k % 2", 1)
+	made := w.newRun(t, 1, 1e6)
+	made.verify(t, `SELECT count(*) FROM u JOIN (SELECT k FROM u) USING (k) WHERE n < k + 1.5 AND s IN ('1', '2') AND lower(s) NOT LIKE 'a%' AND f * 2 > d AND n::BIGINT % 2 = 0
+		AND day BETWEEN '2024-01-01' AND TIMESTAMP '2025-01-01' AND year(day) = 2024 AND coalesce(n, 0) <> 9 AND CASE WHEN n > 1 THEN s END IS NOT NULL`, false)
+	if shown := show(made.plan); strings.Contains(shown, "try(") {
+		t.Errorf("a condition is tried twice:\n%s", shown)
+	}
+}
+
 func TestAConditionDoesNotFailOnRowsThatWereDroppedBelowIt(t *testing.T) {
 	agreeOn(t, `CREATE TABLE u AS SELECT range % 5 AS k, if(range % 5 < 2, range::VARCHAR, 'n/a') AS val FROM range(100);
 		CREATE TABLE w AS SELECT range AS k FROM range(2)`,

@@ -43,6 +43,8 @@ type Query struct {
 	User string
 	// MakesTable is set if the output is to be a created table, which must answer as DuckDB's would.
 	MakesTable bool
+	// IsNamed is set if the job has a name, by which later queries can read its output.
+	IsNamed bool
 	// Program, if set, runs over the only table, in place of the SQL.
 	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the
@@ -123,13 +125,14 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	if err := syntax.CopyFoldedLists(d.ask, tree); err != nil {
 		return nil, err
 	}
-	if err := d.refuseUnstorableVariants(tree, tables, columns); err != nil {
+	if err := d.refuseUnstorableVariants(sql, tables, columns); err != nil {
 		return nil, err
 	}
-	if q.MakesTable {
-		if err := d.refuseCollated(tree, tables, columns); err != nil {
-			return nil, err
-		}
+	if err := d.restoreCollations(tree, tables); err != nil {
+		return nil, err
+	}
+	if err := d.keepCollations(q, tree, tables, columns); err != nil {
+		return nil, err
 	}
 	b := builder{duck: d, Query: q, tree: tree, columns: columns}
 	b.Tables = tables // only those that the query names

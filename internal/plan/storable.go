@@ -4,12 +4,13 @@ package plan
 // submission what would otherwise fail when the work is done, or come back as something else.
 
 import (
+	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"braid/internal/piece"
-	"braid/internal/plan/bind"
 	"braid/internal/plan/syntax"
 	"braid/internal/sqltext"
 )
@@ -35,84 +36,47 @@ func unstorable(typ string) string {
 	return ""
 }
 
-// notInVariants matches the name of a type that has something which Parquet's VARIANT lacks.
-const notInVariants = `(^|[ (])(INTERVAL|TIME WITH TIME ZONE|TIME_NS|TIMESTAMP_S|TIMESTAMP_MS|BIT|BIGNUM|GEOMETRY)($|[,)\[])`
+// notInVariants has the types that Parquet's VARIANT lacks, as a bound plan names them.
+var notInVariants = []string{"INTERVAL", "TIME WITH TIME ZONE", "TIME_NS", "TIMESTAMP_S", "TIMESTAMP_MS", "BIT", "BIGNUM", "GEOMETRY"}
 
-// refuseUnstorableVariants refuses an output with a VARIANT if the query makes any of a value that could not be stored. To learn
-// the types of such values, it has DuckDB bind a copy of the query in which each picks a struct's field by its own type.
-func (d *duck) refuseUnstorableVariants(tree syntax.Node, tables []Table, columns []piece.Column) error {
+// refuseUnstorableVariants refuses an output with a VARIANT if the query makes any of a value that could not be stored.
+// It reads DuckDB's bound plan, which also has the casts that the query does not spell out.
+func (d *duck) refuseUnstorableVariants(sql string, tables []Table, columns []piece.Column) error {
 	if !slices.ContainsFunc(columns, func(c piece.Column) bool { return c.Type == "VARIANT" }) {
 		return nil
 	}
-	const missing = "braid_unstorable"
-	probe := tree.Clone()
-	castsToVariant := func(n syntax.Node) bool {
-		return n.Text("class") == "CAST" && syntax.Fold(n.Child("type_expr").Text("type_name")) == "variant"
-	}
-	if err := syntax.Rewrite(d.ask, probe, castsToVariant, func(cast syntax.Node) error {
-		field := fmt.Sprintf("if(regexp_matches(typeof(x), %s), '%s', 'v')", sqltext.Quote(notInVariants), missing)
-		return cast.Replace(d.ask, "struct_extract({'v': x::VARIANT}, "+field+")", cast.Child("child"))
-	}); err != nil {
-		return err
-	}
-	sql, err := syntax.Print(d.ask, probe)
+	rows, err := d.askAfter(emptyViews(tables), "SELECT json_serialize_plan("+sqltext.Quote(sql)+", optimize := false, skip_null := true)")
 	if err != nil {
 		return err
 	}
-	// Any other error is the probe's own, since the query itself has been bound.
-	if _, err := d.askAfter(emptyViews(tables), "DESCRIBE\n"+sql); err != nil && strings.Contains(err.Error(), sqltext.Name(missing)) {
+	var bound syntax.Node
+	if err := json.Unmarshal([]byte(notFinite.ReplaceAllString(rows[0][0], `"value":0`)), &bound); err != nil {
+		return fmt.Errorf("read the bound plan: %w", err)
+	}
+	if bound.Any(func(n syntax.Node) bool {
+		return n.Text("type") == "OPERATOR_CAST" && slices.ContainsFunc(n.Children("arguments"), func(from syntax.Node) bool {
+			return makesUnstorableVariant(from, n.Child("return_type"))
+		})
+	}) {
 		return &Refusal{Reason: "an output cannot hold a VARIANT of an INTERVAL, TIMETZ, TIME_NS, TIMESTAMP_S, TIMESTAMP_MS, BIT, BIGNUM or GEOMETRY, " +
 			"which Parquet cannot store; cast that value to VARCHAR first"}
 	}
 	return nil
 }
 
-// refuseCollated refuses a table that DuckDB would give a collated column. Parquet has no
-// collations, so braid's would compare its text otherwise. Only a table's definition shows one.
-func (d *duck) refuseCollated(tree syntax.Node, tables []Table, columns []piece.Column) error {
-	if !bind.Collates(tree) {
-		return nil
-	}
-	sql, err := syntax.Print(d.ask, tree)
-	if err != nil {
-		return err
-	}
-	texts := []string{"1"}
-	for i, c := range columns {
-		texts = append(texts, textsIn(fmt.Sprint("#", i+1), c.Type)...)
-	}
-	made, err := d.askAfter(emptyViews(tables)+"CREATE OR REPLACE TEMP TABLE braid_made AS SELECT "+strings.Join(texts, ", ")+" FROM ("+sql+"\n) LIMIT 0",
-		"SELECT sql FROM duckdb_tables() WHERE temporary AND table_name = 'braid_made'")
-	if err != nil {
-		return err
-	}
-	for _, word := range sqltext.Words(made[0][0]) {
-		if word == "COLLATE" {
-			return &Refusal{Reason: "a created table cannot keep a column's collation; create a view, or leave COLLATE out of the select list and write it where the table is read"}
-		}
-	}
-	return nil
-}
+// notFinite matches the floats that DuckDB writes although JSON has none such.
+var notFinite = regexp.MustCompile(`"value":(NaN|-?Infinity)`)
 
-// textsIn gives an expression for each text within a value. A table's definition does not show the collation of a nested one.
-func textsIn(value, typ string) (texts []string) {
-	if element, isList := sqltext.Element(typ); isList {
-		return textsIn("("+value+")[1]", element)
+// makesUnstorableVariant reports whether a cast has a VARIANT in its result, and loses a type that no VARIANT can store.
+func makesUnstorableVariant(from, to syntax.Node) bool {
+	count := func(typ syntax.Node, ids ...string) (found int) {
+		typ.Walk(func(n syntax.Node) bool {
+			if slices.Contains(ids, n.Text("id")) {
+				found++
+			}
+			return true
+		})
+		return found
 	}
-	if key, item, isMap := sqltext.MapOf(typ); isMap {
-		return append(textsIn("map_keys("+value+")[1]", key), textsIn("map_values("+value+")[1]", item)...)
-	}
-	for i, field := range sqltext.Fields(typ) {
-		texts = append(texts, textsIn(fmt.Sprintf("struct_extract_at(%s, %d)", value, i+1), field.Type)...)
-	}
-	for i, field := range sqltext.Unnamed(typ) {
-		texts = append(texts, textsIn(fmt.Sprintf("(%s)[%d]", value, i+1), field)...)
-	}
-	for _, member := range sqltext.Members(typ) {
-		texts = append(texts, textsIn(fmt.Sprintf("union_extract(%s, %s)", value, sqltext.Quote(member.Name)), member.Type)...)
-	}
-	if typ == "VARCHAR" {
-		return []string{value}
-	}
-	return texts
+	return count(to, "VARIANT") > 0 && count(from, notInVariants...) > count(to, notInVariants...)
 }

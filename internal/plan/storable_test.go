@@ -17,15 +17,28 @@ func TestWhatAnOutputCannotHoldIsRefusedAtOnce(t *testing.T) {
 		"row()":                    "an empty struct",
 		"count(code) EXPORT_STATE": "an aggregate's state",
 		"get_type(code)":           "a type as a value",
-		"union_value(a := [union_value(b := 1)])": "a UNION within a UNION",
-		"{a: [to_days(length(code))]}::VARIANT":   "a VARIANT of an INTERVAL",
-		"code::TIMESTAMP_S::VARIANT":              "a VARIANT of an INTERVAL",
-		"bitstring_agg(length(code))":             "bitstring_agg(x, least, greatest)",
+		"union_value(a := [union_value(b := 1)])":           "a UNION within a UNION",
+		"{a: [to_days(length(code))]}::VARIANT":             "a VARIANT of an INTERVAL",
+		"code::TIMESTAMP_S::VARIANT":                        "a VARIANT of an INTERVAL",
+		"coalesce(NULL::VARIANT, to_days(length(code)))":    "a VARIANT of an INTERVAL",
+		"1::VARIANT UNION ALL SELECT {a: code::BIT}":        "a VARIANT of an INTERVAL",
+		"unnest([1::VARIANT, code::TIMETZ])":                "a VARIANT of an INTERVAL",
+		"unnest([code::BIGNUM]::VARIANT[])":                 "a VARIANT of an INTERVAL",
+		"if(code = 'a', hour::VARIANT, code::TIMESTAMP_MS)": "a VARIANT of an INTERVAL",
+		"lag(hour::VARIANT, 1, code::TIME_NS) OVER ()":      "a VARIANT of an INTERVAL",
+		"code::GEOMETRY::VARIANT":                           "a VARIANT of an INTERVAL",
+		"bitstring_agg(length(code))":                       "bitstring_agg(x, least, greatest)",
 	} {
 		if _, err := planLogs(t, "SELECT "+item+" FROM logs"); !errors.As(err, new(*plan.Refusal)) || !strings.Contains(err.Error(), reason) {
 			t.Errorf("%s: got %v, want a refusal for %s", item, err, reason)
 		}
 	}
+}
+
+func TestAVariantBesideAnIntervalIsAccepted(t *testing.T) {
+	_, err := planLogs(t, `SELECT coalesce(NULL::VARIANT, {"INTERVAL": code}), to_days(length(code)), to_days(1)::VARCHAR::VARIANT,
+		{v: hour, d: to_days(length(code))}::STRUCT(v VARIANT, d INTERVAL).v FROM logs`)
+	check(t, err)
 }
 
 func TestAnOutputsColumnOfNullsKeepsItsType(t *testing.T) {

@@ -25,7 +25,7 @@ const maxExpanded = 4 * maxSQL
 // Only the planner's child process may look into SQL, and only this process can read the ledger. So they
 // take turns, once for each level of views. A query that uses no definition costs one turn each.
 func (p *preparer) expand(ctx context.Context, spec *ledger.Spec, parameters []ddl.Parameter) error {
-	req := expand.Request{SQL: spec.Query(), SearchPath: spec.SearchPath, Parameters: parameters}
+	req := expand.Request{SQL: spec.Query(), SearchPath: spec.SearchPath, Parameters: parameters, User: spec.User, Owners: map[ddl.Key]string{}}
 	found := map[ddl.Key]ledger.Definition{}
 	for {
 		res, err := plan.Expand(ctx, p.Pool, req)
@@ -41,7 +41,7 @@ func (p *preparer) expand(ctx context.Context, spec *ledger.Spec, parameters []d
 		known := len(req.Known)
 		for i, d := range definitions {
 			if found[keys[i]] = d; d.Exists() {
-				req.Known = append(req.Known, d.Definition)
+				req.Known, req.Owners[keys[i]] = append(req.Known, d.Definition), d.Owner
 			}
 		}
 		loaded := len(req.Loaded)

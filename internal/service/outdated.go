@@ -3,8 +3,10 @@ package service
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/api"
@@ -27,8 +29,8 @@ const definitionsPatience = 5 * time.Second
 const relistPatience = 5 * time.Second
 
 // describeRepeat gives the job that a request id has found, with what has changed since.
-// Its submitter would otherwise take it for a fresh run that holds its name. Given has the inputs that the request names.
-func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, given map[string]ledger.JobID) (_ *api.Job, err error) {
+// Its submitter would otherwise take it for a fresh run that holds its name.
+func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, repeat ledger.Spec) (_ *api.Job, err error) {
 	job := jobOf(j)
 	searching, cancel := context.WithTimeout(ctx, surveyFor)
 	defer cancel()
@@ -39,8 +41,15 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, given map[st
 		return nil, err
 	}
 	if job.ReplacedInput+job.RemovedInput == "" {
-		if job.RemovedInput, err = s.findRedefined(searching, j, given); err != nil {
+		if job.RemovedInput, err = s.findRedefined(searching, j, repeat.Inputs); err != nil {
 			return nil, err
+		}
+		// The request now means another query, and so is refused as one with other SQL is. A client that has only lost an answer is not.
+		if job.RemovedInput != "" && !strings.HasPrefix(repeat.RequestID, api.DrawnRequestID) {
+			why := fmt.Errorf("it repeated the request of job %s, and %s has been changed or dropped since; use a new request id", j.ID, job.RemovedInput)
+			if err := s.recordRefusal(ctx, repeat, j, why); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if job.ChangedInput, err = findInput(searching, s.Ledger, j, hasChanged); err != nil || j.Name == "" {
@@ -75,7 +84,6 @@ func (s *Service) remarkOnInput(ctx context.Context, j ledger.Job, job *api.Job)
 }
 
 // remarkOnDefinitions tells whoever fetches a name that its job read a view which has been corrected since.
-// A repeat of that job is refused, but they may never see the submitter's exit code.
 func (s *Service) remarkOnDefinitions(ctx context.Context, j ledger.Job, job *api.Job) {
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
 	defer cancel()
@@ -199,7 +207,7 @@ func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger
 	if len(j.Uses)+len(j.SearchPath) == 0 { // it reads only loaded tables and jobs
 		return "", nil
 	}
-	now := ledger.Spec{SQL: j.SQL, SearchPath: j.SearchPath}
+	now := ledger.Spec{User: j.User, SQL: j.SQL, SearchPath: j.SearchPath}
 	if statement, _ := ddl.Parse(j.SQL); statement != nil {
 		now.Expanded = statement.Query
 	}

@@ -70,7 +70,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		j, err = s.Ledger.Settled(ctx, j)
 	}
 	if err == nil && !j.Now.Equal(spec.Now) {
-		return s.describeRepeat(ctx, j, spec.Inputs)
+		return s.describeRepeat(ctx, j, spec)
 	}
 	return jobOf(j), err
 }

@@ -19,7 +19,7 @@ Reproduced 2 of 2 times with B11_cast_fails_on_rows_that_duckdb_never_tries.py.
 A condition that may fail is tried twice (`rel/failing.go`). Where the rows lie it is inside `TRY`, and keeps those on which it fails. After the joins and filters that it was written above, it is tried
 as it stands, behind an `OFFSET 0` so that a task's DuckDB cannot move it down again. Splits are skipped, and sites waited for, by the condition as it was written. The operand of an IN that may fail is computed only if the subquery has rows.
 
-"May fail" means a cast of text, JSON or a UNION, a cast to a narrow integer, or one of a list of functions. Arithmetic that overflows is not counted, and a join's key is still computed before the join.
+"May fail" means whatever is not known to be safe ([M7](M7.md)). A join's key is still computed before the join, as in DuckDB.
 
 ## What it cost
 
@@ -34,4 +34,4 @@ Such a condition is computed twice, and its columns cross the links with the row
 An independent reader ran 21 queries on two sites and compared them with DuckDB. Fourteen gave its answer, among them casts under OR, NOT and IN, of a list's item and a struct's field, and above outer joins and a HAVING. One failed in both,
 as it should, and one was refused for its `random()`.
 
-**Five still fail where DuckDB answers,** since `MayFail` does not know them: text compared with a DATE, text compared with a column of numbers, a cast to a narrow DECIMAL, a cast of a list of text, and `chr`. None gave a wrong answer. This is open as [M7](M7.md).
+Five failed where DuckDB answers, since the first fix went by a list of what can fail: text compared with a DATE, text compared with a column of numbers, a cast to a narrow DECIMAL, a cast of a list of text, and `chr`. That was fixed as [M7](M7.md).

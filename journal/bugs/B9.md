@@ -31,5 +31,6 @@ A repeat that uses definitions is expanded once more. Some repeats that used to 
 
 An independent reader found one more way, by reading: the output that a job read is dropped, and a view or a table takes its name. Such a repeat is now refused. So is one whose table was dropped and loaded again.
 
-After a refused repeat the name still means the finished job, whose rows were right when it ran. `braid get NAME` warned if loaded rows had been replaced, but said nothing of a changed view. It now warns of that too,
+`braid get NAME` warned if loaded rows had been replaced, but said nothing of a changed view. It now warns of that too,
 at the cost of expanding the job's SQL again. `repeats.txtar` has both, and failed before.
+A warning was not enough, so a repeat that is refused for a changed definition now counts as a failed job of its name ([M150](M150.md)).

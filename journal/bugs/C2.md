@@ -28,4 +28,8 @@ One small key for each name that has ever been dropped or renamed. It goes with 
 
 ## Attempts to break it
 
-An independent reader went through the orders of CREATE, DROP and RENAME of tables, views and schemas in the code, and found none that lets a slow statement publish. That was by reading, beside a run of the test.
+An independent reader went through the orders of CREATE, DROP and RENAME of tables, views and schemas in the code, and found none that lets a slow statement publish. That was by reading.
+
+Another ran twelve such orders on three sites, with the slow statement's site restarted before the seal: a schema that was dropped and made again, with and without CASCADE; a view of the name; another case; a table renamed onto the name
+and away; a DROP by the search path; a cancel and a retry; and CREATE without OR REPLACE, and with IF NOT EXISTS. No slow statement published. In eight rounds of races between three sites, one CREATE of a name won and its rows were the table's,
+one RENAME won, six increments of a table lost no update, and a DROP SCHEMA never left a table or view without its schema.

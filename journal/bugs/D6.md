@@ -30,4 +30,5 @@ Nothing.
 
 ## Attempts to break it
 
-An independent reader went through the change and ran its test, and found no fault. No other case was run.
+An independent reader went through the change and ran its test, and found no fault. Another loaded the same file four times into each of three tables, at two sites and once in two partitions, and dropped one of two columns between the loads.
+After each step but the first, filters on every column (`>= 0`, IS NULL, IS NOT NULL and a conjunction) ran in a random order. All answers equalled DuckDB's.

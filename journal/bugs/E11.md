@@ -19,7 +19,7 @@ Evidence: reproduced 3 of 3 times with E11_limit_over_recursion_hangs.py.
 A query with a LIMIT and no ORDER BY or GROUP BY, whose rows come from a recursive entry, goes to DuckDB in one piece with the entries between the two (`bind/endless.go`). Its other
 entries, and the query around it, are split as before. That holds in subqueries too, and past a join or a UNION ALL if the recursion has no WHERE or join of its own to end it.
 
-Two forms still run until the job's limit ([M3](M3.md)). One has such a recursion on the right of a join, where DuckDB ends it only if its estimates happen to swap the sides. The other has it under an EXISTS without a LIMIT.
+Two more forms, with an EXISTS and on the right of a join, were fixed as [M3](M3.md).
 
 ## What it cost
 

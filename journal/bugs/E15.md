@@ -18,7 +18,7 @@ Evidence: reproduced 3 of 3 times with E15_accepted_queries_fail.py (seven cases
 ## The fix
 
 `list_distance`, its siblings and their operators get a copy of each list, which has no stray NULL item. The rest are refused at submission (`plan/storable.go`) and listed in docs/sql.md: `bitstring_agg`
-without bounds, and outputs that Parquet cannot hold. A VARIANT's type does not say what is in it, so DuckDB is asked for the type of each value that the query casts to one.
+without bounds, and outputs that Parquet cannot hold. A VARIANT's type does not say what is in it, so the casts to one are looked for in DuckDB's bound plan.
 
 ## What it cost
 
@@ -32,4 +32,4 @@ A copy of each such list. A query with a VARIANT in its output is bound once mor
 
 An independent reader ran five other spellings on a table with a NULL list: an operator, a method, arrays, a negative product, and a call inside a lambda. Each answered.
 
-**One rare form still fails late.** A value that becomes a VARIANT without a cast of its own is not examined. So `coalesce(NULL::VARIANT, to_days(n))` is accepted, and then fails with DuckDB's error. This is open as [M8](M8.md).
+A value that became a VARIANT without a cast of its own was not examined. That was fixed as [M8](M8.md).

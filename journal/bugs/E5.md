@@ -31,4 +31,4 @@ The last part of `cmd/braid/testdata/define.txtar`, which failed without the fix
 An independent reader found that a collation was missed in a member of a UNION, in a tuple, and when it is written in a type, as in `VARCHAR(collation := 'nocase')`. Those are now refused too.
 A named job's column of NULLs was still INTEGER to its readers, and now keeps its type as a table's does. `TestATableThatWouldLoseACollationIsRefused` and `TestAnOutputsColumnOfNullsKeepsItsType` failed before.
 
-A job's output is a set of Parquet files and has no collations, as after DuckDB's `COPY ... TO`. Such a job is not refused.
+A named job's output lost its collations too, which is [M151](M151.md).

@@ -19,7 +19,7 @@ A call `x.f()` is refused if it could be either the macro of a schema `x`, or an
 
 ## What it cost
 
-Such a schema can still get the query refused, until its author writes `f(x)`.
+Some calls are refused that DuckDB answers, but not one of a macro that its author owns ([M153](M153.md)).
 
 ## The test
 

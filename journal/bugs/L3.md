@@ -27,5 +27,4 @@ The last part of `internal/pgwire/testdata/definitions/dbt.txtar`, which failed 
 
 ## Attempts to break it
 
-An independent reader found, by reading, that a failing post-hook still lost the old rows of a model that changed its kind. The old one is now dropped only after the hooks, and is otherwise kept as `NAME__dbt_backup`; dbt.txtar has the case.
-A model that keeps its kind is still replaced before its post-hook runs, since the hook must see the new rows and there are no transactions.
+An independent reader found, by reading, that a failing post-hook still lost the old rows of a model that changed its kind. The old one is now dropped only after the hooks. A model whose hook fails is put back, whether or not it changed its kind ([M152](M152.md)).

@@ -18,4 +18,4 @@ Nothing.
 
 ## The test
 
-The reproduction, which was seen to fail without the fix.
+`TestAnOutputIsNotReadAtASiteThatCannotDialOut` in `internal/driver`, and the reproduction. Both fail without the fix.

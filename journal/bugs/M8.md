@@ -1,16 +1,20 @@
 # M8: A VARIANT that Parquet cannot hold still fails late if it was made without a cast
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
 An independent reader found this while trying to break [E15](E15.md). `coalesce(NULL::VARIANT, to_days(days))` is accepted and then fails, since the refusal at submission looks only at casts. No answer is wrong.
 
-## What was tried
+## The fix
 
-Only E15's fix.
+The refusal reads DuckDB's bound plan, which has every cast, also those that DuckDB adds for a `coalesce`, a CASE, a list or a UNION (`plan/storable.go`).
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-M8_variant_without_a_cast_fails_late.py is expected to fail.
+`TestWhatAnOutputCannotHoldIsRefusedAtOnce` in `internal/plan` has six such forms, which were accepted without the fix. `TestAVariantBesideAnIntervalIsAccepted` guards the other side.

@@ -60,7 +60,7 @@ func (k *block) filterBySubquery(test syntax.Node, negated bool) {
 
 // spareIfEmpty keeps an operand of IN that may fail from being computed if the subquery has no rows to compare it with.
 func (k *block) spareIfEmpty(s inner, operand *rel.Expr) (inner, *rel.Expr) {
-	if operand == nil || operand.Op == "row" || !operand.MayFail() || len(s.conds) > 0 || !operand.Within(k.node.Out) || !rel.All(s.values, within(s.node.Out)) {
+	if operand == nil || operand.Op == "row" || len(s.conds) > 0 || !operand.Within(k.node.Out) || !rel.All(s.values, within(s.node.Out)) || !k.MayFail(operand) {
 		return s, operand
 	}
 	read := k.shareInner(s)
@@ -138,7 +138,8 @@ func (k *block) any(test syntax.Node, operand *rel.Expr, exists func(inner) *rel
 	node, value := k.binder.compute(second.node, second.values...)
 	rows, known := k.newAggregate("count_star"), k.newAggregate("count", value...)
 	k.joinInner(rel.Scalar, inner{node: k.newGroup(node, nil, rows, known)}, nil)
-	return match, rel.SQL("(? > ? OR ? > 0 AND ? IS NULL)", rel.Ref(rows.Out), rel.Ref(known.Out), rel.Ref(rows.Out), operand)
+	hasNull, hasRows := rel.Infix(">", rel.Ref(rows.Out), rel.Ref(known.Out)), rel.Infix(">", rel.Ref(rows.Out), rel.Constant("0", "0"))
+	return match, rel.Or(hasNull, rel.And(hasRows, rel.Postfix(operand, rel.IsNull)))
 }
 
 func (k *block) shareInner(s inner) func() inner {
@@ -155,7 +156,11 @@ func (k *block) shareInner(s inner) func() inner {
 // returns the block. Otherwise it returns the finished rows.
 func (k *block) open(n syntax.Node) (*block, inner) {
 	body := n.Child("subquery").Child("node")
-	if r, ok := k.limitedRecursion(body, k.ctes); ok {
+	recursion := k.limitedRecursion
+	if n.Text("subquery_type") == "EXISTS" {
+		recursion = k.probedRecursion
+	}
+	if r, ok := recursion(body, k.ctes); ok {
 		return nil, inner{node: r.node, values: rel.Refs(r.columns())}
 	}
 	if body.Text("type") == "SELECT_NODE" {

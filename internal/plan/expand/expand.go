@@ -37,6 +37,9 @@ type Request struct {
 	SearchPath []string
 	// Known need not be complete: see Result.Asked.
 	Known []ddl.Definition
+	// User wrote the query, and Owners has those of the Known.
+	User   string
+	Owners map[ddl.Key]string
 	// Loaded has names in public that are known to be loaded tables or jobs: see Result.Passed.
 	Loaded []string
 	// Parameters is set if the query is a macro's, in which these are not columns.
@@ -80,6 +83,8 @@ type scope struct {
 	// within lists the views and macros that are being expanded, the outermost first.
 	within []ddl.Key
 	inView bool
+	// author is the query's user, or the owner of the view.
+	author string
 	// hasColumns is false if no name can be a column here.
 	hasColumns bool
 }
@@ -109,7 +114,7 @@ func (e *expander) run() (string, error) {
 		return "", err
 	}
 	path := ddl.SearchPath(e.SearchPath)
-	if err := e.visit(tree, scope{path: path, macros: path}); err != nil || !e.changed {
+	if err := e.visit(tree, scope{path: path, macros: path, author: e.User}); err != nil || !e.changed {
 		return "", err
 	}
 	with := tree.Child("cte_map")
@@ -325,7 +330,7 @@ func (e *expander) enter(d ddl.Definition, s *scope) (syntax.Node, error) {
 
 func (e *expander) view(ref syntax.Node, d ddl.Definition, reader scope) error {
 	path, home := ddl.SearchPath(e.SearchPath), d.Key().Schema
-	own := scope{path: append([]string{home}, path...), macros: append([]string{home, ddl.Public}, path...), within: reader.within, inView: true}
+	own := scope{path: append([]string{home}, path...), macros: append([]string{home, ddl.Public}, path...), within: reader.within, inView: true, author: e.Owners[d.Key()]}
 	body, err := e.enter(d, &own)
 	if err != nil {
 		return err

@@ -15,7 +15,8 @@ import (
 // macro finds the macro that a call means, and its arguments. In x.f(y), x is a schema if it has such a
 // macro, and otherwise the first argument. No macro has a built-in function's name, so none hides one.
 //
-// Anyone may make a schema with a column's name, and so take over the column's calls. So a call that has both meanings is refused.
+// Anyone may make a schema with a column's name, and so take over the column's calls. So of two meanings
+// a call has that of its author's own macro. It is refused if both are the author's, or neither is.
 func (e *expander) macro(call syntax.Node, s scope) (d ddl.Definition, arguments []syntax.Node, found bool, err error) {
 	path, name := pathOf(call), call.Text("function_name")
 	if call.Flag("is_operator") || len(path) == 0 {
@@ -33,13 +34,18 @@ func (e *expander) macro(call syntax.Node, s scope) (d ddl.Definition, arguments
 	if !found {
 		return method, withReceiver, isMethod, nil
 	}
-	if isMethod && s.hasColumns && method.Key() != d.Key() {
-		if _, mismatch := e.bind(method, withReceiver); mismatch == nil {
-			err = refuse("%s() could call the macro %s, or the macro %s on a column %s; write %s.%[2]s(...) or %[6]s(%[4]s, ...)",
-				strings.Join(path, "."), d.Key(), method.Key(), path[0], ddl.Database, name)
-		}
+	if !isMethod || !s.hasColumns || method.Key() == d.Key() {
+		return d, own, true, nil
 	}
-	return d, own, true, err
+	_, mismatch := e.bind(method, withReceiver)
+	switch ownsMethod, ownsOther := e.Owners[method.Key()] == s.author, e.Owners[d.Key()] == s.author; {
+	case mismatch != nil, ownsOther && !ownsMethod:
+		return d, own, true, nil
+	case ownsMethod && !ownsOther:
+		return method, withReceiver, true, nil
+	}
+	return d, own, true, refuse("%s() could call the macro %s, or the macro %s on a column %s; write %s.%[2]s(...) or %[6]s(%[4]s, ...)",
+		strings.Join(path, "."), d.Key(), method.Key(), path[0], ddl.Database, name)
 }
 
 func (e *expander) call(n syntax.Node, s scope) error {

@@ -5,8 +5,10 @@ package rel
 // fails is kept, and Late, on the rows that the query really shows it.
 
 import (
-	"regexp"
+	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"braid/internal/plan/syntax"
@@ -36,41 +38,122 @@ func (e *Expr) AsWritten() *Expr {
 }
 
 var (
-	// partial functions are defined for only some values of their arguments' types.
-	partial = syntax.Set(`strptime make_date make_time make_timestamp ln log log2 log10 sqrt asin acos unhex from_hex from_base64 decode
-		->> from_json json json_extract json_extract_string json_extract_path json_extract_path_text json_value json_array_length json_keys json_type json_contains`)
-	narrowing = regexp.MustCompile(`(?i) AS (U?(TINY|SMALL)?INT|U?INTEGER|UBIGINT)\)$`)
+	// total functions have a value for all arguments of the types that DuckDB binds them to.
+	total = syntax.Set(`~~ !~~ ~~* !~~* ^@ || contains starts_with ends_with prefix suffix concat concat_ws lower upper lcase ucase trim ltrim rtrim
+		length len strlen strpos instr position replace reverse split_part string_split md5 sha256 hash isnan isinf isfinite / floor ceil ceiling sign
+		year quarter month week day dayofweek dayofyear hour minute second row struct_pack struct_extract`)
+	// guided functions are total if their other arguments are constants, such as a pattern. A bad one fails on every row.
+	guided = syntax.Set("regexp_matches regexp_full_match regexp_extract regexp_replace substring substr left right date_part date_trunc strftime round")
+	// unifying operators first cast all their operands to one type.
+	unifying = syntax.Set("= <> < <= > >= coalesce least greatest nullif list_value " + InOp + " " + Between)
+	// integerDigits has the most digits that a value of each type has.
+	integerDigits = map[string]int{
+		"TINYINT": 3, "UTINYINT": 3, "SMALLINT": 5, "USMALLINT": 5, "INTEGER": 10, "UINTEGER": 10, "BIGINT": 19, "UBIGINT": 20, "HUGEINT": 39,
+	}
 )
 
-// MayFail reports whether e is of a kind that often fails on some rows. Nearly any arithmetic could overflow, but that is not counted.
-func (e *Expr) MayFail() bool {
-	isLoose := func(c *Column) bool {
-		return c != nil && (c.Type == "VARCHAR" || c.Type == "JSON" || c.Type == "VARIANT" || strings.HasPrefix(c.Type, "UNION("))
-	}
+// MayFail reports whether e might fail on some rows. It says no only of what it knows, since
+// a wrong yes merely has an expression computed twice.
+func (t *Typist) MayFail(e *Expr) bool {
 	switch {
-	case e.Op == "try", e.Op == EarlyOp, len(e.Args) == 0, e.IsConstant():
+	case e.Column != nil, e.IsConstant(), e.Op == "try", e.Op == EarlyOp:
 		return false
-	case partial[e.Op], e.Op == CastOp && (narrowing.MatchString(e.form) || slices.ContainsFunc(Uses(e), isLoose)):
+	case slices.ContainsFunc(e.Args, t.MayFail):
 		return true
-	case mirrored[e.Op] != "", e.Op == InOp, e.Op == Between: // where text is cast to the number that it is compared with
-		isNumber := func(arg *Expr) bool { return arg.Op == Literal && !arg.IsText() && arg.Value != "" }
-		if slices.ContainsFunc(e.Args, isNumber) && slices.ContainsFunc(e.Args, func(arg *Expr) bool { return isLoose(arg.Column) }) {
-			return true
-		}
 	}
-	return slices.ContainsFunc(e.Args, (*Expr).MayFail)
+	return !t.isTotal(e)
 }
-
-var truths = syntax.Set("~~ !~~ ~~* !~~* contains starts_with regexp_matches regexp_full_match " + EarlyOp)
 
 // MayFailAsCondition is MayFail, and also counts the cast of a condition's value to BOOLEAN.
 func (t *Typist) MayFailAsCondition(cond *Expr) bool {
-	if cond.MayFail() {
+	return t.MayFail(cond) || !t.isTruth(cond)
+}
+
+func (t *Typist) isTruth(e *Expr) bool {
+	return e.IsConstant() || mirrored[e.Op] != "" || slices.Contains([]string{AndOp, OrOp, NotOp, InOp, Between, IsNull, IsNotNull, Same, EarlyOp}, e.Op) ||
+		t.typeOf(e) == "BOOLEAN"
+}
+
+// isTotal reports whether an expression's own operator has a value for all that its arguments can be.
+func (t *Typist) isTotal(e *Expr) bool {
+	switch {
+	case total[e.Op], e.Op == IsNull, e.Op == IsNotNull, strings.HasPrefix(e.form, "TRY_CAST("), strings.HasPrefix(e.form, "("+Hole+")."):
 		return true
+	case guided[e.Op]:
+		return len(Keep(e.Args, func(arg *Expr) bool { return !arg.IsConstant() })) == 1
+	case e.Op == AndOp, e.Op == OrOp, e.Op == NotOp:
+		return All(e.Args, t.isTruth)
+	case unifying[e.Op], e.Op == Same:
+		return t.areAlike(e.Args)
+	case e.Op == CastOp:
+		return holdsAll(t.typeOf(e), t.typeOf(e.Args[0]))
+	case strings.HasPrefix(e.form, "CASE WHEN "):
+		var values []*Expr
+		for i, before := range strings.Split(e.form, Hole)[:len(e.Args)] {
+			if !strings.HasSuffix(before, "WHEN ") {
+				values = append(values, e.Args[i])
+			} else if !t.isTruth(e.Args[i]) {
+				return false
+			}
+		}
+		return t.areAlike(values)
+	case e.Op == "%", e.Op == "//":
+		divisor, _ := strconv.Atoi(e.Args[1].Value)
+		return divisor > 0
+	case e.Op == "+", e.Op == "-", e.Op == "*":
+		// DuckDB gives a DECIMAL result all the digits that it can need, unless those would pass 18 or 38.
+		typ := t.typeOf(e)
+		width := wholeDigits(typ) + placesOf(typ)
+		return IsFloat(typ) || IsDecimal(typ) && width != 18 && width != 38
 	}
-	if cond.IsConstant() || truths[cond.Op] || mirrored[cond.Op] != "" || slices.Contains([]string{AndOp, OrOp, NotOp, InOp, Between, IsNull, IsNotNull, Same}, cond.Op) {
+	return false
+}
+
+// holdsAll reports whether every value of one type can be cast to another.
+func holdsAll(to, from string) bool {
+	switch {
+	case to == "" || from == "":
 		return false
+	case to == from, to == "VARCHAR", family(to) == "instant" && family(from) == "instant":
+		return true
+	case family(from) != "number" || IsFloat(from):
+		return from == "FLOAT" && to == "DOUBLE"
+	case IsDecimal(to):
+		return wholeDigits(to) >= wholeDigits(from) && placesOf(to) >= placesOf(from)
 	}
-	value := t.Name(cond)
-	return t.Type(value) == nil && value.Type != "BOOLEAN"
+	return IsFloat(to) || IsInteger(to) && !strings.HasPrefix(to, "U") && wholeDigits(to) > wholeDigits(from)+min(1, placesOf(from))
+}
+
+// wholeDigits counts the digits that an integer or a DECIMAL may have before the point.
+func wholeDigits(typ string) int {
+	var width int
+	_, _ = fmt.Sscanf(typ, "DECIMAL(%d", &width)
+	return cmp.Or(integerDigits[typ], width-placesOf(typ))
+}
+
+// areAlike reports whether values are of one kind, so that none is parsed to be compared with another.
+// A string literal takes the others' type, and if it cannot, it fails on every row.
+func (t *Typist) areAlike(values []*Expr) bool {
+	var kinds []string
+	for _, value := range values {
+		if _, err := strconv.ParseFloat(value.Value, 64); err == nil && !value.IsText() {
+			kinds = append(kinds, "number")
+		} else if !value.IsText() {
+			typ := t.typeOf(value)
+			kinds = append(kinds, cmp.Or(family(typ), typ))
+		}
+	}
+	kinds = slices.Compact(slices.DeleteFunc(kinds, func(kind string) bool { return kind == `"NULL"` }))
+	return len(kinds) <= 1 && !slices.Contains(kinds, "") && !slices.Contains(kinds, "VARIANT")
+}
+
+// typeOf is empty if DuckDB cannot type the expression by itself.
+func (t *Typist) typeOf(e *Expr) string {
+	if e.Column != nil {
+		return e.Column.Type
+	}
+	if _, types, err := t.Describe(fmt.Sprintf("SELECT %s FROM (%s)", e, Stub(Uses(e)))); err == nil && len(types) == 1 {
+		return types[0]
+	}
+	return ""
 }

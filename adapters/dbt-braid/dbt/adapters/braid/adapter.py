@@ -1,6 +1,7 @@
 from dbt.adapters.base import available
-from dbt.adapters.braid.connections import BraidConnectionManager
+from dbt.adapters.braid.connections import BraidConnectionManager, logger
 from dbt.adapters.sql import SQLAdapter
+from dbt_common.exceptions import DbtRuntimeError
 
 
 class BraidAdapter(SQLAdapter):
@@ -13,6 +14,26 @@ class BraidAdapter(SQLAdapter):
     @classmethod
     def convert_integer_type(cls, agate_table, col_idx):
         return "bigint"
+
+    @available
+    def undo_on_failure(self, statements, caller):
+        """Runs the body of a call block, and the statements if that fails. Jinja cannot catch an error."""
+        try:
+            return caller()
+        except Exception:
+            self._undo(list(statements))
+            raise
+
+    def _undo(self, statements):
+        try:
+            # The failure may have been the connection's, or its node's.
+            connection = self.connections.get_thread_connection()
+            self.connections.open(self.connections.close(connection))
+            while statements:
+                self.execute(statements[0])
+                del statements[0]
+        except DbtRuntimeError as error:
+            logger.error(f"a failed model could not be put back ({error}); run it again, or undo it with: {'; '.join(map(str.strip, statements))}")
 
     @available
     def seed_query(self, seed, column_types):

@@ -7,38 +7,82 @@
   {% if config.get('contract') and config.get('contract').enforced %}
     {{ exceptions.raise_compiler_error('braid does not enforce contracts; use tests') }}
   {% endif %}
-  {% set existing = load_cached_relation(this) %}
   {% set relation = this.incorporate(type=kind) %}
+  {% do braid_recover(relation) %}
+  {% set existing = load_cached_relation(this) %}
 
   {{ run_hooks(pre_hooks, inside_transaction=False) }}
   {{ run_hooks(pre_hooks, inside_transaction=True) }}
-  {# No statement changes a table into a view, or back. So the new one is made first, and the old one is dropped only once the new has its name and the hooks have passed. #}
-  {% set changes_kind = existing is not none and existing.type != kind %}
-  {% set fresh = make_intermediate_relation(relation) %}
-  {% set old = make_backup_relation(relation, existing.type if changes_kind else kind) %}
-  {% do braid_drop_leftover(fresh) %}
-  {% call statement('main') -%}
-    {{ braid_create(kind, fresh if changes_kind else relation, query) }}
-  {%- endcall %}
-  {% if changes_kind %}
-    {% do braid_drop_leftover(old) %}
-    {% do adapter.rename_relation(existing, old) %}
-    {% do adapter.rename_relation(fresh, relation) %}
+  {% do braid_drop_leftover(make_intermediate_relation(relation)) %}
+  {% if existing is not none and existing.type != kind %}
+    {% set undo = braid_change_kind(existing, relation, query) %}
+  {% else %}
+    {% set undo = braid_way_back(existing, relation) if post_hooks else [] %}
+    {% call statement('main') -%}
+      {{ braid_create(kind, relation, query) }}
+    {%- endcall %}
   {% endif %}
-  {{ run_hooks(post_hooks, inside_transaction=True) }}
-  {{ run_hooks(post_hooks, inside_transaction=False) }}
-  {% do adapter.drop_relation(old) if changes_kind else braid_drop_leftover(old) %}
+  {# A post-hook must see the new rows under the model's name, and there is no transaction to roll back. #}
+  {% call adapter.undo_on_failure(undo) %}
+    {{ run_hooks(post_hooks, inside_transaction=True) }}
+    {{ run_hooks(post_hooks, inside_transaction=False) }}
+  {% endcall %}
+  {% do braid_drop_leftover(make_backup_relation(relation, kind)) %}
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
-{# What a run left that was stopped between two renamings, or whose hook failed. #}
+{# No statement changes a table into a view, or back. So the new one is made first, and the old one is set aside. Gives the statements that undo this. #}
+{% macro braid_change_kind(existing, relation, query) %}
+  {% set fresh = make_intermediate_relation(relation) %}
+  {% set old = make_backup_relation(relation, existing.type) %}
+  {% call statement('main') -%}
+    {{ braid_create(relation.type, fresh, query) }}
+  {%- endcall %}
+  {% do braid_drop_leftover(old) %}
+  {% do adapter.rename_relation(existing, old) %}
+  {% call adapter.undo_on_failure([braid_rename(old, relation)]) %}
+    {% do adapter.rename_relation(fresh, relation) %}
+  {% endcall %}
+  {{ return([get_drop_sql(relation), braid_rename(old, relation)]) }}
+{% endmacro %}
+
+{# Gives the statements that undo a model's replacement. A table is copied and not renamed, so that its readers never miss it. #}
+{% macro braid_way_back(existing, relation) %}
+  {% if existing is none %}
+    {{ return([get_drop_sql(relation)]) }}
+  {% elif existing.is_view %}
+    {% set query = run_query("select pg_get_viewdef('" ~ existing ~ "')")[0][0] %}
+    {% if not query %}
+      {{ exceptions.raise_compiler_error('the catalog is too large to show ' ~ existing ~ ', so a failed post-hook could not be undone; drop that view first') }}
+    {% endif %}
+    {{ return(['create or replace view ' ~ relation ~ ' as ' ~ query]) }}
+  {% endif %}
+  {% set old = make_backup_relation(relation, 'table') %}
+  {% do braid_drop_leftover(old) %}
+  {% do run_query('create or replace table ' ~ old ~ ' as from ' ~ existing) %}
+  {% do adapter.cache_added(old) %}
+  {{ return(['create or replace table ' ~ relation ~ ' as from ' ~ old, get_drop_sql(old)]) }}
+{% endmacro %}
+
+{# A run that was stopped between two renamings has left the model only under its backup's name. #}
+{% macro braid_recover(relation) %}
+  {% set old = load_cached_relation(make_backup_relation(relation, relation.type)) %}
+  {% if old is not none and load_cached_relation(relation) is none %}
+    {% do adapter.rename_relation(old, relation.incorporate(type=old.type)) %}
+  {% endif %}
+{% endmacro %}
+
 {% macro braid_drop_leftover(relation) %}
   {% do drop_relation_if_exists(load_cached_relation(relation)) %}
 {% endmacro %}
 
+{% macro braid_rename(from_relation, to_relation) -%}
+  alter {{ from_relation.type }} {{ from_relation }} rename to {{ adapter.quote_as_configured(to_relation.identifier, 'identifier') }}
+{%- endmacro %}
+
 {% macro braid__rename_relation(from_relation, to_relation) %}
   {% call statement('rename_relation') -%}
-    alter {{ from_relation.type }} {{ from_relation }} rename to {{ adapter.quote_as_configured(to_relation.identifier, 'identifier') }}
+    {{ braid_rename(from_relation, to_relation) }}
   {%- endcall %}
 {% endmacro %}
 

@@ -1,0 +1,24 @@
+# M152: A dbt model that is reported as failed has been replaced, if its post-hook failed
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+Left over from [L3](L3.md). A post-hook that checks its model fails, and dbt reports an error. The rows that it rejected stayed under the model's name, and a model that kept its kind had lost its old ones.
+A run that was stopped between the two renamings of a model that changes its kind left it missing until a later run succeeded.
+
+## The fix
+
+A hook must see the new rows under the model's name, and there are no transactions, so the adapter undoes the change. Before it replaces a model that has post-hooks, it copies the table to `NAME__dbt_backup`, or notes the view's query.
+If a hook fails it connects again, puts the old model back, or drops a new one. A failed renaming is undone likewise. If even that fails, the error gives the statements to run. A run first gives a backup its name back if the model is missing.
+
+While the hooks run, readers see the new rows, and a dbt that is killed then leaves them, beside the backup. Only transactions could avoid that. Such a model has not been reported as failed.
+
+## What it cost
+
+A table with post-hooks is copied once in every run, and again if a hook fails. Models without them cost nothing more.
+
+## The test
+
+The last two parts of `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
