@@ -64,6 +64,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 	if err != nil {
 		return unread(err)
 	}
+	defer snapshot.Close()
 	records, err := l.records(ctx, table)
 	if err != nil {
 		return Answer{}, err

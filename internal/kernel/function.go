@@ -74,7 +74,7 @@ var (
 )
 
 // Define makes a Function, and may only initialize a package's variable. Only the
-// exported fields of In and Out reach the other process. The body must always give
+// exported fields of In and Out reach the other process. Unless it is Run, the body must give
 // the same result for the same argument, since results are cached. An error that is
 // the argument's fault must have the class Query; any other is a Breakdown.
 func Define[In, Out any](name string, body func(*Database, In) (Out, error)) Function[In, Out] {
@@ -108,6 +108,23 @@ func (f Function[In, Out]) Try(ctx context.Context, p *Pool, in In, cpu time.Dur
 	return f.call(ctx, p, in, cpu, false)
 }
 
+// Run is for a function that talks to its caller, and so may take long and give another result each time. It waits for no
+// other call, and has one try, with the full memory and so much CPU time.
+func (f Function[In, Out]) Run(ctx context.Context, p *Pool, in In, cpu time.Duration) (out Out, err error) {
+	argument, err := callEncoding.Marshal(in)
+	if err != nil {
+		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
+	}
+	err = p.caller.runs.lend(func(c *child) error {
+		result, err := c.try(ctx, &call{f.name, argument, cpu})
+		if err != nil {
+			return err
+		}
+		return callDecoding.Unmarshal(result, &out)
+	})
+	return out, err
+}
+
 func (f Function[In, Out]) call(ctx context.Context, p *Pool, in In, firstCPU time.Duration, insist bool) (out Out, err error) {
 	argument, err := callEncoding.Marshal(in)
 	if err != nil {
@@ -129,8 +146,8 @@ type call struct {
 
 // A caller has the children that run a pool's functions.
 type caller struct {
-	firstTry, lastTry *Pool
-	cpu               time.Duration
+	firstTry, lastTry, runs *Pool
+	cpu                     time.Duration
 	// lostChild says that a child has died, or not started, through no fault of its call.
 	lostChild atomic.Bool
 
@@ -146,6 +163,7 @@ func newCaller(config Config) *caller {
 	c := &caller{
 		firstTry: emptyPool(Config{Slots: 1, Memory: min(firstTryMemory, slot), Dir: config.Dir}),
 		lastTry:  emptyPool(Config{Slots: 1, Memory: min(lastTryMemory, slot), Dir: config.Dir}),
+		runs:     emptyPool(Config{Slots: 1, Memory: min(lastTryMemory, slot), Dir: config.Dir}),
 		cpu:      config.CallCPU,
 	}
 	c.lastTry.sessions = fair.NewSemaphore(1)
@@ -155,6 +173,7 @@ func newCaller(config Config) *caller {
 func (c *caller) close() {
 	c.firstTry.Close()
 	c.lastTry.Close()
+	c.runs.Close()
 }
 
 func (c *caller) call(ctx context.Context, name string, argument []byte, firstCPU time.Duration, insist bool) (result []byte, err error) {

@@ -57,8 +57,8 @@ func fromSpark(pattern string) (found [][]byte) {
 	return found
 }
 
-// list reads a log as a listing does. In its files, TABLE stands for the table's folder.
-func list(t *testing.T, format origin.Format, log map[string]string) (s *Snapshot, files []File, err error) {
+// writeLog makes a table's folder, for which TABLE stands in its files.
+func writeLog(t *testing.T, log map[string]string) (string, *origin.Places) {
 	table := t.TempDir()
 	for name, content := range log {
 		if !strings.HasSuffix(name, ".avro") {
@@ -67,12 +67,17 @@ func list(t *testing.T, format origin.Format, log map[string]string) (s *Snapsho
 		must(0, os.MkdirAll(filepath.Dir(filepath.Join(table, name)), 0o700))
 		must(0, os.WriteFile(filepath.Join(table, name), []byte(content), 0o600))
 	}
+	return table, must(origin.Open(origin.Config{Folders: []string{table}}))
+}
+
+// list reads a log as a listing's child does, but in this process, where a fuzzer sees it.
+func list(t *testing.T, format origin.Format, log map[string]string) (s *Snapshot, files []File, err error) {
+	table, places := writeLog(t, log)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	reader := Reader{Places: must(origin.Open(origin.Config{Folders: []string{table}})), Dir: t.TempDir()}
-	if s, err = reader.Open(ctx, format, table); err == nil {
+	reader := decoder{outside: thisNode{Places: places}, dir: t.TempDir()}
+	if s, err = reader.open(ctx, format, table); err == nil {
 		err = s.Files(ctx, func(f File) error {
-			f.Stats()
 			files = append(files, f)
 			return nil
 		})
@@ -186,9 +191,7 @@ func readAsManifest(t *testing.T, data []byte) (entries int, err error) {
 	}
 	_ = readManifest(t.Context(), manifest(iceberg.ManifestContentDeletes), data, func(e iceberg.ManifestEntry) error { return table.addDeletes(spec, e) })
 	err = readManifest(t.Context(), manifest(iceberg.ManifestContentData), data, func(e iceberg.ManifestEntry) error {
-		if file, err := table.file(spec, e); err == nil {
-			file.Stats()
-		}
+		_, _ = table.file(spec, e)
 		entries++
 		return nil
 	})

@@ -74,7 +74,7 @@ type vectorDescriptor struct {
 
 // A deltaLog is the files that make up one version.
 type deltaLog struct {
-	Reader
+	decoder
 	location   string
 	entries    []origin.Entry // of the log's folder, by name
 	version    int64
@@ -84,10 +84,10 @@ type deltaLog struct {
 	commits    [][]action // those after the checkpoint, the newest first
 }
 
-func (r Reader) openDelta(ctx context.Context, location string) (*Snapshot, error) {
-	l := &deltaLog{Reader: r, location: location}
+func (r decoder) openDelta(ctx context.Context, location string) (*Snapshot, error) {
+	l := &deltaLog{decoder: r, location: location}
 	var err error
-	if l.entries, err = r.Places.Entries(ctx, l.folder()); err != nil {
+	if l.entries, err = r.outside.Entries(ctx, l.folder()); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(l.entries, func(a, b origin.Entry) int { return strings.Compare(a.Name, b.Name) })
@@ -109,7 +109,7 @@ func (r Reader) openDelta(ctx context.Context, location string) (*Snapshot, erro
 		return nil, err
 	}
 	// A table may be removed, and made again up to the same version.
-	head, err := r.Places.Stat(ctx, l.head)
+	head, err := r.outside.Stat(ctx, l.head)
 	return &Snapshot{
 		Table: last.MetaData.ID, Name: fmt.Sprint("version ", l.version), ID: piece.Name(head, table.schema.Version), Schema: table.schema,
 		Files: func(ctx context.Context, each func(File) error) error { return l.files(ctx, table, each) },
@@ -237,9 +237,9 @@ func (l *deltaLog) readCommits(ctx context.Context, names []string) error {
 
 func readActions(name string, lines io.Reader, each func(action) error) error {
 	line := &allowance{of: "one action; rewrite the table", limit: mostAction}
-	for decoder := json.NewDecoder(io.TeeReader(lines, line.writer(name, io.Discard))); ; line.spent.Store(0) {
+	for actions := json.NewDecoder(io.TeeReader(lines, line.writer(name, io.Discard))); ; line.spent.Store(0) {
 		var a action
-		if err := decoder.Decode(&a); errors.Is(err, io.EOF) {
+		if err := actions.Decode(&a); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("read %s: %w", name, err)
@@ -252,8 +252,12 @@ func readActions(name string, lines io.Reader, each func(action) error) error {
 
 // fetchCheckpoint gives the path of a copy of one of a checkpoint's files.
 func (l *deltaLog) fetchCheckpoint(ctx context.Context, name string) (string, error) {
-	local := filepath.Join(l.Dir, "checkpoint")
-	if _, err := l.Places.Fetch(ctx, name, origin.Latest, local); err != nil {
+	local := filepath.Join(l.dir, "checkpoint")
+	copied, err := l.outside.Copy(ctx, name, local, mostFetched+1)
+	if err == nil {
+		err = (&allowance{of: "one file of a checkpoint; write it in parts", limit: mostFetched}).spend(name, int(copied.Size))
+	}
+	if err != nil {
 		return "", err
 	}
 	file, err := os.Open(local)
@@ -289,7 +293,7 @@ func (l *deltaLog) readCheckpoint(ctx context.Context, name string, kinds []stri
 		return err
 	}
 	if path.Ext(name) != ".json" {
-		if err := l.Pool.Transcribe(ctx, local, local+".json", kinds); err != nil {
+		if err := l.outside.Transcribe(ctx, local, local+".json", kinds); err != nil {
 			return fmt.Errorf("read %s: %v", name, err) // without its class, since it may be half written
 		}
 		local += ".json"

@@ -57,12 +57,12 @@ type partitionField struct {
 	Transform string
 }
 
-func (r Reader) openIceberg(ctx context.Context, location string) (*Snapshot, error) {
+func (r decoder) openIceberg(ctx context.Context, location string) (*Snapshot, error) {
 	m, err := r.findMetadata(ctx, location)
 	if err != nil {
 		return nil, err
 	}
-	t := &icebergTable{Reader: r, location: location, specs: m.Specs}
+	t := &icebergTable{decoder: r, location: location, specs: m.Specs}
 	if t.schema, err = m.schema(location); err != nil {
 		return nil, err
 	}
@@ -96,14 +96,14 @@ func (t *icebergTable) statList(ctx context.Context) (origin.File, error) {
 	if err != nil {
 		return origin.File{}, err
 	}
-	return t.Places.Stat(ctx, name)
+	return t.outside.Stat(ctx, name)
 }
 
-func (r Reader) findMetadata(ctx context.Context, location string) (*icebergMetadata, error) {
+func (r decoder) findMetadata(ctx context.Context, location string) (*icebergMetadata, error) {
 	if !origin.InCatalog(location) {
 		return r.metadataIn(ctx, location)
 	}
-	data, err := r.Places.LoadTable(ctx, location)
+	data, err := r.outside.LoadTable(ctx, location)
 	if err != nil {
 		return nil, err
 	}
@@ -119,9 +119,9 @@ var metadataName = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[0-9a-f-]{36})(?:\.gz)?\
 // That is sure only for a table without a catalog. There a writer commits by giving its file the next name, vN, which only
 // one can do. With a catalog, a writer first writes its file under a name of its own, and then asks the catalog to point to
 // it. If that fails, the file may stay, and nothing in the folder shows that its rows were never committed.
-func (r Reader) metadataIn(ctx context.Context, location string) (*icebergMetadata, error) {
+func (r decoder) metadataIn(ctx context.Context, location string) (*icebergMetadata, error) {
 	folder := location + "/metadata"
-	entries, err := r.Places.Entries(ctx, folder)
+	entries, err := r.outside.Entries(ctx, folder)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (r Reader) metadataIn(ctx context.Context, location string) (*icebergMetada
 		return nil, fmt.Errorf("%s has no metadata file; if it is on a share, check that that is mounted", folder)
 	}
 	const byCatalog = "attach it through its REST catalog, as iceberg://CATALOG/NAMESPACE/TABLE"
-	if !r.TrustNewest && slices.ContainsFunc(entries, func(e origin.Entry) bool { return e.Name[0] != 'v' }) {
+	if !r.trustNewest && slices.ContainsFunc(entries, func(e origin.Entry) bool { return e.Name[0] != 'v' }) {
 		return nil, fmt.Errorf("%s %w without its catalog, which alone knows whether the newest metadata file is a commit or a failed try at one; "+
 			"%s, or accept that risk with --trust-newest", location, origin.ErrRefused, byCatalog)
 	}
@@ -163,7 +163,7 @@ func (r Reader) metadataIn(ctx context.Context, location string) (*icebergMetada
 	return m, nil
 }
 
-func (r Reader) readMetadata(ctx context.Context, name string) (*icebergMetadata, error) {
+func (r decoder) readMetadata(ctx context.Context, name string) (*icebergMetadata, error) {
 	const of = "a table's metadata; expire its old snapshots"
 	data, err := r.fetch(ctx, name, &allowance{of: of, limit: mostMetadata})
 	if err != nil {
@@ -201,7 +201,7 @@ func (m *icebergMetadata) schema(location string) (*piece.Schema, error) {
 			text = each
 		}
 	}
-	if err := checkJSONDepth(location, text); err != nil {
+	if err := checkSchemaSize(location, text); err != nil {
 		return nil, err
 	}
 	var present iceberg.Schema

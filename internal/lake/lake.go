@@ -5,11 +5,12 @@
 // is sure to hold, and is widened where writers round it. What this package does not implement, it refuses by name
 // with an origin.ErrRefused. Any other error may pass, as when a writer removes a file of the log while it is read.
 //
-// Files are reached only through origin.Places, so a log can name none that the node does not allow.
-// journal/table-formats.md has the choices.
+// A log is decoded in a child process. Files are reached only by the node, through origin.Places, so a log can name none
+// that the node does not allow. journal/table-formats.md has the choices.
 package lake
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -24,7 +25,7 @@ import (
 type Reader struct {
 	Places *origin.Places
 	Pool   *kernel.Pool
-	// Dir is an empty folder for it to use, until the last snapshot's files have been listed.
+	// Dir is an empty folder for it to use, until its one snapshot is closed.
 	Dir string
 	// TrustNewest allows an Iceberg table whose commits a catalog decides to be read without that catalog.
 	TrustNewest bool
@@ -39,8 +40,10 @@ type Snapshot struct {
 	// ID differs between snapshots with other files, or another schema.
 	ID     piece.ID
 	Schema *piece.Schema
-	// Files calls back with each data file that has rows, until that gives an error.
+	// Files calls back with each data file that has rows, until that gives an error. It may be called once.
 	Files func(ctx context.Context, each func(File) error) error
+	// Close must be called, whether or not Files was.
+	Close func()
 }
 
 // A File is a data file of a snapshot. Its deletes have no versions.
@@ -51,17 +54,11 @@ type File struct {
 	// Partition is named as a Hive folder would be.
 	Partition string
 
-	stats     []piece.Stats
-	readStats func(*File)
+	stats []piece.Stats
 }
 
-// Stats are of all the rows that the file has. Deleting some leaves them true of the rest. They are
-// decoded only when asked for, since most files of a snapshot are known from the one before.
-func (f File) Stats() (stats []piece.Stats) {
-	defer func() { _ = recover() }() // as in survive; without statistics the file is only never skipped
-	f.readStats(&f)
-	return f.stats
-}
+// Stats are of all the rows that the file has. Deleting some leaves them true of the rest.
+func (f File) Stats() []piece.Stats { return f.stats }
 
 // bytesPerRow is a guess for a file whose rows were not counted. It only sizes tasks and plans.
 const bytesPerRow = 32
@@ -74,8 +71,24 @@ func (f File) EstimatedRows() int64 {
 	return f.Rows
 }
 
-// Open reads which snapshot is the present one.
-func (r Reader) Open(ctx context.Context, format origin.Format, location string) (s *Snapshot, err error) {
+// A decoder does a Reader's work, in the child process.
+type decoder struct {
+	outside     outside
+	dir         string
+	trustNewest bool
+}
+
+// outside is what a decoder has its node do.
+type outside interface {
+	Entries(ctx context.Context, folder string) ([]origin.Entry, error)
+	Stat(ctx context.Context, name string) (origin.File, error)
+	LoadTable(ctx context.Context, location string) ([]byte, error)
+	// Copy writes a file to a local path, and stops after so many bytes.
+	Copy(ctx context.Context, name, to string, most int64) (piece.File, error)
+	Transcribe(ctx context.Context, from, to string, columns []string) error
+}
+
+func (r decoder) open(ctx context.Context, format origin.Format, location string) (s *Snapshot, err error) {
 	defer survive("the log of "+location, &err)
 	switch format {
 	case origin.Delta:
@@ -91,10 +104,14 @@ func (r Reader) Open(ctx context.Context, format origin.Format, location string)
 	files := s.Files
 	s.Files = func(ctx context.Context, each func(File) error) (err error) {
 		defer survive("the log of "+location, &err)
-		kept := listingAllowance()
+		kept, surplus, stats := listingAllowance(), surplusAllowance(), surplusAllowance()
 		return files(ctx, func(f File) error {
-			if err := kept.spend(location, f.weight()); err != nil {
+			if err := cmp.Or(kept.spend(location, f.weight()), surplus.spend(location, f.weight()-usualFile)); err != nil {
 				return err
+			}
+			if weight := weightOf(f.stats); stats.spend(location, weight-usualFile) != nil {
+				f.stats = nil // so the file is only never skipped
+				stats.spent.Add(-int64(weight))
 			}
 			return each(f)
 		})

@@ -1,13 +1,16 @@
 package lake
 
-// A log is read in the node's own process, and may be damaged or hostile. This file has what keeps
-// that from ending the node: a panic in a decoder becomes an error, and all that is held has a limit.
+// A log may be damaged or hostile. The limits in this file give the usual excesses an error that says what to do, and bound
+// what the node is sent. Any other ends the child process that decodes the log (child.go).
 
 import (
-	"bytes"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"braid/internal/origin"
@@ -26,6 +29,11 @@ const (
 	// mostListed is for what is kept of a snapshot's files, with bytesPerEntry for each beyond its
 	// names. It allows the five million or so that a list of splits does.
 	mostListed, bytesPerEntry = 4 << 30, 512
+	// usualFile is more than a usual file's partition and deletes weigh, and than its statistics do. What a snapshot's files
+	// have beyond that shares mostSurplus. Every file must exist, so a small log cannot make the node keep much.
+	usualFile, mostSurplus = 4 << 10, 256 << 20
+	// mostSchema is for a schema's text. That of 10,000 columns has a quarter.
+	mostSchema = 8 << 20
 	// mostVector is for one deletion vector. It has room for any choice among two thousand million rows.
 	mostVector = 256 << 20
 	// mostNesting is how deep a schema's fields may lie. It is well within what the codecs of lists and messages take.
@@ -60,10 +68,21 @@ func (a *allowance) writer(name string, to io.Writer) io.Writer {
 	})
 }
 
-func (r Reader) fetch(ctx context.Context, name string, a *allowance) ([]byte, error) {
-	var data bytes.Buffer
-	err := r.Places.Read(ctx, name, a.writer(name, &data))
-	return data.Bytes(), err
+func (r decoder) fetch(ctx context.Context, name string, a *allowance) ([]byte, error) {
+	local := filepath.Join(r.dir, rand.Text())
+	defer os.Remove(local)
+	copied, err := r.outside.Copy(ctx, name, local, a.limit+1) // the byte too many is refused here, with the remedy
+	if err == nil {
+		err = a.spend(name, int(copied.Size))
+	}
+	if err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(local)
+	if err == nil && sha256.Sum256(data) != copied.Hash {
+		err = fmt.Errorf("this node's disk has changed its copy of %s; have the disk checked", name)
+	}
+	return data, err
 }
 
 // survive, when deferred, turns a panic into an error that names what was being read.
@@ -73,13 +92,34 @@ func survive(name string, err *error) {
 	}
 }
 
+// surviveStats, when deferred, leaves a file without statistics if decoding them panics. It is then only never skipped.
+func (file *File) surviveStats() {
+	if recover() != nil {
+		file.stats = nil
+	}
+}
+
 // weight is about the bytes that a listing keeps for a file.
 func (f File) weight() int {
 	weight := bytesPerEntry + len(f.Name) + 2*len(f.Partition)
+	for _, value := range f.Values {
+		weight += bytesPerEntry/8 + len(value)
+	}
 	for _, d := range f.Deletes {
-		weight += bytesPerEntry/4 + len(d.Inline)
+		weight += bytesPerEntry/4 + len(d.Name) + len(d.Path) + len(d.Inline)
 	}
 	return weight
+}
+
+func weightOf(stats []piece.Stats) (weight int) {
+	for _, s := range stats {
+		weight += bytesPerEntry/4 + len(s.Column) + len(s.Min) + len(s.Max)
+	}
+	return weight
+}
+
+func surplusAllowance() *allowance {
+	return &allowance{of: "partition values and deletes, beyond what is usual for so many files; compact the table", limit: mostSurplus}
 }
 
 func listingAllowance() *allowance {
@@ -90,8 +130,11 @@ func tooDeep(location string) error {
 	return unimplemented(location, fmt.Sprintf("fields that are nested more than %d deep", mostNesting), "flatten them, or keep them as text")
 }
 
-// checkJSONDepth comes before a schema is decoded, since that takes time as the square of its depth.
-func checkJSONDepth(location string, text []byte) error {
+// checkSchemaSize limits a schema's length and depth before it is decoded, since that takes time as the square of its depth.
+func checkSchemaSize(location string, text []byte) error {
+	if err := (&allowance{of: "a schema; drop some columns", limit: mostSchema}).spend(location, len(text)); err != nil {
+		return err
+	}
 	const most = 3*mostNesting + 16 // a struct takes three levels, and a field's metadata a few
 	for i, depth, inString := 0, 0, false; i < len(text); i++ {
 		switch c := text[i]; {

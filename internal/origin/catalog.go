@@ -146,7 +146,7 @@ func (c *catalogClient) get(ctx context.Context, route string, into any) error {
 		return err
 	}
 	defer response.Body.Close()
-	const mostBody = 256 << 20 // a longer answer is cut, and then is no JSON
+	const mostBody = 64 << 20 // an answer has only the snapshots of branches and tags; a longer one is cut, and then is no JSON
 	body, err := io.ReadAll(io.LimitReader(response.Body, mostBody))
 	switch {
 	case response.StatusCode != http.StatusOK:

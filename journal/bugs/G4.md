@@ -19,18 +19,21 @@ Reproduced 3 of 3 times with G4_damaged_manifest_crashes_nodes_in_a_loop.py.
 
 Every goroutine that reads a log turns a panic into an error that names the file, and all that a reader holds has a limit (`lake/limits.go`): the metadata and the list of manifests once unpacked, the files that are fetched together, one action, and what a listing keeps. Manifests are decoded an entry at a time. A sidecar may name no other, a decimal has at most 38 digits, and a schema's depth is checked before it is decoded.
 
-Logs are still read in the node's process. A child would need the stores' keys and a child of its own for checkpoints. So the limits are wide ones: a hostile log can still make a lead hold some gigabytes while it is read.
+Those limits alone left a hostile log gigabytes of the node's memory, since a few kilobytes of packed JSON or Avro can decode to that much. So a log is now decoded in a child process with the planner's limit on memory (`lake/child.go`).
+The child has no keys, and asks the node for each file. The node keeps only what it is sent of files that exist: 4 KiB each of partition values and deletes, as much of statistics, and 256 MiB more of either for all together.
+Beyond that the table is refused, or its further files have no statistics.
 
 ## What it cost
 
 Manifests are fetched eight at a time as before, but decoded one after another, so listing a large Iceberg table is slower. That was not measured. A log beyond the limits is refused by name.
+Each file of a log passes through the node's disk. The statistics of all files are decoded after each commit, and no longer only those of new files. A log whose decoding needs over 1.75 GiB, or less on a node with small slots, is refused.
 
 ## The test
 
 `TestHostileLogsAreRefusedByName` in `lake`, each of whose cases failed without the fix, and `TestAManifestThatMakesItsDecoderPanicIsNamed`. `FuzzManifest`, `FuzzManifestList`, `FuzzIcebergMetadata`, `FuzzDeltaLog` and `FuzzVector` each ran for 15 s on busy cores, which is little.
+`TestALogThatNeedsGigabytesCostsTheNodeNothing` and `TestAFewFilesCannotMakeAListingKeepMuch` guard the child and the bound on what it sends.
 
 ## Attempts to break it
 
 An independent reader gave a deletion vector a limit of 256 MiB; `TestAHugeVectorIsNotRead` failed without it. `TestAManifestThatMakesItsDecoderPanicIsNamed` was seen to fail with the recovery taken out.
 Each fuzzer ran for about a minute more, from 4,000 inputs for the Delta log to 130,000 for vectors, and found nothing. Give them `-fuzzminimizetime 1x`, or they spend that time shrinking their first finds.
-Logs are still read in the node's process.
