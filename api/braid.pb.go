@@ -5168,6 +5168,8 @@ type BeginLoadResponse struct {
 	// The sources are those of lost splits. Once they are committed, offer the later ones.
 	Heals bool      `protobuf:"varint,10,opt,name=heals,proto3" json:"heals,omitempty"`
 	Later []*Source `protobuf:"bytes,11,rep,name=later,proto3" json:"later,omitempty"`
+	// The lengths of the runs with which later begins. Each heals one more load, and is best offered by itself.
+	LaterHeals []int64 `protobuf:"varint,41,rep,packed,name=later_heals,json=laterHeals,proto3" json:"later_heals,omitempty"`
 	// How many of the sources would have been refused without append.
 	Appended int64 `protobuf:"varint,12,opt,name=appended,proto3" json:"appended,omitempty"`
 	// What the load replaces, as of now.
@@ -5264,6 +5266,13 @@ func (x *BeginLoadResponse) GetHeals() bool {
 func (x *BeginLoadResponse) GetLater() []*Source {
 	if x != nil {
 		return x.Later
+	}
+	return nil
+}
+
+func (x *BeginLoadResponse) GetLaterHeals() []int64 {
+	if x != nil {
+		return x.LaterHeals
 	}
 	return nil
 }
@@ -8154,7 +8163,7 @@ const file_braid_proto_rawDesc = "" +
 	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
-	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11\"\xb5\x04\n" +
+	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11\"\xd6\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -8163,7 +8172,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x05slots\x18\x06 \x01(\x05R\x05slots\x12\x14\n" +
 	"\x05heals\x18\n" +
 	" \x01(\bR\x05heals\x12&\n" +
-	"\x05later\x18\v \x03(\v2\x10.braid.v1.SourceR\x05later\x12\x1a\n" +
+	"\x05later\x18\v \x03(\v2\x10.braid.v1.SourceR\x05later\x12\x1f\n" +
+	"\vlater_heals\x18) \x03(\x03R\n" +
+	"laterHeals\x12\x1a\n" +
 	"\bappended\x18\f \x01(\x03R\bappended\x12#\n" +
 	"\rreplaced_rows\x18\r \x01(\x03R\freplacedRows\x12%\n" +
 	"\x0ereplaced_files\x18\x0e \x01(\x03R\rreplacedFiles\x12%\n" +

@@ -100,3 +100,10 @@ without the fix, `TestADrainMovesOrGivesUpOnlyItsOwnSitesRows` had not ended aft
 
 Writing the test for a full disk's remedy showed that "drop partitions" is not enough. The job that waits for room has pinned the whole table, so by rule 6 the dropped splits stay
 until it ends. The advice now includes `braid retry`, which pins again. Keeping only the partitions that a pin's filters select would be better, and belongs with the redesign of split lists.
+
+## Two limits that stay
+
+**A dropped load returns with its folder.** Refusing that was weighed again. The command that brings a mistake back is the very one that braid's own errors advise after a drop, with the same files, so nothing can tell the two apart.
+A refusal would fail a nightly load, and hold that night's jobs, each time that an operator had followed this advice. The table then has each of the folder's files once, which is what the command asks for. The drop and the load both say what will happen.
+
+**A plain CSV file that is cut inside its last value** is a valid file, since the last line break is optional and many writers leave it out. It cannot be refused. A load now names a file that lacks one.

@@ -24,6 +24,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/origin"
 	"braid/internal/piece"
+	"braid/internal/splitlist"
 	"braid/internal/store"
 )
 
@@ -181,6 +182,6 @@ type refusal struct{ error }
 func isRefusal(err error) bool {
 	class := kernel.ClassOf(err)
 	return errors.As(err, new(refusal)) || errors.Is(err, origin.ErrRefused) || errors.Is(err, ledger.ErrInvalid) ||
-		errors.Is(err, ledger.ErrForged) ||
+		errors.Is(err, ledger.ErrForged) || errors.Is(err, splitlist.ErrMalformed) ||
 		class == kernel.Input || class == kernel.Query || class == kernel.Memory
 }

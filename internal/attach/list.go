@@ -88,6 +88,9 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	if err != nil {
 		return Answer{}, err
 	}
+	if listed, err = settle(at.Location, listed, records, func() ([]file, error) { return l.files(ctx, at.Location) }); err != nil {
+		return Answer{}, err
+	}
 	// A share that is not mounted looks empty, and so does a folder that is about to be written anew. The site would then
 	// have no history, and nothing would show that it is late.
 	if len(listed) == 0 && len(records)+len(at.Unfinished)+len(at.Vanished) > 0 && q.New == nil {

@@ -226,7 +226,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
-	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay} {
+	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay} {
 		story(text)
 	}
 }
@@ -247,6 +247,14 @@ func (w *world) copyInAnotherDay(text func(from, to int) string) {
 	if got := w.Do("c", "sql", counts); got != "events,stock\n300,400\n" {
 		w.t.Errorf("the counts are %q", got)
 	}
+}
+
+func (w *world) copyOnTheThirdDay(text func(from, to int) string) {
+	w.write("young/day=2024-03-01/x.csv", text(1, 100))
+	w.write("young/day=2024-03-02/x.csv", text(1001, 1100))
+	w.Do("a", "attach", "young", "s3://logs/young")
+	w.write("young/day=2024-03-03/x.csv", text(1, 100))
+	w.refused("c", "day=2024-03-03/x.csv has the same bytes as .*day=2024-03-01/x.csv", "sql", "SELECT count(*) FROM young")
 }
 
 func (w *world) sealedFilesVanish(text func(from, to int) string) {

@@ -33,6 +33,8 @@ type Inference struct {
 type Schema struct {
 	Path    string // of the first file that has it
 	Columns []piece.Column
+	// Unended says that the file may have been cut inside its last value.
+	Unended bool
 }
 
 // An inspection asks a child what some files hold.
@@ -122,7 +124,7 @@ func (f *Findings) Add(more *Findings) {
 		f.Shapes, f.known = map[textfile.Format]*textfile.Shape{textfile.CSV: {}, textfile.JSON: {}}, map[piece.ID]bool{}
 	}
 	for _, schema := range more.Schemas { // each JSON file may have its keys in an order of its own
-		if id := piece.Name(formatOf(schema.Path), schema.Columns); len(schema.Columns) > 0 && !f.known[id] {
+		if id := piece.Name(formatOf(schema.Path), schema.Columns, schema.Unended); len(schema.Columns) > 0 && !f.known[id] {
 			f.Schemas, f.known[id] = append(f.Schemas, schema), true
 		}
 	}
@@ -158,14 +160,17 @@ func (c clerk) inspect(lot *inspection) (*Findings, error) {
 			if err != nil {
 				return nil, blame([]string{path}, err, nil)
 			}
-			found.Add(&Findings{Schemas: []Schema{{path, columns}}})
+			if err := refuseNamesakes(path, columns); err != nil {
+				return nil, err
+			}
+			found.Add(&Findings{Schemas: []Schema{{Path: path, Columns: columns}}})
 			continue
 		}
 		shape, err := textfile.Infer(path, lot.Text, lot.Extent)
 		if err != nil {
 			return nil, errorf(Input, "%v", err)
 		}
-		schema := Schema{Path: path}
+		schema := Schema{Path: path, Unended: textfile.IsUnended(path)}
 		for _, field := range shape.Fields {
 			schema.Columns = append(schema.Columns, piece.Column{Name: field.Name})
 		}

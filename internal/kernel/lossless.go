@@ -25,9 +25,7 @@ func (v converter) checkParquet(path string) error {
 	if err := cmp.Or(err, v.refuseDurations(path)); err != nil {
 		return err
 	}
-	if found, err := v.foundByName(path, own, stored); err != nil {
-		return err
-	} else if !found {
+	if !v.foundByName(own, stored) {
 		v.respelled[path] = own
 	}
 	for _, from := range own {

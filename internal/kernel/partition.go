@@ -98,11 +98,17 @@ func (c clerk) partitionValues(v *Conversion) (map[string]string, error) {
 // timeField matches the names of columns that hold one field of a date or a time, such as hour, event_month or hh.
 var timeField = regexp.MustCompile(`(?i)(^|[^a-z])(year|yyyy|yy|yr|y|quarter|qtr|month|mon|mm|m|week|wk|ww|day|dd|d|doy|hour|hr|hh|h|minute|min|mi|second|sec|ss|time|hhmm)$|[a-z](?-i:Month|Week|Day|Hour|Minute)$`)
 
+// plainInteger leaves out 1e3 and 1.0, which are more likely codes than other ways to write a number.
+var plainInteger = regexp.MustCompile(`^-?\d+$`)
+
 // checkPartitionValue refuses a value that its column would change. It also refuses a second way to write a date, since
 // seals, drops and replacements go by a partition's name, and would miss one of the two.
 func checkPartitionValue(value string, column piece.Column, declared bool) error {
 	if err := (textfile.Column{Name: column.Name, Type: column.Type, Declared: declared}).Check(value); err != nil {
 		return err
+	}
+	if integerType.MatchString(column.Type) && !declared && !plainInteger.MatchString(value) {
+		return fmt.Errorf("%q is not written as a whole number, which column %q is; rename the folder or, if it is that number, add --type '%[2]s=%[3]s'", value, column.Name, column.Type)
 	}
 	if _, err := time.Parse(time.DateOnly, value); err != nil && column.Type == "DATE" {
 		return fmt.Errorf("the date %q is not written like 2027-01-04; rename the folder, so that each day has one name", value)

@@ -13,25 +13,26 @@ import (
 )
 
 // foundByName reports whether readParquet finds each of a file's own columns, given the names that it has stored.
-// It refuses a file in which two have one place.
-func (v converter) foundByName(path string, own []piece.Column, stored []string) (bool, error) {
+func (v converter) foundByName(own []piece.Column, stored []string) bool {
 	found := len(stored) == len(own)
 	for i, c := range own {
-		j := placeOf(v.Columns, c.Name)
-		if first := find(own, c.Name); first != i && j == placeOf(v.Columns, own[first].Name) {
-			return false, errorf(Input, "%s: the columns %q and %q have one name, since case does not count in SQL; rename one of them", path, own[first].Name, c.Name)
-		}
+		j := find(v.Columns, c.Name)
 		found = found && stored[i] == c.Name && (j < 0 || sqltext.SameName(c.Name, v.Columns[j].Name))
 	}
-	return found, nil
+	return found
 }
 
-// placeOf is find among columns that may have both é and É, which DuckDB tells apart.
-func placeOf(columns []piece.Column, name string) int {
-	if i := slices.IndexFunc(columns, func(c piece.Column) bool { return sqltext.SameName(c.Name, name) }); i >= 0 {
-		return i
+// refuseNamesakes finds two columns such as Ü and ü. DuckDB tells those apart, but files are matched to their table in any case, so no table has both.
+func refuseNamesakes(path string, columns []piece.Column) error {
+	seen := map[string]string{}
+	for _, c := range columns {
+		key := strings.ToLower(strings.ToUpper(c.Name))
+		if earlier, twice := seen[key]; twice {
+			return errorf(Input, "%s: the columns %q and %q have one name, since case does not count in SQL; rename one of them", path, earlier, c.Name)
+		}
+		seen[key] = c.Name
 	}
-	return find(columns, name)
+	return nil
 }
 
 // readParquetFiles has queries for the kept columns of some Parquet files, which give their rows in order.
@@ -57,7 +58,7 @@ func (v converter) readRespelled(path string, kept []piece.Column) string {
 		value := "NULL"
 		if folder, inFolder := v.fixed[strings.ToLower(c.Name)]; inFolder {
 			value = folder
-		} else if i := slices.IndexFunc(own, func(o piece.Column) bool { return placeOf(v.Columns, o.Name) == placeOf(v.Columns, c.Name) }); i >= 0 {
+		} else if i := find(own, c.Name); i >= 0 {
 			value = sqltext.Name(own[i].Name)
 		}
 		return cast(value, c.Type)
@@ -68,7 +69,7 @@ func (v converter) readRespelled(path string, kept []piece.Column) string {
 func spelledAs(columns, others []piece.Column) []piece.Column {
 	spelled := slices.Clone(columns)
 	for i, c := range columns {
-		if j := find(others, c.Name); j >= 0 && find(columns, c.Name) == i {
+		if j := find(others, c.Name); j >= 0 {
 			spelled[i].Name = others[j].Name
 		}
 	}

@@ -159,7 +159,7 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 }
 
 // habitFrom is how many partitions a location must have, to show that its files do not usually come again.
-const habitFrom = 3
+const habitFrom = 2
 
 // copiesAmong gives the search for the one file that a later one of many rows is a copy of, in another partition. Where
 // files come again day after day, that one would resemble its own forerunners, and so it is not found.

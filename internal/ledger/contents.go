@@ -1,9 +1,10 @@
 package ledger
 
-// This file finds the loads, however old, that may have an offered file's bytes.
+// This file finds the loads, however old, that may have an offered file's bytes, or its rows.
 //
 // The record of a small load has a short hash of each of its files. A larger load's list of files is read once by each node
 // that needs it, which then remembers eight bytes for each file. So only a node's first search reads a table's whole history.
+// Rows take sixteen bytes more, and are remembered only of the loads that may have an earlier version of an offered file.
 
 import (
 	"context"
@@ -30,14 +31,19 @@ func (s Source) contentHash() uint64 {
 	return binary.BigEndian.Uint64(content[:])
 }
 
-// knownContents has the sorted contentHashes of a table's larger loads, by load.
+// knownContents has the sorted hashes of a table's larger loads, by contentsKey.
 type knownContents struct{ sync.Map }
+
+type contentsKey struct {
+	load piece.Owner
+	rows bool // or else it is for their files' contentHashes
+}
 
 // keepOnly forgets the loads that no longer have a record.
 func (k *knownContents) keepOnly(places map[piece.Owner]int) {
-	for id := range k.Range {
-		if _, found := places[id.(piece.Owner)]; !found {
-			k.Delete(id)
+	for key := range k.Range {
+		if _, found := places[key.(contentsKey).load]; !found {
+			k.Delete(key)
 		}
 	}
 }
@@ -60,7 +66,7 @@ func (l *Ledger) loadsWithBytes(ctx context.Context, loads []Load, sources []Sou
 		}
 	}
 	has, _ := inParallel(ctx, larger, func(ctx context.Context, load Load) (bool, error) {
-		own, err := l.contentHashes(ctx, load)
+		own, err := l.knownHashes(ctx, load, false)
 		return err != nil || intersect(own, hashes), nil // the caller reads the list again, and decides what its loss means
 	})
 	for i, load := range larger {
@@ -69,22 +75,44 @@ func (l *Ledger) loadsWithBytes(ctx context.Context, loads []Load, sources []Sou
 	return found
 }
 
-func (l *Ledger) contentHashes(ctx context.Context, load Load) ([]uint64, error) {
+// loadsWithRows has each of the loads with a file that most of a source's rows lead to (see rowMarks), and seldom another.
+func (l *Ledger) loadsWithRows(ctx context.Context, loads []Load, sources []Source) map[piece.Owner]bool {
+	var rows []uint64
+	for _, s := range sources {
+		rows = append(rows, s.Fingerprint.Sample...)
+	}
+	slices.Sort(rows)
+	larger := slices.DeleteFunc(slices.Clone(loads), func(load Load) bool { return len(load.Marks) < mostMarks || len(load.RowMarks) > 0 || len(rows) == 0 })
+	has, _ := inParallel(ctx, larger, func(ctx context.Context, load Load) (bool, error) {
+		own, err := l.knownHashes(ctx, load, true)
+		return err != nil || intersect(own, rows), nil // as in loadsWithBytes
+	})
+	found := sharingRows(loads, sources)
+	for i, load := range larger {
+		found[load.ID] = has[i]
+	}
+	return found
+}
+
+func (l *Ledger) knownHashes(ctx context.Context, load Load, ofRows bool) (hashes []uint64, _ error) {
 	table, _ := parseLoad(load.ID)
-	known := &l.mirrorOf(table).contents
-	if hashes, found := known.Load(load.ID); found {
+	known, key := &l.mirrorOf(table).contents, contentsKey{load.ID, ofRows}
+	if hashes, found := known.Load(key); found {
 		return hashes.([]uint64), nil
 	}
 	sources, err := l.readSources(ctx, load) // of all its partitions, since those that are replaced may come back
 	if err != nil {
 		return nil, err
 	}
-	hashes := make([]uint64, len(sources))
-	for i, s := range sources {
-		hashes[i] = s.contentHash()
+	for _, s := range sources {
+		if sample := s.Fingerprint.Sample; ofRows {
+			hashes = append(hashes, sample[:min(len(sample), rowMarksOfFile)]...)
+		} else {
+			hashes = append(hashes, s.contentHash())
+		}
 	}
-	slices.Sort(hashes)
-	known.Store(load.ID, hashes)
+	hashes = slices.Clone(slices.Compact(slices.Sorted(slices.Values(hashes)))) // without room to grow
+	known.Store(key, hashes)
 	return hashes, nil
 }
 

@@ -118,17 +118,46 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h history) (begun Loading
 			healing[r.unit], heals = true, append(heals, r.unit)
 		}
 	}
+	next, groups := c.healableAlone(repairs), map[piece.Owner][]Source{}
+	var rest []Source
 	for i := range c.Sources {
-		switch s, f := &c.Sources[i], c.same[&c.Sources[i]]; {
-		case f != nil && healing[f.unit()] && f.offered == s && !f.Fingerprint.Empty:
+		s, f := &c.Sources[i], c.same[&c.Sources[i]]
+		switch isLostFile := f != nil && f.offered == s && !f.Fingerprint.Empty; {
+		case isLostFile && healing[f.unit()]:
 			begun.Sources = append(begun.Sources, *s)
+		case isLostFile && next[f.unit()]:
+			groups[f.load.ID] = append(groups[f.load.ID], *s)
 		case f == nil || !c.readAlike(f) || lost[f.unit()] && !healing[f.unit()]:
-			begun.Later = append(begun.Later, *s)
+			rest = append(rest, *s)
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		begun.Later, begun.LaterHeals = append(begun.Later, groups[id]...), append(begun.LaterHeals, len(groups[id]))
+	}
+	begun.Later = append(begun.Later, rest...)
 	// The types are those that the rows first had. A column that has been widened since would keep digits that they lost.
 	begun.Heals, begun.Columns = true, without(h.columnsAt(load.first()), load.hidden)
 	return begun, heals, nil
+}
+
+// healableAlone has the lost partitions whose files are all offered, and would be taken for the same ones if only their
+// load's were. That may not be so where another load has equal bytes in the partition.
+func (c *comparison) healableAlone(repairs []*repair) map[LoadPartition]bool {
+	alone, first := map[LoadPartition]bool{}, map[identity]LoadPartition{}
+	for _, r := range repairs {
+		alone[r.unit] = r.offered == r.files
+	}
+	for _, f := range c.loaded {
+		if !f.load.knownAt(c.site) || f.Fingerprint.Empty {
+			continue
+		}
+		if other, found := first[placeOf(f.Source)]; !found {
+			first[placeOf(f.Source)] = f.unit()
+		} else if other != f.unit() {
+			alone[other], alone[f.unit()] = false, false
+		}
+	}
+	return alone
 }
 
 func (c *comparison) howToGiveUp(r *repair) string {

@@ -220,8 +220,12 @@ func (ls Lists) withStats(ctx context.Context, load Load, s splitlist.Section, c
 
 // Stored lists the files that a load's site must hold for jobs to read it: its splits, less those
 // that are read in place, and the files that list them. Every partition depends on the latter.
+// A list that cannot be decoded gives ErrListLost too, since the remedy is the same: a heal, or a new listing.
 func (ls Lists) Stored(ctx context.Context, load Load) (splits []piece.Split, lists []piece.File, err error) {
 	index, err := ls.index(ctx, load)
+	if errors.Is(err, splitlist.ErrMalformed) {
+		err = fmt.Errorf("%w, so %w", err, ErrListLost)
+	}
 	if err != nil || load.Splits == (SplitList{}) {
 		return nil, nil, err
 	}

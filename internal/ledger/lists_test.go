@@ -244,3 +244,16 @@ func TestNoFileIsTakenForNewWhileAListOfFilesCannotBeRead(t *testing.T) {
 	f.add("a", plainly, files...)
 	f.same(f.rows("t"), manyFiles+1)
 }
+
+func TestAListThatCannotBeDecodedCountsAsLost(t *testing.T) {
+	f := setUp(t)
+	splits, deep := daySplits(1, 1), piece.Field{Name: "k", Type: "BIGINT"}
+	for range 200 { // more levels than a list may have
+		deep = piece.Field{Name: "k", Type: piece.ListField, Fields: []piece.Field{deep}}
+	}
+	splits[0].Origin = &piece.Origin{Name: "file", InPlace: true, Table: &piece.TableFile{Schema: &piece.Schema{Fields: []piece.Field{deep}}}}
+	load := f.loadSplits(timed, filesOf(1, 1), splits)
+	_, _, err := f.Lists().Stored(f.ctx, load)
+	f.is(err, ledger.ErrListLost)
+	f.is(errOf(f.scan(between{"day", 1, 1})), splitlist.ErrMalformed) // for which a job fails at once
+}

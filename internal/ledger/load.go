@@ -32,6 +32,9 @@ type Loading struct {
 	// then has the files to offer again once this load has been committed.
 	Heals bool
 	Later []Source
+	// LaterHeals has the lengths of the runs with which Later begins. Each heals one more load, if it is offered by itself.
+	// To offer all of Later for each of those would take time as the square of their number.
+	LaterHeals []int
 	// Appended counts the sources that would have been refused without Intent.Append.
 	Appended int
 	// Replaces sums up the rows that would give way, if the load were committed now.
@@ -382,7 +385,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
 		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)), Command: digestsOf(sources),
 	}
-	load.RowMarks, load.Contents = rowMarksOf(sources, load.Marks), contentsOf(sources, load.Marks)
+	load.RowMarks, load.Contents = rowMarksOf(sources), contentsOf(sources, load.Marks)
 	if draft.SourceList != open.Sources {
 		blobs = draft.writes()
 	}

@@ -21,9 +21,9 @@ func (f Fingerprint) rowMarks() (marks []uint32) {
 	return marks
 }
 
-// rowMarksOf gives the value of Load.RowMarks. The lists of larger loads are read anyway, while they are recent.
-func rowMarksOf(sources []Source, marks []uint32) (rows []uint32) {
-	for i := 0; i < len(sources) && len(marks) < mostMarks; i++ {
+// rowMarksOf gives the value of Load.RowMarks. Those of larger loads are found in their lists (see loadsWithRows).
+func rowMarksOf(sources []Source) (rows []uint32) {
+	for i := 0; i < len(sources) && len(sources) <= mostContents; i++ {
 		rows = append(rows, sources[i].Fingerprint.rowMarks()...)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(rows)))

@@ -90,7 +90,8 @@ func (f *loadedFile) unit() LoadPartition { return LoadPartition{f.load.ID, f.Pa
 
 const (
 	// Loads of other partitions and sites are searched for changed files, newest first, for this many files
-	// plus as many as are offered. It is a second or so of work, on any night.
+	// plus as many as are offered. It is a second or so of work, on any night. Loads that show an offered
+	// file's rows have as much again to themselves, so that they are found however old they are.
 	searchedFiles = 100_000
 	// filesPerRead is what it costs to fetch a load's list at all, so at most some 100 are fetched.
 	filesPerRead = 1000
@@ -102,7 +103,7 @@ const (
 //
 // That is every load of the offer's partitions at its site, and every load that has an offered file's bytes. To read all
 // others too would cost ninety nights' lists on the ninetieth, so they are searched for changed versions of a file only
-// if their marks match or, where the marks are only a sample, if they are recent.
+// if their marks or rows match or, where the marks are only a sample, if they are recent.
 func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site, offer Offer) (files []*loadedFile, err error) {
 	partitions, contents, paths := map[string]bool{}, map[uint32]bool{}, map[uint32]bool{}
 	for _, s := range offer.Sources {
@@ -112,13 +113,9 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		}
 	}
 	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
-	names, alike := lowest(namesOf(offer.Sources)), sharingRows(loads, offer.Sources)
+	names, forAlike := lowest(namesOf(offer.Sources)), budget
 	isBeside := func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) }
-	var withBytes map[piece.Owner]bool
-	if !offer.Append || offer.SkipLoaded { // or else equal bytes elsewhere would change nothing
-		isFar := func(load Load) bool { return offer.nearby && !slices.ContainsFunc(load.Partitions, isBeside) }
-		withBytes = l.loadsWithBytes(ctx, slices.DeleteFunc(slices.Clone(loads), isFar), offer.Sources)
-	}
+	withBytes, alike := l.searchHistory(ctx, loads, site, offer, isBeside)
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {
@@ -127,8 +124,12 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
 		related := here && (beside || samePath) || withBytes[load.ID] || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
 		sharesName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
-		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sharesName || len(replaced) > 0) || alike[load.ID] && (beside || here)
-		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
+		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sharesName || len(replaced) > 0)
+		switch cost := max(load.Sum().Files, filesPerRead); {
+		case related:
+		case alike[load.ID] && (beside || here) && forAlike > 0:
+			related, forAlike, budget = true, forAlike-cost, budget-cost
+		case mayBe && cost <= budget:
 			related, budget = true, budget-cost
 		}
 		if related {
@@ -157,6 +158,19 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 	}
 	markNamesakes(files, site)
 	return files, nil
+}
+
+// searchHistory finds the loads, of any age, that have an offered file's bytes, and those that have its rows. Rows
+// count only at the offer's site or in its partitions.
+func (l *Ledger) searchHistory(ctx context.Context, loads []Load, site piece.Site, offer Offer, isBeside func(Partition) bool) (withBytes, withRows map[piece.Owner]bool) {
+	if offer.Append && !offer.SkipLoaded { // then like files elsewhere are only counted
+		return nil, sharingRows(loads, offer.Sources)
+	}
+	isFar := func(load Load) bool { return !slices.ContainsFunc(load.Partitions, isBeside) }
+	loads = slices.DeleteFunc(slices.Clone(loads), func(load Load) bool { return offer.nearby && isFar(load) })
+	withBytes = l.loadsWithBytes(ctx, loads, offer.Sources)
+	// A load that is both at the site and in those partitions is read in any case.
+	return withBytes, l.loadsWithRows(ctx, slices.DeleteFunc(loads, func(load Load) bool { return load.knownAt(site) != isFar(load) }), offer.Sources)
 }
 
 // markNamesakes finds the inherited files that share a name or a path with one of the heir's own, in one partition. Sites

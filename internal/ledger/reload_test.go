@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -289,4 +290,28 @@ func TestAReplacementSparesThePartitionsFilesInAFolderThatItWasNotGiven(t *testi
 	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), south))
 	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), in("north", "moved.csv", "s")))
 	ok(f.offer("a", replace, in("corrected", "all.csv", "both")))
+}
+
+func TestHealingManyLoadsOffersEachFileOnlyTwice(t *testing.T) {
+	f := setUp(t)
+	var all []ledger.Source
+	for day := range 6 {
+		f.add("a", plainly, filesOf(day, 2)...)
+		all = append(all, filesOf(day, 2)...)
+	}
+	twins := []ledger.Source{at(1, "day=9", "equal"), at(2, "day=9", "equal")}
+	f.add("a", plainly, twins[0])
+	f.add("a", ledger.Intent{Append: true}, twins[1])
+	f.add("a", plainly, filesOf(10, 1)...)
+	first := ok(f.offerLost(slices.Concat(all, twins, filesOf(10, 1), filesOf(11, 1))...))
+	ok(f.commit(first, numbers))
+	f.same(first.LaterHeals, []int{2, 2, 2, 2, 2, 2})
+	later := first.Later
+	for _, files := range first.LaterHeals {
+		begun := ok(f.offerLost(later[:files]...))
+		f.same([]any{begun.Heals, len(begun.Sources), len(begun.Later)}, []any{true, files, 0})
+		ok(f.commit(begun, numbers))
+		later = later[files:]
+	}
+	f.same([]any{len(later), f.rows("t")}, []any{3, 15}) // the twins, and the new file
 }

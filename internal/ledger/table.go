@@ -90,7 +90,7 @@ type Load struct {
 	Marks []uint32 `cbor:",omitempty"`
 	// Contents has such a hash of each file's contents, if Marks is just a sample and the files are few (see loadsWithBytes).
 	Contents []uint32 `cbor:",omitempty"`
-	// RowMarks does the same for their rows, if Marks is not just a sample.
+	// RowMarks does the same for their rows, if the files are few.
 	RowMarks []uint32 `cbor:",omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
 	Replacing bool `cbor:",omitempty"`

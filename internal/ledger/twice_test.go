@@ -2,7 +2,10 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -22,6 +25,35 @@ func TestACopyOfAnyFileOfAnyLoadIsRefused(t *testing.T) {
 	for i, s := range append(small[:6:6], large[:6]...) {
 		s.Partition, s.Fingerprint.Paths = "day=999", []uint64{7}
 		f.is(errOf(f.offer([]piece.Site{"a", "b"}[i%2], plainly, s)), ledger.ErrInvalid)
+	}
+}
+
+// withRows gives each file many rows of its own.
+func withRows(sources []ledger.Source) []ledger.Source {
+	for i, s := range sources {
+		for row := range ledger.SampleRows {
+			sources[i].Fingerprint.Sample = append(sources[i].Fingerprint.Sample, xxh3.HashString(fmt.Sprint(s.ID, row))>>8)
+		}
+		slices.Sort(sources[i].Fingerprint.Sample)
+	}
+	return sources
+}
+
+func TestAChangedCopyOfAFileOfAnyLoadIsRefused(t *testing.T) {
+	f := setUp(t)
+	old := [][]ledger.Source{withRows(filesOf(1, 3)), withRows(filesOf(2, 40)), withRows(filesOf(3, manyFiles))}
+	for _, sources := range old {
+		f.add("a", plainly, sources...)
+	}
+	for n := range 101 {
+		f.add("a", plainly, withRows(night(4+n))...)
+	}
+	for _, sources := range old {
+		changed := at(7777, "day=999", "changed")
+		changed.Fingerprint.Sample = sources[1].Fingerprint.Sample
+		f.is(errOf(f.offer("a", ledger.Intent{Replace: []string{"day=999"}}, changed)), ledger.ErrInvalid) // under the wrong day
+		changed.Partition = sources[1].Partition
+		f.is(errOf(f.offer("b", plainly, changed)), ledger.ErrInvalid) // at the wrong site
 	}
 }
 

@@ -62,7 +62,7 @@ type Choice struct {
 	Columns []piece.Column
 	// Declared names those that have the type that the user gave, or one as exact.
 	Declared []string
-	// Gaps has a sentence for each column that some CSV or Parquet file lacks.
+	// Gaps has a sentence for each column that some CSV or Parquet file lacks, and one if a file may have been cut short.
 	Gaps []string
 }
 
@@ -170,6 +170,9 @@ func (l chooser) gaps() (sentences []string) {
 				sentences = append(sentences, fmt.Sprintf("column %s is NULL in the rows of each file that lacks it, such as %s", c.Name, l.Schemas[j].Path))
 			}
 		}
+	}
+	if i := slices.IndexFunc(l.Schemas, func(s kernel.Schema) bool { return s.Unended }); i >= 0 {
+		sentences = append(sentences, fmt.Sprintf("%s does not end with a line break; if it was cut short, its last value may be wrong", l.Schemas[i].Path))
 	}
 	return sentences
 }

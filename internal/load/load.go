@@ -164,6 +164,12 @@ func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (
 			sofar = Progress{Notes: sofar.Notes, Skipped: l.progress.Skipped, Expired: l.progress.Expired, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
 			sources, lost = pick(sources, l.open.Later), 0
 			c.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
+			for _, files := range l.open.LaterHeals {
+				if sofar, err = c.load(ctx, sources[:files], sofar); err != nil {
+					return sofar, err
+				}
+				sources = sources[files:]
+			}
 		}
 	}
 	return sofar, nil

@@ -327,13 +327,16 @@ func TestAFoldersValueIsKeptOrRefused(t *testing.T) {
 	t.Parallel()
 	in := func(folder string) []string { return []string{folder + "/a.csv", "a\n1\n"} }
 	newBench(t).check(t, map[string]reading{
-		"a postcode":         {files: in("zip=01067"), has: "a BIGINT; zip BIGINT", want: `zip=01067/a.csv: in the folder zip=01067, "01067" in column "zip" does not fit BIGINT: its leading zero`},
-		"a postcode allowed": {files: in("zip=01067"), has: "a BIGINT; zip BIGINT", types: map[string]string{"zip": "BIGINT"}, want: "a BIGINT, zip BIGINT / 1|1067"},
-		"a postcode in rows": {files: []string{"zip=1067/a.csv", "a,zip\n1,01067\n"}, want: `zip=1067/a.csv: line 2: "01067" in column "zip" does not fit BIGINT`},
-		"the same, Parquet":  {files: []string{"zip=1067/a.parquet", "SELECT 1 AS a, '01067' AS zip"}, want: `zip=1067/a.parquet: row 1: "01067" in column "zip" differs`},
-		"an hour":            {files: []string{"scan_hour=07/a.csv", "a,scan_hour\n1,07\n"}, has: "a BIGINT; scan_hour BIGINT", want: "a BIGINT, scan_hour BIGINT / 1|7"},
-		"nanoseconds":        {files: in("t=2027-01-04 03:00:00.123456789"), has: "a BIGINT; t TIMESTAMP", want: "t=2027-01-04 03:00:00.123456789/a.csv: in the folder"},
-		"a backslash":        {files: in(`c=a\b`), want: `a BIGINT, c VARCHAR / 1|a\b`},
+		"a postcode":          {files: in("zip=01067"), has: "a BIGINT; zip BIGINT", want: `zip=01067/a.csv: in the folder zip=01067, "01067" in column "zip" does not fit BIGINT: its leading zero`},
+		"a postcode allowed":  {files: in("zip=01067"), has: "a BIGINT; zip BIGINT", types: map[string]string{"zip": "BIGINT"}, want: "a BIGINT, zip BIGINT / 1|1067"},
+		"a postcode in rows":  {files: []string{"zip=1067/a.csv", "a,zip\n1,01067\n"}, want: `zip=1067/a.csv: line 2: "01067" in column "zip" does not fit BIGINT`},
+		"the same, Parquet":   {files: []string{"zip=1067/a.parquet", "SELECT 1 AS a, '01067' AS zip"}, want: `zip=1067/a.parquet: row 1: "01067" in column "zip" differs`},
+		"an exponent":         {files: in("code=1e3"), has: "a BIGINT; code BIGINT", want: `code=1e3/a.csv: in the folder code=1e3, "1e3" is not written as a whole number`},
+		"a point":             {files: in("code=1.0"), has: "a BIGINT; code BIGINT", want: `code=1.0/a.csv: in the folder code=1.0, "1.0" is not written as a whole number`},
+		"an exponent allowed": {files: in("code=1e3"), has: "a BIGINT; code BIGINT", types: map[string]string{"code": "BIGINT"}, want: "a BIGINT, code BIGINT / 1|1000"},
+		"an hour":             {files: []string{"scan_hour=07/a.csv", "a,scan_hour\n1,07\n"}, has: "a BIGINT; scan_hour BIGINT", want: "a BIGINT, scan_hour BIGINT / 1|7"},
+		"nanoseconds":         {files: in("t=2027-01-04 03:00:00.123456789"), has: "a BIGINT; t TIMESTAMP", want: "t=2027-01-04 03:00:00.123456789/a.csv: in the folder"},
+		"a backslash":         {files: in(`c=a\b`), want: `a BIGINT, c VARCHAR / 1|a\b`},
 	})
 }
 
@@ -345,9 +348,9 @@ func TestAParquetColumnIsFoundHoweverItIsSpelled(t *testing.T) {
 		"another case": {files: []string{"d=1/a.parquet", `SELECT 1 AS id, 5 AS "цена"`}, has: "id BIGINT; Цена BIGINT; d BIGINT", want: "id BIGINT, Цена BIGINT, d BIGINT / 1|5|1"},
 		"both cases": {files: []string{"a.parquet", `SELECT 1 AS "Ü"`, "b.parquet", `SELECT 2 AS "ü", 7 AS n`, "c.parquet", `SELECT 3 AS "Ü"`},
 			want: "Ü INTEGER, n INTEGER / 1|∅ / 2|7 / 3|∅"},
-		"both in a file": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, want: "Ü INTEGER, ü INTEGER / 1|2"},
+		"both in a file": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, want: `a.parquet: the columns "Ü" and "ü" have one name`},
 		"both, and another case": {files: []string{"a.parquet", `SELECT 4 AS "Цена"`, "b.parquet", `SELECT 1 AS "Ü", 2 AS "ü", 5 AS "цена"`},
-			want: "Цена INTEGER, Ü INTEGER, ü INTEGER / 4|∅|∅ / 5|1|2"},
+			want: `b.parquet: the columns "Ü" and "ü" have one name`},
 		"both, in a table": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, has: "Ü INTEGER; ü INTEGER", want: `a.parquet: the columns "Ü" and "ü" have one name`},
 		"made-up names":    {files: []string{"a.parquet", string(unnamed)}, want: "C0 BIGINT, kg BIGINT, KG_1 BIGINT / 77|5|6"},
 	})
@@ -399,4 +402,25 @@ func TestParquetThatDuckDBWouldChangeIsRefused(t *testing.T) {
 		"a duration":         {files: foreign("duration"), want: `a.parquet: column "x" is a duration in us`},
 		"a duration allowed": {files: foreign("duration"), types: map[string]string{"x": "BIGINT"}, want: "x BIGINT / 1000000"},
 	})
+}
+
+func TestALoadSaysThatAFileMayHaveBeenCutInsideItsLastValue(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	for _, c := range []struct {
+		name, content string
+		warns         bool
+	}{
+		{"b.csv", "a,b\n1,23", true}, {"b.csv", "a,b\r\n1,234\r\n", false}, {"b.csv", "\xff\xfea\x00\n\x001\x00\n\x00", false},
+		{"b.csv.gz", gzipped("a,b\n1,23"), false}, {"b.jsonl", `{"a": 1}`, false},
+	} {
+		dir := t.TempDir()
+		must(t, os.WriteFile(dir+"/a.csv", []byte("a,b\n5,6\n"), 0o600))
+		must(t, os.WriteFile(dir+"/"+c.name, []byte(c.content), 0o600))
+		chosen, err := Columns(t.Context(), b.pool, Target{}, []kernel.Source{{Path: dir + "/a.csv"}, {Path: dir + "/" + c.name}})
+		must(t, err)
+		if strings.Contains(fmt.Sprint(chosen.Gaps), c.name+" does not end with a line break") != c.warns {
+			t.Errorf("%q gave %q", c.content, chosen.Gaps)
+		}
+	}
 }

@@ -59,7 +59,8 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	return &api.BeginLoadResponse{
 		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site, SourcesHash: begun.SourcesHash[:]},
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(nodes), Slots: int32(nodes * s.Pool.Slots()),
-		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
+		Heals: begun.Heals, Later: each(begun.Later, sourceOf), LaterHeals: each(begun.LaterHeals, func(n int) int64 { return int64(n) }),
+		Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
 		Notes: begun.Notes, Expired: int64(begun.Expired), Lookalikes: each(begun.Lookalikes, func(l ledger.Lookalike) *api.Lookalike {
 			return &api.Lookalike{Id: l.Source[:], Partition: l.Of.Partition, Paths: l.Of.Fingerprint.Paths, Refusal: l.Refusal}

@@ -220,3 +220,22 @@ func withoutEnd(line []byte) []byte {
 	}
 	return line
 }
+
+// IsUnended reports whether a CSV file's last line has no line break. That is allowed, but is also all that shows of a cut
+// inside its last value. A cut in JSON, in quotes or in a compressed file is an error.
+func IsUnended(path string) bool {
+	if ext := strings.ToLower(filepath.Ext(path)); ext != ".csv" && ext != ".tsv" {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false // whoever reads it has the error
+	}
+	defer file.Close()
+	var end [2]byte // one character of UTF-16
+	if _, err := file.Seek(-int64(len(end)), io.SeekEnd); err != nil {
+		return false
+	}
+	_, err = io.ReadFull(file, end[:])
+	return err == nil && end[1] != '\n' && end != [2]byte{'\n', 0}
+}

@@ -17,7 +17,7 @@ Reproduced 2 of 2 times with B16_copied_file_of_an_older_load_counts_twice.py.
 ## The fix
 
 Every load is now searched for an offered file's bytes (`ledger/contents.go`). A load of up to 100 files has a short hash of each in its record. A larger one's list is read once by
-each node that needs it, which remembers eight bytes a file. The old budget now bounds only the search for changed versions.
+each node that needs it, which remembers eight bytes a file. Changed versions are found in the same way: [M140](M140.md).
 
 ## What it cost
 
@@ -31,4 +31,4 @@ of 20,000 files at seven sites. That was not measured. A load without `--append`
 ## Attempts to break it
 
 On real nodes, one file of a load of 120 was copied into another day at a third site, after that load had moved to an heir. It was refused.
-A changed copy in another partition is still sought only among recent loads, as docs/reloading.md says.
+A changed copy in another partition was still sought only among recent loads, which was [M140](M140.md).

@@ -27,5 +27,5 @@ A padded folder such as `shop=007` needs `--type` if the table has that column a
 
 ## Attempts to break it
 
-Folders such as `hour=7.5`, `hour=0x1F`, `tel=+4913`, `code=-05`, `id=1.5` and a time in nanoseconds were refused. `code=1e3` goes into a `BIGINT` column as 1000.
+Folders such as `hour=7.5`, `hour=0x1F`, `tel=+4913`, `code=-05`, `id=1.5` and a time in nanoseconds were refused. `code=1e3` went into a `BIGINT` column as 1000, which was [M141](M141.md).
 `hour_utc=07` is refused until `--type` is given, if the column is a number by then; the error names the flag.

@@ -17,10 +17,12 @@ Reproduced 3 of 3 times with G12_deeply_nested_table_holds_jobs_for_ever.py.
 
 A list of splits may be nested 256 deep, as messages and the ledger's records may. A schema of more than 40 levels is refused by name, so every schema that is accepted can be read back.
 
+Should a list still not decode, a job that needs it fails at once. A listing, a heal and the doctor take it for lost, so the next listing or a load of its files replaces it. Before, it held the jobs of an attached table, and stopped the doctor's count.
+
 ## What it cost
 
 Nothing.
 
 ## The test
 
-`TestTheDeepestSchemaFitsAListOfSplits` and `TestHostileLogsAreRefusedByName` in `lake`, which both failed without the fix.
+`TestTheDeepestSchemaFitsAListOfSplits` and `TestHostileLogsAreRefusedByName` in `lake`, which both failed without the fix, as did `TestAListThatCannotBeDecodedCountsAsLost` in `ledger`.

@@ -19,7 +19,7 @@ A round of healing takes the partitions of one load only, and the new load takes
 
 ## What it cost
 
-A command that heals many loads takes a round for each, and each round looks at all the loads that are still lost: 120 small loads took 90 s on three busy cores. The protocol gains `BeginLoadRequest.has_healed`, so that only the first round waits for nodes that may be starting.
+A command that heals many loads takes a round for each (see [M144](M144.md)). The protocol gains `BeginLoadRequest.has_healed`, so that only the first round waits for nodes that may be starting.
 
 ## The test
 

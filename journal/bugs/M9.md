@@ -5,12 +5,13 @@ Status: fixed
 
 ## How it showed, and its cause
 
-[F7](F7.md)'s fix first refused a file with both `Ü` and `ü`, which DuckDB tells apart and braid had always loaded. That was undone, but a file that must be read by its own names,
+[F7](F7.md)'s fix first refused a file with both `Ü` and `ü`, which DuckDB tells apart. That was undone, but a file that must be read by its own names,
 because a third column is spelled otherwise than in the table, still looked its columns up without regard to case. So `ü` got the values of `Ü`. No release had this.
 
 ## The fix
 
-`readRespelled` (internal/kernel/spelling.go) takes the file's column that has the same place in the table.
+A file with both is refused when it is inspected, by name (`refuseNamesakes` in internal/kernel/spelling.go). No table could ever have both columns: on real nodes, the service refused such a load and the ledger such a listing,
+each later and less clearly. Two such fields of a `STRUCT` are kept apart; files with both, either, and a further field were loaded on real nodes, and each was read rightly or refused.
 
 ## What it cost
 
@@ -18,4 +19,4 @@ Nothing.
 
 ## The test
 
-The case "both, and another case" of `TestAParquetColumnIsFoundHoweverItIsSpelled` gave 1 for 2 without the fix.
+The case "both, and another case" of `TestAParquetColumnIsFoundHoweverItIsSpelled` gave 1 for 2 without a fix.

@@ -8,3 +8,12 @@ Its last step demanded that other bytes are accepted under another version of th
 
 "refusals" touched a file that a job had read, and demanded a failure until `braid attach` was repeated. Such a file is now read, since its bytes are known. The same steps, with the same
 expected error, moved to "touched files", where no job has read the file yet. That case also demands that changed bytes fail after `braid attach`, which the old one did not.
+
+## `TestAParquetColumnIsFoundHoweverItIsSpelled` (internal/load)
+
+"both in a file" and "both, and another case" expected a file with `Ü` and `ü` to be converted. The test stops before the commit, which always refused those columns, so it guarded a table that cannot exist ([M9](../bugs/M9.md)).
+Both now demand the refusal, with the file's name. No value can be misread.
+
+## The helpers in internal/lake/damage_test.go
+
+`list` calls the decoder directly, since `Reader.Open` now starts a child process, where no fuzzer would see it. Statistics are now always decoded, so the calls that forced that are gone. No expectation changed.

@@ -1,0 +1,53 @@
+package attach
+
+// A listing is not an instant. If files are swapped while it runs, it may have both the old and the new, or neither.
+// So one that would change the table counts only once the next has borne it out.
+
+import (
+	"fmt"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// mostRelistings ends the wait for a location that is being rewritten. A job then asks again, and says why it waits.
+const mostRelistings = 4
+
+// settle gives a listing whose files were all still there, unchanged, when the location was listed once more. Files
+// that only arrive do not delay it. If known files have gone, their successors may have been missed, so then it is never the first.
+func settle(location string, listed []file, records []record, again func() ([]file, error)) ([]file, error) {
+	known, has := map[piece.ID]bool{}, idsOf(listed)
+	lacks := false
+	for _, r := range records {
+		for _, s := range r.sources {
+			known[s.ID], lacks = true, lacks || !has[s.ID]
+		}
+	}
+	if !lacks && len(has) == len(known) {
+		return listed, nil
+	}
+	changing := location
+	for range mostRelistings {
+		next, err := again()
+		if err != nil {
+			return nil, err
+		}
+		has = idsOf(next)
+		gone := slices.IndexFunc(listed, func(f file) bool { return !has[f.source().ID] })
+		if gone >= 0 {
+			changing = listed[gone].Name
+		} else if !lacks || len(next) == len(listed) {
+			return listed, nil
+		}
+		listed, lacks = next, false
+	}
+	return nil, fmt.Errorf("%s keeps changing while it is listed; write each file under a name that begins with . or _, and rename it when it is complete", changing)
+}
+
+func idsOf(listed []file) map[piece.ID]bool {
+	ids := make(map[piece.ID]bool, len(listed))
+	for _, f := range listed {
+		ids[f.source().ID] = true
+	}
+	return ids
+}

@@ -1,0 +1,22 @@
+# M142: A listing that runs while attached files are swapped may have both versions, or neither
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+docs/analysts.md admitted it. A folder is walked, and a store lists a page at a time, so a rename from one part to another can be missed or seen twice.
+
+## The fix
+
+A listing that would change the table is taken only if the next has all its files, unchanged (`attach/settle.go`). If known files have gone, the first is never taken alone. After five listings that disagree, jobs wait and say why.
+
+No fix is possible for a writer that rests between two files: the location then really has only those, and looks like any other. A seal or a `_SUCCESS` file tells the two apart.
+
+## What it cost
+
+A location that has changed is listed twice, or more. One with a file that is rewritten faster than it can be listed holds its jobs.
+
+## The test
+
+`TestAListingThatMetASwapIsNotTaken` in `internal/attach`, which failed when the first listing was always taken.

@@ -1,0 +1,22 @@
+# M143: An attached copy in another day counts while its location has under three partitions
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+docs/analysts.md admitted it. Such a copy is refused only where the location has shown that its files do not come again day after day, and that took three partitions.
+
+## The fix
+
+Two partitions with different rows now show it.
+
+With one there is nothing to go by: the second day of a list that seldom changes is, byte for byte, the same as a stray copy. To refuse it would fail the second night of every such table, with nobody there to give a flag.
+
+## What it cost
+
+A snapshot that changed wholly on its second day, and not at all on its third, needs `braid attach --append` once.
+
+## The test
+
+The story `copyOnTheThirdDay` in internal/attach/strict_test.go, which failed without the fix.
