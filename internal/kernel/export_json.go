@@ -6,6 +6,7 @@ package kernel
 // DuckDB writes a float that is not finite as a bare NaN, Infinity or -Infinity, which is not JSON. Braid
 // writes those as strings, as Spark and Postgres do. And it parses a value of the type JSON and prints it
 // again, which rounds its numbers. So it is given each as text in a wrapper, which is taken off afterwards.
+// It rounds the decimals in a VARIANT too, but not when that is cast to JSON, so a VARIANT goes the same way.
 
 import (
 	"bufio"
@@ -24,16 +25,16 @@ import (
 	"braid/internal/sqltext"
 )
 
-// jsonType finds that type outside quotes.
-var jsonType = regexp.MustCompile(`"[^"]*"|'[^']*'|\bJSON($|[,)\[])`)
+// jsonTypes finds JSON and VARIANT outside quotes.
+var jsonTypes = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(JSON|VARIANT)($|[,)\[])`)
 
-// withJSONAs gives the columns with another type wherever they have JSON.
+// withJSONAs gives the columns with another type wherever they have one of those.
 func withJSONAs(columns []piece.Column, typ string) []piece.Column {
 	changed := slices.Clone(columns)
 	for i, c := range columns {
-		changed[i].Type = jsonType.ReplaceAllStringFunc(c.Type, func(found string) string {
-			if after, isJSON := strings.CutPrefix(found, "JSON"); isJSON {
-				return typ + after
+		changed[i].Type = jsonTypes.ReplaceAllStringFunc(c.Type, func(found string) string {
+			if parts := jsonTypes.FindStringSubmatch(found); parts[1] != "" {
+				return typ + parts[2]
 			}
 			return found
 		})
@@ -47,7 +48,7 @@ func (c clerk) exportJSON(rows string, columns []piece.Column, path string) erro
 	wrapped := withJSONAs(columns, "UNION("+tag+" VARCHAR)")
 	hasJSON := !slices.Equal(wrapped, columns)
 	if hasJSON {
-		rows = shaped(wrapped, shaped(withJSONAs(columns, "VARCHAR"), rows))
+		rows = shaped(wrapped, shaped(withJSONAs(columns, "VARCHAR"), shaped(withJSONAs(columns, "JSON"), rows)))
 	}
 	err := c.db.Run(fmt.Sprintf("COPY (%s) TO %s (FORMAT json)", rows, sqltext.Quote(path)))
 	if err == nil && hasJSON {
@@ -61,7 +62,7 @@ func (c clerk) exportJSON(rows string, columns []piece.Column, path string) erro
 
 func mayHoldFloats(columns []piece.Column) bool {
 	return slices.ContainsFunc(columns, func(c piece.Column) bool {
-		return strings.Contains(c.Type, "FLOAT") || strings.Contains(c.Type, "DOUBLE") || strings.Contains(c.Type, "VARIANT")
+		return strings.Contains(c.Type, "FLOAT") || strings.Contains(c.Type, "DOUBLE")
 	})
 }
 

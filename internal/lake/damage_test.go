@@ -176,7 +176,7 @@ func TestAHugeVectorIsNotRead(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "vector")
 	must(0, os.WriteFile(file, binary.BigEndian.AppendUint32(nil, mostVector+1), 0o600))
 	must(0, os.Truncate(file, mostVector+9))
-	if err := WriteVector(piece.Deletes{Name: "vector"}, file, file+".out"); err == nil || !strings.Contains(err.Error(), "over 256 MiB") {
+	if _, err := WriteVector(piece.Deletes{Name: "vector"}, file, file+".out"); err == nil || !strings.Contains(err.Error(), "over 256 MiB") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -5,6 +5,7 @@ package lake
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,29 +27,34 @@ var ErrDamaged = errors.New("is damaged")
 const vectorMagic = "\xd1\xd3\x39\x64"
 
 // WriteVector writes the places of a vector's rows to a new file, one on each line. From is a copy of the vector's file, if it has one.
-func WriteVector(vector piece.Deletes, from, to string) (err error) {
+// It gives the hash of what it wrote, taken before that reached the disk.
+func WriteVector(vector piece.Deletes, from, to string) (written piece.File, err error) {
 	data := vector.Inline
 	if vector.Name != "" {
 		if data, err = readFramed(from, vector.Offset); err != nil {
-			return err
+			return written, err
 		}
 	}
 	places, err := decodeVector(data)
 	if err != nil {
-		return err
+		return written, err
 	}
 	if rows := int64(places.GetCardinality()); rows != vector.Rows {
-		return fmt.Errorf("%w: it deletes %d rows, and the log says %d", ErrDamaged, rows, vector.Rows)
+		return written, fmt.Errorf("%w: it deletes %d rows, and the log says %d", ErrDamaged, rows, vector.Rows)
 	}
 	file, err := os.Create(to)
 	if err != nil {
-		return err
+		return written, err
 	}
-	lines := bufio.NewWriter(file)
+	sum := sha256.New()
+	lines := bufio.NewWriter(io.MultiWriter(file, sum))
 	for each := places.Iterator(); each.HasNext(); {
-		lines.Write(append(strconv.AppendUint(lines.AvailableBuffer(), each.Next(), 10), '\n')) // Flush has the error
+		n, _ := lines.Write(append(strconv.AppendUint(lines.AvailableBuffer(), each.Next(), 10), '\n')) // Flush has the error
+		written.Size += int64(n)
 	}
-	return errors.Join(lines.Flush(), file.Close())
+	err = errors.Join(lines.Flush(), file.Close())
+	written.Hash = piece.Hash(sum.Sum(nil))
+	return written, err
 }
 
 // readFramed reads bytes that have their length before them, and their CRC after.

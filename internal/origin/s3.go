@@ -102,9 +102,15 @@ func (p pagesOnly) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	var page struct{ IsTruncated *bool } // only a page that says that it is the last may end the listing
+	var page struct {
+		IsTruncated           *bool // only a page that says that it is the last may end the listing
+		NextContinuationToken string
+	}
 	if xml.Unmarshal(body, &page) != nil || page.IsTruncated == nil {
 		return nil, fmt.Errorf("the answer is no page of a listing, but begins %q; look at the store, and at any proxy before it", body[:min(len(body), 100)])
+	}
+	if token := req.URL.Query().Get("continuation-token"); *page.IsTruncated && token != "" && page.NextContinuationToken == token {
+		return nil, errors.New("a page of the listing leads to itself; look at the store, and at any cache before it")
 	}
 	res.Body = io.NopCloser(bytes.NewReader(body))
 	return res, nil

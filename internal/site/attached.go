@@ -80,9 +80,11 @@ func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to strin
 			local, err = fetchOnce(deletes)
 		}
 		if places := fmt.Sprint(to, "-deleted-", i); err == nil && deletes.Path == "" {
-			if err, local = lake.WriteVector(deletes, local, places), places; err != nil {
+			written, err := lake.WriteVector(deletes, local, places)
+			if local = places; err != nil {
 				return nil, fmt.Errorf("the deletion vector of %s %w", file.Name, err)
 			}
+			made.byPath.Store(places, written)
 		}
 		file.Deleted = append(file.Deleted, local)
 	}

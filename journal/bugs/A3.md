@@ -23,7 +23,7 @@ Every file that a task or a load writes is summed before its bytes reach the dis
 - DuckDB's own spills are encrypted, for the sake of the tag that AES-GCM adds.
 - A program's input, and a node's copies of attached and shared files, are read again after use and compared.
 
-A task that meets a changed file is done again. A load fails, and says so. The list of deleted rows that a map writes out from a deletion vector, and reads at once, has no checksum.
+A task that meets a changed file is done again. A load fails, and says so.
 
 ## What it cost
 
@@ -37,5 +37,5 @@ with its check taken out. `TestEachSplitComesWithTheHashOfWhatWasWritten` and `T
 
 ## Attempts to break it
 
-An independent reader followed each file from its writing to its check, by reading, and found none unchecked but the one named above. The reader then ran a load whose last row of 1,100,001 is bad, which may have been refused before it reached the pipes,
+An independent reader followed each file from its writing to its check, by reading, and found none unchecked but the list of rows that a deletion vector deletes, which was [M146](M146.md). The reader then ran a load whose last row of 1,100,001 is bad, which may have been refused before it reached the pipes,
 the same load mended, which made three splits, a file without rows, and a query without rows. None hung, and the count and the sum were right. No bit was flipped in this attempt.

@@ -15,7 +15,7 @@ Reproduced 3 of 3 times with F19_json_lines_change_values.py.
 
 ## The fix
 
-A value of the type JSON, at any depth, is given to DuckDB as text in a wrapper, which is taken off the written line (`kernel/export_json.go`). A `VARIANT` counts as a type that may hold floats.
+A value of the type JSON, at any depth, is given to DuckDB as text in a wrapper, which is taken off the written line (`kernel/export_json.go`). So is a `VARIANT`.
 
 ## What it cost
 
@@ -24,3 +24,8 @@ One more pass over a download that has JSON.
 ## The test
 
 `TestJSONValuesAreExportedWithAllTheirDigits` in `kernel`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader downloaded twenty values from a real node, and parsed each line strictly: JSON in lists, arrays, structs, unions and as a map's key, `1e400`, lenient NaNs, wide decimals and integers.
+All were valid, and one was rounded: a decimal in a `VARIANT`. That was [M145](M145.md).

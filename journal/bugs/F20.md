@@ -24,3 +24,7 @@ A part with sorted integers or with floats may be larger on disk and in a downlo
 ## The test
 
 `TestPartsHaveOnlyTheEncodingsThatEveryReaderTakes` in `kernel`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader downloaded 3,000 rows each of 23 types from a real node, as a folder and as one file. They had the ends of every width of integer, infinite dates, lists, maps, unions and variants. pyarrow read them all.

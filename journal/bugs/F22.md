@@ -24,3 +24,7 @@ Each page is parsed twice.
 ## The test
 
 `TestAListingFailsIfAPageIsSomeOtherDocument` in `internal/origin`, which was the reproduction, and failed before the fix.
+
+## Attempts to break it
+
+An independent reader answered the second page with statuses 204, 206 and 304, and with a page that is not the last and has no token. Each failed the listing. The first page, given again, made it endless: that was [M147](M147.md).

@@ -24,3 +24,8 @@ Such a job fails after six hours, where it went on once the location was mended,
 ## The test
 
 `TestAJobWhoseListingFailsIsGivenARemedy` in `internal/attach`, seen to fail without the fix. `TestEveryWaitForALateSiteEnds` in `internal/driver` shows that a wait with a remedy ends.
+
+## Attempts to break it
+
+On a real node, an independent reader removed an attached folder, emptied one, and left a crashed job's `_temporary` in a third. Each job failed at its deadline with the remedy that starts the six hours.
+A folder that had become a file failed its job at once. The six hours themselves were not waited out.

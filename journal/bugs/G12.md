@@ -26,3 +26,8 @@ Nothing.
 ## The test
 
 `TestTheDeepestSchemaFitsAListOfSplits` and `TestHostileLogsAreRefusedByName` in `lake`, which both failed without the fix, as did `TestAListThatCannotBeDecodedCountsAsLost` in `ledger`.
+
+## Attempts to break it
+
+On a real node, an independent reader attached Delta tables with structs 13, 19, 20 and 39 deep. A job read the innermost value of each, and the doctor counted the copies. One level more was refused by name.
+A list that does not decode still stopped listings and the doctor, which is mended as above.

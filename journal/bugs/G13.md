@@ -25,3 +25,8 @@ Such a table cannot be attached.
 ## The test
 
 `TestAPartitionWhoseNameIsNotUTF8IsRefused` in `internal/ledger`, seen to fail without the fix.
+
+## Attempts to break it
+
+On a real node, an independent reader loaded and attached a partition's folder with a Latin-1 byte, and one with `%FC`; all four were refused. So was such a location. A Delta table with such a byte in a file's name was attached and read.
+`braid tables` and a drop worked after these.

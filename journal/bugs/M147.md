@@ -1,0 +1,20 @@
+# M147: A listing of a store never ends if a page leads to itself
+
+Kind: crash or hang
+Status: fixed
+
+## How it showed, and its cause
+
+An attempt on [F22](F22.md) found it. A cache that ignores the query gives the first page for the second, again and again. The listing went on, and kept each page's files.
+
+## The fix
+
+A page that gives the token it was asked with fails the listing, so jobs wait and say why.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAListingFailsIfItsPagesDoNotLeadOn` in `internal/origin`, which failed without the fix.
