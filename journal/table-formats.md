@@ -79,3 +79,9 @@ their statistics in the lead's memory. That size was not run. Remembering which 
 - Warnings of a site that seems to have stopped were given only at submission, which cannot judge an attached table. So no job on one ever had them. The driver now gives them.
 
 Equality deletes are refused. pyiceberg refuses them too, so there would be nothing to test against, and each data file would have to be joined with every later delete file of its partition.
+
+## What a later reader tried
+
+Spark's own tables in the tests have position deletes, version 3's vectors, and multi-part and V2 checkpoints, and are compared with Spark's rows. On a real node, a table was also given merged manifests, position deletes
+of files of the same commit and of earlier ones, and a delete that was older than its data file. Braid read it as the specification says, which is to ignore that older delete. pyiceberg applied it, and agreed on all else.
+A load of a folder that its user could not list, or could not enter, failed and named it.

@@ -39,3 +39,6 @@ with its check taken out. `TestEachSplitComesWithTheHashOfWhatWasWritten` and `T
 
 An independent reader followed each file from its writing to its check, by reading, and found none unchecked but the list of rows that a deletion vector deletes, which was [M146](M146.md). The reader then ran a load whose last row of 1,100,001 is bad, which may have been refused before it reached the pipes,
 the same load mended, which made three splits, a file without rows, and a query without rows. None hung, and the count and the sum were right. No bit was flipped in this attempt.
+
+A second reader then harmed files under running jobs, at nodes of 256 MB: flipped a bit in DuckDB's spill, a sorted run, a task's rows and an output's Parquet part; zeroed a page of a run; and swapped two blocks of a spill and of rows.
+In each of eight jobs a task failed and was done again, and the output equalled DuckDB's.

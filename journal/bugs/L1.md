@@ -28,3 +28,6 @@ A command that heals many loads takes a round for each (see [M144](M144.md)). Th
 ## Attempts to break it
 
 The random test of [C1](C1.md) heals loads at heirs, again and again, and reverts them by their first ids. A run of real nodes healed three loads at an heir, and dropped one by its first id. Neither found a fault.
+
+Another reader healed 24 loads of Parquet files on real nodes: with three of five disks lost, with all lost, with the loader killed four times and a node twice, during a drain that waited for them, and at the heir.
+After each, the rows' hash and the number of loads were as before.
