@@ -39,7 +39,7 @@ class Client:
     def insist(self, call, settled=lambda reply: reply["exit"] in (0, 3)):
         """Repeats a call until its answer is definite, or the shift's patience is over."""
         began = self.lab.now()
-        while not settled(reply := call()):
+        while (reply := call()).get("what") == "no room" or not settled(reply):
             if self.lab.now() > self.shift.give_up:
                 self.lab.record("gave up", began, error=f"{reply['what']}: {reply.get('error')}")
                 break

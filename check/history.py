@@ -16,6 +16,7 @@ OUTDATED = "have been replaced since"  # What braid says of a job whose input wa
 REMOVED = "have been dropped or changed since"  # Of a repeated request whose job read rows that are gone.
 FOUND_PARTIAL = "which is partial"  # Of a repeated request whose job has finished as partial.
 EXPIRED = "have expired"  # And of a job whose filters reach rows that a retention policy has dropped.
+DISK_FULL = "disk is full"
 NO_TABLE = "does not exist"
 OVERTAKEN = "has changed nothing"  # Of a statement whose table a later one has changed.
 PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
@@ -106,13 +107,18 @@ class History:
         if job["id"] not in self.jobs:
             submits = self.all("submit", request=job["request_id"])
             ask = submits[0]["ask"] if submits else {"query": "refusal"}  # It is listed under an id of braid's.
-            submits = submits or self.all("submit", reused=job["name"])
+            submits = submits or self.all("submit", reused=job["name"]) or self.outdated_tries(job["name"])
             self.jobs[job["id"]] = Job(job["id"], job["name"], ask, earliest(submits, "began"))
         times = {"began": call["began"], "ended": call["ended"], "own end": job.get("ended")}
         self.jobs[job["id"]].sightings.append(job | times)
 
     def all(self, what, **fields):
         return [entry for entry in self.by_kind[what] if all(entry.get(key) == fields[key] for key in fields)]
+
+    def outdated_tries(self, request):
+        """All tries of a request, if one was refused because its table, which is made in SQL, had changed."""
+        tries = self.all("submit", request=request)
+        return tries if any("table" in call["ask"] and REMOVED in call["error"] for call in tries) else []
 
     def calls_on(self, what, job):
         return [call for call in self.all(what, forbidden=None) if call["sent"][1] == job.id]

@@ -360,7 +360,8 @@ def failures_have_cause(history, _):
             elif job.ask["query"] == "broken mapper":
                 excused = "exit status 3" in reason and "bad row" in reason
             elif job.ask["query"] == "refusal":
-                excused = "refused" in reason and history.all("submit", reused=job.name)
+                causes = history.all("submit", reused=job.name) or history.outdated_tries(job.name)
+                excused = "refused" in reason and causes
             elif job.ask["query"] == "orphan":
                 excused = job.ask["input"] in reason
             elif job.ask["query"].startswith("fickle"):
@@ -392,6 +393,20 @@ def failures_have_cause(history, _):
         sealed = earliest(history.seals(load["site"], load["partition"]), "began")
         if sealed > load["ended"] and not history.may_be_draining(load["site"], load["began"], load["ended"]):
             yield f"the load of lot {load['lot']} at {load['site']} was refused: {load['error']}"
+
+
+def one_full_disk_stops_no_load(history, _):
+    """Unless the site has only two nodes, so that the rows would lie on one disk. The client repeats such a load."""
+    for call in history.all("no room"):
+        fills = history.all("fault", kind="fill node")
+        is_full = any(
+            fill["nodes"][0].split("/")[0] == call["site"]
+            and fill["began"] < call["ended"]
+            and call["began"] < fill["ended"]
+            for fill in fills
+        )
+        if not is_full or history.start["sites"][call["site"]] > 2:
+            yield f"{call['sent']} at {call['began']} was refused at {call['site']}: {call['error']}"
 
 
 def finished_is_final(history, _):
@@ -666,7 +681,7 @@ CHECKS = [
     no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
     outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire, tables_change_in_one_step, one_snapshot,
     failed_loads_stop_seals, nothing_starves, no_site_has_most_votes, failed_loads_hold_jobs, nights_are_fresh,
-    removal_loses_no_copy,
+    removal_loses_no_copy, one_full_disk_stops_no_load,
 ]  # fmt: skip
 
 

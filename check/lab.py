@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from answers import sql_of
-from history import UNFOLLOWED, History
+from history import DISK_FULL, UNFOLLOWED, History
 from probe import all_reach, processes
 
 # Short, so that expiry and repair happen within a run. In seconds.
@@ -161,7 +161,10 @@ class Lab:
 
     def call(self, site, *args, kill_after=30, profile=None, user=None, what=None, **notes):
         began, profile = self.now(), self.profile_as(user, site) if user else profile
-        return self.record(what or args[0], began, **self.client(site, args, kill_after, profile), **notes)
+        reply = self.client(site, args, kill_after, profile)
+        if args[0] == "load" and reply["exit"] == 3 and DISK_FULL in reply["error"]:
+            what = "no room"
+        return self.record(what or args[0], began, **reply, **notes)
 
     def explain(self, site, job):
         """Records where a job's groups went, without the bulky market."""

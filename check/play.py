@@ -35,7 +35,7 @@ REQUESTS = {
     "failed-loads": (mishaps.prepare, mishaps.spoil),
     "heir-replace": (heirs.prepare, heirs.correct),
 }
-CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*driver panicked).*", re.MULTILINE)
+CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*(?:driver|lead) panicked).*", re.MULTILINE)
 
 
 def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):

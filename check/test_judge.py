@@ -431,6 +431,27 @@ class Doctored(unittest.TestCase):
         self.call("get", "n", exit=3, files=[], error="job j has no output, since it is failed")
         self.expect("nothing_is_forgotten")
 
+    def test_a_repeat_that_is_refused_for_a_dropped_table_is_listed(self):
+        for error, *checks in [[REMOVED], ["", "failures_have_cause"]]:
+            del self.entries[1:]
+            ask = {"query": "read table", "table": "m"}
+            self.state("make table", "1")
+            self.call("submit", exit=5, ask=ask, request="r")
+            self.state("drop table", "2")
+            self.call("submit", exit=1, error=error, ask=ask, request="r")
+            self.names["k"] = "r"
+            self.call("status", "k", got=[self.job("failed", "k", reason="it was refused")])
+            self.expect(*checks)
+
+    def test_a_full_disk_refuses_a_load_only_at_a_site_of_two_nodes(self):
+        wrong = "one_full_disk_stops_no_load"
+        for nodes, site, began, *checks in [[2, "c", 5], [3, "c", 5, wrong], [2, "a", 5, wrong], [2, "c", 20, wrong]]:
+            del self.entries[1:]
+            self.entries[0]["sites"]["c"] = nodes
+            self.add("fault", kind="fill node", nodes=["c/0"], ended=10)
+            self.call("no room", exit=3, site=site, began=began, ended=began + 1)
+            self.expect(*checks)
+
     def test_refusal_that_nobody_caused(self):
         self.call("jobs", got=[self.job("failed", reason="it was refused")])
         self.expect("failures_have_cause")

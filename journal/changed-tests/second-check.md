@@ -9,5 +9,9 @@ No limit or seed was changed, and no old seed's workload.
 | `removal_loses_no_copy` demands one site, and not two, of a file whose holder the check wiped during that very removal | Nothing was wrong. It goes with the new `--with wipe-during-removal`, which takes out the last guard that the audit doubted | No other run has such a wipe. Every other file still needs two sites, and all need two again after healing |
 | `--with failed-loads` does not count a failed load as owed if the check itself had already sealed that day at that site | In seed 9100 a draining site refused a lot, and the check sealed the day there with `--despite-failure`. It then spoilt a second lot of that day and expected jobs to wait. A seal says that the site has no more of the day (promise 18), and docs/sql.md said at 99beb76 that a failure in a sealed partition holds no job | The judge is unchanged. Only an acknowledged seal of that very day at that site counts, and the check makes one only after a refusal for a drain |
 | `no_file_counts_twice` lets a copy of loaded files heal their load, if reads were failing at that site | In seed 9104 the site's only node could read none of its files, and the copy healed the load, adding no row. Promise 17c demands that, and docs/reloading.md said at 99beb76 that it "does no harm if the nodes were only down". The judge was older than that fault | The reply must say that it healed, and must add no row. Reads must have failed at that site during the call or in the 15 s before. `right_answers` still counts every row of the jobs that follow |
+| A load that is refused with "disk is full" is recorded as "no room" and repeated, and the new `one_full_disk_stops_no_load` judges it | The judge allowed no such refusal. At a site of two nodes it is right, since the rows would lie on one disk for as long as the other is full (promise 23). At a larger site it was a bug, [M102](../bugs/M102.md) | It passes only at a site of two nodes, while the check is filling one of their disks. The load must then succeed within the same patience |
+| `failures_have_cause` expects a listed refusal under the name of a repeated request that was refused because its table had been dropped or renamed | Braid now records that refusal, as promise 13 says it should | The client must have been given that refusal, and `outdated_outputs_say_so` still demands its cause |
+
+The check also counts a panic of a site's lead as a crash.
 
 `no_site_has_most_votes` was suspected of asking too much in seed 6002, and is unchanged: it had found a false listing, M100.
