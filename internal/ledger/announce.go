@@ -313,8 +313,8 @@ func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arr
 const loadsSearched = 8
 
 // noteRefusal ends a refused command's announcement, and records in its place the files that the table lacks.
-// If that fails, the announcement stands, and so it is the refusal that the loader is told of.
-func (l *Ledger) noteRefusal(ctx context.Context, table Table, loader piece.Node, c *comparison) {
+// If the ledger is out of reach for that, the loader must ask again: the announcement goes by names alone, and may owe files that the table has.
+func (l *Ledger) noteRefusal(ctx context.Context, table Table, loader piece.Node, c *comparison) error {
 	attachment, attached := table.Attachment(c.site)
 	var lacking []Source
 	for i := range c.Sources {
@@ -330,11 +330,10 @@ func (l *Ledger) noteRefusal(ctx context.Context, table Table, loader piece.Node
 		for _, p := range partitionsOf(c.Sources, nil) {
 			n.Found = append(n.Found, Finding{Partition: p.Name})
 		}
-		_ = l.settle(ctx, table, n)
-		return
+		return l.settle(ctx, table, n)
 	}
 	setback := Setback{Site: c.site, At: n.Began, Partitions: partitionNames(partitionsOf(lacking, nil)), Command: c.command(lacking)}
-	_ = l.update(ctx, func(t *txn) error {
+	return l.update(ctx, func(t *txn) error {
 		h, _, ended, err := t.announcement(n)
 		if err != nil || h.Name == "" {
 			return err

@@ -267,3 +267,21 @@ func TestAClockThatIsAheadDoesNotLetEarlierWorkMakeGoodALaterFailure(t *testing.
 	corrected.tell(ledger.GaveUp)
 	f.same(f.owed("a"), []string{"day=1", "day=2"})
 }
+
+func TestARefusalOfLoadedFilesIsNotGivenUntilItsCommandOwesNothing(t *testing.T) {
+	f := setUp(t)
+	f.add("a", plainly, at(1, "day=1", "rows"))
+	c := f.command(1)
+	c.tell(ledger.Found, "day=2")
+	copied := ledger.Offer{Sources: []ledger.Source{at(1, "day=1", "rows")}, Intent: ledger.Intent{Options: "--null NA"}, Run: c.notice.Run}
+	ctx, cancel := context.WithCancel(f.ctx)
+	f.kv.overtake.Store(new(func() { cancel() })) // as when the ledger has no leader for longer than the request may take
+	f.is(errOf(f.BeginLoad(ctx, "t", "a/0", copied)), ledger.ErrUnavailable)
+
+	f.kv.overtake.Store(nil)
+	ok(0, f.InterruptLoad(f.ctx, c.notice.Announcement)) // and for longer than a load may be idle
+	f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", copied)), ledger.ErrInvalid)
+	c.tell(ledger.Found, "day=2")
+	c.tell(ledger.GaveUp, "day=2")
+	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
+}

@@ -88,7 +88,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	}
 	defer func() {
 		if errors.Is(err, ErrInvalid) || err != nil && errors.Is(err, offer.OnlyHeal) {
-			l.noteRefusal(ctx, now, loader, c)
+			if failed := l.noteRefusal(ctx, now, loader, c); failed != nil && (errors.Is(failed, ErrUnavailable) || ctx.Err() != nil) {
+				err = fmt.Errorf("record that the load is refused: %w", ErrUnavailable)
+			}
 		}
 	}()
 	lost, err := c.findLost(ctx)
