@@ -378,10 +378,13 @@ func (v Verdict) isHopeless() bool {
 }
 
 // add keeps one reason for each site and table: one that no seal would get past, or else the first.
-// Nobody is late with what has expired.
+// Nobody is late with what has expired, unless a load of it has failed since.
 func (v *Verdict) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		d := delay{table.Name, site, lack, slices.DeleteFunc(bySite[site], table.Retention.HasExpired)}
+		d := delay{table.Name, site, lack, bySite[site]}
+		if lack != abandoned {
+			d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired)
+		}
 		switch i := slices.IndexFunc(v.delays, func(known delay) bool { return known.table == table.Name && known.site == site }); {
 		case len(d.partitions) == 0:
 		case i < 0:
@@ -542,7 +545,9 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 			}
 		}
 		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owed))), table.SealedAt(load.Site))}
-		d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired) // which took the load and the seal with it
+		if !table.Retention.Reopened { // or else the load brings them back
+			d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired)
+		}
 		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue
 		}

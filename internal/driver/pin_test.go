@@ -43,6 +43,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 	}
 	awaited := ledger.AwaitedLoad{Table: "t", Site: "c", ID: "awaited", Files: load(1, day)[0].Files, Partitions: []string{day}}
 	failed := []ledger.Setback{{Site: "c", Partitions: []string{day + "/depot=7"}}}
+	reopened := ledger.Retention{Expired: []piece.Split{{Partition: day}}, Advanced: 7, Reopened: true}
 	for name, c := range map[string]struct {
 		table ledger.Table
 		want  lack
@@ -58,6 +59,9 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03"), Setbacks: failed}, abandoned},
 		"the site does without it":      {ledger.Table{Loads: load(2, day)}, ""},
 		"the day has expired since":     {ledger.Table{Retention: ledger.Retention{Expired: []piece.Split{{Partition: day}}}}, ""},
+		"it brings back an expired day": {ledger.Table{Loading: load(1, day), Retention: reopened}, loading},
+		"it has failed to":              {ledger.Table{Setbacks: []ledger.Setback{{Site: "c", Since: 8, Partitions: failed[0].Partitions}}, Retention: reopened}, abandoned},
+		"it failed before that expired": {ledger.Table{Setbacks: []ledger.Setback{{Site: "c", Since: 7, Partitions: failed[0].Partitions}}, Retention: reopened}, ""},
 		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), Setbacks: failed, Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},
 	} {
 		c.table.Name = "t"

@@ -473,11 +473,12 @@ func (t Table) OpenSetbacks() (open []Setback) {
 			continue
 		}
 		sealed := t.SealedAt(s.Site)
+		reloads := !s.Dropped && t.Retention.Reopened && s.Since > t.Retention.Advanced // it was bringing expired dates back
 		s.Partitions = slices.DeleteFunc(slices.Clone(s.Partitions), func(partition string) bool {
 			refills := func(l Load) bool {
 				return l.Site == s.Site && l.Committed.After(s.At) && slices.ContainsFunc(l.Partitions, func(p Partition) bool { return selects(partition, p.Name) })
 			}
-			return t.Retention.HasExpired(partition) || !s.Dropped && sealed(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
+			return !reloads && t.Retention.HasExpired(partition) || !s.Dropped && sealed(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
 		})
 		if len(s.Partitions) > 0 {
 			open = append(open, s)

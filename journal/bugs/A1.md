@@ -27,4 +27,7 @@ A full ledger grows by a proof of about 100 bytes for each refused command, and 
 
 ## Attempts to break it
 
-See [the account of owed loads](../owed-loads.md#attempts-to-break-it). A full ledger was only read about, and not played again.
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).
+
+Another independent reader filled a real ledger, had loads refused for a dated table, an undated one and a new one, restarted that site, and made room. A seal was refused meanwhile, each job
+waited until its load was repeated, and a refused repeat of loaded files held none. What a full ledger still takes is in [M138](M138.md).

@@ -27,4 +27,7 @@ While a site is drained, its loaders must be pointed at another site, or jobs wa
 
 ## Attempts to break it
 
-See [the account of owed loads](../owed-loads.md#attempts-to-break-it). A drain was only read about, and not played again.
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).
+
+Another independent reader drained a site to an heir on real processes. A refused load held the jobs on its day and none on an older one. The same bytes at the heir released them; the heir's own file of that name
+did not, and nor did `--undo`, until the load was repeated. For an inherited file of the same name, see [M130](M130.md).

@@ -29,3 +29,5 @@ The head has up to 52 spans of days, and one partition's name for each site.
 ## Attempts to break it
 
 An independent reader found nothing wrong with dates that come back, by reading alone. Two faults in which jobs fail for expired dates are in [Waiting by default](../waiting-by-default.md#attempts-to-break-it).
+
+Another played it on real processes: a longer policy, one site back and then both, a failed load in between, a second expiry and `--forever`. All held but one: a failed load of dates that no site had back held no job ([M139](M139.md)).

@@ -29,3 +29,5 @@ Nothing.
 ## Attempts to break it
 
 See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).
+
+Another independent reader tried runs by hand at other times, and other beats, on `await` and the planner in one process. That gave two short answers and a needless wait: [M136](M136.md).

@@ -29,3 +29,5 @@ Nothing.
 ## Attempts to break it
 
 See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).
+
+Another independent reader tried Kathmandu, Kiritimati and Los Angeles, on folders with no offset, with `Z` and with `+02`, on dates in a TIMESTAMPTZ column and on Iceberg's days, with `await` and the planner in one process. Each job waited for the right partitions.

@@ -28,3 +28,6 @@ Nothing.
 ## Attempts to break it
 
 See [C3](C3.md), whose reading of names this shares.
+
+Another independent reader played six layouts on real processes, among them a run before the day, a run beside `year=/month=/day=`, upper case, and two dates of no usual name. In each, a seal was refused after a failed load, and a
+load after the seal. For the wait on such tables, see [M135](M135.md).

@@ -24,3 +24,8 @@ Nothing.
 ## The test
 
 `TestAFolderThatIsEmptiedAfterAFailedRewriteStillHoldsJobs` in `internal/attach`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader took an attached folder, with and without partitions, through six states of a failed rewrite on real processes: a new file without the marker, only `_temporary`, only the marker,
+an empty file, nothing, and a file again. A job waited in each, and finished once the files and the marker were there.

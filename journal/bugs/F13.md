@@ -28,3 +28,5 @@ Nothing.
 ## Attempts to break it
 
 See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).
+
+Another independent reader tried 15 more spellings of a day, with one site late, both late and none, and hours and months as periods, on `await` and the planner in one process. Five did not wait when both were late: [M137](M137.md).

@@ -28,4 +28,6 @@ With over about 250 dates in one failure, it is recorded by month or year, or as
 
 ## Attempts to break it
 
-See [the account of owed loads](../owed-loads.md#attempts-to-break-it). A very large load was only read about, and not played again.
+See [the account of owed loads](../owed-loads.md#attempts-to-break-it).
+
+Another independent reader had a load of 25,000 hourly partitions fail in its search, on real processes. Jobs and a seal were held, until `forgo`. So was a job on a day outside that load, as the cost above says.

@@ -29,3 +29,5 @@ Availability: during a long drain, jobs wait for the site's seals or for `braid 
 ## Attempts to break it
 
 See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).
+
+Another independent reader drained a late site to an heir on real processes. A job that was already waiting went on waiting once the rows had moved, and a new one waited too. After `--undo` and the site's load, a job had every row.

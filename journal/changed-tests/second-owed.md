@@ -3,7 +3,7 @@
 ## `TestWhatBecomesOfAnAwaitedLoad`
 
 Only its set-up changed. Its open load had no partitions, and the verdict did not list it, as a real one does. A load without partitions now means one that was forgone ([M42](../bugs/M42.md)),
-so the open load has its day. Every case expects what it did, and there is one more.
+so the open load has its day. Every case expects what it did, and there are four more.
 
 ## The stories of `internal/await`
 
