@@ -112,3 +112,10 @@ func TestNoGroupWaitsForABroadcastAtTheSiteThatGetsItLast(t *testing.T) {
 		t.Error(violation)
 	}
 }
+
+// In this seed one site has all of a stage's rows and its broadcast, which needs minutes to reach the others.
+func TestASiteThatHasABroadcastReducesWhileItIsOnItsWayToTheOthers(t *testing.T) {
+	if violation := chaos(2007100328, nil).violation; violation != "" {
+		t.Error(violation)
+	}
+}

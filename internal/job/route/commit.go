@@ -23,7 +23,9 @@ func (r *Router) commit(st *stage) {
 	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
 	// A driver that has taken over may never have seen this stage final, and knows only that the later one is fed.
 	awaited := st.WasFinal() || slices.ContainsFunc(r.stages, func(later *stage) bool { return later.IsFed() && later.Follows(st.Stage) })
-	stalled := awaited && !slices.ContainsFunc(st.groups, (*group).reducing)
+	// Or it may be a broadcast to sites that this stage can do without, which stops once the stage is final.
+	behindWholes := len(m.queue) > 0 && len(st.Spec().Wholes) > 0 && slices.Max(r.wholesDue(st, r.stages, r.network())) > longestHorizon.Seconds()
+	stalled := (awaited || behindWholes) && !slices.ContainsFunc(st.groups, (*group).reducing)
 	m.queue = slices.DeleteFunc(m.queue, func(g *group) bool {
 		switch {
 		case !g.uncommitted():
