@@ -30,3 +30,8 @@ Wire version 6: a frame's length has a bit for "goes on". A slow peer can now ho
 
 `TestAStreamCarriesAMessageLongerThanACallAndALongQueue` fails with the old limits. `TestAStreamBreaksOnlyIfItsPeerIsFarBehindAndHasStoppedReading` guards the new ones.
 The reproduction's first run after the fix shared three cores with two others. The node rejoined, but the job had done only 344 of 384 groups at the script's limit. With the cores to itself it is right.
+
+## Attempts to break it
+
+An independent reader played the reproduction without its limit, with all three sites on one core beside a busy loop. The node rejoined at once, no stream broke, no task failed, and the groups were done at a steady ten a second.
+The answer was right 62 s after the restart, against 9 s on three idle cores. So the missed limit was for want of processor time.

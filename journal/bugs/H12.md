@@ -33,3 +33,6 @@ One sync every four seconds on each node, and a new service in wire version 6. F
 An independent reader tried to have sound nodes taken out, on a heavily loaded machine. A whole site was paused for 25 s, single nodes were paused sixteen times for 3 or 4 s, and a site was cut off for 20 s:
 no node stood aside or turned private. All three disks of a site were then frozen together. After 30 s none had stood aside. In a freeze of 75 s they did, and a query ended within 2 s of the thaw.
 A changed address and private nodes were only read about in the code, and not tried.
+
+A second reader ran thirty busy loops on the three cores of seven nodes for a minute and a half. One query outlasted its 70 s and the next took 30 s, but no node stood aside or turned private.
+Nor did any when all three disks of a site took 4 s for each sync. One disk that was only slow did break it: see [M185](M185.md).

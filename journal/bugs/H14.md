@@ -23,7 +23,7 @@ A disk that stalls for 15 s costs its member's seat, and a copy of the ledger fo
 
 ## The test
 
-`TestAMemberWhoseDiskHangsIsLeftByItsSiteAndReplaced` fails without the fix. The reproduction printed BUG before, and is right now.
+`TestAMemberWhoseDiskHangsIsReplacedEvenIfItLeads` fails without the fix. The reproduction printed BUG before, and is right now.
 
 ## Attempts to break it
 

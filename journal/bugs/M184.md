@@ -18,3 +18,5 @@ A field in a saved memo, in wire version 7, and some 80 more unsynced writes in 
 ## The test
 
 `TestALoneSitesNewLeadKnowsForHowLongAJobHasRun` fails without the fix.
+
+A deadline that passes during a takeover was tried beside this. A job with a deadline of 4 s had its driver killed, its driver paused, and another site's lead killed, each after 2.5 s. It finished late all three times, as it should.

@@ -11,6 +11,7 @@ No mark took the 15 s that make a member unfit, so the site's nodes stayed with 
 ## The fix
 
 A member says that it is slow once three marks in a row have each taken 1.5 s, and nodes then prefer any other (`ledger/voter/tenure.go`, `finder.go`). If all are slow, they stay with their own.
+A leader that is slow or unfit hands the lead to a sound voter (`soundHeir` in `steward.go`). Before, it always counted itself as serving, and so was never replaced while its etcd ran.
 
 ## What it cost
 
@@ -18,4 +19,4 @@ A field in a member's answer, in wire version 7. Meanwhile that site's reads cro
 
 ## The test
 
-`TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk` fails without the fix.
+`TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk` fails without the fix, as does the leader's case of `TestAMemberWhoseDiskHangsIsReplacedEvenIfItLeads`.

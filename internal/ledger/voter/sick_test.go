@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -24,20 +25,25 @@ func (c *cluster) hangMarks(node piece.Node) {
 	})
 }
 
-func TestAMemberWhoseDiskHangsIsLeftByItsSiteAndReplaced(t *testing.T) {
+func TestAMemberWhoseDiskHangsIsReplacedEvenIfItLeads(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "a/0", "a/1", "b/0", "c/0")
-	c.write("a/1", "before")
-	c.hangMarks("a/0")
-	c.until("a/1 has its vote", func() bool {
-		for _, s := range c.voters["b/0"].Standings(c.ctx) {
-			if s.Node == "a/1" && !s.Learner {
-				return true
+	for name, leads := range map[string]bool{"a follower": false, "the leader": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "a/0", "a/1", "b/0", "b/1", "c/0", "c/1")
+			c.write("a/1", "before")
+			sick, _ := c.roles()
+			if !leads {
+				sick = map[piece.Site]piece.Node{"a": "b/0", "b": "c/0", "c": "a/0"}[sick.Site()]
 			}
-		}
-		return false
-	})
-	c.read("a/1", "before")
+			heir := piece.Node(sick.Site() + "/1")
+			c.hangMarks(sick)
+			c.until("its neighbour has its vote", func() bool {
+				return slices.ContainsFunc(c.voters[heir].Standings(c.ctx), func(s Standing) bool { return s.Node == heir && !s.Learner })
+			})
+			c.read(heir, "before")
+		})
+	}
 }
 
 func TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk(t *testing.T) {

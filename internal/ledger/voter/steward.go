@@ -45,6 +45,9 @@ func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) 
 			break
 		}
 	}
+	if heir, found := s.soundHeir(report.Roll, answers); found {
+		step = Step{handOver, heir}
+	}
 	if step.Act == 0 {
 		return slices.ContainsFunc(members, func(h health) bool { return h.Phase == Learning && h.For < deadAfter })
 	}
@@ -59,6 +62,20 @@ func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) 
 	}
 	s.log.Info("ledger: change of members", "act", step.Act.String(), "member", step.Member.name(), "err", err)
 	return true
+}
+
+// soundHeir finds a voter to lead in this member's place, if this one's disk is slow or hangs. Every write
+// waits for the leader, and a steward never takes its own seat away.
+func (s *steward) soundHeir(roll Roll, answers map[Seat]answer) (Member, bool) {
+	if own := s.hear(greeting{}, roll); own.Phase != Unfit && !own.Slow {
+		return Member{}, false
+	}
+	for _, m := range roll.voters() {
+		if a := answers[m.Seat]; m.Seat != s.seat && a.Seat == m.Seat && good(a) && !s.leaving(m.Node) {
+			return m, true
+		}
+	}
+	return Member{}, false
 }
 
 func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) {
