@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
@@ -67,5 +68,24 @@ func TestADrainFromAfterTheBackupCanBeUndone(t *testing.T) {
 	d.Mesh.Enact(mesh.Decree{Name: "b", Standing: mesh.Draining, Count: 7})
 	if err := d.Undrain(t.Context(), "b"); err != nil || d.Mesh.SiteStanding("b") != mesh.Serving {
 		t.Errorf("the undo gave %v, and the site is %v", err, d.Mesh.SiteStanding("b"))
+	}
+}
+
+func TestARemovalWaitsOnlyForAnOutputThatWasPublishedDuringTheDrain(t *testing.T) {
+	d, _ := openDesk(t)
+	ctx := t.Context()
+	j, err := d.Ledger.Submit(ctx, ledger.Spec{RequestID: "long"}, "a", nil, true)
+	if err == nil {
+		part := piece.Part{Range: piece.Bounds{}.Range(0), Cover: piece.Whole(1), Sites: []piece.Site{"a", "b"}}
+		j, err = d.Ledger.Publish(ctx, j.Attempt, j.Epoch, piece.Manifest{Shares: 1, Parts: []piece.Part{part}}, nil)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for began, want := range map[time.Time]int{j.Ended.Add(-time.Hour): 1, j.Ended.Add(time.Second): 0} {
+		held, fresh, err := d.outputsAt(ctx, departure{"b", []piece.Site{"a", "c"}}, began)
+		if err != nil || fresh != want || len(held) != 1-want {
+			t.Errorf("a drain that began %v after the job's end waits for %d outputs, and is refused for %d: %v", began.Sub(j.Ended), fresh, len(held), err)
+		}
 	}
 }

@@ -8,6 +8,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ const (
 	restartWithin = 30 * time.Second
 	// mostLetters is a week of hourly loads of ten tables. It keeps a loader in a loop from filling the node's disk.
 	mostLetters = 5000
+	// tablesAtOnce clears a thousand tables' letters in about half a minute at 240 ms.
+	tablesAtOnce = 32
 )
 
 // A Letter is a notice, with the user who sent it.
@@ -185,15 +188,32 @@ func (o *Outbox) tables() (tables []string) {
 // Run writes the letters to the ledger whenever it can, until the context ends.
 func (o *Outbox) Run(ctx context.Context) {
 	for pause(ctx) {
+		byTable := map[string][]Letter{}
 		for _, letter := range o.waiting() {
-			if err := o.deliver(ctx, letter); err != nil {
-				slog.Debug("a loader's notice is still kept", "table", letter.Table, "err", err)
-				if errors.Is(err, ledger.ErrUnavailable) {
-					break
-				}
-			}
+			table := strings.ToLower(letter.Table)
+			byTable[table] = append(byTable[table], letter)
+		}
+		// Each letter takes round trips to the ledger, and jobs wait for it. Only those of one table must keep their order.
+		var delivering errgroup.Group
+		delivering.SetLimit(tablesAtOnce)
+		for _, letters := range byTable {
+			delivering.Go(func() error { return o.deliverInOrder(ctx, letters) })
+		}
+		if err := delivering.Wait(); err != nil {
+			slog.Debug("loaders' notices are still kept", "err", err)
 		}
 	}
+}
+
+// deliverInOrder passes over a letter that fails, unless the ledger is out of reach.
+func (o *Outbox) deliverInOrder(ctx context.Context, letters []Letter) (failed error) {
+	for _, letter := range letters {
+		err := o.deliver(ctx, letter)
+		if failed = cmp.Or(err, failed); errors.Is(err, ledger.ErrUnavailable) {
+			break
+		}
+	}
+	return failed
 }
 
 func pause(ctx context.Context) bool {

@@ -146,3 +146,33 @@ func TestALetterThatTheLedgerRefusesHoldsNothing(t *testing.T) {
 	w.deliverAll(Refusal{ledger.ErrInvalid}, w.keep(ledger.GaveUp)...)
 	w.awaitAnswer("t", nil)
 }
+
+func TestOneTablesLettersDoNotWaitForAnothers(t *testing.T) {
+	w := start(t)
+	box := w.boxes["c/0"]
+	for i, table := range []string{"slow", "slow", "quick"} {
+		notice := ledger.Notice{Table: table, Stage: ledger.GaveUp}
+		notice.Announcement, notice.Began = piece.Owner(fmt.Sprint("load-", i)), time.Unix(int64(i), 0)
+		if err := box.store(Letter{Notice: notice}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	quick, order := make(chan bool), make(chan piece.Owner, 3)
+	box.record = func(ctx context.Context, letter Letter) error {
+		if letter.Table == "slow" {
+			select {
+			case <-quick:
+			case <-ctx.Done():
+				return ledger.ErrUnavailable
+			}
+		}
+		if order <- letter.Announcement; letter.Table == "quick" {
+			close(quick)
+		}
+		return nil
+	}
+	w.deliverAll(nil, "c/0")
+	if got := fmt.Sprint([]piece.Owner{<-order, <-order, <-order}); got != "[load-2 load-0 load-1]" {
+		t.Errorf("the letters were recorded in the order %s", got)
+	}
+}
