@@ -29,3 +29,5 @@ Both were seen to fail without the fix.
 ## Attempts to break it
 
 An independent reader checked the argument against the code that drops a copy and the removal of a site, by reading alone, and found no hole.
+
+A second reader paused or killed one of an output's holders six times in a row, with `--dark-site 1s`, and watched the disks. The output was never at fewer than two sites, and was at just two a minute after the last outage.

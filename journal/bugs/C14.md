@@ -25,3 +25,8 @@ One more listing of an owner after a failed copy.
 ## The test
 
 `TestACopyOfTheWrongSizeDoesNotStopTheRepair`, in `internal/replica`, for a copy that is too short and one that is too long. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader restarted two of a split's three holders at once, at a site of four nodes, so that the sound size was in the minority: with both copies cut to one length, both made longer, and one empty beside one longer.
+Each time three sound copies were back within ten seconds.

@@ -25,3 +25,7 @@ A list of sites in each keeper's report. Rows still move to an heir only over a 
 ## The test
 
 The case "the first holder has no link" of `TestWhatIsCopiedAndWhatIsDropped`, in `internal/keep`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader retired one end of a chain of four sites, in which one more link was cut in one direction only, with tables that had been made at each site. A far heir was named as an obstacle. With a near one the drain and the removal ended, and every table read rightly at the other end.

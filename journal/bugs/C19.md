@@ -24,3 +24,8 @@ An heir that stays its site's lead but makes no progress is waited for longer. N
 ## The test
 
 `TestAnHeirsNodesReadTheirCopiesAtTheSameTime` and `TestAnHeirHasTimeToWriteAndReadALoadOfTerabytesOnOneDisk`, in `internal/membership`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+No load of that size was tried. An independent reader handed over one load of 1,200 splits, which has pages of statistics, after one of its partitions had been dropped. Filters on those statistics gave the same answers after the removal and a restart of the heir,
+and a repeat of the load there added just the dropped file. In another cluster a site with a private node was drained to one with five private nodes in two racks, and then one of those was. Each file lay in three racks after either step, counting the open node as one.

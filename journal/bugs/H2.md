@@ -24,3 +24,8 @@ Some work is done twice.
 ## The test
 
 `TestAPausedJobGetsTheSlotOfALowerPriority`, which failed before.
+
+## Attempts to break it
+
+An independent reader played 300 random mixes of jobs with different priorities, which came and went on two to four slots, through the scheduler. A job for which the higher priorities had left a slot waited for at most five seconds in 296 of them,
+and for 5.5 s in the others. In the one of those that was traced, a job of lower priority had just been given that slot, as the starving jobs' share allows.

@@ -28,4 +28,4 @@ The reproduction, which printed BUG before, and `TestEachPartIsReadAtASiteThatHa
 
 ## Attempts to break it
 
-See [B6](B6.md). A drain was not tried.
+See [B6](B6.md). Since [M1](M1.md) a drain waits for no reader at all.

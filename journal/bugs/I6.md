@@ -30,3 +30,6 @@ A late copy of the request that began a drain is fenced out as in [B5](B5.md), w
 ## Attempts to break it
 
 An independent reader went through the orders of drain, undo and removal, by reading alone, and found no hole. The late copy above is [M22](M22.md).
+
+A second reader killed the node that a waiting `braid drain c && braid remove c` was asking, and undid the drain elsewhere meanwhile. The command failed when the node came back, and the site took a load.
+A command whose first request is still unanswered during the undo does begin a drain afterwards, as if it had been typed then.

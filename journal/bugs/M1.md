@@ -32,3 +32,4 @@ A job's record has a new field. A lead reads that record before it looks up the 
 
 M1_drain_waits_for_a_long_job.py, which printed BUG before. `TestAJobOutlivesTheSiteAtWhichItPinnedItsRows` removes the site that drives a job and has its rows, some of them dropped, and checks the answer.
 `TestAJobReadsItsPinnedRowsOnceThroughMovesDropsAndReplacements` holds jobs' splits against their pins in random histories.
+`TestARemovalWaitsOnlyForAnOutputThatWasPublishedDuringTheDrain` guards the wait for a new output. [M101](M101.md) is the same bug for a node.

@@ -23,3 +23,5 @@ One more read at the nearest voter for each job, and one more for each request t
 ## Attempts to break it
 
 An independent reader went through both orders of a publication and a removal, by reading. Each write guards a key that the other changes, so the second is refused. No race was played.
+
+A second reader retired a site of three, and one of two, while jobs were submitted at it and at another without pause. Every job that was accepted finished with the right rows. The same gap for a node is [M120](M120.md).

@@ -20,3 +20,7 @@ Nothing.
 ## The test
 
 The case "both, and another case" of `TestAParquetColumnIsFoundHoweverItIsSpelled` gave 1 for 2 without a fix.
+
+## Attempts to break it
+
+An independent reader loaded such files into a real cluster. A file with both `Ü` and `ü` is converted rightly, and the node then refuses the load, since the name "is used twice". So no table has both, and no values were mixed.
