@@ -154,6 +154,7 @@ func (f *finder) run(ctx context.Context, location string, snapshot *lake.Snapsh
 	all, looking := errgroup.WithContext(ctx)
 	all.SetLimit(statsAtOnce)
 	seen, partitions := map[string]bool{}, map[string]bool{}
+	snapshot.IsKnown = f.isKnown
 	err := snapshot.Files(looking, func(from lake.File) error {
 		if seen[from.Name] {
 			return refusal{fmt.Errorf("%s lists the file %s twice, so its rows would count twice; take one of the two out of the table", location, from.Name)}
@@ -184,12 +185,7 @@ func (f *finder) add(ctx context.Context, from lake.File) error {
 	if err != nil {
 		return err
 	}
-	// A file is another source when it is to be read otherwise, as after a delete or a change of the schema.
-	reading := piece.Name(from.Name, version, from.Partition, from.Schema.Version, from.Rows, from.Values, from.Deletes)
-	split := piece.Split{
-		File: piece.File{Hash: sha256.Sum256(reading[:]), Size: from.Size}, Rows: from.EstimatedRows(), Partition: from.Partition,
-		Origin: &piece.Origin{Name: from.Name, Version: version, InPlace: true, Table: new(from.TableFile)},
-	}
+	split := splitOf(from, version)
 	id := sourceOf(split)
 	if !f.known[id] {
 		split.Stats = from.Stats()
@@ -201,6 +197,26 @@ func (f *finder) add(ctx context.Context, from lake.File) error {
 		f.splits[id] = split
 	}
 	return nil
+}
+
+func splitOf(from lake.File, version string) piece.Split {
+	// A file is another source when it is to be read otherwise, as after a delete or a change of the schema.
+	reading := piece.Name(from.Name, version, from.Partition, from.Schema.Version, from.Rows, from.Values, from.Deletes)
+	return piece.Split{
+		File: piece.File{Hash: sha256.Sum256(reading[:]), Size: from.Size}, Rows: from.EstimatedRows(), Partition: from.Partition,
+		Origin: &piece.Origin{Name: from.Name, Version: version, InPlace: true, Table: new(from.TableFile)},
+	}
+}
+
+// isKnown reports whether add will find a file among the ledger's sources, as far as that is sure without asking its store.
+func (f *finder) isKnown(from lake.File) bool {
+	from.Deletes = slices.Clone(from.Deletes)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, deletes := range from.Deletes {
+		from.Deletes[i].Version = f.versions[deletes.Name]
+	}
+	return f.known[sourceOf(splitOf(from, f.versions[from.Name]))]
 }
 
 // versionOf also checks a new file's size, unless that is negative.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -116,7 +117,7 @@ func (f Function[In, Out]) Run(ctx context.Context, p *Pool, in In, cpu time.Dur
 		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
 	}
 	err = p.caller.runs.lend(func(c *child) error {
-		result, err := c.try(ctx, &call{f.name, argument, cpu})
+		result, err := c.try(ctx, &call{f.name, argument, cpu, true})
 		if err != nil {
 			return err
 		}
@@ -142,6 +143,8 @@ type call struct {
 	Name     string
 	Argument []byte
 	CPU      time.Duration
+	// Roomy says that the memory is for Go's heap, and not for DuckDB.
+	Roomy bool
 }
 
 // A caller has the children that run a pool's functions.
@@ -182,7 +185,7 @@ func (c *caller) call(ctx context.Context, name string, argument []byte, firstCP
 		return result, nil
 	}
 	err = c.firstTry.inTurn(ctx, func(warm *child) (err error) {
-		result, err = warm.try(ctx, &call{name, argument, min(firstCPU, c.cpu)})
+		result, err = warm.try(ctx, &call{name, argument, min(firstCPU, c.cpu), false})
 		return err
 	})
 	if errors.As(err, new(*Breakdown)) {
@@ -191,7 +194,7 @@ func (c *caller) call(ctx context.Context, name string, argument []byte, firstCP
 		}
 		err = c.lastTry.inTurn(ctx, func(fresh *child) (err error) {
 			defer fresh.kill()
-			result, err = fresh.try(ctx, &call{name, argument, c.cpu})
+			result, err = fresh.try(ctx, &call{name, argument, c.cpu, false})
 			return err
 		})
 	}
@@ -270,6 +273,9 @@ func (w *worker) call(f *call, rep *reply) (err error) {
 		return err
 	}
 	defer guardCPU(f.CPU)()
+	if f.Roomy {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(w.memory + memorySlack/2))
+	}
 	crash.Misbehave(f.Name, f.Argument)
 	result, err := functions[f.Name](&Database{w}, f.Argument)
 	if len(result) > maxResultBytes {

@@ -75,7 +75,8 @@ const (
 	askCopy
 	askTranscribe
 	tellSnapshot // its answer waits until the node knows whether it wants the files
-	tellFiles
+	tellFiles    // its answer says which of them are known
+	tellStats    // of the others
 )
 
 // These two are unnamed types, since net/rpc takes none that is unexported.
@@ -87,7 +88,7 @@ type (
 		Columns  []string
 		Snapshot *Snapshot
 		Files    []File
-		Stats    [][]piece.Stats // of those files
+		Stats    [][]piece.Stats
 	}
 	answer = struct {
 		Failure    failure
@@ -96,6 +97,7 @@ type (
 		Metadata   []byte
 		Copied     piece.File
 		WantsFiles bool
+		Known      []bool
 	}
 )
 
@@ -141,23 +143,39 @@ func (n nodeClient) run(ctx context.Context, e errand) error {
 	if a, err := n.ask(question{Verb: tellSnapshot, Snapshot: s}); err != nil || !a.WantsFiles {
 		return err
 	}
-	batch, weight := question{Verb: tellFiles}, 0
-	send := func() error {
-		_, err := n.ask(batch)
-		batch.Files, batch.Stats, weight = nil, nil, 0
-		return err
-	}
-	if err := s.Files(ctx, func(f File) error {
+	var batch []File
+	weight, forStats := 0, surplusAllowance()
+	if err := s.Files(ctx, func(f File) (err error) {
 		f.Schema = nil // it is the snapshot's
-		batch.Files, batch.Stats = append(batch.Files, f), append(batch.Stats, f.stats)
-		if weight += f.weight() + weightOf(f.stats); weight < batchWeight {
-			return nil
+		if batch, weight = append(batch, f), weight+f.weight(); weight >= batchWeight {
+			err = n.tell(batch, forStats)
+			batch, weight = nil, 0
 		}
-		return send()
+		return err
 	}); err != nil {
 		return err
 	}
-	return send()
+	return n.tell(batch, forStats)
+}
+
+// tell leaves out statistics beyond the allowance. Those files are only never skipped.
+func (n nodeClient) tell(files []File, forStats *allowance) error {
+	a, err := n.ask(question{Verb: tellFiles, Files: files})
+	if err != nil {
+		return err
+	}
+	stats := make([][]piece.Stats, len(files))
+	for i, f := range files {
+		if !a.Known[i] {
+			stats[i] = f.Stats()
+		}
+		if weight := weightOf(stats[i]); forStats.spend(f.Name, weight-usualFile) != nil {
+			stats[i] = nil
+			forStats.spent.Add(-int64(weight))
+		}
+	}
+	_, err = n.ask(question{Verb: tellStats, Stats: stats})
+	return err
 }
 
 func (n nodeClient) ask(q question) (a answer, err error) {
@@ -226,6 +244,7 @@ type reading struct {
 	opened     chan *Snapshot
 	wantsFiles chan bool
 	batches    chan question
+	known      chan []bool
 	lastCopied atomic.Value // a file's name, for the error if the child dies
 
 	ended chan struct{}
@@ -237,7 +256,8 @@ func (r Reader) Open(ctx context.Context, format origin.Format, location string)
 	ctx, cancel := context.WithCancel(ctx)
 	g := &reading{
 		ctx: ctx, node: thisNode{r.Places, r.Pool},
-		opened: make(chan *Snapshot), wantsFiles: make(chan bool, 1), batches: make(chan question), ended: make(chan struct{}),
+		opened: make(chan *Snapshot), wantsFiles: make(chan bool, 1), batches: make(chan question), known: make(chan []bool, 1),
+		ended: make(chan struct{}),
 	}
 	go func() {
 		defer close(g.ended)
@@ -249,7 +269,7 @@ func (r Reader) Open(ctx context.Context, format origin.Format, location string)
 	case s := <-g.opened:
 		s.Files = func(ctx context.Context, each func(File) error) error {
 			defer cancel()
-			return g.files(ctx, s.Schema, each)
+			return g.files(ctx, s, each)
 		}
 		s.Close = func() {
 			close(g.wantsFiles)
@@ -299,13 +319,13 @@ func (g *reading) Answer(q question, a *answer) error {
 		err = g.node.Transcribe(g.ctx, q.Name, q.To, q.Columns)
 	case tellSnapshot:
 		if err = send(g.ctx, g.opened, q.Snapshot); err == nil {
-			select {
-			case a.WantsFiles = <-g.wantsFiles:
-			case <-g.ctx.Done():
-				err = g.ctx.Err()
-			}
+			a.WantsFiles, err = receive(g.ctx, g.wantsFiles)
 		}
 	case tellFiles:
+		if err = send(g.ctx, g.batches, q); err == nil {
+			a.Known, err = receive(g.ctx, g.known)
+		}
+	case tellStats:
 		err = send(g.ctx, g.batches, q)
 	}
 	a.Failure = failureOf(err)
@@ -321,20 +341,45 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 	}
 }
 
-func (g *reading) files(ctx context.Context, schema *piece.Schema, each func(File) error) error {
+func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
+	select {
+	case value = <-from:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+func (g *reading) files(ctx context.Context, s *Snapshot, each func(File) error) error {
+	var files []File
 	for g.wantsFiles <- true; ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-g.ended:
 			return g.err
-		case batch := <-g.batches:
-			for i, f := range batch.Files {
-				f.Schema, f.stats = schema, batch.Stats[i]
+		case q := <-g.batches:
+			if q.Verb == tellFiles {
+				files = q.Files
+				g.known <- s.adopt(files)
+				continue
+			}
+			for i, f := range files {
+				f.stats = q.Stats[i]
 				if err := each(f); err != nil {
 					return err
 				}
 			}
 		}
 	}
+}
+
+// adopt gives the child's files their schema, and says which are known.
+func (s *Snapshot) adopt(files []File) []bool {
+	known := make([]bool, len(files))
+	for i := range files {
+		files[i].Schema = s.Schema
+		known[i] = s.IsKnown != nil && s.IsKnown(files[i])
+	}
+	return known
 }

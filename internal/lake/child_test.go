@@ -49,9 +49,9 @@ func TestASnapshotMayBeClosedBeforeOrAmongItsFiles(t *testing.T) {
 	table, places := writeLog(t, map[string]string{firstCommit: deltaCommit(`"long"`) + commit.String()})
 	for _, want := range []int{0, 1, files} {
 		s, got := must(Reader{Places: places, Pool: pool, Dir: t.TempDir()}.Open(t.Context(), origin.Delta, table)), 0
-		if want > 0 {
+		if s.IsKnown = func(File) bool { return want == 1 }; want > 0 {
 			err := s.Files(t.Context(), func(f File) error {
-				if got++; f.Schema != s.Schema || (len(f.Stats()) == 1) != (got == 1) {
+				if got++; f.Schema != s.Schema || (len(f.Stats()) == 1) != (got == 1 && want == files) {
 					t.Errorf("file %d is %+v", got, f)
 				}
 				return map[bool]error{true: errEnough}[want == 1]

@@ -78,6 +78,7 @@ func list(t *testing.T, format origin.Format, log map[string]string) (s *Snapsho
 	reader := decoder{outside: thisNode{Places: places}, dir: t.TempDir()}
 	if s, err = reader.open(ctx, format, table); err == nil {
 		err = s.Files(ctx, func(f File) error {
+			f.Stats()
 			files = append(files, f)
 			return nil
 		})
@@ -191,7 +192,9 @@ func readAsManifest(t *testing.T, data []byte) (entries int, err error) {
 	}
 	_ = readManifest(t.Context(), manifest(iceberg.ManifestContentDeletes), data, func(e iceberg.ManifestEntry) error { return table.addDeletes(spec, e) })
 	err = readManifest(t.Context(), manifest(iceberg.ManifestContentData), data, func(e iceberg.ManifestEntry) error {
-		_, _ = table.file(spec, e)
+		if file, err := table.file(spec, e); err == nil {
+			file.Stats()
+		}
 		entries++
 		return nil
 	})

@@ -179,6 +179,7 @@ func (t *deltaTable) field(name string, typ *deltaType) (f piece.Field, err erro
 func (t *deltaTable) file(name string, add *fileAction) (File, error) {
 	file := File{Name: name, Size: add.Size, TableFile: piece.TableFile{Schema: t.schema, Rows: -1}}
 	stats := []byte(cmp.Or(add.Stats, string(add.StatsParsed)))
+	file.readStats = func(file *File) { t.readStats(file, stats) }
 	var counted struct{ NumRecords *int64 }
 	if json.Unmarshal(stats, &counted) == nil && counted.NumRecords != nil {
 		file.Rows = *counted.NumRecords
@@ -188,7 +189,7 @@ func (t *deltaTable) file(name string, add *fileAction) (File, error) {
 			return file, err
 		}
 	}
-	if t.readStats(&file, stats); add.DeletionVector == nil {
+	if add.DeletionVector == nil {
 		return file, nil
 	}
 	vector, err := t.vector(add.DeletionVector)
@@ -197,7 +198,6 @@ func (t *deltaTable) file(name string, add *fileAction) (File, error) {
 }
 
 func (t *deltaTable) readStats(file *File, text []byte) {
-	defer file.surviveStats()
 	var stats struct{ MinValues, MaxValues, NullCount map[string]json.RawMessage }
 	known := json.Unmarshal(text, &stats) == nil && file.Rows >= 0
 	for i, f := range t.schema.Fields {

@@ -268,12 +268,11 @@ func (t *icebergTable) file(spec partitionSpec, entry iceberg.ManifestEntry) (fi
 		return file, err
 	}
 	constant, err := t.partition(&file, spec, from.Partition())
-	t.readStats(&file, from, constant)
+	file.readStats = func(file *File) { t.readStats(file, from, constant) }
 	return file, err
 }
 
 func (t *icebergTable) readStats(file *File, from iceberg.DataFile, constant map[int]bool) {
-	defer file.surviveStats()
 	nulls, lower, upper, sizes := from.NullValueCounts(), from.LowerBoundValues(), from.UpperBoundValues(), from.ColumnSizes()
 	for _, f := range t.schema.Fields {
 		low, hasLow := icebergBound(lower[f.ID], f.Type)

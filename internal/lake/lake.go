@@ -42,6 +42,8 @@ type Snapshot struct {
 	Schema *piece.Schema
 	// Files calls back with each data file that has rows, until that gives an error. It may be called once.
 	Files func(ctx context.Context, each func(File) error) error
+	// IsKnown may be set before that, to say of which files no statistics are needed.
+	IsKnown func(File) bool
 	// Close must be called, whether or not Files was.
 	Close func()
 }
@@ -54,11 +56,19 @@ type File struct {
 	// Partition is named as a Hive folder would be.
 	Partition string
 
-	stats []piece.Stats
+	stats     []piece.Stats
+	readStats func(*File) // in the child
 }
 
-// Stats are of all the rows that the file has. Deleting some leaves them true of the rest.
-func (f File) Stats() []piece.Stats { return f.stats }
+// Stats are of all the rows that the file has. Deleting some leaves them true of the rest. They are
+// decoded only when asked for, since most files of a snapshot are known from the one before.
+func (f File) Stats() (stats []piece.Stats) {
+	defer func() { _ = recover() }() // as in survive; without statistics the file is only never skipped
+	if f.readStats != nil {
+		f.readStats(&f)
+	}
+	return f.stats
+}
 
 // bytesPerRow is a guess for a file whose rows were not counted. It only sizes tasks and plans.
 const bytesPerRow = 32
@@ -104,14 +114,10 @@ func (r decoder) open(ctx context.Context, format origin.Format, location string
 	files := s.Files
 	s.Files = func(ctx context.Context, each func(File) error) (err error) {
 		defer survive("the log of "+location, &err)
-		kept, surplus, stats := listingAllowance(), surplusAllowance(), surplusAllowance()
+		kept, surplus := listingAllowance(), surplusAllowance()
 		return files(ctx, func(f File) error {
 			if err := cmp.Or(kept.spend(location, f.weight()), surplus.spend(location, f.weight()-usualFile)); err != nil {
 				return err
-			}
-			if weight := weightOf(f.stats); stats.spend(location, weight-usualFile) != nil {
-				f.stats = nil // so the file is only never skipped
-				stats.spent.Add(-int64(weight))
 			}
 			return each(f)
 		})

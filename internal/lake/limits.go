@@ -92,13 +92,6 @@ func survive(name string, err *error) {
 	}
 }
 
-// surviveStats, when deferred, leaves a file without statistics if decoding them panics. It is then only never skipped.
-func (file *File) surviveStats() {
-	if recover() != nil {
-		file.stats = nil
-	}
-}
-
 // weight is about the bytes that a listing keeps for a file.
 func (f File) weight() int {
 	weight := bytesPerEntry + len(f.Name) + 2*len(f.Partition)

@@ -5,11 +5,13 @@ Status: fixed
 
 ## How it showed, and its cause
 
-Since [L1](L1.md), each load is healed in a round of its own. Every round offered all the files that were left, and asked the nodes about all their loads. 120 small loads took 90 s, so ninety nights of hourly loads would have taken hours.
+Since [L1](L1.md), each load is healed in a round of its own. Every round offered all the files that were left, and asked the nodes about all their loads. So the work grew with the loads times their files.
 
 ## The fix
 
 The first round sorts the other lost files by load, and the loader offers each load's files by themselves. Files whose bytes two loads have in one partition are still offered together, since only that tells which is which.
+
+On real nodes that shared three busy cores, 120 loads of 200 files were healed in 62 s, and in 91 s before. With one file each it was 23 s and 25 s: a round costs about 0.2 s, as any load does.
 
 ## What it cost
 

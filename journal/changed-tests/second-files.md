@@ -16,4 +16,4 @@ Both now demand the refusal, with the file's name. No value can be misread.
 
 ## The helpers in internal/lake/damage_test.go
 
-`list` calls the decoder directly, since `Reader.Open` now starts a child process, where no fuzzer would see it. Statistics are now always decoded, so the calls that forced that are gone. No expectation changed.
+`list` calls the decoder directly, since `Reader.Open` now starts a child process, where no fuzzer would see it. No expectation changed.
