@@ -47,7 +47,7 @@ func (g *Gate) Require(role Role, next http.Handler) http.Handler {
 		}
 		u, err := g.Check(r.Context(), token)
 		if err == nil {
-			mesh.Vouch(r.Context())
+			mesh.Vouch(r.Context(), u.Name)
 			err = u.NeedAt(g.self.Node().Site(), role)
 		}
 		code := connect.CodeUnavailable

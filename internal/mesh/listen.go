@@ -102,9 +102,11 @@ func (m *Mesh) admit(s *socket) {
 	}
 	if !strings.HasPrefix(state.NegotiatedProtocol, anyVersion) {
 		peeked.visitor = m.strangers.enter(s)
+		peeked.visitor.tab = m.accounts.open(s)
 		if state.NegotiatedProtocol == "h2" {
 			m.users.offer(newHTTP2Conn(secure, peeked.visitor))
 		} else {
+			peeked.visitor.tab.charge(openRequestBytes + bodyBytes) // it has one request at a time
 			m.users.offer(secure)
 		}
 		return
@@ -139,7 +141,9 @@ func (p *peekedSocket) Read(b []byte) (int, error) {
 }
 
 func (p *peekedSocket) Close() error {
-	p.visitor.leave()
+	if p.visitor.leave(); p.visitor.tab != nil {
+		p.visitor.tab.close()
+	}
 	return p.socket.Close()
 }
 

@@ -84,6 +84,7 @@ type Mesh struct {
 	client                   *http.Client
 	users, postgres          *listener
 	handshakes, strangers    *lobby
+	accounts                 accounts
 	following                atomic.Pointer[Stream[news, news]] // the last stream to a lead
 	asker                    asker
 	complaints               rate.Sometimes

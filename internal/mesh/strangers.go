@@ -50,6 +50,7 @@ type visitor struct {
 	lobby    *lobby
 	conn     net.Conn
 	host     string
+	tab      *tab // nil unless it speaks HTTP
 	timer    *time.Timer
 	requests int // that are being answered
 	bytes    int
@@ -131,35 +132,6 @@ func (v *visitor) weigh(bytes int) {
 	}
 }
 
-// An http2Conn weighs the requests that a stranger begins. It hides its TLS from the server, which would otherwise read past it.
-type http2Conn struct {
-	net.Conn
-	visitor *visitor
-	skip    int    // the bytes before the next frame
-	header  []byte // what has come of that frame's
-}
-
-func newHTTP2Conn(secure net.Conn, v *visitor) *http2Conn {
-	const preface = 24
-	return &http2Conn{Conn: secure, visitor: v, skip: preface}
-}
-
-func (c *http2Conn) Read(b []byte) (int, error) {
-	const headerSize, headersFrame = 9, 1
-	n, err := c.Conn.Read(b)
-	rest := b[:n]
-	for len(rest) > c.skip {
-		rest, c.header, c.skip = rest[c.skip+1:], append(c.header, rest[c.skip]), 0
-		if h := c.header; len(h) == headerSize {
-			if c.skip, c.header = int(h[0])<<16|int(h[1])<<8|int(h[2]), h[:0]; h[3] == headersFrame {
-				c.visitor.weigh(requestBytes)
-			}
-		}
-	}
-	c.skip -= len(rest)
-	return n, err
-}
-
 type visitorKey struct{}
 
 // visitorOf finds the place in the lobby of a connection that came as a user's.
@@ -176,24 +148,25 @@ func visitorOf(c net.Conn) *visitor {
 	return nil
 }
 
-// countingStrangers counts the requests on connections that have shown no token yet.
+// countingStrangers counts the requests on connections that have shown no token yet, and charges all for their answers.
 func countingStrangers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v := r.Context().Value(visitorKey{}).(*visitor)
 		v.count(+1)
 		defer v.count(-1)
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(chargedWriter{w, v.tab}, r)
 	})
 }
 
 // Vouch says that a request to a public handler has a user's token. Unless that is said of one, its connection is soon closed.
-func Vouch(ctx context.Context) {
+func Vouch(ctx context.Context, user string) {
 	if v, ok := ctx.Value(visitorKey{}).(*visitor); ok {
 		v.leave()
+		v.tab.chargeTo(user)
 	}
 }
 
-// VouchFor says the same of a connection from Postgres.
+// VouchFor says the same of a connection from Postgres, whose server keeps its own accounts.
 func VouchFor(c net.Conn) {
 	if v := visitorOf(c); v != nil {
 		v.leave()

@@ -22,7 +22,7 @@ func TestStrangersRequestsAreBoundedAndAUsersAreNot(t *testing.T) {
 	c.Mesh("a/0").HandlePublic("/wait", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		whose := &held[0]
 		if r.URL.RawQuery == "token" {
-			mesh.Vouch(r.Context())
+			mesh.Vouch(r.Context(), "ada")
 			whose = &held[1]
 		}
 		whose.Add(1)
@@ -64,8 +64,38 @@ func TestStrangersRequestsAreBoundedAndAUsersAreNot(t *testing.T) {
 // None of these requests stays in a handler. The server holds their answers, since the caller allows it to send no byte of them.
 func TestStrangersWhoTakeNoAnswersAreCutOff(t *testing.T) {
 	t.Parallel()
+	takeNoAnswers(t, meshtest.Start(t, "a/0"), 30, 20, func() {})
+}
+
+func TestAUserWhoTakesNoAnswersIsCutOffAndOthersAreNot(t *testing.T) {
+	t.Parallel()
 	c := meshtest.Start(t, "a/0")
-	const connections, allowed = 30, 20
+	vouched := make(chan struct{}, 10_000)
+	c.Mesh("a/0").HandlePublic("/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mesh.Vouch(r.Context(), "user"+r.URL.RawQuery)
+		_, _ = io.WriteString(w, r.RemoteAddr) // the caller may have gone
+		if r.URL.RawQuery == "" {
+			vouched <- struct{}{}
+		}
+	}))
+	other := &http.Client{Transport: &http.Transport{TLSClientConfig: pki.UserTLS(c.Authority.Certificate()), ForceAttemptHTTP2: true}}
+	defer other.CloseIdleConnections()
+	connection := func() string {
+		response := check(other.Get("https://" + c.Member("a/0").Addr + "/?other"))
+		defer response.Body.Close()
+		return string(check(io.ReadAll(response.Body)))
+	}
+	before := connection()
+	takeNoAnswers(t, c, 50, 41, func() { <-vouched })
+	for range 4500 { // more than a user may have open
+		if now := connection(); now != before {
+			t.Fatalf("the other user's connection from %s was closed", before)
+		}
+	}
+}
+
+// takeNoAnswers begins 100 requests on each of some connections, and demands that no more than the allowed ones stay open.
+func takeNoAnswers(t *testing.T, c *meshtest.Cluster, connections, allowed int, afterEach func()) {
 	flood := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00") // a window of 0
 	for stream := range byte(100) {
 		flood = append(flood, 0, 0, 3, 1, 5, 0, 0, 0, 2*stream+1, 0x82, 0x87, 0x84) // GET https /
@@ -81,13 +111,14 @@ func TestStrangersWhoTakeNoAnswersAreCutOff(t *testing.T) {
 			_, _ = io.Copy(io.Discard, conn)
 			closed <- struct{}{}
 		}()
+		afterEach()
 	}
 	late := time.After(30 * time.Second)
 	for n := range connections - allowed {
 		select {
 		case <-closed:
 		case <-late:
-			t.Fatalf("strangers hold %d answers", 100*(connections-n))
+			t.Fatalf("the node holds %d answers", 100*(connections-n))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package pgwire_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -55,6 +56,50 @@ func TestOneUserHoldsOnlySoMuchOfANode(t *testing.T) {
 	mustSend(c, conn, another)
 }
 
+func TestAQuerysJobEndsWithItsConnection(t *testing.T) {
+	c := labtest.Start(t, labtest.Sites(1, 1))
+	c.Do("a", "declare", "pending", "--sites", "a", "--seal-by", "day") // a job on it waits for ever
+	const query = "SELECT count(*) FROM pending"
+	for _, messages := range [][]pgproto3.FrontendMessage{
+		{&pgproto3.Query{String: query}},
+		{&pgproto3.Parse{Query: query}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}},
+	} {
+		conn := connect(t, c, c.Profile("a")).PgConn()
+		for _, message := range messages {
+			conn.Frontend().Send(message)
+		}
+		c.Must(conn.Frontend().Flush())
+		awaitJobs := func(waiting int) {
+			labtest.Eventually(t, func() error {
+				if jobs := c.Do("a", "jobs"); strings.Count(jobs, " waiting ") != waiting {
+					return fmt.Errorf("the jobs are:\n%s", jobs)
+				}
+				return nil
+			})
+		}
+		awaitJobs(1)
+		c.Must(conn.Close(c.Context())) // which sends Terminate first
+		awaitJobs(0)
+	}
+}
+
+func TestARevokedUsersCursorGivesNoMoreRows(t *testing.T) {
+	c := labtest.Start(t, labtest.Sites(1, 1))
+	reader := filepath.Join(t.TempDir(), "reader.yaml")
+	c.Do("a", "user", "add", "reader", "--roles", "read", "--out", reader)
+	conn := connect(t, c, reader)
+	mustSend(c, conn, "DECLARE names CURSOR WITH HOLD FOR SELECT relname FROM pg_class", "FETCH 1 FROM names")
+	c.Do("a", "user", "revoke", "reader")
+	labtest.Eventually(t, func() error {
+		if _, err := send(c, conn, "SELECT 1"); err == nil {
+			return errors.New("the token still works")
+		}
+		return nil
+	})
+	_, err := send(c, conn, "FETCH 1 FROM names")
+	wantError(t, err, "42501", "revoked")
+}
+
 // send gives the first value of the last row that one message brings.
 func send(c *labtest.Cluster, conn *pgx.Conn, message string) (value string, err error) {
 	results, err := conn.PgConn().Exec(c.Context(), message).ReadAll()
@@ -102,6 +147,8 @@ func localSettings(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 		{"SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT TIMESTAMPTZ '2027-01-04 20:00+00'::DATE FROM crates", "2027-01-05"},
 		{"SHOW TIME ZONE", "UTC"},
 		{"SELECT set_config('TimeZone', 'Asia/Tokyo', true); SHOW TIME ZONE", "Asia/Tokyo"},
+		{"SELECT set_config('TimeZone', 'Asia/Tokyo', 't')", "Asia/Tokyo"},
+		{"SHOW TIME ZONE", "UTC"},
 		{"SET LOCAL TIME ZONE 'Asia/Tokyo'; COMMIT; SHOW TIME ZONE", "UTC"},
 		{"SET TIME ZONE 'Asia/Tokyo'; BEGIN; ROLLBACK; SHOW TIME ZONE", "UTC"},
 		{"SET TIME ZONE 'Asia/Tokyo'; SELECT nothing", ""},

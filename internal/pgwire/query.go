@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/auth"
 	"braid/internal/kernel"
 	"braid/internal/pgwire/catalog"
 	"braid/internal/pgwire/value"
@@ -65,10 +66,18 @@ var unknownFunction = regexp.MustCompile(`^Catalog Error: .*Function with name|^
 
 // inspect checks the token first, since a query that stays on the node may never show it to the API.
 func (s *session) inspect(ctx context.Context, sql string) (catalog.Reads, error) {
-	if _, err := s.Gate.Check(ctx, s.token); err != nil {
+	if err := s.checkToken(ctx); err != nil {
 		return catalog.Reads{}, err
 	}
 	return catalog.Inspect(ctx, s.pool, sql)
+}
+
+func (s *session) checkToken(ctx context.Context) error {
+	user, err := s.Gate.Check(ctx, s.token)
+	if err != nil {
+		return err
+	}
+	return user.Need(auth.Read)
 }
 
 // localQuery gathers what package catalog needs to run or describe a query.
@@ -142,8 +151,9 @@ func (s *session) finishJob(ctx context.Context, sql string) (*api.Job, error) {
 }
 
 func (s *session) runJob(ctx context.Context, sql string) (*rows, error) {
-	job, err := s.finishJob(ctx, sql)
-	if err != nil {
+	connected, stop := s.wire.whileConnected(ctx) // nobody else can have these rows, and the job might wait for ever
+	job, err := s.finishJob(connected, sql)
+	if stop(); err != nil {
 		return nil, err
 	}
 	out, err := s.client.Output(ctx, job.Id)

@@ -308,6 +308,9 @@ func (s *session) execute(ctx context.Context, p *portal, most int64) error {
 		s.wire.send(&pgproto3.CommandComplete{CommandTag: []byte(r.tag)})
 		return nil
 	}
+	if err := s.checkToken(ctx); err != nil { // a cursor can be older than a revocation
+		return err
+	}
 	// A client that has not asked for this portal's columns reads the rows by those that it was told before.
 	if st := p.statement; !p.described && st != nil && st.columns != nil {
 		if err := s.checkColumns(ctx, st, r.rows.columns); err != nil {

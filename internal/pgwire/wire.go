@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,12 +24,35 @@ const flushAfter = 128 << 10
 // A wire is a connection's messages. It has its own buffer for sending, so that rows can be written straight into it.
 type wire struct {
 	conn   net.Conn
+	ahead  *bufio.Reader // what in reads from
 	in     *pgproto3.Backend
 	out    []byte
 	broken error // once it is set, nothing more is sent
 }
 
-func newWire(conn net.Conn) *wire { return &wire{conn: conn, in: pgproto3.NewBackend(conn, conn)} }
+func newWire(conn net.Conn) *wire {
+	ahead := bufio.NewReader(conn)
+	return &wire{conn: conn, ahead: ahead, in: pgproto3.NewBackend(ahead, conn)}
+}
+
+// whileConnected gives a context that ends if the client hangs up. Nothing may be received until stop has been called.
+// The end of the connection lies behind any messages that the client has sent ahead, so it is seen only if those fit the buffer.
+func (w *wire) whileConnected(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if _, err := w.ahead.Peek(w.ahead.Size()); err != nil {
+			cancel()
+		}
+	}()
+	return ctx, func() {
+		cancel()
+		_ = w.conn.SetReadDeadline(time.Unix(1, 0)) // if these fail, so does the next read
+		<-done
+		_ = w.conn.SetReadDeadline(time.Time{})
+	}
+}
 
 func (w *wire) send(message pgproto3.BackendMessage) {
 	if out, err := message.Encode(w.out); err != nil {
@@ -152,7 +176,7 @@ func errorResponse(err error) *pgproto3.ErrorResponse {
 		response.Code, response.Message = overLimit, "the node "+err.Error()+" on this query; simplify it"
 	case client.IsUnavailable(err):
 		response.Code = unavailable
-	case code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated, errors.Is(err, auth.ErrStranger):
+	case code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated, errors.Is(err, auth.ErrStranger), errors.Is(err, auth.ErrForbidden):
 		response.Code = forbidden
 	}
 	response.Message = field(response.Message)

@@ -235,6 +235,19 @@ func TestCommandCannotReachOut(t *testing.T) {
 	}
 }
 
+func TestANewSessionEscapesNoLimit(t *testing.T) {
+	for command, want := range map[string]string{
+		"setsid -f sh -c 'sleep 0.2; echo late'":                                          "late\n",
+		"setsid -f sleep 1000 > /dev/null; echo left":                                     "left\n",
+		"setsid -f perl -e '$x = q(x) x 50_000_000; $y = $x . 1; sleep 1000'; sleep 1000": "took more than 64 MiB",
+		"setsid -f sh -c 'sh -c \"exit 3\" | cat'":                                        "exit status 3",
+	} {
+		if out, err := run(t, Box{Command: command}); !strings.Contains(fmt.Sprint(out, err), want) {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+}
+
 func TestCommandCannotHideItsMemory(t *testing.T) {
 	// Shared memory stays when its pages leave the resident set, or when all but one of them is unmapped.
 	forget, unmap := fmt.Sprint(unix.SYS_MADVISE, ", $at, $size, ", unix.MADV_DONTNEED), fmt.Sprint(unix.SYS_MUNMAP, ", $at, $size - 4096")

@@ -105,7 +105,16 @@ func Inspect(ctx context.Context, pool *kernel.Pool, sql string) (Reads, error) 
 
 // Run answers a query that reads no Tables. It gives a *kernel.Breakdown for one that needs too much CPU time or memory.
 func Run(ctx context.Context, pool *kernel.Pool, q Query) (Answer, error) {
-	return run.Try(ctx, pool, q, q.cpuLimit())
+	return try(ctx, pool, run, q, q.cpuLimit())
+}
+
+// try calls a function again if its child ran out of memory, which earlier callers' catalogs may have taken. The child is then a new one.
+func try[In, Out any](ctx context.Context, pool *kernel.Pool, f kernel.Function[In, Out], in In, cpu time.Duration) (Out, error) {
+	out, err := f.Try(ctx, pool, in, cpu)
+	if breakdown, ok := errors.AsType[*kernel.Breakdown](err); ok && strings.Contains(strings.ToLower(breakdown.How), "memory") {
+		return f.Try(ctx, pool, in, cpu)
+	}
+	return out, err
 }
 
 // cpuLimit is far more than any client's question takes, and allows for filling the catalog first (see BenchmarkCatalog).

@@ -74,6 +74,38 @@ func TestLargeViewsLeaveTheCatalogToEverybody(t *testing.T) {
 	}
 }
 
+// DuckDB gives back little of what a refill replaces, so a process that has been kept runs out of memory where a new one does not.
+func TestALargeCatalogCanBeFilledAgainAndAgain(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	long := strings.Repeat("x", 250_000)
+	var relations []Relation
+	for i := range 60 {
+		relations = append(relations, Relation{Schema: "public", Name: fmt.Sprint("large_", i), Kind: View, Definition: long,
+			Columns: []piece.Column{{Name: long, Type: "INTEGER"}}})
+	}
+	for i := range 12 {
+		relations[0].Rows = int64(i)
+		if got := ask(t, pool, Shown(relations), "SELECT (count(*) > 0)::text FROM information_schema.columns"); got != "true" {
+			t.Fatalf("got %s", got)
+		}
+	}
+}
+
+func TestOneUsersVeryManyViewsLeaveTheCatalogToEverybody(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	var relations []Relation
+	for i := range 100_000 {
+		relations = append(relations, Relation{Schema: "public", Name: fmt.Sprint(strings.Repeat("n", 120), i), Kind: View, Owner: "eve",
+			Definition: strings.Repeat("x", 200), Columns: []piece.Column{{Name: strings.Repeat("c", 300), Type: "INTEGER"}}})
+	}
+	const sql = `SELECT concat_ws(' ', count(*) FILTER (relname LIKE 'output_%'), count(*) FILTER (relname = 'too many to list')) FROM pg_class`
+	if got := ask(t, pool, Shown(append(relations, manyOutputs(100)...)), sql); got != "100 1" {
+		t.Errorf("got %s", got)
+	}
+}
+
 // BenchmarkCatalog goes up to ninety nights of 200 outputs that each have a name of their own.
 func BenchmarkCatalog(b *testing.B) {
 	for _, count := range []int{200, 2000, 18000} {

@@ -25,7 +25,7 @@ type Description struct {
 // the parameters $1, $2 and so on: its type's OID, or 0. The type of one that is 0 or a string is
 // inferred, and is text if the query does not settle it, as in Postgres.
 func Describe(ctx context.Context, pool *kernel.Pool, q Query, declared []uint32) (Description, error) {
-	return describe.Try(ctx, pool, describing{q, declared}, q.cpuLimit())
+	return try(ctx, pool, describe, describing{q, declared}, q.cpuLimit())
 }
 
 type describing struct {

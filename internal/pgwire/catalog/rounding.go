@@ -14,7 +14,7 @@ import (
 // It goes by the conversions in DuckDB's own plan, so it does not matter how the string gets to one. Where it does so as a column of text, the plan
 // cannot say which values that column holds. Then any comparison of text with an exact number is refused, as Postgres refuses them all.
 func RefuseRounding(ctx context.Context, pool *kernel.Pool, q Query) error {
-	_, err := refuseRounding.Try(ctx, pool, q, q.cpuLimit())
+	_, err := try(ctx, pool, refuseRounding, q, q.cpuLimit())
 	return err
 }
 

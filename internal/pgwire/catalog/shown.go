@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+
+	"braid/internal/ddl"
 )
 
 // All users' catalog queries share one list of relations, which must fit a child's memory however large
@@ -11,11 +14,13 @@ const (
 	definitionBudget = 4 << 20
 	// columnBudget has room for some 200,000 columns of usual names.
 	columnBudget, bytesPerColumn = 12 << 20, 40
+	// maxRelations is over half a year of 200 outputs a night that each have a name of their own.
+	maxRelations = 40_000
 )
 
 // Shown gives the relations as the catalog lists them. One that is too large says so in its comment or its definition.
 func Shown(all []Relation) []Relation {
-	all = slices.Clone(all)
+	all = fewEnough(all)
 	for _, i := range overBudget(all, definitionBudget, func(r Relation) int { return len(r.Definition) }) {
 		all[i].Definition = "-- This definition is not shown, since the cluster's are too long to list together."
 	}
@@ -23,6 +28,25 @@ func Shown(all []Relation) []Relation {
 		all[i].Columns, all[i].Comment = nil, "Its columns are not listed, since the cluster has too many; a query with LIMIT 0 gives them"
 	}
 	return all
+}
+
+// fewEnough gives a new list. If there are too many relations it leaves out some of the users who have the most, and adds one that says so.
+func fewEnough(all []Relation) []Relation {
+	if len(all) <= maxRelations {
+		return slices.Clone(all)
+	}
+	counts, ranks, places := map[string]int{}, make([]int, len(all)), make([]int, len(all))
+	for i, r := range all {
+		counts[r.Owner]++
+		ranks[i], places[i] = counts[r.Owner], i
+	}
+	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
+	shown := []Relation{{Schema: ddl.Public, Name: "too many to list", Kind: View, Comment: fmt.Sprintf(
+		"%d tables, views and others are not listed, of the users who have the most; `braid tables` lists all", len(all)-maxRelations)}}
+	for _, i := range places[:maxRelations] {
+		shown = append(shown, all[i])
+	}
+	return shown
 }
 
 func columnBytes(r Relation) (sum int) {

@@ -295,7 +295,11 @@ func (p prepared) sets() (sets []Set, err error) {
 		if err != nil || len(rows) != 1 || len(rows[0]) != 3 {
 			return nil, cmp.Or(err, refuse("set_config() takes a name, a value, and whether it is only for the transaction"))
 		}
-		sets, item["function_name"] = append(sets, Set{rows[0][0], rows[0][1], rows[0][2] == "true"}), ""
+		local, err := p.Query("SELECT coalesce(nullif($1::VARCHAR, '')::BOOLEAN, false)", rows[0][2]) // drivers send it as t or 1, too
+		if err != nil {
+			return nil, err
+		}
+		sets, item["function_name"] = append(sets, Set{rows[0][0], rows[0][1], local[0][0] == "true"}), ""
 	}
 	if rest.Any(isSet) {
 		return nil, refuse("set_config() works only as a column of a SELECT that has no FROM or WHERE; use SET")
