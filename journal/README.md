@@ -120,6 +120,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
 - [Finished work survives a restart](restart.md): labels and layouts are written down but never synced, and nothing that is found is trusted
 - [Behind firewalls, under systemd](behind-firewalls.md): a second set-up with all the upkeep; the doctor now finds a node that should be private
+- [The security claims, one by one](security-claims.md): what was run against each, and the four that were false
 - [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
 - [Tidying](tidying.md): what was redesigned on reading it all again, and the bugs that reading found
 

@@ -106,6 +106,9 @@ func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Read
 		if r.Partial {
 			shown.Comment += ", which is partial"
 		}
+		if len(r.Columns) == 0 && (r.Job != "" || r.Kind == api.Relation_VIEW) { // the API has abridged it
+			shown.Comment = catalog.WithoutColumns
+		}
 		q.Relations = append(q.Relations, shown)
 	}
 	if reads.Source == catalog.Catalog {

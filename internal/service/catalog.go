@@ -1,10 +1,13 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"braid/api"
 	"braid/internal/ddl"
@@ -33,7 +36,7 @@ func (s *Service) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Ca
 	}
 	res := &api.CatalogResponse{Relations: each(defined.All, definedRelation)}
 	if req.DefinedOnly {
-		return res, nil
+		return abridged(res), nil
 	}
 	tables, err := s.Ledger.Local().Tables(ctx)
 	if err != nil {
@@ -54,7 +57,31 @@ func (s *Service) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Ca
 			return nil, err
 		}
 	}
-	return res, nil
+	return abridged(res), nil
+}
+
+// maxListing is far more than the Postgres catalog shows. Without it, one user's large views would make every listing take gigabytes.
+const maxListing = 64 << 20
+
+// abridged leaves out the definitions and columns of the largest relations, if the listing is too long.
+func abridged(res *api.CatalogResponse) *api.CatalogResponse {
+	sizes, places, total := make([]int, len(res.Relations)), make([]int, len(res.Relations)), 0
+	for i, r := range res.Relations {
+		sizes[i], places[i] = proto.Size(r), i
+		total += sizes[i]
+	}
+	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
+	for _, i := range places {
+		if total <= maxListing {
+			break
+		}
+		short := proto.CloneOf(res.Relations[i]) // an output's is shared
+		if short.Columns = nil; short.Definition != "" {
+			short.Definition = "-- This definition and its columns are not shown, since the cluster's are too long to list together."
+		}
+		res.Relations[i], total = short, total-sizes[i]
+	}
+	return res
 }
 
 // catchUp returns once the nearest voter has every write that had ended, or has failed to

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/api"
 	"braid/client"
@@ -52,6 +53,7 @@ type cluster struct {
 	nodes  []piece.Node
 	stores map[piece.Node]*store.Store
 	ledger *ledger.Ledger
+	etcd   clientv3.KV
 	pool   *kernel.Pool
 	token  string
 	asks   atomic.Int64
@@ -61,6 +63,7 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 	t.Parallel()
 	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, token: client.NewToken()}
 	etcd := ledgertest.Client(t)
+	c.etcd = etcd
 	c.pool = kernel.NewPool(kernel.Config{Slots: 2, Dir: t.TempDir()})
 	t.Cleanup(c.pool.Close)
 	var cancel context.CancelFunc

@@ -23,3 +23,7 @@ Nothing.
 ## The test
 
 `TestOfTwoAdministratorsWhoRevokeEachOtherOneStays`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader had three administrators at three sites revoke or demote each other, in a ring either way and each themselves, at the same moment. In each of six rounds one was refused and one administrator stayed. By reading, the API takes no user who has a role and no token.

@@ -36,3 +36,5 @@ One more parse for each query that is printed.
 
 An independent reader put quotes and semicolons into the names of columns, windows, lambdas' parameters, structs' fields, types' fields and an ENUM's values, in queries that are printed whole. Each gave DuckDB's answer.
 The second parse made the test of mutated queries panic on some of its other seeds, such as 9775. That test is mended.
+
+A second reader put a statement into 17 further names and strings of queries that stay on the node: collations, types, named arguments, `RENAME`, `EXCLUDE`, a sample's method, `AT`, a pivot's aliases, `COLUMNS` and `regclass`. None left anything for the next query.

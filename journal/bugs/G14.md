@@ -24,3 +24,9 @@ Nothing.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a message is a transaction for its settings", which failed without the fix.
+
+## Attempts to break it
+
+An independent reader tried `SET LOCAL` before `BEGIN`, with savepoints, with `RESET ALL`, in psycopg's pipeline, and for `search_path` in a query and a `CREATE VIEW`. Those were as in Postgres.
+`set_config(name, value, 't')` was not taken for local, so it outlasted its message. The last argument is now cast to a boolean, and the test has that case, which failed before.
+One difference stays, and follows from there being no transactions: an error does not abort a `BEGIN` block, so a `COMMIT` after it keeps the block's settings.

@@ -24,3 +24,8 @@ Nothing.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a value keeps its spaces", which failed without the fix.
+
+## Attempts to break it
+
+An independent reader sent six kinds of space after 17 things that might mislead DuckDB: nested and line comments, quoted names, dollar quotes, names with dollars, and escaped strings. A no-break space also went through jobs, a view, a macro, a cursor, `COPY` and `--param`.
+No value changed. An escaped string that goes on in the next line, with `\'` in its second part, gave a syntax error.

@@ -23,3 +23,7 @@ Times in nanoseconds go by way of text, which is slower.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a result's values are those of its own types", which failed without the fix.
+
+## Attempts to break it
+
+An independent reader fetched 27 kinds of value on the node, from a job and by `COPY`: nanoseconds before 1970, in a zone and inside arrays, structs, maps, unions and variants; unions inside lists and structs; and the widest integers. All three ways agreed, and no value was rounded.

@@ -24,3 +24,7 @@ Beyond some 200,000 columns in a cluster, the widest relations are listed withou
 ## The test
 
 `TestLargeViewsLeaveTheCatalogToEverybody` in `pgwire/catalog`, which failed without the budgets.
+
+## Attempts to break it
+
+An independent reader made large macros, ENUMs, names of columns, lists of parameters and deep types, and broke the fix in three ways. They are [M162](M162.md).

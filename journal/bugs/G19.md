@@ -24,3 +24,7 @@ Such a cursor must be declared again, as in Postgres.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a cursor that has lost rows to an error gives no other", which failed without the fix.
+
+## Attempts to break it
+
+An independent reader interrupted `MOVE ALL`, a `MOVE` and a `FETCH` of a count, and an asyncpg cursor's `Execute` by a cancel request. The next fetch was refused each time. A revoked user could still fetch, which is [M163](M163.md).

@@ -37,3 +37,5 @@ no job misses rows. No request was found that still stores such a record.
 A second reader forged such records. One job's stopped `Tidy` from clearing away the blobs of the owners after it, and a table's stopped every drain, with no way to remove either. `Tidy` now passes over it.
 An administrator's `braid drop --table NAME` now removes a table or a definition that cannot be decoded, and `braid drop ID` such a job, by their keys (`ledger/undecodable.go`). A table goes whole, so that it is never read without some of its rows.
 `TestARecordThatDoesNotDecodeCanBeDropped` and `TestAJobThatDoesNotDecodeCanBeDroppedAndStopsNoUpkeep` show it.
+
+`TestOnlyAnAdministratorDropsWhatCannotBeDecoded` does so through the API, for a load, a view and a job.

@@ -33,3 +33,5 @@ An independent reader tried some 50 places and spellings of such a value. These 
 One string whose type could not be inferred also left all the query's others unchecked; each is now tried alone. The cases are in the same test.
 
 What was left then, such as a string in a macro's body or in `JOIN (VALUES ($1))`, is [M4](M4.md).
+
+A second reader found the ways that [M4](M4.md) lists. JDBC's `setString` in `VALUES` was refused after that fix.

@@ -25,3 +25,7 @@ A prepared statement with such an expression is described again at each run, whi
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a prepared statement never mislabels its columns", which failed without the fix.
+
+## Attempts to break it
+
+An independent reader kept asyncpg's statements while the columns of a table, a view and a table macro were swapped, renamed and changed in case. The queries had a star, `COLUMNS(*)`, `unnest` of a row, a self-join and parameters, and one was kept across a change of `search_path`. Each gave what a new statement gave.

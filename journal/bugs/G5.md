@@ -28,3 +28,5 @@ One more write at a table's first load. A first load that fails keeps the name f
 ## Attempts to break it
 
 After a loaded table was dropped, an independent reader tried its name as another user: in capitals, as a job, as a job `public.sc`, and by renaming a view. Each was refused.
+
+A second reader tried a dropped table's name, and that of one which had only been declared, as a view, a table and a table macro, also under `main.` and `braid.public.`. Each was refused. A schema of that name, and the name within another schema, are allowed, and hide nothing.

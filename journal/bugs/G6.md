@@ -31,3 +31,5 @@ A job whose name has a dot costs one more read of the ledger.
 An independent reader submitted the job before the schema, or `public.kpi` before `kpi`. It then blocked the table's name, and was served under it while there was no table. `braid get` now passes over a job whose name has
 another owner than the table that it could mean, and says to give its id. A name that an administrator first uses within a user's schema is that user's.
 `TestAJobThatWasThereFirstDoesNotPassForAnothersTable` failed before.
+
+A second reader tried dots inside quoted names, a rename to such a name, the Kelvin sign, and jobs named `MART.r`, `mart.r.x` and `mart.`. Each was refused. Names such as `public.mart.r` are accepted, but `braid get` takes none of them for a table, and no spelling that it does take gave the other user's rows.

@@ -18,6 +18,9 @@ const (
 	maxRelations = 40_000
 )
 
+// WithoutColumns is the comment of a relation whose columns are left out.
+const WithoutColumns = "Its columns are not listed, since the cluster has too many; a query with LIMIT 0 gives them"
+
 // Shown gives the relations as the catalog lists them. One that is too large says so in its comment or its definition.
 func Shown(all []Relation) []Relation {
 	all = fewEnough(all)
@@ -25,7 +28,7 @@ func Shown(all []Relation) []Relation {
 		all[i].Definition = "-- This definition is not shown, since the cluster's are too long to list together."
 	}
 	for _, i := range overBudget(all, columnBudget, columnBytes) {
-		all[i].Columns, all[i].Comment = nil, "Its columns are not listed, since the cluster has too many; a query with LIMIT 0 gives them"
+		all[i].Columns, all[i].Comment = nil, WithoutColumns
 	}
 	return all
 }

@@ -1,0 +1,21 @@
+# M160: A user can fill a node's memory with HTTP connections
+
+Kind: security
+Status: fixed
+
+## How it showed, and its cause
+
+security.md says that no user can fill a node's memory with connections. Only those of Postgres were counted. Once an HTTP connection had shown any token, nothing bounded it, and [G8](G8.md)'s flood took about 17 kB for each request whose answer was not taken.
+
+## The fix
+
+A user's HTTP connections to a node have a budget of 512 MiB (`mesh/accounts.go`). It counts 128 kB for each connection and each open request, up to 512 kB of a request's body, and an answer's bytes while they wait. Beyond it that user's heaviest connection is closed, and the client tries again.
+Those are estimates. What a handler builds before it writes, such as a listing, is not counted.
+
+## What it cost
+
+One user can have some 4,000 requests open at a node, or 800 uploads. Each request and each write takes a lock that all of a node's users share.
+
+## The test
+
+`TestAUserWhoTakesNoAnswersIsCutOffAndOthersAreNot` in `mesh`, which failed without the budget.
