@@ -53,3 +53,9 @@ The lab cannot give a process its own wall clock, so this was done by hand on th
 their clocks 7 minutes ahead and behind, and both then jumped by 14 minutes every 15 s. For 55 s a rollup with a deadline of one minute was
 submitted at each site in turn: 123 jobs, each byte for byte equal to DuckDB's CSV. The first outputs were still whole at the end, a reused name
 went to the later job whichever site's clock was ahead, and `braid doctor` named both clocks. No other fault was injected meanwhile.
+
+## Cuts in the middle of setting up
+
+`check/bugs/K1_power_cuts.py --setup` slows each sync down, so that a cut falls between two of them. With three sites of one node it made 8 cuts within `init`, 10 within `join`, 8 within `restore`, 3 within a start that
+renews a certificate, and 12 within the start of a voter that had missed more writes than the log keeps. Only `init` could not be run again ([M174](bugs/M174.md)); with that fixed, nothing was lost and the doctor was content.
+CI plays the script's short form, of four cuts under load.

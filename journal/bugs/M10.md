@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestAnOutputIsFetchedThoughTheLedgerHasLostItsMajority`, in which the plain read gets no answer.
+
+## Attempts to break it
+
+An independent reader killed two of three sites and restarted the third, and fetched as the lab does. The output came, and one that had been dropped was refused, both with the majority and without it.
