@@ -152,6 +152,13 @@ func TestAConditionThatCannotFailIsTriedOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestASubqueryReadsOneItemOfAnUnnestThatIsGroupedBy(t *testing.T) {
+	agreeOn(t, "CREATE TABLE t AS SELECT range AS id, [id % 2, 2] AS items FROM range(4)",
+		"SELECT unnest([1, 2]) AS x, count(*), (SELECT x) FROM t GROUP BY x",
+		"SELECT unnest([1, 2]) AS x, count(*), 2 IN (SELECT x) FROM t GROUP BY x",
+		"SELECT unnest(items) AS x, count(*), (SELECT count(*) FROM t o WHERE o.id < x) FROM t GROUP BY x")
+}
+
 func TestAConditionDoesNotFailOnRowsThatWereDroppedBelowIt(t *testing.T) {
 	agreeOn(t, `CREATE TABLE u AS SELECT range % 5 AS k, if(range % 5 < 2, range::VARCHAR, 'n/a') AS val FROM range(100);
 		CREATE TABLE w AS SELECT range AS k FROM range(2)`,

@@ -139,6 +139,9 @@ func (k *block) column(path []string) *rel.Expr {
 		case len(found) > 1, isTable && len(path) == 1:
 			giveUp("an unclear name, %s", path[0])
 		case len(path) == 1 && scope.alias(path[0]) != nil:
+			if scope != k && scope.alias(path[0]).Expands() { // the subquery would unnest the list again
+				giveUp("a subquery that reads the alias of an unnest")
+			}
 			return scope.alias(path[0])
 		}
 	}
