@@ -99,9 +99,10 @@ type inputTest func(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledge
 
 // findInput names a table that passes the test, among those that the job read itself or through other
 // jobs' outputs. The test gets a table without a name for one that is gone. Jobs that have been forgotten are
-// passed over. A created table passes any test once it has been replaced, unless by the very job that read it.
+// passed over. A created table passes any test once it has been replaced, unless by the very job that read it, or by one
+// through which those rows came.
 func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest) (name string, err error) {
-	jobs := []ledger.Job{j}
+	jobs, through := []ledger.Job{j}, [][]ledger.JobID{{j.ID}}
 	for i := 0; i < len(jobs); i++ {
 		for _, pin := range jobs[i].Pin {
 			id, isOutput := jobs[i].Inputs[syntax.Fold(pin.Table)]
@@ -115,11 +116,11 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 					passes, err = test(ctx, jobs[i], pin, table)
 				}
 			} else if jobOf(jobs[i]).Table != pin.Table {
-				passes, err = tableWasReplaced(ctx, from, jobs[i], syntax.Fold(pin.Table))
+				passes, err = tableWasReplaced(ctx, from, jobs[i], syntax.Fold(pin.Table), through[i])
 				if !passes && err == nil && !slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) {
 					var input ledger.Job
 					input, err = from.Job(ctx, id)
-					jobs = append(jobs, input)
+					jobs, through = append(jobs, input), append(through, append(slices.Clip(through[i]), id))
 				}
 			}
 			if passes {
@@ -135,14 +136,14 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 // givesRows reports whether a job has an output, or is on its way to one.
 func givesRows(j ledger.Job) bool { return j.State == ledger.Finished || !j.State.Ended() }
 
-// tableWasReplaced reports whether a name that a job read is a created table's, which another job has made since.
-func tableWasReplaced(ctx context.Context, from *ledger.Ledger, reader ledger.Job, name string) (bool, error) {
+// tableWasReplaced reports whether a name that a job read is a created table's, which another job than the given ones has made since.
+func tableWasReplaced(ctx context.Context, from *ledger.Ledger, reader ledger.Job, name string, except []ledger.JobID) (bool, error) {
 	i := slices.IndexFunc(reader.Uses, func(use ledger.Use) bool { return !use.Key.Macro && use.Key.String() == name })
 	if i < 0 || !givesRows(reader) || makes(reader, reader.Uses[i].Key) {
 		return false, nil
 	}
 	now, err := from.Definitions().Find(ctx, reader.Uses[i].Key)
-	return err == nil && now[0].Job != "" && now[0].Job != reader.Inputs[name], err
+	return err == nil && now[0].Job != "" && now[0].Job != reader.Inputs[name] && !slices.Contains(except, now[0].Job), err
 }
 
 func makes(j ledger.Job, table ddl.Key) bool { return j.Creates != nil && j.Creates.Found.Key == table }

@@ -33,3 +33,6 @@ A reducer that does depend on chance is no longer caught on a rerun if the job h
 ## Attempts to break it
 
 An independent reader read the change, and ran nothing. Whatever read the first part is begun again before the two are compared, so no output mixes them. A program without a combiner is held to its first answer as before.
+
+Another ran the float sums with a combiner and without, and a SQL job that read the first. A site was killed for 25 s while they reduced, and a site with input was restarted later. All three finished, with each key once and
+every sum within 1e-12 of SQL's. That run does not show whether a part was reduced twice.

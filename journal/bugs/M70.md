@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 `TestAnOutputIsNotReadAtASiteThatCannotDialOut` in `internal/driver`, and the reproduction. Both fail without the fix.
+
+## Attempts to break it
+
+An independent reader shut in the site of a named output's first copy, and submitted readers at once, after 6 s and after 12 s: directly, through a view, through another job, and as a join with itself. Those that had begun at that site
+started again from the other copy. All four gave the right rows within 31 s, and the site answered again once it could dial out.

@@ -1,7 +1,7 @@
 # Every call that deletes a file or a record
 
 Someone who wrote none of them went through these calls in search of a way to lose confirmed data, after the review's bugs had been fixed. They were found by searching all Go code but the tests for `os.Remove`,
-`RemoveAll`, `Rename`, `Truncate`, the ledger's `delete` and a shelf's `Delete`. The audit was by reading, and each finding has a test. It found [M24](M24.md) to [M31](M31.md). The dbt adapter was not part of it.
+`RemoveAll`, `Rename`, `Truncate`, the ledger's `delete` and a shelf's `Delete`. The audit was by reading, and each finding has a test. It found [M24](M24.md) to [M31](M31.md).
 
 ## Synced files
 
@@ -43,6 +43,24 @@ A removal deletes nothing, but locks a disk out for good, and so was audited too
 | What a failed `init` or `user add` has written | Each first makes sure that the file was not there. A token that may work is kept | Nothing |
 | Downloads and backups | They delete only their own temporary names, and rename a synced file over the one that the user named | Nothing |
 | Receipts, notes, crash reports, a loader's delivered notices, the folders of tasks and of the lab | None holds confirmed data. These were judged by their paths alone | Nothing |
+
+## The dbt adapter
+
+Its macros were read later, with those of dbt's own that it does not replace. None can reach a loaded table or a job's output, which SQL cannot change.
+
+| What | On what proof | Found |
+|---|---|---|
+| A model or a seed, by `CREATE OR REPLACE` | The write that publishes the new one. With post-hooks, a copy or the view's query is kept until they pass | [M152](M152.md), [M155](M155.md) |
+| A model that changes its kind | It is renamed, and dropped only after the new one has its name and its hooks have passed | [L3](L3.md) |
+| `NAME__dbt_tmp`, and a unit test's empty table | dbt reserves that ending, and they never have the only copy of a model | Nothing |
+| `NAME__dbt_backup` | The model is there under its own name. If it is not, the backup gets that name back first | [M152](M152.md) |
+| A model whose hook has failed | Its predecessor is at hand, or it had none | Nothing |
+| A test's stored failures | dbt drops them before the test runs again, as on any database, so a test that breaks leaves none | Nothing |
+| `dbt clone --full-refresh`; a schema | The first makes a view as a model does. Nothing drops a schema | Nothing |
+
+These were also run on three sites. Two builds at once, with a change of kind and a post-hook, both passed and left nothing over. A site was killed during two post-hooks, and both models were put back through a new connection.
+A seed with a bad value left the old seed. With `allow_partial` and a late site, dbt warned, and the model was marked as partial.
+dbt has no lock, so a build whose hook fails can put a model back over that of another build which is in its own hooks at that moment.
 
 ## What is left
 
