@@ -21,6 +21,7 @@ const (
 	mostRunning = 4 * places
 	// So many more places are for the jobs that have been queued longest, once that is starvedAfter. A stream of
 	// more urgent jobs would otherwise keep them from every site, and so from the quota that each has for starving jobs.
+	// A job has such a place for as long again, and then counts as any other that runs, or two long ones would keep both.
 	starvedPlaces, starvedAfter = places / 16, time.Minute
 	// turnGap is how much later a job's turn for disk space is for each job of its user's that goes
 	// before it. It should be longer than jobs take on average, so that a user with few jobs goes before
@@ -54,7 +55,7 @@ func (t *term) admit() {
 		case a.overtook:
 			smallRoom--
 			continue
-		case a.starved:
+		case a.starvedAt != 0 && t.now()-a.starvedAt < starvedAfter:
 			starvedRoom--
 			continue
 		case a.driver == nil:
@@ -81,11 +82,32 @@ func (t *term) admit() {
 		}
 		t.start(e.attempt)
 	}
+	t.admitStarved(entrants, starvedRoom, running >= mostRunning)
+}
+
+// admitStarved fills the extra places. Each goes to the job that has been queued longest, but first to one whose
+// user has none of its priority running. Only such a one may have it if the site is full.
+func (t *term) admitStarved(entrants []entrant, room int, full bool) {
 	starved := slices.DeleteFunc(entrants, func(e entrant) bool { return e.driver != nil || t.now()-e.queuedAt < starvedAfter })
+	if room <= 0 || len(starved) == 0 {
+		return
+	}
 	slices.SortStableFunc(starved, func(a, b entrant) int { return cmp.Compare(a.queuedAt, b.queuedAt) })
-	for _, e := range starved[:min(max(starvedRoom, 0), len(starved))] {
-		e.starved = true
-		t.start(e.attempt)
+	served := map[tenant]bool{}
+	for _, a := range t.running {
+		if a.driver != nil && !a.heldUp {
+			served[tenantOf(a)] = true
+		}
+	}
+	for ; room > 0 && len(starved) > 0; room-- {
+		i := slices.IndexFunc(starved, func(e entrant) bool { return !served[tenantOf(e.attempt)] })
+		if i < 0 && full {
+			return
+		}
+		i = max(i, 0)
+		a := starved[i].attempt
+		a.starvedAt, served[tenantOf(a)], starved = t.now(), true, slices.Delete(starved, i, i+1)
+		t.start(a)
 	}
 }
 

@@ -91,3 +91,40 @@ func TestAQueuedJobStartsThoughMoreUrgentOnesNeverStopComing(t *testing.T) {
 		t.Errorf("after a minute it runs: %v; a new urgent job does: %v", patient.driver != nil, last.driver != nil)
 	}
 }
+
+func TestLongJobsDoNotKeepThePlacesForStarvedOnes(t *testing.T) {
+	office := &term{atlas: job.NewAtlas(), running: map[piece.Owner]*attempt{}, began: time.Now()}
+	submit := func(priority, count int) (last *attempt) {
+		for range count {
+			last = &attempt{config: &job.Config{Atlas: job.NewAtlas(), Rank: piece.Rank{Priority: priority, Seq: int64(len(office.running))}}}
+			office.running[piece.Owner(fmt.Sprint(len(office.running)))] = last
+			office.admit()
+		}
+		return last
+	}
+	wait := func(minutes int) (running int) {
+		for range minutes {
+			office.began = office.began.Add(-time.Minute)
+			office.admit()
+		}
+		for _, a := range office.running {
+			if a.driver != nil {
+				running++
+			}
+		}
+		return running
+	}
+	submit(1, 2*places)
+	wait(1)
+	first, second := submit(0, 1), submit(0, 1)
+	if wait(1); first.driver == nil {
+		t.Error("a job waits for all the more urgent ones that were queued before it, though none of its kind runs")
+	}
+	if wait(places / starvedPlaces); second.driver == nil {
+		t.Error("a job stays queued for as long as those before it run")
+	}
+	submit(0, 2*mostRunning)
+	if running := wait(mostRunning); running > mostRunning+starvedPlaces {
+		t.Errorf("%d jobs run", running)
+	}
+}

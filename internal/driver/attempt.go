@@ -42,12 +42,12 @@ type attempt struct {
 	small     bool // by its first plan
 	rereading rereading
 	queuedAt  time.Duration
+	starvedAt time.Duration // when it got one of the places for those that were queued too long
 	inquiry   *inquiry
 
 	// These are set once it is admitted.
 	driver    *job.Driver
 	overtook  bool // it has one of the small jobs' places
-	starved   bool // it has one of the places for those that were queued too long
 	stirred   bool // something has happened since it last decided
 	checkedAt time.Duration
 	heldUp    bool // the last check found it waiting for something other than disk space

@@ -18,3 +18,7 @@ A site may drive two more jobs at once.
 ## The test
 
 `TestAQueuedJobStartsThoughMoreUrgentOnesNeverStopComing`, which fails without the extra places.
+
+## Attempts to break it
+
+An independent reader ran 52 urgent jobs that never end, and then four brief ones. None of the four had started after two minutes, since two of the urgent ones had taken the extra places and kept them. That is [M156](M156.md).
