@@ -25,3 +25,7 @@ Nothing.
 ## The test
 
 `TestAThousandTablesAreListedAndForgetASiteOverALongLink` and `TestASiteOfManyLoadsIsForgottenInSeveralWrites`, in `internal/ledger`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader removed a site by force in the middle of the drain that [C7](C7.md) describes, with 413 tables and one of 1,101 loads still there. It took seven seconds. No table named the site afterwards, and the 588 that had moved were still listed at the heir.

@@ -25,3 +25,8 @@ Nothing.
 ## The test
 
 `TestAThousandTablesAreListedAndForgetASiteOverALongLink`, in `internal/ledger`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader loaded 1,000 tables, and one more of 1,101 loads, at a site 240 ms from three others, on a busy machine. That found [M125](M125.md) and [M126](M126.md). The drain then moved 588 tables in five minutes,
+steadily and without a warning, and was broken off for [C6](C6.md). So it had not reached the table of many loads, and 5,000 loads were not tried. At that pace they would take about forty minutes.

@@ -6,7 +6,7 @@ Status: fixed
 ## How it showed, and its cause
 
 Found in an attempt to break [C7](C7.md). A site 240 ms from the others loaded a thousand tables on a busy machine. Many of its loaders' notices were too slow for the ledger, and so were kept on its disk ([B3](B3.md)).
-The node then delivered them one after another, at about one a second. Six minutes later it still had 589, and a job whose table had one of them could not publish. A night of being cut off leaves such a backlog too.
+The node then delivered them one after another, at about one a second. Six minutes later it still had 589, and a job whose table had one of them could not publish for eight minutes. A night of being cut off leaves such a backlog too.
 
 ## The fix
 
