@@ -107,7 +107,8 @@ func TestSitesThatLoadAtOnceAgreeOnTypes(t *testing.T) {
 	})
 	must(c.load("a", "scans", write(t.TempDir(), "2.csv", "zip\n20095\n"))) // looks like a number, but the table knows better
 	got := strings.ToUpper(fmt.Sprint(must(c.ledger.Table(c.ctx, "scans")).Columns))
-	if want := "[{KG DOUBLE FALSE } {NOTE VARCHAR FALSE } {ZIP VARCHAR FALSE }]"; got != want {
+	columns := []piece.Column{{Name: "kg", Type: "DOUBLE"}, {Name: "note", Type: "VARCHAR"}, {Name: "zip", Type: "VARCHAR"}}
+	if want := strings.ToUpper(fmt.Sprint(columns)); got != want {
 		t.Errorf("the columns are %s, want %s", got, want)
 	}
 }
