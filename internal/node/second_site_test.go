@@ -55,3 +55,15 @@ func TestOneOfTwoSitesMakesAChangeButDoesNotConfirmIt(t *testing.T) {
 		c.Do("a", command...)
 	}
 }
+
+// A drain may last for days, and be undone. Outputs go to the draining site meanwhile, and so must their records.
+func TestTheSecondOfTwoSitesKeepsTheRecordsWhileItIsDrained(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 2)) // b has a vote, which the drain takes
+	loadRows(c, "t", "a")
+	c.Do("a", "drain", "b")
+	job := c.Submit("a", rollup)
+	c.Check(job)
+	c.Fault("kill: a")
+	c.Do("b", "get", job.Id, "-", "--unconfirmed", "--patience", "20s")
+}

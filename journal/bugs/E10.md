@@ -29,3 +29,5 @@ One more write to the ledger, if there is a new warning.
 ## Attempts to break it
 
 See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).
+
+Another independent reader let a job wait on real processes, and killed its site as the late rows came. It gave its warning, and so did a chain of two jobs that read it, a retried job, and a query of a table that `CREATE TABLE` had made meanwhile.

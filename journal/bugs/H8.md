@@ -37,4 +37,4 @@ An independent reader found that a drop of a table's rows was confirmed by one s
 does, and so are not confirmed while the other site is dark. `TestOneOfTwoSitesConfirmsNoDropOfRowsAlone` failed without that. Cancellations and changes of users and policies had the same fault, which is [M170](M170.md).
 
 On a real cluster of two sites they also sealed eight partitions at once, tried to drain the second site's only node (which is refused), dropped rows across a cut of 20 s (which was confirmed when it ended),
-and drained the site with the votes. Nothing hung for want of a second site. Nothing waits for a site that is being drained, since the operator has then asked for a cluster of one.
+and drained the site with the votes. Nothing hung for want of a second site. For a site that is being drained, see [M230](M230.md).

@@ -26,12 +26,12 @@ func (r Roll) majority() (piece.Site, bool) {
 	return "", false
 }
 
-// Lopsided leaves out a site that is being drained, since its member is taken away.
+// Lopsided counts a site that is being drained, which keeps a learner until it is removed; see withoutWitness.
 func (v *Voter) Lopsided() bool {
 	roll, _ := v.known()
 	major, found := roll.majority()
 	return found && slices.ContainsFunc(v.mesh.Sites(), func(site piece.Site) bool {
-		return site != major && v.mesh.SiteStanding(site) == mesh.Serving
+		return site != major && v.mesh.SiteStanding(site) != mesh.Removed
 	})
 }
 

@@ -38,7 +38,9 @@ func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) 
 	}
 	members := s.assess(report.Roll, answers)
 	sites := slices.DeleteFunc(slices.Clone(s.mesh.Sites()), func(site piece.Site) bool { return s.mesh.SiteStanding(site) != mesh.Serving })
-	step, short := seating(sites, members)
+	seated, lacking := s.withoutWitness(sites, members)
+	step, short := seating(sites, seated)
+	short = append(short, lacking...)
 	for _, site := range short {
 		if node, ok := s.candidate(ctx, site, members); ok {
 			step = Step{add, Member{Seat: newSeat(), Node: node, Learner: true}}
@@ -78,6 +80,22 @@ func (s *steward) soundHeir(roll Roll, answers map[Seat]answer) (Member, bool) {
 	return Member{}, false
 }
 
+// withoutWitness hides one learner at a draining site from seating, if just one site stays. Outputs still go to such a site
+// for their second copy, which is of no use without their records. If there is no such learner, it lists the sites that could have one.
+func (s *steward) withoutWitness(staying []piece.Site, members []health) (seated []health, lacking []piece.Site) {
+	if len(staying) != 1 {
+		return members, nil
+	}
+	if i := slices.IndexFunc(members, func(h health) bool { return h.Learner && !h.gone() && s.mayWitness(h.Node) }); i >= 0 {
+		return slices.Delete(slices.Clone(members), i, i+1), nil
+	}
+	return members, slices.DeleteFunc(slices.Clone(s.mesh.Sites()), func(site piece.Site) bool { return s.mesh.SiteStanding(site) != mesh.Draining })
+}
+
+func (s *steward) mayWitness(node piece.Node) bool {
+	return s.mesh.SiteStanding(node.Site()) == mesh.Draining && s.mesh.Standing(node) != mesh.Removed
+}
+
 func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) {
 	since := map[Seat]phaseStart{}
 	for _, m := range roll.Members {
@@ -109,7 +127,7 @@ func (s *steward) candidate(ctx context.Context, site piece.Site, members []heal
 		nodes = append(slices.DeleteFunc(nodes, func(n piece.Node) bool { return n == lead }), lead)
 	}
 	nodes = slices.DeleteFunc(nodes, func(n piece.Node) bool {
-		return s.leaving(n) || time.Since(s.invited[n]) < inviteAgainAfter ||
+		return s.leaving(n) && !s.mayWitness(n) || time.Since(s.invited[n]) < inviteAgainAfter ||
 			slices.ContainsFunc(members, func(h health) bool { return h.Node == n && h.Phase != Vacant && h.Phase != Unfit })
 	})
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
