@@ -130,3 +130,14 @@ dry, 300 queries written against the code found the last three rows above, becau
 
 **Left.** The fuzzer cannot judge the order within a window's partition, since DuckDB's sort by partition is not stable (16 of 210 rows moved in one trial); cases cover that.
 Tables have at most 90 rows, and the planner is only told that they are large. A reference to `unnamed_subquery` makes the whole query run unsplit.
+
+## After the review's fixes
+
+Those changed the planner in many places, so the fuzzer ran again: 13,911 queries in 148 worlds. Seeds 20000 to 20095 ran before the fixes of [M3](bugs/M3.md), [M7](bugs/M7.md) and [M8](bugs/M8.md), and
+20096 to 20123 and 21000 to 21023 after them. It reported three.
+
+- Two, with seeds 20003 and 20104, were one wrong answer, which is fixed: [M154](bugs/M154.md).
+- Seed 20034 joins on text against a number, and fails on a row that a later join would have dropped. docs/sql.md allows that of a join's key. The oracle has no excuse for it, so that seed still reports it.
+
+The same 600 rows were also attached as partitioned Parquet, as a Delta table and as an Iceberg table, at three sites. They had NaN, NULLs, text longer than a bound keeps, fractions of a millisecond across a change of the clocks, and partition
+values that need escapes. Each got 32 queries, of filters at the edges of their statistics, joins, windows and set operations. All 96 answers equalled DuckDB's.
