@@ -275,10 +275,11 @@ func TestARefusalOfLoadedFilesIsNotGivenUntilItsCommandOwesNothing(t *testing.T)
 	c.tell(ledger.Found, "day=2")
 	copied := ledger.Offer{Sources: []ledger.Source{at(1, "day=1", "rows")}, Intent: ledger.Intent{Options: "--null NA"}, Run: c.notice.Run}
 	ctx, cancel := context.WithCancel(f.ctx)
-	f.kv.overtake.Store(new(func() { cancel() })) // as when the ledger has no leader for longer than the request may take
+	f.kv.leaderless.Store(true)
+	f.kv.overtake.Store(new(func() { cancel() })) // for longer than the request may take
 	f.is(errOf(f.BeginLoad(ctx, "t", "a/0", copied)), ledger.ErrUnavailable)
 
-	f.kv.overtake.Store(nil)
+	f.kv.leaderless.Store(false)
 	ok(0, f.InterruptLoad(f.ctx, c.notice.Announcement)) // and for longer than a load may be idle
 	f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", copied)), ledger.ErrInvalid)
 	c.tell(ledger.Found, "day=2")

@@ -57,6 +57,8 @@ type flakyKV struct {
 	delay time.Duration
 	// overtake, if set, runs before each write is sent, as others would while it crossed a link.
 	overtake atomic.Pointer[func()]
+	// leaderless fails every write, and applies none.
+	leaderless atomic.Bool
 	// lose, if set, runs after the next write has applied, whose answer is then lost.
 	lose atomic.Pointer[func()]
 	// stale, if set, answers the next read, as a voter that is behind would.
@@ -99,6 +101,9 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	}
 	if others := t.kv.overtake.Load(); others != nil && t.writes {
 		(*others)()
+	}
+	if t.writes && t.kv.leaderless.Load() {
+		return nil, errors.New("there is no leader")
 	}
 	resp, err := t.Txn.Commit()
 	for i := 0; err == nil && i < len(resp.Responses); i++ {
