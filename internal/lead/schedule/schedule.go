@@ -108,7 +108,7 @@ func (s *Scheduler) Hear(event lead.Event) {
 	switch e := event.(type) {
 	case lead.OrdersHeard:
 		if e.Job.Note == nil {
-			e.Job.Note = &job{Job: e.Job, tenancy: tenancy{fedAt: now}}
+			e.Job.Note = &job{Job: e.Job, tenancy: tenancy{fedAt: now, arrivedAt: now}}
 		}
 		s.disks.ordered(jobOf(e.Job), e.Purged)
 	case lead.FileMade:

@@ -42,9 +42,10 @@ func (u usage) isOwedBy(v usage, hadTurn bool) bool {
 type pool struct {
 	poolKey
 	usage
-	jobs       []*job // by rank
-	forOverdue quota
-	forLinks   quota
+	jobs         []*job // by rank
+	forOverdue   quota
+	forLinks     quota
+	forOvertaken quota
 	// forBrief goes before that, while large jobs have a long spell of work.
 	forBrief    quota
 	inLongSpell bool
@@ -68,6 +69,9 @@ type shares struct {
 // advance sorts the jobs, which are in order of rank, into their pools, and charges
 // everyone for the time since the last decision.
 func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
+	for _, p := range s.pools {
+		p.noteOvertaking(elapsed)
+	}
 	before := s.byKey
 	s.pools, s.byKey = s.pools[:0], make(map[poolKey]*pool, len(before))
 	for _, a := range jobs {
@@ -95,11 +99,27 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 		own := float64(slots) / float64(max(users[p.priority], 1))
 		p.forOverdue.accrue(overdueShare*own, elapsed)
 		p.forLinks.accrue(linksShare*own, elapsed)
+		p.forOvertaken.accrue(overtakenShare*own, elapsed)
 		p.forBrief.accrue(briefShare*own, elapsed)
 		p.watchSpell(own)
 	}
 	s.forStarving.accrue(starvingShare*float64(slots), elapsed)
 	s.forNeglected.accrue(neglectedShare*float64(slots), elapsed)
+}
+
+// noteOvertaking goes by who held the slots after the last decision, since a short task may have ended by this one.
+func (p *pool) noteOvertaking(elapsed time.Duration) {
+	var latest time.Duration
+	for _, a := range p.jobs {
+		if a.held > 0 {
+			latest = max(latest, a.arrivedAt)
+		}
+	}
+	for _, a := range p.jobs {
+		if a.passedOver > 0 && latest >= a.arrivedAt+laterBy {
+			a.overtaken += elapsed
+		}
+	}
 }
 
 // A tenancy is one job's use of the site's slots.
@@ -115,6 +135,8 @@ type tenancy struct {
 	fedAt time.Duration
 	// passedOver is how long it has wanted a slot and held none.
 	passedOver time.Duration
+	// overtaken is how long in all it has done so while one of its pool's jobs that came laterBy after arrivedAt held one.
+	overtaken, arrivedAt time.Duration
 }
 
 // count notes that the job has taken a slot, or with -1 that it has left one.

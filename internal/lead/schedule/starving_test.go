@@ -114,3 +114,36 @@ func TestNoJobStarvesInRandomMixes(t *testing.T) {
 		}
 	}
 }
+
+// A dozen short jobs wait at a small site, while the same user keeps sending shorter ones. Each needs seven tasks there.
+func TestShorterJobsThatCameLaterDoNotHoldUpTheEarlierOnesForMinutes(t *testing.T) {
+	const waiting, steps, limit = 12, 7, time.Minute
+	r, left := newRace(2), map[piece.Owner]int{}
+	r.enter("the first shorter job", piece.Rank{Work: 20, Seq: 1}, time.Second/2)
+	for seq := range int64(waiting) {
+		name := piece.Owner(fmt.Sprint("earlier", seq))
+		r.enterWith(name, piece.Rank{Work: 25, Seq: 2 + seq}, time.Second/2, 1)
+		left[name] = steps
+	}
+	var later time.Duration
+	for last := piece.Owner("the first shorter job"); len(left) > 0 && r.now < limit; {
+		r.run(time.Second / 2)
+		for name := range left {
+			if left[name] -= r.finished[name]; left[name] <= 0 {
+				r.Ended(name)
+				delete(left, name)
+			}
+		}
+		if later += r.used[last]; r.now%(5*time.Second) == 0 {
+			r.Ended(last)
+			last = piece.Owner(fmt.Sprint("later at ", r.now))
+			r.enter(last, piece.Rank{Work: 20, Seq: int64(r.now)}, time.Second/2)
+		}
+	}
+	if len(left) > 0 {
+		t.Errorf("after %v these jobs still had tasks of half a second to run: %v", limit, left)
+	}
+	if later < r.now*3/4 {
+		t.Errorf("in %v the shorter jobs had the two slots for only %v", r.now, later)
+	}
+}

@@ -35,6 +35,9 @@ const (
 	overdueAfter = 3 * time.Second
 	// overdueShare of a user's slots is for such jobs (small-jobs-in-a-burst.md).
 	overdueShare = 1.0 / 8
+	// overtakenShare of them is for short jobs that have waited overtakenAfter in all behind jobs that came laterBy after them.
+	// The jobs of one burst come together, so they keep their order. Chosen (bugs/M105.md).
+	overtakenShare, overtakenAfter, laterBy = 1.0 / 2, 10 * time.Second, 10 * time.Second
 	// timeSlice is how long a task runs before it may be paused. Most tasks that hold up an
 	// urgent job end within it by themselves, and it leaves most of the promised five seconds
 	// for orders to arrive and the urgent task to start.

@@ -30,6 +30,12 @@ func (a *job) isOverdue() bool {
 	return a.passedOver >= overdueAfter && !a.wantsLinks() && !a.isStalled()
 }
 
+// isOvertaken reports whether a short job has waited for long behind jobs that came well after it. The overdue jobs'
+// quota is too little at a small site, where each of its steps would wait for a turn of every other such job.
+func (a *job) isOvertaken() bool {
+	return a.overtaken >= overtakenAfter && !a.wantsLinks() && !a.isStalled()
+}
+
 // A turn is one job's chance at the slots. It lasts until its user sets done.
 type turn struct {
 	*job
@@ -148,7 +154,7 @@ func (p *pool) turns() (turns []turn) {
 }
 
 // turnsAmong orders jobs that are equally urgent. Overdue jobs have their quota first, the oldest first. The links' quota goes to the largest job.
-// Every lead sees the same ranks, so all work on the same one. The rest goes by rank.
+// Every lead sees the same ranks, so all work on the same one. Overtaken jobs have a quota next, the oldest first, and the rest goes by rank.
 //
 // What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones last.
 // So in a long spell of large work they have a quota that goes first. In a short one they lose little by waiting, and the links would lose much.
@@ -156,8 +162,7 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
 	}
-	overdue := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.isOverdue() })
-	slices.SortStableFunc(overdue, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
+	overdue, overtaken := oldestFirst(peers, (*job).isOverdue), oldestFirst(peers, (*job).isOvertaken)
 	for _, a := range overdue {
 		turns = append(turns, turn{job: a, quota: &p.forOverdue})
 	}
@@ -171,10 +176,19 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	for _, a := range large {
 		turns = append(turns, turn{job: a, quota: &p.forLinks})
 	}
+	for _, a := range overtaken {
+		turns = append(turns, turn{job: a, quota: &p.forOvertaken})
+	}
 	for _, a := range peers {
 		turns = append(turns, turn{job: a})
 	}
 	return turns
+}
+
+func oldestFirst(jobs []*job, keep func(*job) bool) []*job {
+	kept := slices.DeleteFunc(slices.Clone(jobs), func(a *job) bool { return !keep(a) })
+	slices.SortStableFunc(kept, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
+	return kept
 }
 
 // watchSpell notes when large jobs' work has become long, and when it is over. Between
