@@ -49,6 +49,8 @@ type pool struct {
 	// forBrief goes before that, while large jobs have a long spell of work.
 	forBrief    quota
 	inLongSpell bool
+	// tendedAt is when one of its jobs last had a slot from the neglected jobs' quota.
+	tendedAt time.Duration
 }
 
 type poolKey struct {
@@ -210,6 +212,8 @@ func (d *dispatcher) charge(r *task, q *quota) {
 	}
 	if q == &d.shares.forStarving {
 		r.work.job.fedAt = d.now
+	} else if q == &d.shares.forNeglected {
+		r.work.job.pool.tendedAt = d.now
 	}
 }
 

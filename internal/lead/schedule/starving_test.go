@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/lead"
 	"braid/internal/piece"
 )
 
@@ -145,5 +146,24 @@ func TestShorterJobsThatCameLaterDoNotHoldUpTheEarlierOnesForMinutes(t *testing.
 	}
 	if later < r.now*3/4 {
 		t.Errorf("in %v the shorter jobs had the two slots for only %v", r.now, later)
+	}
+}
+
+// Each of the urgent jobs' tasks never ends, so each turn that one has out of the neglected jobs' quota is a long one.
+func TestManyEndlessUrgentJobsDoNotUseUpTheTurnsOfAnotherPriority(t *testing.T) {
+	const steps, limit = 7, 3 * time.Minute
+	r := newRace(2)
+	for seq := range int64(34) {
+		r.enterWith(piece.Owner(fmt.Sprint("endless", seq)), piece.Rank{Priority: 1, Work: 22, Seq: seq}, time.Hour, 1)
+	}
+	r.run(2 * time.Second)
+	r.enterWith("victim", piece.Rank{Work: 22, Seq: 100}, lead.Tick, 1)
+	done := 0
+	for done < steps && r.now < limit {
+		r.run(time.Second)
+		done += r.finished["victim"]
+	}
+	if done < steps {
+		t.Errorf("in %v it finished %d of its %d brief tasks", limit, done, steps)
 	}
 }

@@ -93,7 +93,8 @@ func serve(lines []line, yield func(*turn) bool) bool {
 	}
 }
 
-// neglectedTurns offers a slot to each job that has long had none, the longest wait first. The starving jobs' quota would
+// neglectedTurns offers a slot to each job that has long had none, pool by pool in turn, so that one pool's many jobs
+// cannot use up another's turns, and within a pool the longest wait first. The starving jobs' quota would
 // not do: it goes to the oldest job, which may be in no need, and every job behind that one could wait for as long as it lives.
 func (d *dispatcher) neglectedTurns() (turns []turn) {
 	for _, a := range d.jobs {
@@ -101,7 +102,9 @@ func (d *dispatcher) neglectedTurns() (turns []turn) {
 			turns = append(turns, turn{job: a, quota: &d.shares.forNeglected})
 		}
 	}
-	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(b.passedOver, a.passedOver) })
+	slices.SortStableFunc(turns, func(a, b turn) int {
+		return cmp.Or(cmp.Compare(a.pool.tendedAt, b.pool.tendedAt), cmp.Compare(b.passedOver, a.passedOver))
+	})
 	return turns
 }
 
