@@ -15,3 +15,9 @@ No limit or seed was changed, and no old seed's workload.
 The check also counts a panic of a site's lead as a crash.
 
 `no_site_has_most_votes` was suspected of asking too much in seed 6002, and is unchanged: it had found a false listing, M100.
+
+## An independent reading
+
+Someone who wrote none of these changes read the seven rows above against the diff. Each allowance is tied to the recorded event that justifies it, and none can hide a wrong row, since `right_answers` is unchanged.
+Two are real narrowings, and are accepted for the reasons given. After the check's own seal of a day, a spoilt lot of that day is not probed at all, so that run also skips the demand that a job on a whole day runs.
+A load at a site of two nodes may be refused while one disk is full, which is a cost in availability that [M102](../bugs/M102.md) records. The reader did not play these cases again.
