@@ -2,7 +2,8 @@
 //
 // A site that is cut off can still take a loader's command, and that command can fail. Its files are owed all the same.
 // So the node that is told of it syncs the notice on three nodes, like a split, and each of those writes it to the
-// ledger as soon as it can. The ledger takes a notice any number of times, in any order.
+// ledger as soon as it can. The ledger takes a notice any number of times, in any order. But a success makes good only
+// the failures that are recorded before it, so its notice is kept, and written again, until the site has no other kind for its table.
 //
 // Whoever is about to rely on a site owing nothing, as a job or a seal does, calls Flush first.
 package outbox
@@ -53,6 +54,16 @@ type Letter struct {
 	ledger.Notice
 	User          string
 	Administrator bool
+
+	// told says of a success that this run of the node has written it to the ledger once.
+	told bool
+}
+
+// A backlog lists the tables for which letters are kept, in lower case.
+type backlog struct {
+	Tables []string
+	// Owing are those with a letter that is not of a success.
+	Owing []string
 }
 
 // fileName sorts a command's letters by stage.
@@ -75,7 +86,7 @@ type Outbox struct {
 	// One survey of the site's nodes runs at a time, and answers all who asked before it began.
 	surveying sync.Mutex
 	surveyed  time.Time
-	survey    []string
+	survey    backlog
 	surveyErr error
 }
 
@@ -116,10 +127,10 @@ func (o *Outbox) Serve(record func(context.Context, Letter) error) {
 		}
 		return new(true), o.store(*letter)
 	})
-	mesh.Serve(o.mesh, listMethod, func(context.Context, *bool) (*[]string, error) { return new(o.tables()), nil })
+	mesh.Serve(o.mesh, listMethod, func(context.Context, *bool) (*backlog, error) { return new(o.backlog()), nil })
 	mesh.Serve(o.mesh, siteMethod, func(context.Context, *bool) (*[]string, error) {
-		tables, err := o.siteTables()
-		return &tables, err
+		kept, err := o.siteBacklog()
+		return &kept.Tables, err
 	})
 }
 
@@ -178,11 +189,25 @@ func (o *Outbox) waiting() []Letter {
 	})
 }
 
-func (o *Outbox) tables() (tables []string) {
+func (o *Outbox) backlog() (kept backlog) {
 	for _, letter := range o.waiting() {
-		tables = append(tables, strings.ToLower(letter.Table))
+		table := strings.ToLower(letter.Table)
+		if kept.Tables = append(kept.Tables, table); letter.Stage != ledger.Loaded {
+			kept.Owing = append(kept.Owing, table)
+		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(tables)))
+	return kept.plus(backlog{})
+}
+
+func (b backlog) plus(other backlog) backlog {
+	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	return backlog{union(b.Tables, other.Tables), union(b.Owing, other.Owing)}
+}
+
+// MayOwe reports whether the site may keep a notice of a table that a success would overtake if it were recorded now.
+func (o *Outbox) MayOwe(table string) bool {
+	kept, err := o.siteBacklog()
+	return err != nil || slices.Contains(kept.Owing, strings.ToLower(table))
 }
 
 // Run writes the letters to the ledger whenever it can, until the context ends.
@@ -207,7 +232,11 @@ func (o *Outbox) Run(ctx context.Context) {
 
 // deliverInOrder passes over a letter that fails, unless the ledger is out of reach.
 func (o *Outbox) deliverInOrder(ctx context.Context, letters []Letter) (failed error) {
+	owing := sync.OnceValue(func() bool { return o.MayOwe(letters[0].Table) })
 	for _, letter := range letters {
+		if letter.told && owing() {
+			continue
+		}
 		err := o.deliver(ctx, letter)
 		if failed = cmp.Or(err, failed); errors.Is(err, ledger.ErrUnavailable) {
 			break
@@ -231,6 +260,12 @@ func (o *Outbox) deliver(ctx context.Context, letter Letter) error {
 		slog.Warn("a loader's notice is refused", "table", letter.Table, "user", letter.User, "err", err)
 	} else if err != nil {
 		return err
+	} else if letter.Stage == ledger.Loaded && !letter.told {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		letter.told = true
+		o.letters[letter.fileName()] = letter
+		return nil
 	}
 	o.mu.Lock()
 	delete(o.letters, letter.fileName())
@@ -238,8 +273,8 @@ func (o *Outbox) deliver(ctx context.Context, letter Letter) error {
 	return os.Remove(filepath.Join(o.dir, letter.fileName())) // or else it is delivered again after a restart, to no effect
 }
 
-// siteTables lists the tables for which any live node of the site keeps a letter.
-func (o *Outbox) siteTables() ([]string, error) {
+// siteBacklog is that of all the site's live nodes.
+func (o *Outbox) siteBacklog() (backlog, error) {
 	asked := time.Now()
 	o.surveying.Lock()
 	defer o.surveying.Unlock()
@@ -251,20 +286,20 @@ func (o *Outbox) siteTables() ([]string, error) {
 }
 
 // askNodes can do without the answers of fewer nodes than a letter has copies.
-func (o *Outbox) askNodes() ([]string, error) {
+func (o *Outbox) askNodes() (backlog, error) {
 	var mu sync.Mutex
 	var asking errgroup.Group
-	tables, silent, live := o.tables(), 0, o.mesh.Live()
+	kept, silent, live := o.backlog(), 0, o.mesh.Live()
 	for _, node := range slices.DeleteFunc(live, func(node piece.Node) bool { return node == o.mesh.Self() }) {
 		asking.Go(func() error {
-			theirs, err := call[bool, []string](context.Background(), o.mesh, node, listMethod, new(true))
+			theirs, err := call[bool, backlog](context.Background(), o.mesh, node, listMethod, new(true))
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
 				silent++
 				return err
 			}
-			tables = append(tables, *theirs...)
+			kept = kept.plus(*theirs)
 			return nil
 		})
 	}
@@ -275,9 +310,9 @@ func (o *Outbox) askNodes() ([]string, error) {
 		}
 	}
 	if silent >= copies {
-		return nil, fmt.Errorf("%d of its nodes have just stopped answering", silent)
+		return backlog{}, fmt.Errorf("%d of its nodes have just stopped answering", silent)
 	}
-	return slices.Compact(slices.Sorted(slices.Values(tables))), nil
+	return kept, nil
 }
 
 // Flush returns once the ledger has all that a site's loaders had said of some tables when it was called. It asks again until the context ends.

@@ -141,6 +141,29 @@ func TestARestartedNodeDeliversItsSoundLettersTheLatestStageFirst(t *testing.T) 
 	}
 }
 
+func TestASuccessIsRecordedAgainAfterAnotherNodesOlderLetter(t *testing.T) {
+	w := start(t)
+	w.answer = nil
+	for node, stage := range map[piece.Node]ledger.Stage{"c/0": ledger.Loaded, "c/3": ledger.Searching} {
+		if err := w.boxes[node].store(Letter{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Table: "t", Stage: stage}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 3 {
+		if err := w.boxes["c/0"].deliverInOrder(t.Context(), w.boxes["c/0"].waiting()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.deliverAll(nil, "c/3", "c/0")
+	var stages []ledger.Stage
+	for _, letter := range w.recorded {
+		stages = append(stages, letter.Stage)
+	}
+	if !slices.Equal(stages, []ledger.Stage{ledger.Loaded, ledger.Searching, ledger.Loaded}) {
+		t.Errorf("the ledger got the stages %v", stages)
+	}
+}
+
 func TestALetterThatTheLedgerRefusesHoldsNothing(t *testing.T) {
 	w := start(t)
 	w.deliverAll(Refusal{ledger.ErrInvalid}, w.keep(ledger.GaveUp)...)

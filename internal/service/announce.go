@@ -29,6 +29,8 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
 		return nil, invalid("%d is no stage of a load", req.Stage)
 	}
+	// A success that may overtake the notice of an earlier try is kept as well, so that it is recorded again after that.
+	overtakes := req.Stage == api.LoadStage_LOADED && s.Outbox.MayOwe(req.Table)
 	briefly, cancel := context.WithTimeout(ctx, announcePatience)
 	defer cancel()
 	if run.Announcement == "" {
@@ -40,7 +42,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 		Began: time.Now().UTC().Add(-max(0, req.Took.AsDuration())), Found: found, Searched: req.Searched,
 	}}
 	err := s.recordNotice(briefly, letter)
-	if err != nil && !errors.As(err, new(outbox.Refusal)) {
+	if (err != nil || overtakes) && !errors.As(err, new(outbox.Refusal)) {
 		err = s.Outbox.Keep(context.WithoutCancel(ctx), letter)
 	}
 	if refusal, refused := errors.AsType[outbox.Refusal](err); refused {

@@ -52,6 +52,7 @@ type cluster struct {
 	ctx    context.Context
 	nodes  []piece.Node
 	stores map[piece.Node]*store.Store
+	boxes  map[piece.Node]*outbox.Outbox // they deliver nothing until a test runs them
 	ledger *ledger.Ledger
 	etcd   clientv3.KV
 	pool   *kernel.Pool
@@ -61,7 +62,7 @@ type cluster struct {
 
 func start(t *testing.T, nodes ...piece.Node) *cluster {
 	t.Parallel()
-	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, token: client.NewToken()}
+	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, boxes: map[piece.Node]*outbox.Outbox{}, token: client.NewToken()}
 	etcd := ledgertest.Client(t)
 	c.etcd = etcd
 	c.pool = kernel.NewPool(kernel.Config{Slots: 2, Dir: t.TempDir()})
@@ -80,7 +81,8 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 		must(0, c.Authority.Save(dir))
 		desk := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))
 		store.Serve(m, c.stores[node])
-		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Desk: desk, Outbox: outbox.Open(m, t.TempDir()),
+		c.boxes[node] = outbox.Open(m, t.TempDir())
+		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Desk: desk, Outbox: c.boxes[node],
 			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask})
 	}
 	return c

@@ -43,11 +43,9 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		return nil, err
 	}
 	intent.Administrator = auth.From(ctx).May(auth.Administer)
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
-	defer cancel()
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
 	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere(req.HasHealed)}
-	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
+	begun, err := s.beginAfterNotices(ctx, req.Table, offer)
 	if err != nil || begun.ID == "" {
 		return &api.BeginLoadResponse{Notes: begun.Notes, Expired: int64(begun.Expired)}, err
 	}
@@ -66,6 +64,25 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 			return &api.Lookalike{Id: l.Source[:], Partition: l.Of.Partition, Paths: l.Of.Fingerprint.Paths, Refusal: l.Refusal}
 		}),
 	}, nil
+}
+
+// beginAfterNotices gives a refusal only if it was made when the ledger had the site's notices of the table. Like a success, a refusal
+// of files that the table has makes good the earlier tries at them, but only those that are recorded.
+func (s *Service) beginAfterNotices(ctx context.Context, table string, offer ledger.Offer) (ledger.Loading, error) {
+	begin := func() (ledger.Loading, error) {
+		ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(offer.Sources))*patiencePerEntry)
+		defer cancel()
+		return s.Ledger.BeginLoad(ctx, table, s.Mesh.Self(), offer)
+	}
+	if begun, err := begin(); !errors.Is(err, ledger.ErrInvalid) {
+		return begun, err
+	}
+	flushing, cancel := patiently(ctx)
+	defer cancel()
+	if err := outbox.Flush(flushing, s.Mesh, s.site, table); err != nil {
+		return ledger.Loading{}, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return begin()
 }
 
 // Forgo lets jobs go on without the files of this site's failed loads.
