@@ -10,14 +10,13 @@ Etcd also believes the database's note of the last entry that it applied, which 
 
 ## The fix
 
-A member keeps that index in a file of its own. Before etcd starts, the database must have reached the file, and the log the database (`voter/applied.go`). Otherwise the member does not run, and is replaced.
+A member keeps that index in a file of its own. Before etcd starts, the database and the log must both have reached it (`voter/applied.go`). Otherwise the member does not run, and is replaced.
 
 Each scrub also gives the sum of all records at a few round revisions. Members exchange those twice a minute, and one gives up its seat if most voters, and at least two, agree on another sum (`voter/compare.go`).
 
 ## What it cost
 
 A file `ledger/applied`, whose absence means nothing is known; a second reading of the log at each start; and a small call from each member to each voter every 30 s.
-A power cut can cost a sound follower its seat, if its database was synced before an entry that its log was still syncing. Most voters have that entry, so the ledger is not at risk.
 
 ## The test
 

@@ -1,17 +1,20 @@
 package voter
 
-// This file checks, before etcd starts, that a member's log and its database fit each other.
+// This file checks, before etcd starts, that neither a member's log nor its database has gone back.
 //
 // Etcd takes a log that ends early for one that a crash has torn, and votes as if it had never had the rest. It also
 // believes the database's note of the last entry that was applied, which has no checksum, and so may apply entries twice or
-// not at all. So a member keeps that index in a file too. The database must have reached the file, and the log the database.
+// not at all. So a member keeps in a file an index that both have on disk, and both must have reached it at the next start.
 //
-// A follower may apply an entry while it is still syncing it, so a power cut can fail this check on a sound disk. That
-// entry is committed, so most voters have it and pass.
+// The two cannot be compared with each other. A follower applies an entry that others have committed while it is still
+// saving it, so after a crash a sound database may be ahead of its log.
 
 import (
+	"errors"
+	"expvar"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -19,25 +22,42 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 
 	"braid/internal/ledger"
 )
 
-// keepNotingApplied does not sync its file, since one that is old or torn only makes the check weaker.
 func keepNotingApplied(s *etcdserver.EtcdServer, path string) {
-	for noted := uint64(0); ; time.Sleep(hurry) {
-		if applied := s.AppliedIndex(); applied != noted {
-			noted = applied
-			database := s.Backend()
-			database.ForceCommit() // as etcd does at about this pace
-			index, _ := schema.ReadConsistentIndex(database.ReadTx())
-			if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-				_, _ = file.WriteString(ledger.Stored(appliedFile, fmt.Appendf(nil, "%020d ", index)))
-				file.Close()
-			}
+	for noted := readApplied(path); ; time.Sleep(hurry) {
+		if s.AppliedIndex() <= noted {
+			continue
 		}
+		reached := min(s.AppliedIndex(), savedInLog())
+		if reached <= noted {
+			continue
+		}
+		noted = reached
+		database := s.Backend()
+		database.ForceCommit() // as etcd does at about this pace
+		index, _ := schema.ReadConsistentIndex(database.ReadTx())
+		_ = writeApplied(path, min(index, reached)) // a file that is old or torn only makes the check weaker
 	}
+}
+
+// savedInLog is an index that the log has on disk. Raft counts entries as applied only once etcd has synced
+// them, and etcd shows Raft's status only in this variable.
+func savedInLog() uint64 {
+	return expvar.Get("raft.status").(expvar.Func)().(raft.Status).Applied
+}
+
+func writeApplied(path string, index uint64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(ledger.Stored(appliedFile, fmt.Appendf(nil, "%020d ", index)))
+	return errors.Join(err, file.Close())
 }
 
 // readApplied gives 0 for a file that is absent or damaged.
@@ -50,36 +70,40 @@ func readApplied(path string) (index uint64) {
 }
 
 func checkApplied(dataDir, appliedPath string) error {
-	if !wal.Exist(datadir.ToWALDir(dataDir)) { // it has never run; tenure.check has seen to that
+	noted := readApplied(appliedPath)
+	if noted == 0 || !wal.Exist(datadir.ToWALDir(dataDir)) { // tenure.check refuses a member whose whole log is missing
 		return nil
+	}
+	const remedy = "other voters will replace this member; if there are none, see `braid restore --help`"
+	// Etcd reads the log next, and knows better which damage it can mend.
+	snapshot, end, err := extentOfLog(datadir.ToWALDir(dataDir))
+	if err == nil && end < noted {
+		return fmt.Errorf("the ledger's log ends at entry %d on this disk, and had reached %d: %s", end, noted, remedy)
 	}
 	database := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(dataDir))
 	applied, _ := schema.ReadConsistentIndex(database.ReadTx())
 	if err := database.Close(); err != nil {
 		return err
 	}
-	const remedy = "other voters will replace this member; if there are none, see `braid restore --help`"
-	if noted := readApplied(appliedPath); applied < noted {
+	// A power cut can undo the rename of a snapshot. Etcd then repeats it, and never starts from a database that is older.
+	if applied < noted && applied >= snapshot {
 		return fmt.Errorf("the ledger's database is at entry %d on this disk, and had reached %d: %s", applied, noted, remedy)
-	}
-	// Etcd reads the log next, and knows better which damage it can mend.
-	if end, err := endOfLog(datadir.ToWALDir(dataDir)); err == nil && end < applied {
-		return fmt.Errorf("the ledger's log ends at entry %d on this disk, and had reached %d: %s", end, applied, remedy)
 	}
 	return nil
 }
 
-func endOfLog(dir string) (uint64, error) {
+// extentOfLog gives the indexes of a log's latest snapshot and of its last entry.
+func extentOfLog(dir string) (snapshot, end uint64, err error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil || len(snapshots) == 0 {
-		return 0, err
+		return 0, 0, err
 	}
 	latest := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), dir, latest)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer log.Close()
 	_, _, entries, err := log.ReadAll()
-	return latest.GetIndex() + uint64(len(entries)), err
+	return latest.GetIndex(), latest.GetIndex() + uint64(len(entries)), err
 }

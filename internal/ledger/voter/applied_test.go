@@ -9,7 +9,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +31,49 @@ func (c *cluster) changeDatabase(node piece.Node, change func(backend.BatchTx)) 
 	c.check(database.Close())
 }
 
+// awaitNote waits until a member has noted all that it has applied so far.
+func (c *cluster) awaitNote(node piece.Node) {
+	applied := must(c.voters[node].runningChild().call(c.ctx, "Report", struct{}{})).Roll.Index
+	c.until("the member notes what it has applied", func() bool { return readApplied(filepath.Join(c.data(node), appliedFile)) >= applied })
+}
+
+// A follower applies an entry that others have committed while it is still saving it, and may be killed in between.
+func TestAMemberWhoseDatabaseIsAheadOfItsLogKeepsItsVote(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	leader, others := c.roles()
+	slow := others[0]
+	c.awaitDatabase(slow)
+	c.awaitNote(slow)
+	paths := []string{filepath.Join(c.data(slow), appliedFile), must(filepath.Glob(filepath.Join(c.data(slow), etcdDir, "member", "wal", "*.wal")))[0]}
+	note, log := must(os.ReadFile(paths[0])), must(os.ReadFile(paths[1]))
+	c.write(leader, "acknowledged")
+	c.awaitDatabase(others[1])
+	c.awaitDatabase(slow)
+	c.kill(leader, slow, others[1])
+	c.check(errors.Join(os.WriteFile(paths[0], note, 0o600), os.WriteFile(paths[1], log, 0o600)))
+
+	c.start(others...)
+	c.until("the member is refused, or serves", func() bool { return c.status(slow).Phase == Unfit || c.status(slow).Phase == Serving })
+	if c.status(slow).Phase == Unfit {
+		t.Fatal("a sound member is refused, and two voters of three have no quorum")
+	}
+	c.read(slow, "acknowledged")
+}
+
+// Etcd does not sync the rename that puts a snapshot in place, and repeats it when it starts.
+func TestADatabaseMayBeOlderThanASnapshotInTheLog(t *testing.T) {
+	dir := t.TempDir()
+	note := filepath.Join(dir, appliedFile)
+	log := must(wal.Create(zap.NewNop(), datadir.ToWALDir(dir), nil))
+	snapshot := &walpb.Snapshot{Index: new(uint64(5000)), Term: new(uint64(2)), ConfState: &raftpb.ConfState{Voters: []uint64{1}}}
+	err := errors.Join(log.SaveSnapshot(snapshot), log.Save(&raftpb.HardState{Term: snapshot.Term, Commit: snapshot.Index}, nil), log.Close(),
+		os.Mkdir(datadir.ToSnapDir(dir), 0o700), writeApplied(note, 5000))
+	if err = errors.Join(err, checkApplied(dir, note)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAMemberWhoseLogHasLostItsEndDoesNotVote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
@@ -38,6 +85,7 @@ func TestAMemberWhoseLogHasLostItsEndDoesNotVote(t *testing.T) {
 	before := must(os.ReadFile(path))
 	c.write(leader, "acknowledged")
 	c.awaitDatabase(short)
+	c.awaitNote(short)
 	c.kill(leader, short)
 	c.check(os.WriteFile(path, before, 0o600))
 
@@ -59,6 +107,7 @@ func TestADatabaseThatMisstatesItsPlaceInTheLogCostsTheSeat(t *testing.T) {
 		c.write("a/0", "note")
 	}
 	c.awaitDatabase("a/0")
+	c.awaitNote("a/0")
 	_, held := c.voters["a/0"].known()
 	c.kill("a/0")
 	c.changeDatabase("a/0", func(tx backend.BatchTx) {
