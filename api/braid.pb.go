@@ -948,7 +948,9 @@ type JobsRequest struct {
 	Limit          int32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	UnfinishedOnly bool  `protobuf:"varint,2,opt,name=unfinished_only,json=unfinishedOnly,proto3" json:"unfinished_only,omitempty"`
 	// List only the caller's own jobs.
-	OwnOnly       bool `protobuf:"varint,3,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
+	OwnOnly bool `protobuf:"varint,3,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
+	// In a cluster of two sites: answer only once both have every change that has been made so far.
+	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1002,13 @@ func (x *JobsRequest) GetUnfinishedOnly() bool {
 func (x *JobsRequest) GetOwnOnly() bool {
 	if x != nil {
 		return x.OwnOnly
+	}
+	return false
+}
+
+func (x *JobsRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -7808,11 +7817,12 @@ const file_braid_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\tR\x03job\"g\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\"\x85\x01\n" +
 	"\vJobsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12'\n" +
 	"\x0funfinished_only\x18\x02 \x01(\bR\x0eunfinishedOnly\x12\x19\n" +
-	"\bown_only\x18\x03 \x01(\bR\aownOnly\"[\n" +
+	"\bown_only\x18\x03 \x01(\bR\aownOnly\x12\x1c\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"[\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x1d\n" +

@@ -66,9 +66,18 @@ Jobs that have ended stay as they are, and jobs submitted later are not stopped.
 		if err != nil {
 			return err
 		}
-		return s.cancelEach(ctx, slices.DeleteFunc(jobs, func(job *api.Job) bool {
+		jobs = slices.DeleteFunc(jobs, func(job *api.Job) bool {
 			return *user != "" && job.User != *user || names != nil && !slices.Contains(names, job.Name)
-		}))
+		})
+		if len(jobs) > 0 {
+			return s.cancelEach(ctx, jobs)
+		}
+		// This may repeat a command whose cancels only one of two sites has.
+		if _, err := s.Jobs(ctx, &api.JobsRequest{UnfinishedOnly: true, Limit: 1, Confirmed: true}); err != nil {
+			return fmt.Errorf("no such job is waiting or running; if an earlier try cancelled them, %w", err)
+		}
+		fmt.Fprintln(os.Stderr, "no such job is waiting or running")
+		return nil
 	})
 }
 
@@ -94,9 +103,6 @@ func jobNamesIn(path string) (names []string, err error) {
 // cancelEach goes on after a refusal, so that it stops all that the user may stop. The
 // newest go first, as a job that reads a cancelled one's output would otherwise fail.
 func (s *session) cancelEach(ctx context.Context, jobs []*api.Job) error {
-	if len(jobs) == 0 {
-		fmt.Fprintln(os.Stderr, "no such job is waiting or running")
-	}
 	var calls errgroup.Group
 	var printing sync.Mutex
 	turns := make(chan struct{}, cancelsAtOnce)

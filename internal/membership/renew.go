@@ -4,7 +4,7 @@ package membership
 //
 // A node renews it over the mesh, months before its end. One that was off for too long, or found no signer in time, is
 // refused by the mesh. It then shows its old certificate at any node's public port, as a machine that joins shows a token.
-// Anyone may do that, since the new certificate is for the same key, and so is of use only to the node itself.
+// Any client can see a node's certificate, so the node also proves that it has the key.
 
 import (
 	"cmp"
@@ -36,6 +36,9 @@ const (
 	// revivers bounds the peers that are asked at once, where a thousand nodes may be asking.
 	revivers = 8
 )
+
+// asksRevival is what a node signs to have an expired certificate renewed.
+func asksRevival(der []byte) pki.Statement { return pki.State("revive", string(der)) }
 
 func (d *Desk) keepRenewed(ctx context.Context) {
 	identity := d.Mesh.Identity()
@@ -69,7 +72,7 @@ func (d *Desk) renew(ctx context.Context, old *x509.Certificate) error {
 	case d.authority != nil:
 		der, err = d.signRevival(ctx, &old.Raw)
 	case pki.Expired(old):
-		der, err = d.askPeersToRevive(ctx, old)
+		der, err = d.askPeersToRevive(ctx, d.Mesh.Identity().Sign(asksRevival(old.Raw)))
 	default:
 		der, err = askSigner[[]byte, []byte](ctx, d, renewMethod, &old.Raw)
 	}
@@ -124,7 +127,7 @@ func (d *Desk) checkRenewable(der []byte) (*x509.Certificate, error) {
 }
 
 // askPeersToRevive asks all peers, in random order. Only those whose own certificates are valid can answer, and at first those are the signers.
-func (d *Desk) askPeersToRevive(ctx context.Context, old *x509.Certificate) (*[]byte, error) {
+func (d *Desk) askPeersToRevive(ctx context.Context, plea pki.Signature) (*[]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: pki.UserTLS(d.Mesh.Identity().Authority())}
@@ -136,11 +139,11 @@ func (d *Desk) askPeersToRevive(ctx context.Context, old *x509.Certificate) (*[]
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	answers, turns := make(chan answer, len(peers)), make(chan struct{}, revivers)
 	for _, peer := range peers {
-		client := connect.NewClient[[]byte, []byte](&http.Client{Transport: transport}, "https://"+cmp.Or(peer.Addr, peer.WideAddr)+revivePath,
+		client := connect.NewClient[pki.Signature, []byte](&http.Client{Transport: transport}, "https://"+cmp.Or(peer.Addr, peer.WideAddr)+revivePath,
 			connect.WithCodec(mesh.Codec{}), connect.WithReadMaxBytes(maxApplication))
 		go func() {
 			turns <- struct{}{}
-			response, err := client.CallUnary(ctx, connect.NewRequest(&old.Raw))
+			response, err := client.CallUnary(ctx, connect.NewRequest(&plea))
 			<-turns
 			answers <- answer{response, err}
 		}()
@@ -158,17 +161,21 @@ func (d *Desk) askPeersToRevive(ctx context.Context, old *x509.Certificate) (*[]
 
 // reviveHandler passes a certificate on to a signer.
 func (d *Desk) reviveHandler() http.Handler {
-	return connect.NewUnaryHandler(revivePath, func(ctx context.Context, request *connect.Request[[]byte]) (*connect.Response[[]byte], error) {
+	return connect.NewUnaryHandler(revivePath, func(ctx context.Context, request *connect.Request[pki.Signature]) (*connect.Response[[]byte], error) {
 		ctx, cancel := context.WithTimeout(ctx, joinLimit)
 		defer cancel()
 		if d.strangers.Wait(ctx) != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("too many are asking; try again"))
 		}
-		old, err := d.checkRenewable(*request.Msg)
-		if err != nil {
+		plea := request.Msg
+		old, err := x509.ParseCertificate(plea.Certificate)
+		if err != nil || !d.Mesh.Identity().Signed(asksRevival(old.Raw), pki.NodeOf(old).Site(), *plea) {
+			return nil, connect.NewError(connect.CodeUnauthenticated, errors.New("only a node of this cluster may ask, with its own key"))
+		}
+		if _, err := d.checkRenewable(old.Raw); err != nil {
 			return nil, err
 		}
-		der, err := askSigner[[]byte, []byte](ctx, d, reviveMethod, request.Msg)
+		der, err := askSigner[[]byte, []byte](ctx, d, reviveMethod, &old.Raw)
 		if refusal := asRefusal(err); refusal != nil {
 			return nil, refusal
 		} else if err != nil { // the caller may be anyone, so the names in the error go to the log

@@ -67,3 +67,38 @@ func TestTheSecondOfTwoSitesKeepsTheRecordsWhileItIsDrained(t *testing.T) {
 	c.Fault("kill: a")
 	c.Do("b", "get", job.Id, "-", "--unconfirmed", "--patience", "20s")
 }
+
+// The error of an unconfirmed change says to run the command again, and the repeat then finds nothing left to do.
+func TestARepeatThatFindsNothingToDoConfirmsNothingAtOneOfTwoSites(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 1)) // a has the only vote
+	c.Load("a", "t", "SELECT 1 AS n")
+	output := c.Submit("a", "SELECT 42 AS n")
+	c.Wait(output)
+	back := c.Fault("kill: b")
+	const jobs = 2
+	for range jobs {
+		c.Submit("a", "SELECT 43 AS n")
+	}
+
+	var all sync.WaitGroup
+	for _, command := range [][]string{{"cancel", "--all"}, {"drop", output.Id}, {"drop", "--table", "t"}} {
+		all.Go(func() {
+			for try := range 2 {
+				if _, err := c.Braid(c.Context(), "a", append(command, "--patience", "1s")...); err == nil || !strings.Contains(err.Error(), "only one site has the record") {
+					t.Errorf("try %d of %v gave %v while the other site was down", try, command, err)
+				}
+			}
+		})
+	}
+	all.Wait()
+	if listed := c.Do("a", "jobs", "--json"); strings.Count(listed, `"state":"cancelled"`) != jobs {
+		t.Errorf("not every job has been cancelled:\n%s", listed)
+	}
+
+	back()
+	c.Do("a", "cancel", "--all")
+	if _, err := c.Braid(c.Context(), "a", "drop", output.Id); err == nil || !strings.Contains(err.Error(), "not found") {
+		t.Errorf("with both sites up, the repeat gave %v", err)
+	}
+}

@@ -87,7 +87,11 @@ func (a *Authority) Sign(node piece.Node, key crypto.PublicKey, now time.Time) (
 
 // Renew extends a certificate to a year from now. It stays valid from when it was. So a signer whose clock
 // is ahead only makes one that lasts longer, and not one that nobody accepts once the clock has been put right.
+// Nor does it end sooner than it did, whatever a clock that is behind says.
 func (a *Authority) Renew(old *x509.Certificate, now time.Time) (*x509.Certificate, error) {
+	if signed := old.NotAfter.Add(-nodeLifetime); now.Before(signed) {
+		now = signed
+	}
 	return a.signFrom(NodeOf(old), old.PublicKey, old.NotBefore, now)
 }
 

@@ -107,6 +107,14 @@ func FuzzSignature(f *testing.F) {
 	})
 }
 
+func TestARenewalByAClockThatIsBehindShortensNoCertificate(t *testing.T) {
+	authority := must(NewAuthority())
+	old := must(authority.Issue("a/0")).Certificate().Leaf
+	if renewed := must(authority.Renew(old, time.Now().AddDate(-2, 0, 0))); renewed.NotAfter.Before(old.NotAfter) {
+		t.Errorf("one that lasted until %v was renewed until %v", old.NotAfter, renewed.NotAfter)
+	}
+}
+
 func TestARenewalByAClockThatIsAheadIsValidAtOnce(t *testing.T) {
 	authority := must(NewAuthority())
 	id, ahead := must(authority.Issue("a/0")), time.Now().AddDate(0, 5, 0)

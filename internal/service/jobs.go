@@ -75,6 +75,9 @@ func (s *Service) Jobs(ctx context.Context, req *api.JobsRequest, stream *connec
 	} else {
 		jobs, err = s.Ledger.FindJobs(ctx, search)
 	}
+	if err == nil && req.Confirmed {
+		err = s.Ledger.AwaitSecondSite(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,12 +2,15 @@ package service
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"braid/api"
+	"braid/internal/ledger"
 	"braid/internal/piece"
 )
 
@@ -24,6 +27,12 @@ func (s *Service) atTwoSites() connect.UnaryInterceptorFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 			res, err := next(ctx, req)
 			switch {
+			case errors.Is(err, ledger.ErrNotFound) && isPartOfDrop(req): // as the repeat of an unconfirmed drop does
+				ctx, cancel := patiently(ctx)
+				defer cancel()
+				if unconfirmed := s.Ledger.AwaitSecondSite(ctx); unconfirmed != nil {
+					err = fmt.Errorf("there is nothing to drop; if an earlier try dropped it, %w", unconfirmed)
+				}
 			case err != nil:
 			case s.confirmsChange(req, res.Any()):
 				ctx, cancel := patiently(ctx)
@@ -37,6 +46,12 @@ func (s *Service) atTwoSites() connect.UnaryInterceptorFunc {
 			return res, err
 		}
 	}
+}
+
+// isPartOfDrop includes the request by which a client finds the output to drop.
+func isPartOfDrop(req connect.AnyRequest) bool {
+	find, isFind := req.Any().(*api.OutputRequest)
+	return req.Spec().Procedure == api.BraidDropProcedure || isFind && find.JobOnly && !find.Unconfirmed
 }
 
 func (s *Service) confirmsChange(req connect.AnyRequest, answer any) bool {
