@@ -1,0 +1,19 @@
+# M224: With two sites, a job that is accepted while one is dark is lost with the other
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+An acknowledged job should stay listed. In a cluster of two sites, `submit` waits at most 3 s for the site with few votes, and not at all once that is known to be dark ([M170](M170.md)). If the site with the votes
+is then lost for good, the ledger that is restored at the other has no record of the job. It never runs, and its name means the job before it. No output is lost, since such a job cannot be reported as finished.
+
+## What was tried
+
+No fix keeps every promise. While one of two sites is dark, there is no second place for the record, so `submit` can only succeed with one copy, or fail. Making it wait as a load does is one line in `service/second_site.go`.
+But a dark site must only delay a job, and the reproduction of [I10](I10.md) and `TestAJobThatWaitsForASecondSiteUsesOneThatJoins` both demand that the job is accepted then. Every outage of over a minute would fail the
+night's `submit`, to guard against a loss after which an operator has to restore the ledger by hand anyway. So the job is accepted.
+
+## The test
+
+`check/bugs/M224_job_accepted_at_one_of_two_sites_is_lost.py`, which is expected to fail.
