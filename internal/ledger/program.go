@@ -78,7 +78,7 @@ func (l *Ledger) DropUnclaimedProgram(ctx context.Context, id JobID) error {
 	return l.update(ctx, func(t *txn) error {
 		_, found, _, err := t.findJob(id)
 		if err == nil && !found {
-			for _, key := range jobKeys(id) {
+			for _, key := range jobKeys(id)[:recordPlaces] {
 				t.guard(key, 0)
 			}
 			t.deleteBlobs(programOwner(id))

@@ -1,9 +1,11 @@
 package ledger_test
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -121,4 +123,19 @@ func TestACallThatWasNeverAnsweredUndoesNoLaterOne(t *testing.T) {
 	abandoned.Since = overtaken.Revision // its client is still there after all
 	f.is(notes.Put(abandoned.Within(f.ctx), "days", "9"), nil)
 	f.same(ok(notes.Get(f.ctx, "days")), "9")
+}
+
+func TestAProgramThatIsStoredAgainForAForgottenJobIsDeleted(t *testing.T) {
+	f := setUp(t)
+	id, program := ledger.IDOf("", "nightly"), piece.Program{Mapper: "cat"}
+	j := ok(f.Submit(f.ctx, ledger.Spec{RequestID: "nightly", Program: ok(f.PutProgram(f.ctx, id, program))}, "a", nil, true))
+	ok(f.Fail(f.ctx, j.Attempt, j.Epoch, "it broke"))
+	f.is(f.Forget(f.ctx, j.Attempt), nil)
+
+	ok(f.PutProgram(f.ctx, id, program)) // as a repeat of the submission does, before it is refused
+	f.same(ok(f.UnclaimedPrograms(f.ctx)), []ledger.JobID{id})
+	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+	defer cancel()
+	f.is(f.DropUnclaimedProgram(ctx, id), nil)
+	f.same(f.blobs(), 0)
 }

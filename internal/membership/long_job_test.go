@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -65,5 +66,36 @@ func TestAJobOutlivesTheSiteAtWhichItPinnedItsRows(t *testing.T) {
 	}
 	if got := c.Do("a", "sql", "SELECT sum(n) AS n FROM t"); got != "n\n1011\n" {
 		t.Errorf("the table's sum is %q", got)
+	}
+}
+
+// The operator drops the rows of a site that is down for good, so the job's pinned copy of them can never move.
+func TestADrainNamesTheJobWhosePinnedRowsCannotMove(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Programs: true})
+	c.MayCrash = true
+	c.Load("a", "t/day=1", "SELECT 1 AS n")
+	c.Load("c", "t/day=1", "SELECT 10 AS n")
+	c.Do("a", "submit", "t", "--name", "long", "--mapper", "sleep 3600", "--reducer", "cat")
+	labtest.Eventually(t, func() error {
+		if len(sleepers(c.Nodes("c")[0].PID())) == 0 {
+			return errors.New("no map has begun")
+		}
+		return nil
+	})
+	c.Fault("kill: c")
+	c.Do("a", "drop", "--table", "t", "--site", "c")
+
+	pinnedBy := regexp.MustCompile("jobs \\[(\\w+)\\] have pinned.*`braid retry JOB`")
+	obstacles, err := c.At("a").Drain(c.Context(), "c", "b")
+	c.Must(err)
+	named := pinnedBy.FindStringSubmatch(fmt.Sprint(obstacles))
+	if named == nil {
+		t.Fatalf("the drain does not say which job it waits for: %v", obstacles)
+	}
+	c.Do("a", "retry", named[1])
+	obstacles, err = c.At("a").Drain(c.Context(), "c", "b")
+	if c.Must(err); strings.Contains(fmt.Sprint(obstacles), "pinned") {
+		t.Errorf("once the job has started again, the obstacles are %v", obstacles)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/keep"
 	"braid/internal/lead/explain"
+	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/piece"
@@ -59,21 +60,10 @@ func (d *Desk) siteObstacles(ctx context.Context, q inquiry) (found, unread note
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(stake.Rows) > 0 && drained.Heir == "" {
-		found.addIf(true, "it holds rows of %v: let them leave the site with `braid drain %s --to SITE`, or give them up with `braid drop --table TABLE --site %[2]s`", stake.Rows, leaving)
-	} else if len(stake.Rows) > 0 {
-		found.addIf(true, "rows of %v are still to be moved to %s", stake.Rows, drained.Heir)
+	found = append(found, inputObstacles(stake, leaving, drained.Heir)...)
+	if len(stake.Rows)+len(stake.Readers) > 0 && drained.Heir != "" {
 		found.addIf(d.isCut(ctx, leaving, drained.Heir), "rows move only over the direct link from %s to %s, which is down: open it, or name another heir with `braid drain %[1]s --to SITE`", leaving, drained.Heir)
 	}
-	for _, table := range stake.Attached {
-		found.addIf(true, "attached files cannot be moved: `braid detach %s --site %s`, and attach them elsewhere before the next job", table, leaving)
-	}
-	found.addIf(len(stake.Loading) > 0, "a load there has not ended")
-	found.addIf(len(stake.Readers) > 0 && drained.Heir != "", "rows that have been dropped or replaced, and that running jobs have pinned, are still to be moved to %s", drained.Heir)
-	found.addIf(len(stake.Readers) > 0 && drained.Heir == "", "jobs %v have pinned rows there that have since been dropped or replaced: "+
-		"let those leave the site with `braid drain %s --to SITE`, or start each job again without them with `braid retry JOB`", stake.Readers, leaving)
-	found.addIf(len(stake.ReadersInPlace) > 0, "jobs %v read files that were attached there, which cannot be moved: "+
-		"once those are attached elsewhere, start each job again with `braid retry JOB`", stake.ReadersInPlace)
 	outputs, fresh, err := d.outputsAt(ctx, departure{leaving, staying}, drained.Began)
 	if err != nil {
 		return nil, nil, err
@@ -83,6 +73,26 @@ func (d *Desk) siteObstacles(ctx context.Context, q inquiry) (found, unread note
 	found.addIf(len(v.Failed) > 0, "outputs still to be copied: %d, such as that of %s", len(v.Failed), strings.Join(v.Failed[:min(len(v.Failed), 1)], ""))
 	unread.addIf(v.Unchecked > 0, "outputs whose other copies are still to be read back: %d", v.Unchecked)
 	return found, unread, nil
+}
+
+// inputObstacles names each job that the drain waits for, since its pinned rows may be lost and so never move.
+func inputObstacles(stake ledger.Stake, leaving, heir piece.Site) (found notes) {
+	if heir == "" {
+		found.addIf(len(stake.Rows) > 0, "it holds rows of %v: let them leave the site with `braid drain %s --to SITE`, or give them up with `braid drop --table TABLE --site %[2]s`", stake.Rows, leaving)
+	} else {
+		found.addIf(len(stake.Rows) > 0, "rows of %v are still to be moved to %s", stake.Rows, heir)
+	}
+	for _, table := range stake.Attached {
+		found.addIf(true, "attached files cannot be moved: `braid detach %s --site %s`, and attach them elsewhere before the next job", table, leaving)
+	}
+	found.addIf(len(stake.Loading) > 0, "a load there has not ended")
+	found.addIf(len(stake.Readers) > 0 && heir != "", "rows that have been dropped or replaced, and that jobs %v have pinned, are still to be moved to %s: "+
+		"if the site is down or has lost them, start each job again without them with `braid retry JOB`", stake.Readers, heir)
+	found.addIf(len(stake.Readers) > 0 && heir == "", "jobs %v have pinned rows there that have since been dropped or replaced: "+
+		"let those leave the site with `braid drain %s --to SITE`, or start each job again without them with `braid retry JOB`", stake.Readers, leaving)
+	found.addIf(len(stake.ReadersInPlace) > 0, "jobs %v read files that were attached there, which cannot be moved: "+
+		"once those are attached elsewhere, start each job again with `braid retry JOB`", stake.ReadersInPlace)
+	return found
 }
 
 // isCut reports whether a site's lead says that its link to another is down.

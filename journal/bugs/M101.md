@@ -20,3 +20,8 @@ Such a task's work is done again, even if it was about to end.
 ## The test
 
 `TestALongTaskLeavesADrainingNodeAndAShortOneEndsThere`, in `internal/lead/schedule`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader drained the node of a real cluster on which a mapper slept for 25 s. It was stopped once, began again on another node, and the job gave the right answer.
+By reading, no task is stopped again and again: a draining node is given none, and a node counts as draining only while one that stays is connected (`lead/drain.go`). So a site's own drain stops no task.

@@ -20,3 +20,8 @@ A confirmation carries the names of some nodes, and the write has a guard for ea
 ## The test
 
 `TestANodesRemovalAndAnOutputThatCountsOnItNeverBothSucceed`, in `internal/ledger`, which was seen to fail without the fix, and the transcript `internal/lead/testdata/confirm`.
+
+## Attempts to break it
+
+An independent reader ran two streams of jobs and a loader at a real cluster of one site and five nodes. Meanwhile one node was drained and removed, another was drained, put back, killed during its second drain and removed,
+and a third drained for two minutes. All 196 jobs finished with the right rows, the slowest in under 10 s, all 36 loads were there, and each removal took 3 s at most. No publication was refused, so the race itself did not occur.

@@ -18,3 +18,7 @@ One or two more reads for each such drop, and a new prefix of keys. A table that
 ## The test
 
 `TestAMemberThatHasLostANameCannotHaveItsOutputDeleted` and `TestAMemberThatHasLostATablesRecordCannotHaveItsRowsDeleted`, in `internal/ledger`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader renamed a made table on two real sites, made another under its old name, gave an output's name to a newer job, and then dropped the renamed table. Just the two outputs that had lost their names were deleted. No member was made to lose a record.

@@ -18,3 +18,7 @@ A new field, `OutputRequest.job_only`.
 ## The test
 
 The end of `TestAManifestsFileIsRepairedAndNeverReadsAsEmpty`, in `internal/keep`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader read the change, and saw a drain name the output that it waited for while that output's other site was down. No manifest was destroyed.

@@ -18,3 +18,8 @@ One guard for each 32 KB of a program, and one more listing of keys a minute.
 ## The test
 
 `TestAProgramWithoutAJobIsDeletedAndNoJobIsRecordedWithoutItsProgram`, in `internal/ledger`, which was seen to fail without the guards.
+
+## Attempts to break it
+
+An independent reader found [M241](M241.md), and gave the keeper's timer a test, `TestAProgramGoesOnlyOnceItHasLongHadNoJob`. By reading, the timer can cost no job its program whatever it does:
+each of the two writes guards what the other changes, and a submission that loses stores the program again, up to twenty times.

@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestAnOlderAnswerOfTheLedgerDoesNotUndoANewerOne`, in `internal/replica`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader went through the fates of attempts and loads, those that [M1](M1.md) moves among them, by reading. None keeps a file that an earlier answer has let go.

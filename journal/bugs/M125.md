@@ -21,3 +21,8 @@ A ticket's key has one more part. A writer that stalls at the head of the queue 
 
 `TestAWriterThatRunsOutOfTimeLeavesTheQueue` and `TestAllTheWritersOfADeadNodeLoseTheirPlacesAtOnce`, in `internal/ledger`. Both were seen to fail without the fix.
 In one run each, 150 loads by 48 such loaders took 83 s without the fix, with a stall of half a minute, and 45 s with it.
+
+## Attempts to break it
+
+An independent reader checked by reading that the new deletion by prefix can reach only tickets: a writer is queued only once it has one, so the prefix is never empty. A ticket of the older form takes its table's whole queue with it, which costs only places.
+The loads of [C7](C7.md)'s second trial, 64 at a time, met no stall, but they were spread over a thousand tables.

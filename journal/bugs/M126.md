@@ -19,3 +19,7 @@ More writes at once when a site comes back. A job still waits for its own table'
 ## The test
 
 `TestOneTablesLettersDoNotWaitForAnothers`, in `internal/outbox`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader read the change, and made no backlog. A table's letters keep their order, and its name is compared without regard to case, as the ledger does.

@@ -24,3 +24,5 @@ in `internal/membership`. Each was seen to fail without the fix.
 ## Attempts to break it
 
 An independent reader loaded a file while one of a site's three nodes drained, then corrupted a second, removed the first, and corrupted the third. Every row was still there. The race with the commit was only read, and its guard covers every decree of the site.
+
+A second reader loaded without pause while two of a site's five nodes were drained and removed, one of them killed on the way ([M120](M120.md)). No load failed, and none was lost.

@@ -23,3 +23,5 @@ While one of only two clocks is ahead, jobs that end at either site bear its tim
 ## Attempts to break it
 
 An independent reader worked through two clocks, and three with one dark, slow or fast, by reading. In none does a thing expire early. No clock was changed in a cluster.
+
+A second reader ran one of two real sites with its clock 22 hours behind, under a policy that keeps outputs for 10 hours. An output made there was still served after the clock had been set right.

@@ -23,3 +23,5 @@ One more read at the nearest voter.
 
 An independent reader read the change, and ran nothing. The ledger's clock is about a minute old, so just after midnight the check may go by the day before. That is no loss of its own: the same command, run a minute
 sooner with a right clock, is rightly accepted and drops that day at midnight, as its user asked. While the ledger's clock is ahead, `--drop-now` is demanded needlessly.
+
+A second reader gave `retain` at a real node whose clock was still on the day before. It was refused for the rows that it would have dropped at once.

@@ -22,3 +22,5 @@ The old versions of made tables keep their space meanwhile.
 ## Attempts to break it
 
 An independent reader read the change, and ran nothing. The count of unread records is taken in the same reading as the list of tables, and only outputs of a `CREATE TABLE` are held by it.
+
+A second reader followed the new way to drop such a definition (`ledger/undecodable.go`), by reading. It ends the hold only by taking the record away on an administrator's word.

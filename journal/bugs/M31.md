@@ -23,3 +23,6 @@ Nothing.
 ## Attempts to break it
 
 An independent reader went through a stop after each step of `takePlace`, by reading, and ran nothing. After each, the old folder or the new one is whole on the disk.
+
+A second reader ran `restore --own-copy` on a real node three times: with the ledger's folder a mount point, with the second rename failing, and killed between the two renames. The node was then started by mistake, and served no empty ledger.
+A fourth restore succeeded, and the table had every row.

@@ -62,6 +62,23 @@ These were also run on three sites. Two builds at once, with a change of kind an
 A seed with a bad value left the old seed. With `allow_partial` and a late site, dbt warned, and the model was marked as partial.
 dbt has no lock, so a build whose hook fails can put a model back over that of another build which is in its own hooks at that moment.
 
+## Calls that were added later
+
+Someone who wrote none of them searched the changes since this audit in the same way, and also for new callers of what is listed above. This was by reading, except where a bug's file says more.
+
+| What | On what proof | Found |
+|---|---|---|
+| A table or a definition that cannot be decoded (`ledger/undecodable.go`) | An administrator drops all of it by name. The record passes its checksum, so this is no fault of one member, and an unknown format does not count. It is refused while a job has pinned the table | Nothing |
+| A job that cannot be decoded, with its output and indexes | The same, by its id. It is refused while a job reads it. The indexes have a name only as a hash, so no other job's entry can match | Nothing |
+| An output that has lost its name, and the note `renamed/<job>` | The write guards the name's record or the table's, and a refusal writes nothing | Nothing |
+| A program that has no job | As above | [M241](M241.md) |
+| All of a node's turns at a table | They are hints, and the prefix is always within one table's queue | Nothing |
+| An heir's copy of rows that only a pin has, and its record | No open job has a version with those rows, in this load or in one that it took over from. A voter that knows of the drop knows of the pin | Nothing |
+| A file about which the ledger has answered twice (`replica/audit.go`) | Either answer, since a fate only moves forward | Nothing |
+| The ledger's folder, keys and profile of an unfinished `init` (`node/setup.go`) | Its configuration is still marked as unfinished, and no node has made a store there. The profile goes only if it has that cluster's token | Nothing |
+| A restore's folder `restoring` | It has only copies, and a folder that was set aside is put back first | Nothing |
+| A task's folder of splits, a local copy of a table's log, a program's judged scripts | They are made for one task, under its own folder or inside its box | Nothing |
+
 ## What is left
 
 - A cluster of one machine has only its own clock.

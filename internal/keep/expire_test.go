@@ -1,0 +1,46 @@
+package keep
+
+import (
+	"slices"
+	"testing"
+
+	"braid/internal/ledger"
+	"braid/internal/ledger/ledgertest"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+)
+
+func TestAProgramGoesOnlyOnceItHasLongHadNoJob(t *testing.T) {
+	ctx := t.Context()
+	book := ledgertest.Open(ledgertest.Client(t), meshtest.Start(t, "a/0").Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
+	keeper := &term{Keeper: &Keeper{Config: Config{Ledger: book}}}
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	store := func(request string) ledger.Spec {
+		blob, err := book.PutProgram(ctx, ledger.IDOf("", request), piece.Program{Mapper: request})
+		must(err)
+		return ledger.Spec{RequestID: request, Program: blob}
+	}
+	store("abandoned")
+	slow := store("slow")
+	must(keeper.dropUnclaimedPrograms(ctx))
+	for id, since := range keeper.unclaimed {
+		keeper.unclaimed[id] = since.Add(-unclaimedFor)
+	}
+	j, err := book.Submit(ctx, slow, "a", nil, true)
+	must(err)
+	store("under way")
+	must(keeper.dropUnclaimedPrograms(ctx))
+
+	left, err := book.UnclaimedPrograms(ctx)
+	if must(err); !slices.Equal(left, []ledger.JobID{ledger.IDOf("", "under way")}) {
+		t.Errorf("the programs without a job are %v, and should be only that of the submission which is under way", left)
+	}
+	if _, err := book.Program(ctx, j); err != nil {
+		t.Errorf("a job that was slow to be recorded has lost its program: %v", err)
+	}
+}
