@@ -136,7 +136,8 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h history) (begun Loading
 	}
 	begun.Later = append(begun.Later, rest...)
 	// The types are those that the rows first had. A column that has been widened since would keep digits that they lost.
-	begun.Heals, begun.Columns = true, without(h.columnsAt(load.first()), load.hidden)
+	// That goes for one that has been dropped since too, which a job with an older pin may come to read here (moved_pin.go).
+	begun.Heals, begun.Columns = true, h.columnsAt(load.first())
 	return begun, heals, nil
 }
 

@@ -119,3 +119,16 @@ func TestASiteThatAJobLeftOutIsNeitherReadAtItsHeirNorHidesWhatItInherits(t *tes
 		t.Errorf("the job reads %v", loads)
 	}
 }
+
+// A job that pinned the rows before the column was dropped reads the healed ones once their site has gone.
+func TestAHealGivesADroppedColumnTheTypeThatItHad(t *testing.T) {
+	f := setUp(t)
+	file, both := at(1, "day=1", "x"), append(slices.Clone(numbers), piece.Column{Name: "note", Type: "VARCHAR"})
+	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{file}})), both))
+	f.is(f.DropColumn(f.ctx, "t", "note", 0), nil)
+
+	heal := ok(f.offerLost(file))
+	f.same(heal.Columns, both)
+	ok(f.commit(heal, both))
+	f.same(ok(f.Table(f.ctx, "t")).Columns, numbers)
+}
