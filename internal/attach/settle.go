@@ -15,6 +15,8 @@ const mostRelistings = 4
 
 // settle gives a listing whose files were all still there, unchanged, when the location was listed once more. Files
 // that only arrive do not delay it. If known files have gone, their successors may have been missed, so then it is never the first.
+//
+// A file that changes from each listing to the next, as today's log does, is no part of a swap. It is taken as it was last seen.
 func settle(location string, listed []file, records []record, again func() ([]file, error)) ([]file, error) {
 	known, has := map[piece.ID]bool{}, idsOf(listed)
 	lacks := false
@@ -27,12 +29,19 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 		return listed, nil
 	}
 	changing := location
+	var changed map[string]file // between the last two listings
 	for range mostRelistings {
 		next, err := again()
 		if err != nil {
 			return nil, err
 		}
-		has = idsOf(next)
+		changedAgain := changedFiles(listed, next)
+		for i, f := range listed {
+			if now, found := changedAgain[f.Name]; found && changed[f.Name].Name != "" {
+				listed[i] = now
+			}
+		}
+		has, changed = idsOf(next), changedAgain
 		gone := slices.IndexFunc(listed, func(f file) bool { return !has[f.source().ID] })
 		if gone >= 0 {
 			changing = listed[gone].Name
@@ -42,6 +51,20 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 		listed, lacks = next, false
 	}
 	return nil, fmt.Errorf("%s keeps changing while it is listed; write each file under a name that begins with . or _, and rename it when it is complete", changing)
+}
+
+// changedFiles has, by name, the files that the listing before had in another version.
+func changedFiles(before, now []file) map[string]file {
+	versions, changed := make(map[string]string, len(before)), map[string]file{}
+	for _, f := range before {
+		versions[f.Name] = f.Version
+	}
+	for _, f := range now {
+		if was, found := versions[f.Name]; found && was != f.Version {
+			changed[f.Name] = f
+		}
+	}
+	return changed
 }
 
 func idsOf(listed []file) map[piece.ID]bool {

@@ -363,6 +363,14 @@ func (w lakeWorld) knowsFilesByTheirBytes() {
 	w.refused("c", "has other bytes than when it was first read", "sql", "SELECT max(id) FROM touched")
 	writeAndAttach(sound)
 	w.checkAll("touched", "SELECT min(id) AS low FROM @")
+
+	// A table that is made again has another ID, and may use its forerunner's names for other bytes.
+	commit := location + "/_delta_log/00000000000000000000.json"
+	log, err := os.ReadFile(commit)
+	w.Must(err)
+	w.Must(os.WriteFile(commit, bytes.Replace(log, []byte(`"metaData":{"id":"`), []byte(`"metaData":{"id":"new`), 1), 0o644))
+	writeAndAttach(bytes.Replace(sound, []byte("delta-rs"), []byte("delta-rt"), 1))
+	w.checkAll("touched", "SELECT max(id) AS high FROM @")
 }
 
 // failsOnOddFiles has files that are found out only when they are read.

@@ -226,7 +226,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
-	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay} {
+	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay, w.secondDayOfASnapshot} {
 		story(text)
 	}
 }
@@ -255,6 +255,22 @@ func (w *world) copyOnTheThirdDay(text func(from, to int) string) {
 	w.Do("a", "attach", "young", "s3://logs/young")
 	w.write("young/day=2024-03-03/x.csv", text(1, 100))
 	w.refused("c", "day=2024-03-03/x.csv has the same bytes as .*day=2024-03-01/x.csv", "sql", "SELECT count(*) FROM young")
+}
+
+// Neither two countries nor a day without rows show that a location's files differ from day to day.
+func (w *world) secondDayOfASnapshot(text func(from, to int) string) {
+	w.write("prices/day=2024-03-01/country=de/x.csv", text(1, 100))
+	w.write("prices/day=2024-03-01/country=fr/x.csv", text(1001, 1100))
+	w.write("staff/day=2024-02-29/x.csv", text(1, 0))
+	w.write("staff/day=2024-03-01/x.csv", text(1, 100))
+	w.Do("a", "attach", "prices", "s3://logs/prices")
+	w.Do("a", "attach", "staff", "s3://logs/staff")
+	w.write("prices/day=2024-03-02/country=de/x.csv", text(1, 100))
+	w.write("prices/day=2024-03-02/country=fr/x.csv", text(1001, 1100))
+	w.write("staff/day=2024-03-02/x.csv", text(1, 100))
+	if got := w.Do("c", "sql", "SELECT (SELECT count(*) FROM prices) AS prices, count(*) AS staff FROM staff"); got != "prices,staff\n400,200\n" {
+		w.t.Errorf("the counts are %q", got)
+	}
 }
 
 func (w *world) sealedFilesVanish(text func(from, to int) string) {

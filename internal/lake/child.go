@@ -140,6 +140,7 @@ func (n nodeClient) run(ctx context.Context, e errand) error {
 		return err
 	}
 	s.Table = fmt.Sprintf("%.*s", mostWords, s.Table)
+	s.Schema.Table = s.Table
 	if a, err := n.ask(question{Verb: tellSnapshot, Snapshot: s}); err != nil || !a.WantsFiles {
 		return err
 	}

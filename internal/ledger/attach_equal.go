@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"braid/internal/piece"
 )
@@ -158,8 +159,8 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 	return err
 }
 
-// habitFrom is how many partitions a location must have, to show that its files do not usually come again.
-const habitFrom = 2
+// habitFrom is how many partitions of any kind show that a location's files do not usually come again.
+const habitFrom = 3
 
 // copiesAmong gives the search for the one file that a later one of many rows is a copy of, in another partition. Where
 // files come again day after day, that one would resemble its own forerunners, and so it is not found.
@@ -169,11 +170,30 @@ func copiesAmong(old []*loadedFile, site piece.Site) func(Source) *loadedFile {
 		partitions[f.Partition] = true
 	}
 	return func(s Source) *loadedFile {
-		if f := index.lookalike(s); f != nil && f.content() == s.content() && s.Fingerprint.hasManyRows() && len(partitions) >= habitFrom {
+		f := index.lookalike(s)
+		if f == nil || f.content() != s.content() || !s.Fingerprint.hasManyRows() {
+			return nil
+		}
+		// With fewer, it takes other rows on another day, if the copy is on another day. Another country on the same day shows nothing.
+		differs := differingColumns(f.Partition, s.Partition)
+		if len(partitions) >= habitFrom || slices.ContainsFunc(old, func(other *loadedFile) bool {
+			return other.Fingerprint.hasManyRows() && slices.Equal(differingColumns(f.Partition, other.Partition), differs)
+		}) {
 			return f
 		}
 		return nil
 	}
+}
+
+// differingColumns lists the columns of one partition that do not have the same value in another.
+func differingColumns(one, other string) (columns []string) {
+	others := strings.Split(other, "/")
+	for term := range strings.SplitSeq(one, "/") {
+		if column, _, _ := strings.Cut(term, "="); !slices.Contains(others, term) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
 }
 
 // EqualFiles finds two files of many rows in one partition that have the same bytes or the same outline.

@@ -32,6 +32,8 @@ type Schema struct {
 	// ByID says that a file's fields are known by their IDs, if they have any.
 	ByID   bool
 	Fields []Field
+	// Table is the ID that its writers gave the table. It has no part in Version.
+	Table string `cbor:",omitempty"`
 }
 
 // A Field is a column, or a part of one.

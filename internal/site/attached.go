@@ -43,7 +43,7 @@ func (w *Worker) fetchInPlace(ctx context.Context, splits []piece.Split, dir str
 // copies has the hashes of a task's local copies of attached files.
 type copies struct {
 	byPath sync.Map
-	// unwitnessed has, by their own names, those of a table's files that some witness does not know yet.
+	// unwitnessed has, by tableFile, those of a table's files that some witness does not know yet.
 	unwitnessed sync.Map
 }
 
@@ -68,16 +68,16 @@ func (c *copies) check() error {
 // fetchTableFile copies a data file of an Iceberg or Delta table, and what says which of its rows are deleted. The table has no hash of
 // these. They are held to the versions that were pinned, to the store's checksum if it keeps one, to what the table's log
 // says of them, and to the bytes that the site first read (journal/table-formats.md).
-func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to string, made *copies, fetchOnce func(piece.Deletes) (string, error)) (*kernel.TableFile, error) {
+func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to string, made *copies, fetchOnce func(table string, _ piece.Deletes) (string, error)) (*kernel.TableFile, error) {
 	file := &kernel.TableFile{Name: split.Origin.Name, TableFile: *split.Origin.Table}
-	got, err := w.fetchWitnessed(ctx, file.Name, split.Origin.Version, to, made)
+	got, err := w.fetchWitnessed(ctx, tableFile{file.Schema.Table, file.Name}, split.Origin.Version, to, made)
 	if err == nil && got.Size != split.Size {
 		err = fmt.Errorf("%s %w", file.Name, origin.ErrChanged)
 	}
 	for i := 0; i < len(file.Deletes) && err == nil; i++ {
 		deletes, local := file.Deletes[i], ""
 		if deletes.Name != "" {
-			local, err = fetchOnce(deletes)
+			local, err = fetchOnce(file.Schema.Table, deletes)
 		}
 		if places := fmt.Sprint(to, "-deleted-", i); err == nil && deletes.Path == "" {
 			written, err := lake.WriteVector(deletes, local, places)
@@ -95,13 +95,13 @@ func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to strin
 }
 
 // deletesFetcher returns a function that gives a local copy of a file of deletes. Many data files may share one.
-func (w *Worker) deletesFetcher(ctx context.Context, dir string, made *copies) func(piece.Deletes) (string, error) {
+func (w *Worker) deletesFetcher(ctx context.Context, dir string, made *copies) func(table string, _ piece.Deletes) (string, error) {
 	var begun sync.Map
-	return func(deletes piece.Deletes) (string, error) {
+	return func(table string, deletes piece.Deletes) (string, error) {
 		id := piece.Name(deletes.Name, deletes.Version)
 		local := filepath.Join(dir, fmt.Sprintf("deletes-%x", id[:]))
 		fetch, _ := begun.LoadOrStore(id, sync.OnceValue(func() error {
-			_, err := w.fetchWitnessed(ctx, deletes.Name, deletes.Version, local, made)
+			_, err := w.fetchWitnessed(ctx, tableFile{table, deletes.Name}, deletes.Version, local, made)
 			return err
 		}))
 		return local, fetch.(func() error)()

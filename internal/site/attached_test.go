@@ -20,7 +20,7 @@ func TestABitThatFlipsInAListOfDeletedRowsIsFound(t *testing.T) {
 	w := NewWorker(meshtest.Start(t, "a/0").Mesh("a/0"), ok(store.Open(t.TempDir())), nil, ok(origin.Open(origin.Config{Folders: []string{shared}})), 1)
 	defer w.carrier.Close()
 	vector := piece.Deletes{Rows: 1, Inline: append([]byte("\xd1\xd3\x39\x64"), ok(roaring64.BitmapOf(6).MarshalBinary())...)}
-	split := piece.Split{File: piece.File{Size: 4}, Origin: &piece.Origin{Name: name, Table: &piece.TableFile{Deletes: []piece.Deletes{vector}}}}
+	split := piece.Split{File: piece.File{Size: 4}, Origin: &piece.Origin{Name: name, Table: &piece.TableFile{Schema: new(piece.Schema), Deletes: []piece.Deletes{vector}}}}
 	var made copies
 	files := ok(w.fetchInPlace(t.Context(), []piece.Split{split}, t.TempDir(), &made))
 	if err := made.check(); err != nil {

@@ -22,16 +22,16 @@ func TestAFileIsHeldToTheBytesThatAnyNodeFirstRead(t *testing.T) {
 	}
 	sound, rotten := piece.File{Hash: piece.Hash{1}}, piece.File{Hash: piece.Hash{2}}
 	for _, w := range workers {
-		if _, _, err := w.checkWithWitnesses(t.Context(), "file", sound, true); err != nil {
+		if _, _, err := w.checkWithWitnesses(t.Context(), tableFile{name: "file"}, sound, true); err != nil {
 			t.Fatal(err)
 		}
 		for _, other := range workers {
-			if _, _, err := other.checkWithWitnesses(t.Context(), "file", rotten, false); !errors.Is(err, lake.ErrDamaged) {
+			if _, _, err := other.checkWithWitnesses(t.Context(), tableFile{name: "file"}, rotten, false); !errors.Is(err, lake.ErrDamaged) {
 				t.Fatalf("other bytes at %s gave %v", other.mesh.Self(), err)
 			}
 		}
 	}
-	if _, _, err := workers[0].checkWithWitnesses(t.Context(), "file", piece.File{Hash: rotten.Hash, Size: 1}, false); err != nil {
+	if _, _, err := workers[0].checkWithWitnesses(t.Context(), tableFile{name: "file"}, piece.File{Hash: rotten.Hash, Size: 1}, false); err != nil {
 		t.Errorf("another size gave %v", err)
 	}
 }

@@ -15,8 +15,15 @@ No fix is possible for a writer that rests between two files: the location then 
 
 ## What it cost
 
-A location that has changed is listed twice, or more. One with a file that is rewritten faster than it can be listed holds its jobs.
+A location that has changed is listed twice, or more. One whose files are removed faster than it can be listed holds its jobs until that ends.
 
 ## The test
 
 `TestAListingThatMetASwapIsNotTaken` in `internal/attach`, which failed when the first listing was always taken.
+
+## Attempts to break it
+
+On a real node, an independent reader wrote to a folder every 0.4 s that took about a second to list. With new files that kept arriving, jobs ended in 3 s.
+
+**A CSV file that kept growing broke the first version:** no two listings agreed, so every job waited. A file that has changed between three listings in a row is now taken as it was last seen.
+It is still read only in the version that was listed. The test's cases of a growing file failed without that.

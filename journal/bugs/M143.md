@@ -9,7 +9,7 @@ docs/analysts.md admitted it. Such a copy is refused only where the location has
 
 ## The fix
 
-Two partitions with different rows now show it.
+Two partitions with many different rows now show it, if they differ in the columns in which the copy differs from its original.
 
 With one there is nothing to go by: the second day of a list that seldom changes is, byte for byte, the same as a stray copy. To refuse it would fail the second night of every such table, with nobody there to give a flag.
 
@@ -20,3 +20,10 @@ A snapshot that changed wholly on its second day, and not at all on its third, n
 ## The test
 
 The story `copyOnTheThirdDay` in internal/attach/strict_test.go, which failed without the fix.
+
+## Attempts to break it
+
+On a real node, an independent reader attached snapshots day by day: equal ones, ones that drift, and ones of one row. All counted.
+
+**Two broke the first version,** which counted any two partitions: a snapshot of two countries failed on its second night, and so did one that began with a day without rows. The story `secondDayOfASnapshot` failed without the narrower rule.
+An unchanged snapshot with three or more partitions a day still needs `braid attach --append` once, as it did before, since it cannot be told from a copy of a day of hourly logs.

@@ -10,7 +10,7 @@ An independent reader found this while trying to break [B8](B8.md). A site remem
 
 ## The fix
 
-The witnesses remember a hash under the file's name and size, since these formats never write a data file twice. They note it only once a map has read the file without an error, so a file that came damaged can still be restored.
+The witnesses remember a hash under the table's ID and the file's name and size, since these formats never write a data file twice. They note it only once a map has read the file without an error, so a file that came damaged can still be restored.
 
 The same hashes mend a nuisance. A `chown`, a `chmod` or a restore used to fail jobs until `braid attach` was repeated. Now a file whose version has changed is read if a witness knows its bytes.
 One that no job has read yet still needs `braid attach`, because nothing can tell its new owner from new contents.
@@ -18,8 +18,14 @@ One that no job has read yet still needs `braid attach`, because nothing can tel
 ## What it cost
 
 A second round of calls to the witnesses for a file's first map. The hashes that were noted under the old key are forgotten. `site.Witness` has another request and answer.
-A table that is made again with a file of the same name and size, and other bytes, is refused until that file is renamed or compacted; Spark and delta-rs put a UUID in each name.
+A list of splits has the table's ID (`piece.Schema.Table`).
+If a file came damaged in a way that its first job did not notice, its sound copy is refused until the table is compacted, since nothing says which of the two is right.
 
 ## The test
 
 `TestIcebergAndDeltaTables` in `internal/attach`, "touched files", and M6_rot_is_taken_once_the_file_is_touched.py. Both failed without the fix.
+
+## Attempts to break it
+
+**An independent reader broke the first version.** A table that was made again, with a file of the same name and size, was refused for good, though `braid attach` used to mend that. The table's ID is now part of the key.
+The last step of "touched files" failed without it.

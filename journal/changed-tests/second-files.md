@@ -17,3 +17,8 @@ Both now demand the refusal, with the file's name. No value can be misread.
 ## The helpers in internal/lake/damage_test.go
 
 `list` calls the decoder directly, since `Reader.Open` now starts a child process, where no fuzzer would see it. No expectation changed.
+
+## The verdict of an independent reader
+
+All four entries match the changes to the tests, and no other test of these fixes changed what it expects. The witnesses' old last step demanded the bug. The steps that left "refusals" are in "touched files" with the same error.
+A refusal by name is at least as strict as the conversion that no commit would take. The reader added cases, and gave two set-ups in `internal/site` the table's ID and schema that the code now reads.
