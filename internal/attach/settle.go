@@ -16,7 +16,8 @@ const mostRelistings = 4
 // settle gives a listing whose files were all still there, unchanged, when the location was listed once more. Files
 // that only arrive do not delay it. If known files have gone, their successors may have been missed, so then it is never the first.
 //
-// A file that changes from each listing to the next, as today's log does, is no part of a swap. It is taken as it was last seen.
+// A file that changes twice running, as today's log does, shows a writer that never rests. Files that have changed under their
+// names are then taken as they were last seen, or no two listings would ever agree.
 func settle(location string, listed []file, records []record, again func() ([]file, error)) ([]file, error) {
 	known, has := map[piece.ID]bool{}, idsOf(listed)
 	lacks := false
@@ -28,7 +29,7 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 	if !lacks && len(has) == len(known) {
 		return listed, nil
 	}
-	changing := location
+	changing, isLive := location, false
 	var changed map[string]file // between the last two listings
 	for range mostRelistings {
 		next, err := again()
@@ -36,8 +37,11 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 			return nil, err
 		}
 		changedAgain := changedFiles(listed, next)
+		for name := range changedAgain {
+			isLive = isLive || changed[name].Name != ""
+		}
 		for i, f := range listed {
-			if now, found := changedAgain[f.Name]; found && changed[f.Name].Name != "" {
+			if now, found := changedAgain[f.Name]; found && isLive {
 				listed[i] = now
 			}
 		}

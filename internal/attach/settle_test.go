@@ -20,17 +20,18 @@ func TestAListingThatMetASwapIsNotTaken(t *testing.T) {
 		known.sources = append(known.sources, f.source())
 	}
 	for what, c := range map[string]struct{ listings, want string }{
-		"no change, so no second listing": {"a old", "a old"},
-		"both versions":                   {"a old new, a new, a new", "a new"},
-		"neither version":                 {"a, a new, a new", "a new"},
-		"a removal":                       {"a, a", "a"},
-		"files that never stop coming":    {"a old b, a old b c", "a old b"},
-		"the same, after a removal":       {"a b, a b c, a b c d", "a b c"},
-		"a rewrite that never ends":       {"b, c, d, e, f", ""},
-		"a swap under the same names":     {"a old@1, a@1 old@1, a@1 old@1", "a@1 old@1"},
-		"a file that never stops growing": {"a old@1, a old@2, a old@3 b", "a old@3"},
-		"a swap beside such a file":       {"a old@1, a old@2, b old@3, b old@4", "b old@4"},
-		"a growing file that goes":        {"a old@1, a old@2, a, a", "a"},
+		"no change, so no second listing":   {"a old", "a old"},
+		"both versions":                     {"a old new, a new, a new", "a new"},
+		"neither version":                   {"a, a new, a new", "a new"},
+		"a removal":                         {"a, a", "a"},
+		"files that never stop coming":      {"a old b, a old b c", "a old b"},
+		"the same, after a removal":         {"a b, a b c, a b c d", "a b c"},
+		"a rewrite that never ends":         {"b, c, d, e, f", ""},
+		"a swap under the same names":       {"a old@1, a@1 old@1, a@1 old@1", "a@1 old@1"},
+		"a file that never stops growing":   {"a old@1, a old@2, a old@3 b", "a old@3"},
+		"a swap beside such a file":         {"a old@1, a old@2, b old@3, b old@4", "b old@4"},
+		"files that grow at their own pace": {"a old@1, a old@2, a@1 old@3", "a@1 old@3"},
+		"a growing file that goes":          {"a old@1, a old@2, a, a", "a"},
 	} {
 		listings := strings.Split(c.listings, ",")
 		next := func() (files []file, _ error) {
