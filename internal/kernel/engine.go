@@ -27,6 +27,7 @@ type engine struct {
 	keys    map[piece.ID]string
 	memory  int64
 	hidden  []string // from programs
+	shared  string   // the folder of all the pool's children
 	tasks   int
 	// disabled lists those of DuckDB's optimizers that are off.
 	disabled string
@@ -42,7 +43,7 @@ func (w *worker) openEngine() (*engine, error) {
 	if err != nil {
 		return nil, errorf(Crash, "%v", err)
 	}
-	e := &engine{db: db, jail: jail, memory: w.memory, keys: map[piece.ID]string{}}
+	e := &engine{db: db, jail: jail, shared: filepath.Dir(w.dir), memory: w.memory, keys: map[piece.ID]string{}}
 	if err := errors.Join(db.WatchFiles(e.reads.note), db.Exec(lockDown)); err != nil {
 		db.Close()
 		return nil, errorf(Crash, "set up DuckDB: %v", err)

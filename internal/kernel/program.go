@@ -56,7 +56,7 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 		err = read(input)
 	} else {
 		box := confine.Box{
-			Command: st.command, Files: t.Stage.Program.Files, Hidden: s.engine.hidden, Memory: s.engine.memory / 2,
+			Command: st.command, Files: t.Stage.Program.Files, Hidden: s.engine.hidden, Spare: s.engine.shared, Memory: s.engine.memory / 2,
 			Patience: cmp.Or(t.Stage.Program.Patience, defaultPatience), Output: max(outputFloor+outputFactor*size, t.ProgramOutput),
 		}
 		err = box.Run(input, read)

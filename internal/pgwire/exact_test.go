@@ -244,6 +244,7 @@ func indirectValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 		"FROM crates WHERE weighs(kg)", "SELECT 1 WHERE weighs(3)", "FROM weighing()", "FROM crates WHERE same(kg, '2.6')", "FROM crates WHERE kg = '2.6'::int",
 		"FROM crates WHERE kg = trim('2.6')", "FROM crates WHERE kg = '2.6'::text", "FROM crates WHERE [kg] = '[2.6]'",
 		"FROM crates, unnest(string_split('1,2.6', ',')) v(x) WHERE kg = x", "SELECT 1 FROM (VALUES ('2.6')) v(x) WHERE x = 3",
+		"FROM crates JOIN (VALUES ('2.6')) v(x) ON kg = x WHERE kg < 1e400", "FROM crates WHERE {'a': kg} = '{a: 2.6}'", `FROM crates WHERE kg = ('{"a":2.6}'->>'a')`,
 		"CREATE VIEW near AS FROM crates JOIN (VALUES ('2.6')) v(x) ON kg = x",
 	} {
 		if got, err := send(c, conn, query); err == nil || !strings.Contains(err.Error(), "SQLSTATE 22000") {
@@ -254,10 +255,15 @@ func indirectValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 		"FROM crates JOIN (VALUES ('2.50')) v(x) ON version = x", "FROM crates JOIN (VALUES ('3')) v(x) ON kg = x",
 		"FROM crates JOIN (VALUES ('2.6')) v(x) ON kg > x::DOUBLE AND kg = version::INT", "FROM crates WHERE version IN (VALUES " + strings.Repeat("('2.50'), ", 40) + "('0'))",
 		"FROM crates WHERE version = '2.50' AND kg = '3' AND price = '0.251'::DECIMAL(9, 2)",
+		"FROM crates WHERE version IN ('2.50', '1.5') AND version <> '1.2' AND version NOT LIKE '1.2' AND kg::DOUBLE BETWEEN '2.5' AND '3.5' AND kg::TEXT = 3",
+		"SELECT 3 FROM pg_class WHERE oid = 'crates'::regclass AND relname <> lower('9.6')",
 	} {
 		if got, err := send(c, conn, query); got != "3" {
 			t.Errorf("%.100s: got %q, %v", query, got, err)
 		}
+	}
+	if _, err := send(c, conn, "FROM crates WHERE version = '2.50' AND wieght > 1"); err == nil || !strings.Contains(err.Error(), "wieght") {
+		t.Errorf("a misspelt column gave %v", err)
 	}
 }
 

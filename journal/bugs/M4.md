@@ -17,9 +17,20 @@ It refuses a constant that its conversion would change, and any conversion of ot
 
 ## What it cost
 
-A query on tables costs one more look at the catalog, and one with such a string a plan, which take milliseconds. A query that has such a string and also compares a column of text with a number needs a cast, even if the two have nothing to do with each other.
+A query on tables costs one more look at the catalog, and one with such a string a plan, which take milliseconds. A query that has such a string and also compares a column of text with a number needs a cast, unless the string is only compared or cast to a fraction.
 Where Postgres would compare a macro's `'0.251'` with a decimal exactly, braid gives an error.
 
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "nor is it by way of a column or a macro". Without the fix, 14 of its 15 queries gave a rounded answer.
+
+## Attempts to break it
+
+An independent reader sent some 80 queries that could round a string, and some 60 sound ones that have such a string. These went wrong, and the same test now has each:
+
+- A query with such a string and any mistake, such as a misspelt column, lost its connection ([M210](M210.md)).
+- A plan that could not be read, as with the constant `1e400`, let the query through. It is now refused, unless it is wrong anyway.
+- A fraction in the text of a struct or of JSON, as in `'{a: 2.6}'`, was not noticed.
+- `version = '1.2' AND code = 7` was refused for a `code` of text, and so was a catalog query with such a string and a `regclass`.
+
+A number that the query itself cuts out of other text, as by `split_part('a:2.6', ':', 2)`, or spells with escapes, is converted as a table's text is, by DuckDB's rule. No driver sends a number so.

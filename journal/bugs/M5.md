@@ -21,14 +21,27 @@ All of these calls now count as something to judge, so a node without `/bin/bash
 
 A function with a pipeline that was passed on by `export -f` failed with "braid_judge: command not found". That was D3's doing, and is mended too.
 
-What a program in another language gives to a shell, as by Python's `os.system`, is still that program's to check: it gets the status, and braid cannot know what it makes of it. So is a shell whose name comes from a variable.
+What a program in another language gives to a shell, as by Python's `os.system`, is still that program's to check: it gets the status, and braid cannot know what it makes of it.
 
 ## What it cost
 
-Some 50 ms for each such text that may hold a pipeline, except that an `eval` of the same text as the last is free. So a loop that builds a different pipeline for each line is much slower. A script on a shell's standard input is read to its end before it starts.
-A script that is written at run time, has a pipeline and reads `BASH_SOURCE` is refused.
+Some 15 ms for each such text that may hold a pipeline, except that an `eval` of the same text as the last is free. So a loop that builds a different pipeline for each line is much slower. A script on a shell's standard input is read to its end before it starts.
+A text that may hold a pipeline and cannot be parsed fails the command, even if its error would have been ignored. The check does not start under a small `ulimit -v`.
+A node whose own program a command could not run keeps a copy of it, some 180 MB, in its data folder.
 
 ## The test
 
 `TestPipelinesThatAreMadeAtRunTimeAreJudged`, `TestScriptsThatAreNotAllShellAreJudgedOrRefused` and `TestScriptsThatAreMadeAtRunTimeKeepTheirMeaning` in `kernel/confine`, which failed without the fix.
 `TestANodeWithoutBashRefusesWhatItCannotJudge` hides bash from the box.
+
+## Attempts to break it
+
+An independent reader ran some 50 ordinary command lines both in the box and in plain bash. These went wrong, and are mended:
+
+- Where the box's user could not run braid's program, as after a build with umask 077, every such call failed, and `./made` only gave the status 126. The node now shows a copy (`self_linux.go`). It does so too if the program lies in another user's private folder, or was replaced by an upgrade.
+- `$SHELL -c "$line"` was not judged, nor `nice xargs -I@ sh -c @`. A variable is now looked at if `-c` follows it or its name says that it is a shell. To look at every program that a variable names would cost a process for each call.
+- A script that was unpacked at run time was refused if it read `BASH_SOURCE`, as many do to find the files beside them. Its copy now reads a variable with the original's path.
+- `env -i bash -c "$line"` found no bash, and a function named like a script was not called.
+- Loops crawled. `xargs sh -c` with a fixed script is judged once, and not for each line; `&&`, `||`, `2>&1` and prose no longer start the check; and it starts in a third of the time.
+
+`TestAPrivateProgramStillJudges`, `TestAScriptThatIsRunForEachLineIsJudgedOnce`, `TestOnlyTextThatMayHaveAPipelineWaitsForTheJudge` and new cases in the tests above guard these.

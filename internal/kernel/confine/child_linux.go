@@ -31,12 +31,16 @@ var (
 	environment = []string{"PATH=" + workDir + ":/usr/local/bin:/usr/bin:/bin", "HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2"}
 )
 
+// A command may call the judge for each line, so it does not wait for the other packages to start, which takes twice as long again.
+func init() {
+	if len(os.Args) > 1 && os.Args[0] == lateJudge {
+		judgeLate(os.Args[1], os.Args[2:])
+	}
+}
+
 // RunChildIfAsked confines this process and becomes the command, if Run started
 // it. Otherwise it does nothing.
 func RunChildIfAsked() {
-	if os.Args[0] == lateJudge {
-		judgeLate(os.Args[1], os.Args[2:])
-	}
 	asNobody, ok := os.LookupEnv(childVariable)
 	if !ok {
 		return
@@ -49,7 +53,7 @@ func RunChildIfAsked() {
 
 // become returns only if it fails.
 func become(control *os.File, asNobody bool) error {
-	var b Box
+	var b order
 	if err := gob.NewDecoder(control).Decode(&b); err != nil {
 		return err
 	}
@@ -98,7 +102,7 @@ read -r nothing <&%[1]d
 [ ! -s %[2]s ] || read -r status < %[2]s
 exit $status`, releaseFD, verdictFile)
 
-func (b *Box) buildRoot() error {
+func (b *order) buildRoot() error {
 	const root = staging + inner
 	unix.Umask(0)
 	err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
@@ -106,8 +110,7 @@ func (b *Box) buildRoot() error {
 		return err
 	}
 	// This program may lie under the staging folder, and can then be reached only from within. A command that misses it fails.
-	self, _ := os.Executable()
-	hasSelf := unix.Chdir(filepath.Dir(self)) == nil
+	hasSelf := unix.Chdir(filepath.Dir(b.Self)) == nil
 	if err := unix.Mount("tmpfs", staging, "tmpfs", unix.MS_NOSUID, fmt.Sprint("nr_inodes=20k,size=", b.Memory)); err != nil {
 		return err
 	}
@@ -118,7 +121,7 @@ func (b *Box) buildRoot() error {
 		err = errors.Join(err, show(path, root+path))
 	}
 	if hasSelf {
-		_ = show(filepath.Base(self), root+lateJudge)
+		_ = show(filepath.Base(b.Self), root+lateJudge)
 	}
 	// It reads as /dev/zero does, whose shared mappings would be memory that nobody can weigh.
 	err = errors.Join(err, show("/dev/full", root+"/dev/zero"))

@@ -31,6 +31,8 @@ type Box struct {
 	Files   map[string][]byte
 	// Hidden folders look empty, should they lie among the installed software.
 	Hidden []string
+	// Spare is a folder of the node's own. It takes a copy of this program if a command could not run the original.
+	Spare string
 	// Memory bounds all the command's processes together, and apart from that its files.
 	Memory int64
 	// Patience is how long it may neither read nor write.

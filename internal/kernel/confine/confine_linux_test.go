@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,9 +15,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var spare string
+
 func TestMain(m *testing.M) {
 	RunChildIfAsked()
-	os.Exit(m.Run())
+	var err error
+	if spare, err = os.MkdirTemp("", "confine"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(spare)
+	m.Run()
 }
 
 func run(t *testing.T, b Box) (string, error) {
@@ -25,7 +34,7 @@ func run(t *testing.T, b Box) (string, error) {
 		t.Fatal(err)
 	}
 	defer stdin.Close()
-	b.Memory, b.Output = 64<<20, 1<<20
+	b.Memory, b.Output, b.Spare = 64<<20, 1<<20, spare
 	if b.Patience == 0 {
 		b.Patience = time.Hour
 	}
@@ -125,6 +134,8 @@ var lateScripts = []string{
 	`sh -c "$line"`, `timeout 60 /bin/bash -o nounset -ec "$line"`, `echo "$line" | sh`, "bash -s x <<E\n$line\nE", `echo "$line" | xargs -I@ sh -c @`,
 	`echo "$line" > made; sh made`, `echo "$line" > made; . ./made`, `. <(echo "$line")`, `echo "$line" > made; chmod +x made; ./made`,
 	`printf '#!/bin/sh\n%s' "$line" > made.sh; chmod +x made.sh; made.sh`, `evaluates "$line"`,
+	`with=/bin/sh; $with -c "$line"`, `echo "$line" | "$BASH"`, `timeout 60 ${SH:-sh} -ec "$line"`, `echo "$line" | nice xargs -I@ sh -c @`,
+	`mkdir d; echo ": \${BASH_SOURCE[0]}; $line" > d/made; . d/made`,
 }
 
 func TestPipelinesThatAreMadeAtRunTimeAreJudged(t *testing.T) {
@@ -155,17 +166,22 @@ func TestScriptsThatAreNotAllShellAreJudgedOrRefused(t *testing.T) {
 func TestScriptsThatAreMadeAtRunTimeKeepTheirMeaning(t *testing.T) {
 	files := map[string][]byte{"both": []byte("#!/bin/sh\n\"exec\" echo other\nprint((1 | 2))\n")}
 	for command, want := range map[string]string{
-		`x='echo $? | cat'; set -e; false || eval "$x"`:                           "1\n",
-		`f() { eval "set -- $1"; eval "local v=$2"; echo $v; }; f 'a b'; echo $v`: "b\n\n",
-		`for i in 1 2; do eval "echo \$i | cat; continue$no"; echo no; done`:      "1\n2\n",
-		`x='echo a | grep -q b'; if eval "$x"; then echo yes; else echo no; fi`:   "no\n",
-		`x='head -c 10 | cat'; eval "$x" > f; sh -c "$x" < f`:                     "// Package",
-		`f() { echo $1 | cat; }; export -f f; echo a | xargs bash -c 'f $0'`:      "a\n",
-		`f() { if : | false; then :; fi; }; bash -c "$(declare -f f); f"`:         "",
-		`echo 'echo $0 $1 | cat' > made; sh made x`:                               "made x\n",
-		`cp /bin/echo made; ./made x; ./missing 2> /dev/null || echo $?`:          "x\n127\n",
-		`echo x | xargs echo sh; env S=/bin/sh find . -name sh`:                   "sh x\n",
-		`command -v bash > /dev/null && both`:                                     "other\n",
+		`x='echo $? | cat'; set -e; false || eval "$x"`:                                                    "1\n",
+		`f() { eval "set -- $1"; eval "local v=$2"; echo $v; }; f 'a b'; echo $v`:                          "b\n\n",
+		`for i in 1 2; do eval "echo \$i | cat; continue$no"; echo no; done`:                               "1\n2\n",
+		`x='echo a | grep -q b'; if eval "$x"; then echo yes; else echo no; fi`:                            "no\n",
+		`x='head -c 10 | cat'; eval "$x" > f; sh -c "$x" < f`:                                              "// Package",
+		`f() { echo $1 | cat; }; export -f f; echo a | xargs bash -c 'f $0'`:                               "a\n",
+		`f() { if : | false; then :; fi; }; bash -c "$(declare -f f); f"`:                                  "",
+		`echo 'echo $0 $1 | cat' > made; sh made x`:                                                        "made x\n",
+		`cp /bin/echo made; ./made x; ./missing 2> /dev/null || echo $?`:                                   "x\n127\n",
+		`echo x | xargs echo sh; env S=/bin/sh find . -name sh`:                                            "sh x\n",
+		`mkdir d; echo 'echo ${BASH_SOURCE%/*} "$BASH_SOURCE" | cat # BASH_SOURCE' > d/m; . d/m; bash d/m`: "d d/m\nd d/m\n",
+		`f() { echo $1 $2; }; x=f; false; $x -c $?; x=wc; echo a | $x -c`:                                  "-c 1\n2\n",
+		`x=sh; $x -c 'exec sleep 1000' & kill $!`:                                                          "",
+		`x='echo a | cat'; env -i bash -c "$x"`:                                                            "a\n",
+		`step.sh() { echo a; }; step.sh`:                                                                   "a\n",
+		`command -v bash > /dev/null && both`:                                                              "other\n",
 	} {
 		if out, err := run(t, Box{Command: command, Files: files}); out != want || err != nil {
 			t.Errorf("%s: got %q, %v", command, out, err)
@@ -173,9 +189,41 @@ func TestScriptsThatAreMadeAtRunTimeKeepTheirMeaning(t *testing.T) {
 	}
 }
 
+// Braid's program takes several times as long to start as a shell does.
+func TestAScriptThatIsRunForEachLineIsJudgedOnce(t *testing.T) {
+	for _, command := range []string{`xargs -n1 -P2 sh -c 'echo $0 | cat'`, `find . -exec sh -c 'echo $0 | cat' {} ';'`} {
+		if script, err := withJudges(command, nil); err != nil || script == command || strings.Contains(strings.TrimPrefix(script, prelude), lateShell+" sh") {
+			t.Errorf("%s: got %q, %v", command, script, err)
+		}
+	}
+}
+
+func TestOnlyTextThatMayHaveAPipelineWaitsForTheJudge(t *testing.T) {
+	for text, want := range map[string]string{
+		"true && : || : 2>&1 >&2": "", ": Fresh fish. Yes": "", ":|:": "asked", `: \||:`: "asked", ":&": "asked", ": <(:)": "asked",
+		"sh /dev/null": "asked", "/bin/bash</dev/null": "asked", ":;. /dev/null": "asked", "$SHELL -c :": "asked",
+	} {
+		if out, err := run(t, Box{Command: `x='` + text + `'; eval "$x"; printf %s "${braid_given:+asked}"`}); out != want || err != nil {
+			t.Errorf("%s: got %q, %v", text, out, err)
+		}
+	}
+}
+
+// This test runs another in a copy of itself that only its owner may run, as one is that was built with umask 077.
+func TestAPrivateProgramStillJudges(t *testing.T) {
+	self, err := os.ReadFile("/proc/self/exe")
+	private := filepath.Join(t.TempDir(), "braid")
+	if err := errors.Join(err, os.WriteFile(private, self, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := exec.Command(private, "-test.run=TestScriptsThatAreMadeAtRunTimeKeepTheirMeaning").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 func TestANodeWithoutBashRefusesWhatItCannotJudge(t *testing.T) {
 	for _, command := range []string{"cat | sort", `eval "$line"`, `sh -c "$line"`, "script"} {
-		box := Box{Command: command, Files: map[string][]byte{"script": []byte("#!/bin/sh\ncat &")}, Hidden: []string{"/bin"}, Memory: 64 << 20, Patience: time.Hour}
+		box := Box{Command: command, Files: map[string][]byte{"script": []byte("#!/bin/sh\ncat &")}, Hidden: []string{"/bin"}, Spare: spare, Memory: 64 << 20, Patience: time.Hour}
 		if err := box.Run(os.Stdin, func(io.Reader) error { return nil }); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "install /bin/bash") {
 			t.Errorf("%s: got %v", command, err)
 		}

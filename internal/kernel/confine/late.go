@@ -19,6 +19,7 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+	"mvdan.cc/sh/v3/syntax"
 )
 
 const (
@@ -30,31 +31,40 @@ const (
 	copyPrefix = "/dev/.judged"
 )
 
-// signs are in any text that has something to judge. Braid's program takes 50 ms to start, so other text is not given to it.
+// signs are in any text that has something to judge.
 var signs = []string{"|", "&", "<(", ">(", "eval", "source", "sh ", "sh\n", ". ", "./"}
 
-var (
-	signPatterns = "*'" + strings.Join(signs, "'*|*'") + "'*"
+const (
+	// signPatterns are bash's patterns for those signs, in a text with a space at each end. Braid's program takes 15 ms
+	// to start, so other text is not given to it. They pass over &&, ||, 2>&1 and the ends of words, which loops often have.
+	signPatterns = `*[!\|]\|[!\|]*|*[!\&\<\>]\&[!\&]*|*\\[\|\&]*|*[\<\>]\(*|*eval*|*source*|*./*|*[![:alnum:]].[[:space:]]*|` +
+		`*[![:alnum:]]sh[![:alnum:]]*|*[bd]ash[![:alnum:]]*|*[\$\{]SH*|*BASH*`
 
 	// braid_prepare puts the judged form of eval's arguments in braid_text. It keeps the status, which that text may read.
+	// braid_shell prints lateShell if its argument names a shell, and keeps the status too.
 	// The functions are exported, since one of the command's own that calls them may be.
 	prelude = judge + `braid_prepare() {
 	local status=$? IFS=' '
 	[ "${1-}" != -- ] || shift
 	braid_text="$*"
-	case $braid_text in
-	"${braid_given-}") braid_text=${braid_made-} ;;
+	case " $braid_text " in
+	" ${braid_given-} ") braid_text=${braid_made-} ;;
 	` + signPatterns + `)
 		braid_text=$(` + lateJudge + ` text <<< "$*") || braid_judge unheeded 0 2 2
 		braid_given="$*" braid_made=$braid_text
 	esac
 	return "$status"
 }
-export -f braid_judge braid_prepare
+braid_shell() {
+	local status=$?
+	case /${1-} in */sh|*/dash|*/bash) echo ` + lateShell + `; esac
+	return "$status"
+}
+export -f braid_judge braid_prepare braid_shell
 `
 
 	lateShellScript = `#!/bin/bash
-[ "${2-}" != -c ] || case ${3-} in ` + signPatterns + `) ;; *) exec "$@"; esac
+[ "${2-}" != -c ] || case " ${3-} " in ` + signPatterns + `) ;; *) exec "$@"; esac
 shopt -s execfail
 exec ` + lateJudge + ` shell "$@"
 echo 2 >> ` + verdictFile + `
@@ -121,13 +131,36 @@ func judgedCopy(name string) (string, error) {
 	if !strings.Contains(script, copyPrefix) {
 		script = judgedScript(script, filesAtHand())
 	}
-	switch {
-	case script == string(text) && info.Mode().IsRegular(): // a pipe cannot be read again
+	if script == string(text) && info.Mode().IsRegular() { // a pipe cannot be read again
 		return name, nil
-	case strings.Contains(string(text), "BASH_SOURCE"):
-		return "", fmt.Errorf("%s reads BASH_SOURCE; send it with --file, under a name that ends in .sh", name)
+	}
+	if script, err = knowingItsPath(script, path); err != nil {
+		return "", fmt.Errorf("%s reads BASH_SOURCE, and %w; send it with --file, under a name that ends in .sh", name, err)
 	}
 	return saved(script)
+}
+
+// knowingItsPath has a script's copy read another variable in place of BASH_SOURCE, by which
+// scripts find the files beside them. That one would name the copy, and cannot be set.
+func knowingItsPath(script, path string) (string, error) {
+	const source = "BASH_SOURCE"
+	if !strings.Contains(script, source) {
+		return script, nil
+	}
+	file, err := parse(script)
+	if err != nil {
+		return "", fmt.Errorf("cannot be parsed: %w", err)
+	}
+	variable := fmt.Sprintf("braid_source_%.8x", sha256.Sum256([]byte(path)))
+	j := judging{command: script}
+	syntax.Walk(file, func(node syntax.Node) bool {
+		if read, ok := node.(*syntax.ParamExp); ok && read.Param != nil && read.Param.Value == source {
+			j.replace(read.Param, variable)
+		}
+		return true
+	})
+	quoted, err := syntax.Quote(path, syntax.LangBash)
+	return fmt.Sprintf(`%s=(%s "${%s[@]:1}"); `, variable, quoted, source) + j.edited(file), err
 }
 
 // saved names a copy by its text, so that a script which is run for each line takes its room once.
@@ -213,9 +246,13 @@ func runFile(args []string) error {
 
 // replaceWith becomes a program. If there is none to run, it ends as a shell does, since the script may be testing for that.
 func replaceWith(args []string) error {
+	variables := os.Environ()
+	if _, set := os.LookupEnv("PATH"); !set { // as after env -i
+		_ = os.Setenv("PATH", "/bin:/usr/bin") // the name is valid
+	}
 	path, err := exec.LookPath(args[0])
 	if err == nil || errors.Is(err, exec.ErrDot) {
-		return syscall.Exec(path, args, os.Environ())
+		return syscall.Exec(path, args, variables)
 	}
 	status, reason := 127, "No such file or directory"
 	if errors.Is(err, fs.ErrPermission) {

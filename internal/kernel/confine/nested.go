@@ -29,6 +29,11 @@ var (
 	scriptOption = regexp.MustCompile(`^-[a-z]*c[a-z]*$`)
 	// programName matches no option, number or assignment.
 	programName = regexp.MustCompile(`^[a-zA-Z_./][^=]*$`)
+	// oneVariable matches a word that is a variable, perhaps with a default, and so can be expanded twice.
+	oneVariable   = regexp.MustCompile(`^"?\$(\w+|\{\w+(:?-[\w/]*)?\})"?$`)
+	shellVariable = regexp.MustCompile(`(?i)[^a-z](shell|bash|sh)\b`)
+	// mayNamePlaceholder matches -I, -i and --replace among the arguments of xargs, and any that are not plainly written.
+	mayNamePlaceholder = regexp.MustCompile(`^-\w*[Ii]|^--r|^[^\w-]`)
 	// launchers run the command that their later arguments make up.
 	launchers = []string{"exec", "env", "nice", "timeout", "stdbuf", "setsid", "nohup", "xargs", "find"}
 )
@@ -110,6 +115,7 @@ func (j *judging) judgeScriptIn(s *syntax.Stmt) {
 	name, _ := constant(args[0])
 	shell := shellIn(args)
 	switch {
+	case slices.Contains(j.functions, name) && len(args) == len(call.Args):
 	case name == "eval" && len(args) > 1:
 		j.judgeEval(s, args)
 	case (name == "." || name == "source") && len(args) > 1:
@@ -117,7 +123,10 @@ func (j *judging) judgeScriptIn(s *syntax.Stmt) {
 			j.enclose(args[1].Pos().Offset(), args[1].End().Offset(), `"$(`+lateJudge+" sourced ", `)"`)
 		}
 	case shell >= 0:
-		j.judgeShell(args[shell:], name != "xargs" && name != "find") // those two would fill in their placeholder in what is added
+		j.judgeShell(args[shell:], !j.fillsIn(args[:shell], args[shell:]))
+	case j.variableShellIn(args) != nil:
+		word := j.variableShellIn(args)
+		j.enclose(word.Pos().Offset(), word.End().Offset(), "$(braid_shell "+j.written(word)+") ", "")
 	case j.mayBeUnjudged(name):
 		j.enclose(args[0].Pos().Offset(), args[0].End().Offset(), lateJudge+" run ", "")
 	}
@@ -133,12 +142,45 @@ func shellIn(args []*syntax.Word) int {
 	if shell <= 0 {
 		return shell
 	}
-	isOther := func(word string) bool { return programName.MatchString(word) && !slices.Contains(launchers, word) }
-	isFirst := words[0] != "find" && !slices.ContainsFunc(words[:shell], isOther)
+	isFirst := words[0] != "find" && !slices.ContainsFunc(words[:shell], isOtherProgram)
 	if slices.Contains(launchers, words[0]) && (isFirst || words[shell-1] == "-exec" || shell+1 < len(words) && scriptOption.MatchString(words[shell+1])) {
 		return shell
 	}
 	return -1
+}
+
+func isOtherProgram(word string) bool {
+	return programName.MatchString(word) && !slices.Contains(launchers, word)
+}
+
+// variableShellIn gives the variable that names a call's program, if its name or the option after it suggests a shell.
+// To ask about every such program would cost a process for each call.
+func (j *judging) variableShellIn(args []*syntax.Word) *syntax.Word {
+	for i, arg := range args {
+		written := j.written(arg)
+		if oneVariable.MatchString(written) && (shellVariable.MatchString(written) || i+1 < len(args) && scriptOption.MatchString(args[i+1].Lit())) {
+			return arg
+		}
+		if word, _ := constant(arg); isOtherProgram(word) || word == "find" || i == 0 && !slices.Contains(launchers, word) {
+			break
+		}
+	}
+	return nil
+}
+
+// fillsIn reports whether the launchers before a shell may replace a placeholder in its script, which is then not known until it runs.
+func (j *judging) fillsIn(before, shell []*syntax.Word) bool {
+	has := func(words []*syntax.Word, test func(string) bool) bool {
+		return slices.ContainsFunc(words, func(word *syntax.Word) bool { return test(j.written(word)) })
+	}
+	if has(before, func(word string) bool { return word == "find" }) {
+		return has(shell[:min(3, len(shell))], func(word string) bool { return strings.Contains(word, "{}") }) || len(shell) > 1 && !scriptOption.MatchString(shell[1].Lit())
+	}
+	return has(before, func(word string) bool { return word == "xargs" }) && has(before, mayNamePlaceholder.MatchString)
+}
+
+func (j *judging) written(word *syntax.Word) string {
+	return j.command[word.Pos().Offset():word.End().Offset()]
 }
 
 // isSettled reports whether a word names one of the job's shell scripts, which are judged already, or an installed one.
@@ -211,7 +253,7 @@ func constant(word *syntax.Word) (text string, ok bool) {
 
 // judgeWord reports whether the word is a whole script that is known now, and whether that had something to judge.
 func (j *judging) judgeWord(word *syntax.Word, whole bool) (known, changed bool) {
-	written := j.command[word.Pos().Offset():word.End().Offset()]
+	written := j.written(word)
 	text, ok := constant(word)
 	if !ok || !whole || masked(written) != written || word.Pos().Offset() < j.noQuotingBefore {
 		return false, false

@@ -64,6 +64,8 @@ func withJudges(command string, files map[string][]byte) (string, error) {
 			if j.noteSubstitution(n); len(n.Stmts) > 0 {
 				j.judgeAtExit(n.OpPos.Offset()+2, n.Rparen.Offset(), "", n.Stmts...)
 			}
+		case *syntax.FuncDecl:
+			j.functions = append(j.functions, n.Name.Value)
 		case *syntax.Stmt:
 			j.judgeStatement(n, inner)
 		}
@@ -80,15 +82,19 @@ func withJudges(command string, files map[string][]byte) (string, error) {
 	if len(j.edits) == 0 {
 		return command, nil
 	}
+	return prelude + j.edited(file), nil
+}
+
+// edited gives the command, which was parsed into the file, with its edits made.
+func (j *judging) edited(file *syntax.File) string {
 	slices.SortFunc(j.edits, func(a, b edit) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.rank, b.rank)) })
 	var script strings.Builder
-	script.WriteString(prelude)
 	copied, escapes := uint(0), escapesOfBackquotes(file)
 	for _, e := range j.edits {
-		script.WriteString(command[copied:e.from-escapes[e.from]] + e.text)
+		script.WriteString(j.command[copied:e.from-escapes[e.from]] + e.text)
 		copied = e.to - escapes[e.to]
 	}
-	return script.String() + command[copied:], nil
+	return script.String() + j.command[copied:]
 }
 
 // escapesOfBackquotes gives, by its place, how many backslashes each backquote has before it for being inside others.
@@ -129,6 +135,8 @@ type judging struct {
 	// heeded has the statements whose failure the script acts on, as it does on a condition's.
 	heeded map[*syntax.Stmt]bool
 	edits  []edit
+	// functions has the names that the command defines, which hide any script or shell.
+	functions []string
 	// noSemicolonsBefore is the end of the last substitution that was seen to have a here-document.
 	noSemicolonsBefore uint
 	// noQuotingBefore is the end of the last backquotes that were seen, which would take the backslashes out of a script that is quoted anew.
@@ -148,7 +156,7 @@ func (j *judging) enclose(from, to uint, before, after string) {
 	j.edits = append(j.edits, edit{from, from, rank, before}, edit{to, to, -rank, after})
 }
 
-func (j *judging) replace(word *syntax.Word, text string) {
+func (j *judging) replace(word syntax.Node, text string) {
 	j.edits = append(j.edits, edit{word.Pos().Offset(), word.End().Offset(), len(j.edits) + 1, text})
 }
 

@@ -21,9 +21,15 @@ const (
 	nobody = 65534
 	// This pipe ends when the node has read all of the command's standard output.
 	releaseFD = 3
-	// The child reads its Box from this socket, and writes there why it gave up.
+	// The child reads its order from this socket, and writes there why it gave up.
 	controlFD = 4
 )
+
+// An order is what the child is told.
+type order struct {
+	Box
+	Self string // the path of this program
+}
 
 func (w *watch) run(read func(io.Reader) error) error {
 	// The child is killed when the thread that started it ends.
@@ -42,6 +48,10 @@ func (w *watch) run(read func(io.Reader) error) error {
 	}
 	defer awaited.Close()
 	defer release.Close()
+	self, err := runnableSelf(w.Spare)
+	if err != nil {
+		return fmt.Errorf("copy braid's program to where a command can run it: %w", err)
+	}
 	cmd, stdout, stderr, err := w.start(true, awaited, theirs)
 	if err != nil {
 		cmd, stdout, stderr, err = w.start(false, awaited, theirs)
@@ -49,8 +59,8 @@ func (w *watch) run(read func(io.Reader) error) error {
 	if theirs.Close(); err != nil {
 		return fmt.Errorf("%w: %w; allow it user namespaces", ErrUnavailable, err)
 	}
-	w.kill = func() { _ = cmd.Process.Kill() } // as the first of its namespace, it takes all with it
-	_ = gob.NewEncoder(control).Encode(w.Box)  // a child that cannot read this says so
+	w.kill = func() { _ = cmd.Process.Kill() }              // as the first of its namespace, it takes all with it
+	_ = gob.NewEncoder(control).Encode(order{*w.Box, self}) // a child that cannot read this says so
 	if complaint, _ := io.ReadAll(control); len(complaint) > 0 {
 		w.condemn(fmt.Errorf("%w: %s", ErrUnavailable, complaint))
 	}
@@ -66,7 +76,7 @@ func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, 
 		other := syscall.SysProcIDMap{ContainerID: nobody, HostID: nobody, Size: 1}
 		users, groups = append(users, other), append(groups, other)
 	}
-	cmd = exec.Command("/proc/self/exe")
+	cmd = exec.Command(thisProgram)
 	cmd.Env, cmd.Stdin, cmd.ExtraFiles = []string{fmt.Sprint(childVariable, "=", asNobody)}, w.stdin, files
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWPID |

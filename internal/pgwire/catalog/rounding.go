@@ -12,7 +12,7 @@ import (
 // RefuseRounding refuses a query in which DuckDB could round a number that is written as a string. Its views and macros must be written out.
 //
 // It goes by the conversions in DuckDB's own plan, so it does not matter how the string gets to one. Where it does so as a column of text, the plan
-// cannot say which values that column holds. Then any comparison of text with an exact number is refused, as Postgres refuses them all.
+// cannot say which values that column holds. If it may, any comparison of text with an exact number is refused, as Postgres refuses them all.
 func RefuseRounding(ctx context.Context, pool *kernel.Pool, q Query) error {
 	_, err := try(ctx, pool, refuseRounding, q, q.cpuLimit())
 	return err
@@ -43,17 +43,22 @@ func (p prepared) refuseRounding() error {
 	if err != nil {
 		return err
 	}
-	var plan syntax.Node // a query that is wrong has none, and running it will say why
-	if err := json.Unmarshal([]byte(rows[0][0]), &plan); err != nil {
-		return refuse("the query is nested too deeply: %v", err)
+	var plan syntax.Node
+	if json.Unmarshal([]byte(rows[0][0]), &plan) != nil || plan.Flag("error") {
+		if _, err := p.Describe(sql); err != nil {
+			return err // the query is wrong, and running it will say so too
+		}
+		return refuse("Conversion Error: the query has a number with a fraction as a string, and braid cannot tell from its plan whether that would be rounded; " +
+			"give the number a type, as in '2.5'::DOUBLE, or simplify the query")
 	}
+	inColumns := mayBecomeColumn(p.tree)
 	plan.Any(func(n syntax.Node) bool {
 		if n.Text("type") == "OPERATOR_CAST" && !n.Child("function_data").Flag("try_cast") && len(n.List("children")) == 1 {
 			from := n.Children("children")[0]
 			if from.Text("type") == "VALUE_CONSTANT" {
 				from = from.Child("value")
 				err = checkConversion(from.Child("type"), n.Child("return_type"), from)
-			} else {
+			} else if isOID := p.source == Catalog && n.Child("return_type").Text("id") == "UINTEGER"; inColumns && !isOID {
 				err = checkConversion(from.Child("return_type"), n.Child("return_type"), nil)
 			}
 		}
@@ -61,6 +66,42 @@ func (p prepared) refuseRounding() error {
 	})
 	return err
 }
+
+// mayBecomeColumn reports whether a string with a fraction can get to a conversion as anything but a constant. One that is
+// only compared, as in version = '1.2', cannot, and so is no reason to refuse the query's other comparisons of text with numbers.
+func mayBecomeColumn(query syntax.Node) bool {
+	loose := 0
+	count := func(change int, expressions ...syntax.Node) {
+		for _, e := range expressions {
+			if e.Text("class") == "CONSTANT" && e.Child("literal").Text("kind") == "STRING" && value.NeedsPlaces(constant(e), 0) {
+				loose += change
+			}
+		}
+	}
+	query.Walk(func(n syntax.Node) bool {
+		switch count(+1, n); {
+		case n.Text("class") == "COMPARISON":
+			count(-1, n.Child("left"), n.Child("right"))
+		case n.Text("class") == "BETWEEN":
+			count(-1, n.Child("lower"), n.Child("upper"))
+		case n.Text("type") == "COMPARE_IN", n.Text("type") == "COMPARE_NOT_IN":
+			count(-1, n.Children("children")...)
+		case likeOperators[n.Text("function_name")]:
+			for _, argument := range syntax.Arguments(n) {
+				count(-1, argument.Child("expression"))
+			}
+		case n.Text("class") == "CAST" && fractionTypes[castType(n)]:
+			count(-1, n.Child("child"))
+		}
+		return true
+	})
+	return loose > 0
+}
+
+var (
+	likeOperators = syntax.Set("~~ !~~ ~~* !~~*")
+	fractionTypes = syntax.Set("double float decimal")
+)
 
 var exactTypes = syntax.Set("TINYINT SMALLINT INTEGER BIGINT HUGEINT UTINYINT USMALLINT UINTEGER UBIGINT UHUGEINT BIGNUM DECIMAL")
 

@@ -27,8 +27,11 @@ var (
 // the type that a query needs. It rounds a number to that type, and it has another way of writing bytes.
 func MayChange(text string) bool { return fraction.MatchString(text) || hexBytes.MatchString(text) }
 
-// Changes reports whether it does so for this kind.
+// Changes reports whether it does so for this kind, if that is known.
 func (k Kind) Changes(text string) bool {
+	if k.Element == nil {
+		return false
+	}
 	switch k.OID() {
 	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID:
 		return fraction.MatchString(text)
@@ -39,7 +42,11 @@ func (k Kind) Changes(text string) bool {
 // NeedsPlaces reports whether a text is a number, or a list of them, that so many places after the point cannot hold.
 func NeedsPlaces(text string, places int) bool {
 	unit := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(places)), nil))
-	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(`,;|[]{}'"`, r) }) {
+	separators := `,;|[]{}'"`
+	if strings.Contains(text, "{") { // a struct, or JSON; elsewhere a colon comes before a time's seconds
+		separators += ":="
+	}
+	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
 		if fraction.MatchString(field) {
 			exact, ok := new(big.Rat).SetString(strings.ReplaceAll(strings.TrimSpace(field), "_", ""))
 			if !ok || !exact.Mul(exact, unit).IsInt() {
