@@ -31,3 +31,5 @@ An independent reader went through [docs/security.md](../docs/security.md). Ever
 A node was also killed in the middle of a result of two million rows. psycopg's stream, cursor and `COPY`, and JDBC with a fetch size, each raised an error, and none ended as if it were whole.
 
 Not tried: a browser, a real S3 store, memory bugs in DuckDB, and `govulncheck`. Clients still take a removed node's key for a member's, as the limits say.
+
+A second reader saw that this table covers each claim and that each test named in either file exists, and ran the reproductions of G2, G8, G11 and G17 again. The claim about a user's connections had one gap left, unanswered pings, which [M160](bugs/M160.md) now counts.

@@ -17,6 +17,8 @@ const (
 	connectionBytes, openRequestBytes = 128 << 10, 128 << 10
 	// bodyBytes is the most that counts of a request's body. Handlers store a longer one as it comes.
 	bodyBytes = 512 << 10
+	// The server queues up to maxReplies frames, such as the answers to pings, for a caller who reads nothing.
+	maxReplies, replyBytes = 10_000, 96
 )
 
 // accounts has each user's connections.
@@ -123,6 +125,7 @@ type http2Conn struct {
 	mu     sync.Mutex
 	open   map[uint32]int // the bytes of each request's body, by its stream
 	newest uint32
+	owed   int // frames read that may need a reply, less those written since
 }
 
 const (
@@ -145,10 +148,16 @@ func (c *http2Conn) Read(b []byte) (int, error) {
 			c.open[stream], c.newest = 0, stream
 			c.visitor.weigh(requestBytes)
 			c.visitor.tab.charge(openRequestBytes)
-		case kind == dataFrame && isOpen && body < bodyBytes:
-			c.open[stream] += length
-			c.visitor.tab.charge(length)
-		case kind == resetFrame:
+		case kind == dataFrame && isOpen:
+			if body < bodyBytes {
+				c.open[stream] += length
+				c.visitor.tab.charge(length)
+			}
+		case c.owed < maxReplies:
+			c.owed++
+			c.visitor.tab.charge(replyBytes)
+		}
+		if kind == resetFrame {
 			c.end(stream)
 		}
 	})
@@ -158,9 +167,13 @@ func (c *http2Conn) Read(b []byte) (int, error) {
 func (c *http2Conn) Write(b []byte) (int, error) {
 	n, err := c.Conn.Write(b)
 	c.written.scan(b[:n], func(kind, flags byte, stream uint32, _ int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.owed > 0 {
+			c.owed--
+			c.visitor.tab.charge(-replyBytes)
+		}
 		if kind == resetFrame || kind <= headersFrame && flags&endsStream != 0 {
-			c.mu.Lock()
-			defer c.mu.Unlock()
 			c.end(stream)
 		}
 	})

@@ -35,3 +35,5 @@ By reading: nodes that start show certificates, so they count only against the 4
 A second reader found that requests were counted only while they were in a handler. A stranger who grants no window for the answers makes the server hold each after its handler has returned, and some, such as those with oversized headers, never reach one.
 So the limit was really 100 requests on each of 512 connections. Nor were bodies counted, or the messages of a handshake. Each connection is now weighed where it is read: by its bytes, and 32 kB for each request that it begins (`http2Conn`).
 Over 64 MiB in all, or 16 MiB for handshakes, the heaviest is closed. Such a flood grew a real node by 854 MiB before, and by 96 MiB after. `TestStrangersWhoTakeNoAnswersAreCutOff` failed without that.
+
+A third reader had 1,000 clients of one user connect at the same moment. All were served, and the node closed none of their connections.

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestAQuerysJobEndsWithItsConnection` in `internal/pgwire`, which waited in vain without the fix.
+
+## Attempts to break it
+
+An independent reader had two sessions wait on the same query, and one hang up. Only its job was cancelled, and the other got its rows. A waiting `CREATE TABLE` whose client hung up made its table. A pipeline of twelve queries, 18 kB in all, gave each its own answer.

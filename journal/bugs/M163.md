@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestARevokedUsersCursorGivesNoMoreRows` in `internal/pgwire`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader read the fix and ran its tests in `internal/pgwire`, and found nothing.
