@@ -153,6 +153,9 @@ func (c claim) victimOn(n *lead.Node) (victim *task) {
 
 // victimFor picks first, or another task of its job that runs where the work's input lies.
 func (c claim) victimFor(w *work, first *task) (victim *task) {
+	if len(w.crashedOn) > 0 {
+		return c.victimAwayFromCrashes(w)
+	}
 	shunned := w.shunned(c.now)
 	if first.Node() == shunned {
 		return nil
@@ -167,13 +170,23 @@ func (c claim) victimFor(w *work, first *task) (victim *task) {
 	return cmp.Or(victim, first)
 }
 
+// victimAwayFromCrashes picks the least entitled task among the nodes where the work may be tried again.
+func (c claim) victimAwayFromCrashes(w *work) (victim *task) {
+	for _, n := range c.untried(w, slices.Collect(c.Nodes().All())) {
+		if r := c.victimOn(n); r != nil && n != w.shunned(c.now) && (victim == nil || compareEntitlement(r.job(), victim.job()) > 0) {
+			victim = r
+		}
+	}
+	return victim
+}
+
 // lendsToRacesOf reports whether b may race a straggler on one of the job's slots. A race is otherwise
 // run only on idle slots, but beside a hog there are none, and a slow node would hold up every job.
 func (a *job) lendsToRacesOf(b *job) bool { return a.isStalled() || a.pool.priority < b.pool.priority }
 
 // victimAwayFrom picks a task of the job, on a node where the work is not running.
 func (c claim) victimAwayFrom(w *work, a *job) *task {
-	return a.latest(func(r *task) bool { return !w.runsOn(r.Node()) && c.yields(r) })
+	return a.latest(func(r *task) bool { return !w.runsOn(r.Node()) && !slices.Contains(w.crashedOn, r.Node()) && c.yields(r) })
 }
 
 // pause takes a task's slot. One that only races an earlier task is not worth its memory, and is ended.
@@ -199,7 +212,7 @@ func (d *dispatcher) ownNode(w *work, _ []*lead.Node) *lead.Node {
 // otherNode picks any free node for a paused task that may move, or that wants a stand-in while its job has no slot.
 func (d *dispatcher) otherNode(w *work, free []*lead.Node) *lead.Node {
 	if w.mayMove(d.now) || w.job.held == 0 && w.wantsStandIn(d.now) {
-		return d.idlest(free, nil)
+		return d.idlest(d.untried(w, free), nil)
 	}
 	return nil
 }
