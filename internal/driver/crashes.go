@@ -9,12 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"braid/internal/crash"
@@ -47,7 +47,9 @@ func (a *attempt) use(work func(*job.Driver)) {
 	}
 	pprof.SetGoroutineLabels(a.ctx)
 	defer pprof.SetGoroutineLabels(a.term.ctx)
-	defer a.term.using.Store(a.term.using.Swap(&call{a}))
+	runtime.LockOSThread() // so that the thread's time is this call's
+	defer runtime.UnlockOSThread()
+	defer a.term.using.Store(a.term.using.Swap(&call{a, thisThread()}))
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error(PanicMessage, "job", a.record.ID, "panic", cause, "stack", string(debug.Stack()))
@@ -61,7 +63,10 @@ func (a *attempt) use(work func(*job.Driver)) {
 }
 
 // A call is one use of an attempt's decider.
-type call struct{ attempt *attempt }
+type call struct {
+	attempt *attempt
+	thread  thread
+}
 
 const (
 	loopEvery = 5 * time.Second
@@ -69,17 +74,17 @@ const (
 	loopLimit = time.Minute
 )
 
-// awaitLoop returns the attempt whose decider has been in one call for loopLimit, or nil once the context ends. Time counts
-// only as far as the process has used a processor, so a node that was paused, starved or waiting for its disk blames no job.
-func (t *term) awaitLoop(ctx context.Context, used func() time.Duration) *attempt {
+// awaitLoop returns the attempt whose decider has been in one call for loopLimit, or nil once the context ends. Time counts only as far as
+// that call has used a processor, so a node that was paused, starved, busy with other work or waiting for its disk blames no job.
+func (t *term) awaitLoop(ctx context.Context, used func(thread) time.Duration) *attempt {
 	var last *call
-	var spent time.Duration
-	for before := used(); ctx.Err() == nil; pause(ctx, loopEvery) {
-		now, current := used(), t.using.Load()
-		if spent += min(now-before, loopEvery); current == nil || current != last {
-			spent = 0
-		}
-		if before, last = now, current; spent >= loopLimit {
+	var began time.Duration
+	for ; ctx.Err() == nil; pause(ctx, loopEvery) {
+		switch current := t.using.Load(); {
+		case current == nil:
+		case current != last:
+			last, began = current, used(current.thread)
+		case used(current.thread)-began >= loopLimit && t.using.Load() == current:
 			return current.attempt
 		}
 	}
@@ -88,7 +93,7 @@ func (t *term) awaitLoop(ctx context.Context, used func() time.Duration) *attemp
 
 // endIfLooping ends the node if a decider loops. That holds the lock of all the site's jobs, and Go cannot stop a goroutine.
 func (t *term) endIfLooping(ctx context.Context) {
-	a := t.awaitLoop(ctx, processorTime)
+	a := t.awaitLoop(ctx, thread.used)
 	if a == nil {
 		return
 	}
@@ -99,12 +104,6 @@ func (t *term) endIfLooping(ctx context.Context) {
 	pprof.SetGoroutineLabels(a.ctx)
 	debug.SetTraceback("all")
 	panic(how)
-}
-
-func processorTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a wrong argument
-	return time.Duration(usage.Utime.Nano())
 }
 
 // nextSite is the site after this one among those that it hears, or else this one.

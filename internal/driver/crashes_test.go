@@ -50,7 +50,7 @@ func TestOnlyOneLongCallThatUsesTheProcessorIsTakenForALoop(t *testing.T) {
 					a.use(func(*job.Driver) { pause(ctx, c.call) })
 				}
 			}()
-			found := a.term.awaitLoop(ctx, func() time.Duration {
+			found := a.term.awaitLoop(ctx, func(thread) time.Duration {
 				if !c.busy {
 					return 0
 				}

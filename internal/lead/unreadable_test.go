@@ -11,6 +11,9 @@ import (
 func TestASplitIsNotCalledGoneWhileANodeHasFilesThatItCannotRead(t *testing.T) {
 	s := newScene()
 	s.Heard("a/0", lead.News{Slots: 1})
+	if s.View().LacksInput() {
+		t.Error("a site without jobs lacks input")
+	}
 	s.tell(t, "feed")
 	s.decide()
 	for _, want := range [][]piece.Node{{"a/0"}, nil} {
@@ -18,6 +21,9 @@ func TestASplitIsNotCalledGoneWhileANodeHasFilesThatItCannotRead(t *testing.T) {
 		reports := decideWithAnswers(s.Lead, s.now).Reports
 		if len(reports) != 1 || len(reports[0].Report.Progress) != 1 {
 			t.Fatalf("the driver is not told that the split waits for %v: %+v", want, reports)
+		}
+		if !s.View().LacksInput() {
+			t.Error("a node that stands aside for a slow disk would not be called back")
 		}
 		if m := reports[0].Report.Progress[0].Missing; m == nil || !slices.Equal(m.Absent, want) {
 			t.Errorf("the split should wait for %v: %+v", want, m)

@@ -61,6 +61,16 @@ func (v View) MayBringBack() []piece.Node {
 	return nodes
 }
 
+// LacksInput reports whether some job's driver has been told of a file that no connected node has.
+func (v View) LacksInput() bool {
+	return slices.ContainsFunc(v.l.attempts, func(a *Job) bool {
+		return slices.ContainsFunc(a.stages, func(st *Stage) bool {
+			missing := st.progress.told.Missing
+			return missing != nil && missing.Unread == ""
+		})
+	})
+}
+
 // Computing lists the tasks that are in a kernel, the oldest first. Some may be paused or cancelled.
 func (v View) Computing() List[*TaskRun] { return List[*TaskRun]{v.l.computing} }
 

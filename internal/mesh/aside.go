@@ -5,11 +5,13 @@ package mesh
 // It answers only questions about its health, deletes nothing, and returns as a node that was paused does.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"braid/internal/piece"
 )
@@ -36,6 +38,7 @@ type duty struct {
 	troubles map[Trouble]string
 	// ailing says that its disk is in trouble, whether or not it stands aside for that yet.
 	ailing bool
+	lacks  atomic.Pointer[func() bool] // see WantsWhen
 }
 
 // onDuty gives a context that ends when the node stands aside, and has ended if it does now.
@@ -83,10 +86,27 @@ func (m *Mesh) AllAil(ctx context.Context) bool {
 	return !slices.ContainsFunc(m.consult(ctx, m.neighbours(), healthQuestion{}), func(h health) bool { return !h.Ailing })
 }
 
-// MostAreWell reports whether most of the neighbours that answer serve, and have sound disks.
-func (m *Mesh) MostAreWell(ctx context.Context) bool {
+// CanBeSpared reports whether the site is better off without this node than with a slow one. Most of the neighbours that
+// answer must serve with sound disks, and its lead must want for nothing that the node may have.
+func (m *Mesh) CanBeSpared(ctx context.Context) bool {
 	answers := m.consult(ctx, m.neighbours(), healthQuestion{})
-	return 2*len(slices.DeleteFunc(slices.Clone(answers), func(h health) bool { return h.Ailing || h.Aside != "" })) > len(answers)
+	well := slices.DeleteFunc(slices.Clone(answers), func(h health) bool { return h.Ailing || h.Aside != "" })
+	if 2*len(well) <= len(answers) {
+		return false
+	}
+	// Only a neighbour knows who leads, once this node stands aside.
+	lead, _ := m.askHealth(ctx, path{cmp.Or(well[0].Claim.Lead.Node, well[0].Claim.From)}, healthQuestion{Wants: true})
+	return !lead.Wants
+}
+
+// WantsWhen gives the test of whether the site, while this node leads it, lacks a file or a vote that an absent node may have.
+func (m *Mesh) WantsWhen(lacks func() bool) { m.duty.lacks.Store(&lacks) }
+
+// wants reports whether a lead needs a node however slow that is. With any other node
+// absent, that one may have a file's last copy, or be needed for a load's second.
+func (m *Mesh) wants(node piece.Node) bool {
+	lacks := m.duty.lacks.Load()
+	return slices.ContainsFunc(m.Roster(), func(n Member) bool { return !n.Alive && n.Node != node }) || lacks != nil && (*lacks)()
 }
 
 // WhyAside asks a node of this site why it stands aside. It gives nothing if the node does not, or does not answer.
@@ -98,6 +118,8 @@ func (m *Mesh) WhyAside(ctx context.Context, node piece.Node) string {
 type healthQuestion struct {
 	// KnockBack asks whether the caller's port can be reached, and Exits which other sites can.
 	KnockBack, Exits bool
+	// Wants asks a lead whether its site cannot do without the caller.
+	Wants bool `cbor:",omitempty"`
 	// Doubt says that the node's knock has failed, and that the fault may be its own.
 	Doubt *doubt `cbor:",omitempty"`
 }
@@ -108,6 +130,7 @@ type health struct {
 	Ailing  bool
 	Knocked bool
 	Exits   []piece.Site
+	Wants   bool `cbor:",omitempty"`
 }
 
 func (m *Mesh) answerHealth(c *conn) {
@@ -135,6 +158,7 @@ func (m *Mesh) answerHealth(c *conn) {
 		default: // it has one to look into already
 		}
 	}
+	h.Wants = q.Wants && h.Claim.leads() && h.Aside == "" && m.wants(c.peer)
 	if q.Exits {
 		h.Exits = m.exits(ctx)
 	}

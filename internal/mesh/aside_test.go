@@ -174,3 +174,28 @@ func TestALeadThatCanOpenNoConnectionStandsAsideAndNotItsNeighbours(t *testing.T
 		})
 	}
 }
+
+func TestASlowNodeCannotBeSparedWhileItsLeadLacksAnything(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "a/1", "a/2", "a/3", "a/4", "a/5"}
+	c, lacks := meshtest.Start(t, nodes...), new(atomic.Bool)
+	for _, node := range nodes {
+		c.Mesh(node).WantsWhen(lacks.Load)
+	}
+	lead, _ := c.Mesh("a/0").Lead("a")
+	slow := c.Mesh(lead)
+	await := func(what string, spared bool) {
+		t.Helper()
+		meshtest.Eventually(t, what, func() bool { return slow.CanBeSpared(t.Context()) == spared })
+	}
+	await("a sound site can spare its lead", true)
+	slow.StandAside("disk", "its disk is slow")
+	others := slices.DeleteFunc(nodes, func(n piece.Node) bool { return n == lead })
+	awaitLive(t, c.Mesh(others[0]), others...)
+	lacks.Store(true)
+	await("the new lead wants it back for a file", false)
+	lacks.Store(false)
+	await("it is spared again", true)
+	c.Mesh(others[4]).StandAside("disk", "its disk hangs")
+	await("it is wanted while another node is absent", false)
+}

@@ -81,6 +81,7 @@ func Run(ctx context.Context, c Config) error {
 		worker.Carrier().Cap(to, mbps*1e6/8)
 	}
 	leading := site.NewOffice(m, book, pool)
+	m.WantsWhen(func() bool { return leading.LacksInput() || seat.FindsNoGoodMember() })
 	driving := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post})
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
 	desk, err := membership.Open(membership.Config{

@@ -132,6 +132,12 @@ func (o *Office) Room() (share float64) {
 	return share
 }
 
+// LacksInput reports whether this node leads, and a job waits for a file that no live node of the site has.
+func (o *Office) LacksInput() (lacks bool) {
+	o.look(func(v lead.View) { lacks = v.LacksInput() })
+	return lacks
+}
+
 func (o *Office) look(read func(lead.View)) {
 	if t := o.term.Load(); t != nil {
 		t.read(func(l *lead.Lead) { read(l.View()) })

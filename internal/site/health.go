@@ -34,7 +34,7 @@ type DiskWatch struct {
 		StandAside(mesh.Trouble, string)
 		SetAiling(bool)
 		AllAil(context.Context) bool
-		MostAreWell(context.Context) bool
+		CanBeSpared(context.Context) bool
 	}
 }
 
@@ -48,10 +48,10 @@ const (
 	// its work, and to stand aside would end the tasks under way. But in the end the other sites must go on without it.
 	sharedAfter = 60
 	// A disk is slow while each write takes ailAfter or more. Every job and load that syncs a file there waits for several
-	// such writes, so after slowAfter its node stands aside, unless its neighbours are no better.
+	// such writes, so after slowAfter its node stands aside, unless its site cannot spare it.
 	slowAfter = 30
-	// A disk that is quick again within easedWithin of that was only busy with the node's own tasks. The
-	// node then bears four times as much, so that those tasks do end, until it has had calmFor without a slow write.
+	// A node that returns within easedWithin of that was only busy with its own tasks, or is needed. It then bears
+	// four times as much, so that the work which it is given does end, until it has had calmFor without a slow write.
 	easedWithin, calmFor = 60, 24 * 3600
 )
 
@@ -89,7 +89,7 @@ func (w DiskWatch) Run(ctx context.Context) {
 		case failure = <-ended:
 			writing = false
 			if failure == nil {
-				slow.note(beats, beats-began, func() bool { return w.node.MostAreWell(ctx) })
+				slow.note(beats, beats-began, func() bool { return w.node.CanBeSpared(ctx) })
 			}
 		default:
 		}
@@ -115,28 +115,40 @@ type slowness struct {
 	// slowAt is the beat of the last slow write, and leftAt that at which the node last stood aside.
 	slowAt, leftAt int
 	why            string // empty unless it stands aside
+	// needed says that it could not be spared when it last asked. It returns only when told so twice, since its own leaving unsettles the site.
+	needed bool
 }
 
 // note takes a write that has ended in this beat, and had lasted so many whole ones.
-func (s *slowness) note(beat, took int, othersAreWell func() bool) {
+func (s *slowness) note(beat, took int, canBeSpared func() bool) {
 	if took < ailAfter {
-		if s.why != "" && beat-s.leftAt < easedWithin {
-			s.patience *= 4
-		} else if beat-s.slowAt > calmFor {
+		if s.serve(beat); beat-s.slowAt > calmFor {
 			s.patience = slowAfter
 		}
-		s.spell, s.why = 0, ""
 		return
 	}
 	// One long stall is not slowness, and has limits of its own.
-	if s.spell, s.slowAt = s.spell+min(took, slowAfter/3), beat; s.spell < s.patience || !othersAreWell() {
-		s.why = ""
-		return
+	switch s.spell, s.slowAt = s.spell+min(took, slowAfter/3), beat; {
+	case s.spell < s.patience:
+	case canBeSpared():
+		if s.needed = false; s.why == "" {
+			s.leftAt = beat
+		}
+		s.why = fmt.Sprintf("its disk takes %d s for one small write, and its neighbours' disks do not; look at the disk, or replace it", took)
+	case s.why != "" && s.needed:
+		s.serve(beat)
+		s.spell = 1 // it still ails
+	default:
+		s.needed = true
 	}
-	if s.why == "" {
-		s.leftAt = beat
+}
+
+// serve ends a spell.
+func (s *slowness) serve(beat int) {
+	if s.why != "" && beat-s.leftAt < easedWithin {
+		s.patience *= 4
 	}
-	s.why = fmt.Sprintf("its disk takes %d s for one small write, and its neighbours' disks do not; look at the disk, or replace it", took)
+	s.spell, s.why = 0, ""
 }
 
 // canRunTasks reports whether a task's crash is its own doing.

@@ -17,12 +17,16 @@ import (
 type patient struct {
 	mu     sync.Mutex
 	allAil bool
+	needed func() bool // nil if it never is
 	aside  string
 }
 
-func (p *patient) SetAiling(bool)                   {}
-func (p *patient) AllAil(context.Context) bool      { return p.allAil }
-func (p *patient) MostAreWell(context.Context) bool { return !p.allAil }
+func (p *patient) SetAiling(bool)              {}
+func (p *patient) AllAil(context.Context) bool { return p.allAil }
+
+func (p *patient) CanBeSpared(context.Context) bool {
+	return !p.allAil && (p.needed == nil || !p.needed())
+}
 
 func (p *patient) StandAside(_ mesh.Trouble, why string) {
 	p.mu.Lock()
@@ -109,4 +113,28 @@ func TestANodeStandsAsideForASlowDiskUnlessItIsOnlyBusyOrAllAreSlow(t *testing.T
 			}
 		})
 	}
+}
+
+// Each time that the node leaves, it ends its tasks and breaks its connections.
+func TestASlowNodeThatIsNeededOffAndOnDoesNotFlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := new(patient)
+		p.needed = func() bool { return p.after(0) != "" } // as when a job reads a last copy, which is missed only while it is away
+		go DiskWatch{node: p, probe: func() error { pause(t.Context(), 4500*time.Millisecond); return nil }}.Run(t.Context())
+		time.Sleep(time.Second / 2)
+		left, aside, was := 0, 0, false
+		for range 3600 {
+			is := p.after(time.Second) != ""
+			if is {
+				aside++
+			}
+			if is && !was {
+				left++
+			}
+			was = is
+		}
+		if left == 0 || left > 4 || aside > 60 {
+			t.Errorf("in an hour it left %d times, for %d s in all", left, aside)
+		}
+	})
 }

@@ -186,7 +186,9 @@ func (a *job) lendsToRacesOf(b *job) bool { return a.isStalled() || a.pool.prior
 
 // victimAwayFrom picks a task of the job, on a node where the work is not running.
 func (c claim) victimAwayFrom(w *work, a *job) *task {
-	return a.latest(func(r *task) bool { return !w.runsOn(r.Node()) && !slices.Contains(w.crashedOn, r.Node()) && c.yields(r) })
+	return a.latest(func(r *task) bool {
+		return !w.runsOn(r.Node()) && !slices.Contains(w.crashedOn, r.Node()) && c.yields(r)
+	})
 }
 
 // pause takes a task's slot. One that only races an earlier task is not worth its memory, and is ended.

@@ -62,3 +62,13 @@ func TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk(t *testing.T) {
 	c.write("a/0", "meanwhile")
 	c.until("it has come back", func() bool { return c.voters["a/0"].finder.using() == "a/0" })
 }
+
+func TestASitesLeadKnowsWhenTheLedgerLacksVotes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.write("a/0", "before")
+	c.until("it finds a member", func() bool { return !c.voters["a/0"].FindsNoGoodMember() })
+	c.kill("b/0")
+	c.kill("c/0")
+	c.until("it finds none", c.voters["a/0"].FindsNoGoodMember)
+}
