@@ -4,12 +4,18 @@ package site
 //
 // The decider is pure, so after a panic it can be thrown away. The term ends and its streams break, as if the node
 // had died, and the next begins from what nodes and drivers report. A job whose own work keeps panicking is failed.
+//
+// A panic in the work that all jobs share, such as scheduling, names no job. If those keep coming, each term ignores
+// the orders of one job more, the newest first. When a term then lasts, the job that was left out last is held to have caused one.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"braid/internal/lead"
@@ -26,6 +32,10 @@ const (
 	// panicPause comes before the next term, so that a bug which no job can be blamed for does not fill the log.
 	panicPause = time.Second
 	failLimit  = 5 * time.Second
+	// A term that lasts for stalledWithin gets work done, so no job is left out for its panic.
+	stalledWithin = time.Minute
+	// A term without some jobs must last trialTimes as long as those that panicked, and leastTrial, to show that they were the cause.
+	trialTimes, leastTrial = 3, 5 * time.Second
 )
 
 // A mishap is a panic that has ended a term.
@@ -33,14 +43,63 @@ type mishap struct {
 	cause   any
 	attempt piece.Owner // whose work it was in, if that is known
 	epoch   int64
+	// lasted is how long the term did, and jobs are those whose orders it had taken.
+	lasted time.Duration
+	jobs   []suspect
+}
+
+// A suspect is a job that a lead had when it panicked.
+type suspect struct {
+	attempt    piece.Owner
+	epoch, seq int64
+}
+
+// An inquest looks for the job that causes panics which name none.
+type inquest struct {
+	inARow   int
+	leftOut  []suspect
+	cause    any
+	trialFor time.Duration
+}
+
+func (q inquest) leavesOut(attempt piece.Owner) bool {
+	return slices.ContainsFunc(q.leftOut, func(s suspect) bool { return s.attempt == attempt })
+}
+
+// panicked takes a panic that named no job.
+func (q *inquest) panicked(m *mishap) {
+	if m.lasted >= stalledWithin || len(m.jobs) == 0 {
+		*q = inquest{}
+		return
+	}
+	q.cause, q.trialFor = m.cause, max(q.trialFor, trialTimes*m.lasted, leastTrial)
+	if q.inARow++; q.inARow >= panicLimit {
+		q.leftOut = append(q.leftOut, slices.MaxFunc(m.jobs, func(a, b suspect) int { return cmp.Compare(a.seq, b.seq) }))
+	}
+}
+
+// verdict ends a trial that had no panic. All jobs are then let in again, so only one that is found out repeatedly fails.
+func (q *inquest) verdict() *mishap {
+	last := q.leftOut[len(q.leftOut)-1]
+	q.leftOut = nil
+	return &mishap{cause: q.cause, attempt: last.attempt, epoch: last.epoch}
 }
 
 // Lead runs the site until the context ends.
-func (o *Office) Lead(ctx context.Context) {
+func (o *Office) Lead(ctx context.Context) { serveTerms(ctx, o.serveTerm, o.failFor) }
+
+func serveTerms(ctx context.Context, serve func(context.Context, inquest) *mishap, fail func(context.Context, *mishap)) {
 	panics := map[piece.Owner]int{}
-	for m := o.serveTerm(ctx); m != nil && ctx.Err() == nil; m = o.serveTerm(ctx) {
-		if panics[m.attempt]++; m.attempt != "" && panics[m.attempt] >= panicLimit {
-			o.failFor(ctx, m)
+	var q inquest
+	for m := serve(ctx, q); ctx.Err() == nil; m = serve(ctx, q) {
+		if m == nil {
+			m = q.verdict()
+		}
+		if m.attempt == "" {
+			q.panicked(m)
+		} else if panics[m.attempt]++; panics[m.attempt] >= panicLimit {
+			fail(ctx, m)
+			q = inquest{}
 		}
 		pause(ctx, panicPause)
 	}
@@ -67,7 +126,7 @@ func (t *term) use(orders *order.Orders, work func()) {
 		if cause == nil {
 			return
 		}
-		m := &mishap{cause: cause}
+		m := &mishap{cause: cause, lasted: time.Since(t.began), jobs: slices.Collect(maps.Values(t.jobs))}
 		if m.attempt, m.epoch = lead.BusyWith(t.decider); m.attempt == "" && orders != nil {
 			m.attempt, m.epoch = orders.Attempt, orders.Epoch
 		}
@@ -76,4 +135,15 @@ func (t *term) use(orders *order.Orders, work func()) {
 		slog.Error(PanicMessage, "attempt", m.attempt, "panic", cause, "stack", string(debug.Stack()))
 	}()
 	work()
+}
+
+// admits notes the job that some orders are for, and reports whether this term is to obey them. The caller holds mu.
+func (t *term) admits(o order.Orders) bool {
+	if t.inquest.leavesOut(o.Attempt) {
+		return false
+	}
+	if o.Fresh && time.Since(t.began) < stalledWithin {
+		t.jobs[o.Attempt] = suspect{o.Attempt, o.Epoch, o.Rank.Seq}
+	}
+	return true
 }

@@ -49,10 +49,12 @@ type term struct {
 	kick    chan struct{}
 	settled chan struct{}
 	sweeper *sweeper
+	inquest inquest
 
 	mu       sync.Mutex
 	decider  *lead.Lead
-	mishap   *mishap // nil unless the decider has panicked
+	mishap   *mishap                 // nil unless the decider has panicked
+	jobs     map[piece.Owner]suspect // those of its first stalledWithin
 	nodes    map[piece.Node]*follower
 	drivers  map[piece.Site]*mesh.Stream[order.Update, order.Orders]
 	loads    []order.Load
@@ -87,12 +89,15 @@ func NewOffice(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool) *Office {
 	return o
 }
 
-// serveTerm runs the site until the context ends, or the decider panics.
-func (o *Office) serveTerm(ctx context.Context) *mishap {
+// serveTerm runs the site until the context ends, the decider panics, or an inquest's trial is over.
+func (o *Office) serveTerm(ctx context.Context, q inquest) *mishap {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
+	if len(q.leftOut) > 0 {
+		defer time.AfterFunc(q.trialFor, end).Stop()
+	}
 	t := &term{
-		Office: o, ctx: ctx, end: end, began: time.Now(),
+		Office: o, ctx: ctx, end: end, began: time.Now(), inquest: q, jobs: map[piece.Owner]suspect{},
 		kick: make(chan struct{}, 1), settled: make(chan struct{}), sweeper: newSweeper(),
 		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: Copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
 		nodes:   map[piece.Node]*follower{},
@@ -325,7 +330,7 @@ func (t *term) hearDriver(stream *mesh.Stream[order.Update, order.Orders]) {
 			case t.drivers[from] != stream:
 			case err != nil:
 				delete(t.drivers, from)
-			default:
+			case t.admits(orders):
 				for _, feed := range orders.Feeds {
 					for table := range feed.Versions {
 						crash.Misbehave("lead.Ordered", table)
