@@ -38,7 +38,7 @@ type duty struct {
 	troubles map[Trouble]string
 	// ailing says that its disk is in trouble, whether or not it stands aside for that yet.
 	ailing bool
-	lacks  atomic.Pointer[func() bool] // see WantsWhen
+	lacks  atomic.Pointer[func(context.Context, piece.Node) bool] // see WantsWhen
 }
 
 // onDuty gives a context that ends when the node stands aside, and has ended if it does now.
@@ -95,18 +95,20 @@ func (m *Mesh) CanBeSpared(ctx context.Context) bool {
 		return false
 	}
 	// Only a neighbour knows who leads, once this node stands aside.
-	lead, _ := m.askHealth(ctx, path{cmp.Or(well[0].Claim.Lead.Node, well[0].Claim.From)}, healthQuestion{Wants: true})
-	return !lead.Wants
+	lead, err := m.askHealth(ctx, path{cmp.Or(well[0].Claim.Lead.Node, well[0].Claim.From)}, healthQuestion{Wants: true})
+	return err == nil && !lead.Wants
 }
 
-// WantsWhen gives the test of whether the site, while this node leads it, lacks a file or a vote that an absent node may have.
-func (m *Mesh) WantsWhen(lacks func() bool) { m.duty.lacks.Store(&lacks) }
+// WantsWhen gives the test of whether the site, while this node leads it, would lack a file or a vote without some node.
+func (m *Mesh) WantsWhen(lacks func(context.Context, piece.Node) bool) { m.duty.lacks.Store(&lacks) }
 
 // wants reports whether a lead needs a node however slow that is. With any other node
 // absent, that one may have a file's last copy, or be needed for a load's second.
-func (m *Mesh) wants(node piece.Node) bool {
+func (m *Mesh) wants(ctx context.Context, node piece.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, knockLimit)
+	defer cancel()
 	lacks := m.duty.lacks.Load()
-	return slices.ContainsFunc(m.Roster(), func(n Member) bool { return !n.Alive && n.Node != node }) || lacks != nil && (*lacks)()
+	return slices.ContainsFunc(m.Roster(), func(n Member) bool { return !n.Alive && n.Node != node }) || lacks != nil && (*lacks)(ctx, node)
 }
 
 // WhyAside asks a node of this site why it stands aside. It gives nothing if the node does not, or does not answer.
@@ -158,7 +160,7 @@ func (m *Mesh) answerHealth(c *conn) {
 		default: // it has one to look into already
 		}
 	}
-	h.Wants = q.Wants && h.Claim.leads() && h.Aside == "" && m.wants(c.peer)
+	h.Wants = q.Wants && h.Claim.leads() && h.Aside == "" && m.wants(ctx, c.peer)
 	if q.Exits {
 		h.Exits = m.exits(ctx)
 	}

@@ -180,7 +180,7 @@ func TestASlowNodeCannotBeSparedWhileItsLeadLacksAnything(t *testing.T) {
 	nodes := []piece.Node{"a/0", "a/1", "a/2", "a/3", "a/4", "a/5"}
 	c, lacks := meshtest.Start(t, nodes...), new(atomic.Bool)
 	for _, node := range nodes {
-		c.Mesh(node).WantsWhen(lacks.Load)
+		c.Mesh(node).WantsWhen(func(context.Context, piece.Node) bool { return lacks.Load() })
 	}
 	lead, _ := c.Mesh("a/0").Lead("a")
 	slow := c.Mesh(lead)

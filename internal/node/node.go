@@ -27,6 +27,7 @@ import (
 	"braid/internal/origin"
 	"braid/internal/outbox"
 	"braid/internal/pgwire"
+	"braid/internal/piece"
 	"braid/internal/service"
 	"braid/internal/site"
 	"braid/internal/store"
@@ -81,7 +82,7 @@ func Run(ctx context.Context, c Config) error {
 		worker.Carrier().Cap(to, mbps*1e6/8)
 	}
 	leading := site.NewOffice(m, book, pool)
-	m.WantsWhen(func() bool { return leading.LacksInput() || seat.FindsNoGoodMember() })
+	m.WantsWhen(func(ctx context.Context, n piece.Node) bool { return leading.LacksInput() || seat.NeedsVoteOf(ctx, n) })
 	driving := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post})
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
 	desk, err := membership.Open(membership.Config{

@@ -9,7 +9,7 @@ It takes another bug, and none is known; the test plants one. The loop holds the
 
 ## The fix
 
-A watchdog counts the processor time that passes during one call of a job's decider. After a minute it records a crash against that job, and ends the node with every goroutine's stack (`driver/crashes.go`). The third crash fails the job.
+A watchdog counts the processor time [that is used](M233.md) by one call of a job's decider. After a minute it records a crash against that job, and ends the node with every goroutine's stack (`driver/crashes.go`). The third crash fails the job.
 
 ## What it cost
 

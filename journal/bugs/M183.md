@@ -10,7 +10,7 @@ It takes another bug, and none is known; the test plants one. Nothing recovered 
 ## The fix
 
 The decider is thrown away, its streams break, and the same node begins a new term (`site/crashes.go`). A job whose orders or plan panic three times is failed.
-The scheduler and the repair of copies work for all jobs at once, so no job can be blamed for a panic there without failing good ones. The nodes then live, and the lead tries again every second.
+For a panic in the work that all jobs share, see [M234](M234.md).
 
 ## What it cost
 
@@ -18,4 +18,4 @@ Each panic ends the tasks under way at that site.
 
 ## The test
 
-`TestAJobThatKeepsCrashingALeadFailsAlone` in `internal/node` fails without the fix.
+`TestAJobThatKeepsCrashingALeadFailsAlone` in `internal/node` fails without the fix. `TestALeadNamesTheJobInWhosePlanItPanicked` in `internal/lead` has the blame for a plan, and fails without that.

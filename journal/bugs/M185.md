@@ -10,13 +10,13 @@ The check of [H12](H12.md) knew only a write that takes over 20 s, and a durable
 
 ## The fix
 
-A node whose small writes have each taken over 3 s for half a minute stands aside, if most of the neighbours that it asks are well (`slowness` in `site/health.go`). It returns after one quick write, or when they are no longer well.
+A node whose small writes have each taken over 3 s for half a minute stands aside, if most of the neighbours that it asks are well and [its site can spare it](M231.md) (`slowness` in `site/health.go`). It returns after one quick write, or when they are no longer well.
 If it was quick within a minute, its own tasks had made it slow, and it bears four times as much the next time. So a busy node's long tasks do end.
 A node also counts as ailing between two slow writes, so nodes whose disks stall out of step no longer take each other for sound.
 
 ## What it cost
 
-A node whose own work keeps its disk that slow loses its tasks a few times in a day. A file whose last copy is on a slow disk cannot be read while the rest of the site is well.
+A node whose own work keeps its disk that slow loses its tasks a few times in a day.
 
 ## The test
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,8 +38,6 @@ type finder struct {
 	start sync.Once
 	found chan struct{} // closed once there is a client
 	wake  chan struct{}
-	// baffled says that the last look, as the site's lead, found no good member anywhere.
-	baffled atomic.Bool
 
 	choice sync.Mutex
 	urged  time.Time
@@ -89,7 +86,6 @@ func (f *finder) run() {
 		lead, _ := f.mesh.Lead(f.mesh.Self().Site())
 		starting := f.node == "" && time.Since(atHome) < startWithin
 		node, well := f.look(lead == f.mesh.Self() || f.isUrged() && !starting || time.Since(atHome) > homeWithin)
-		f.baffled.Store(!well && lead == f.mesh.Self())
 		if well && node.Site() == f.mesh.Self().Site() {
 			atHome = time.Now()
 		}
@@ -115,9 +111,6 @@ func (f *finder) run() {
 }
 
 func good(a answer) bool { return a.Phase == Serving && a.Led && !a.Slow }
-
-// FindsNoGoodMember reports whether this node leads its site, and knows of no member that is quick and has a leader.
-func (v *Voter) FindsNoGoodMember() bool { return v.finder.baffled.Load() }
 
 // using is the member that the node has chosen, if any. Asking makes it choose one.
 func (f *finder) using() piece.Node {

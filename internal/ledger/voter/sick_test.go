@@ -63,12 +63,14 @@ func TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk(t *testing.T) {
 	c.until("it has come back", func() bool { return c.voters["a/0"].finder.using() == "a/0" })
 }
 
-func TestASitesLeadKnowsWhenTheLedgerLacksVotes(t *testing.T) {
+func TestAVoteIsNeededOnlyWhileTheOthersAreNoMajority(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
-	c.write("a/0", "before")
-	c.until("it finds a member", func() bool { return !c.voters["a/0"].FindsNoGoodMember() })
-	c.kill("b/0")
+	needs := func(node piece.Node) bool { return c.voters["a/0"].NeedsVoteOf(c.ctx, node) }
+	c.until("any one can be spared", func() bool { return !needs("a/0") && !needs("b/0") })
 	c.kill("c/0")
-	c.until("it finds none", c.voters["a/0"].FindsNoGoodMember)
+	c.until("the two that are left are needed", func() bool { return needs("a/0") && needs("b/0") })
+	if needs("a/1") {
+		t.Error("a node without a vote is needed")
+	}
 }

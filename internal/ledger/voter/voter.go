@@ -303,6 +303,16 @@ func (v *Voter) Standings(ctx context.Context) []Standing {
 	return standings
 }
 
+// NeedsVoteOf reports whether a node has a vote, and the other voters that serve are no majority.
+func (v *Voter) NeedsVoteOf(ctx context.Context, node piece.Node) bool {
+	voters := slices.DeleteFunc(v.Standings(ctx), func(s Standing) bool { return s.Learner })
+	if !slices.ContainsFunc(voters, func(s Standing) bool { return s.Node == node }) {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(voters), func(s Standing) bool { return s.Node == node || s.Phase != Serving })
+	return len(others) <= len(voters)/2
+}
+
 // An invitation is sent once, just after its seat was added to the roll.
 type invitation struct {
 	Seat Seat
