@@ -78,9 +78,7 @@ func Run(ctx context.Context, c Config) error {
 	store.Serve(m, files)
 	mirror, notices := lists.NewMirror(listFiles, book), outbox.Open(m, filepath.Join(c.Data, "outbox"))
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
-	for to, mbps := range c.LinkCaps {
-		worker.Carrier().Cap(to, mbps*1e6/8)
-	}
+	c.capLinks(worker)
 	leading := site.NewOffice(m, book, pool)
 	m.WantsWhen(func(ctx context.Context, n piece.Node) bool { return leading.LacksInput() || seat.NeedsVoteOf(ctx, n) })
 	driving := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post})
@@ -110,6 +108,12 @@ func Run(ctx context.Context, c Config) error {
 		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, book.SettleJobs, mirror.Run, desk.Lead)
 	})
 	return running.Wait()
+}
+
+func (c Config) capLinks(worker *site.Worker) {
+	for to, mbps := range c.LinkCaps {
+		worker.Carrier().Cap(to, mbps*1e6/8)
+	}
 }
 
 // openStore also clears away the last run's temporary files.
