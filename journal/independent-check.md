@@ -506,3 +506,13 @@ These have no bug's file, and are not settled:
   No other member could have voted, so `no_site_has_most_votes` may ask too much here.
 - **Seed 8020.** Two repeated requests were rightly refused just as their table was replaced, but were told "dropped or changed", and only at the next try "replaced". The judge allows the first words only after a drop.
   And a node that the check had just restarted met its read-only store, and exited with that reason, which the judge counts as a crash. So that run tried a dead node in place of a read-only one, and the check should first let it start.
+
+## After the second wave of fixes
+
+**Runs whose records are lost.** Eleven runs were played on commits between `82f0afa` and `77554442`, and not journalled at the time. This is all that is known of them. None had a wrong answer or lost data.
+Seeds 9102 (`--only corrupt`), 9103 (two sites), 6005 and 1828 passed. Seed 9100 failed with [M41](bugs/M41.md), 9101 with [M101](bugs/M101.md) to [M103](bugs/M103.md), 9104 by a mistake of the judge,
+6002, 9105 and 9107 with [M104](bugs/M104.md), and 1800 with [M105](bugs/M105.md). Four of the five new judges caught a bug that was planted for them. The judge of starvation had not been tried.
+
+**The list of promises.** [docs/promises.md](../docs/promises.md) was compared with the list that was frozen at `99beb76`. It lacked twelve of the frozen entries, and some thirty others had lost a clause or were vaguer, so those were restored.
+Three entries differ on purpose, since the brief overrides them: 6a and 38b (a silent site is still waited for, and so 6d warns only of suspicions), and 14b (a plain `get` never does without the ledger).
+The list now also says that the judge does not compare columns' types, and that it demands only one of the refusals of promise 16.
