@@ -63,6 +63,10 @@ def misread(nemesis, fault):
             yield proof
         finally:
             tracer.terminate()
+            try:
+                tracer.wait(3)
+            except subprocess.TimeoutExpired:  # It waits for ever to let go of a threaded process that is in exec.
+                tracer.kill()
     proof["reads that failed"] = trace.read_text(errors="replace").count("(INJECTED)") if trace.exists() else 0
 
 

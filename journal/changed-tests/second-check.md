@@ -21,3 +21,9 @@ The check also counts a panic of a site's lead as a crash.
 Someone who wrote none of these changes read the seven rows above against the diff. Each allowance is tied to the recorded event that justifies it, and none can hide a wrong row, since `right_answers` is unchanged.
 Two are real narrowings, and are accepted for the reasons given. After the check's own seal of a day, a spoilt lot of that day is not probed at all, so that run also skips the demand that a job on a whole day runs.
 A load at a site of two nodes may be refused while one disk is full, which is a cost in availability that [M102](../bugs/M102.md) records. The reader did not play these cases again.
+
+## Later changes, which that reading does not cover
+
+| What | Why it was wrong | Why it is as strict |
+|---|---|---|
+| `--with read-errors` kills `strace` if it has not ended 3 s after it was told to | In seed 9200 it deadlocked while it let go of a task that was in `exec`. It then held a node's threads stopped, and the check waited for it without a limit | The reads fail for as long as before, and the proof and the judge are unchanged |
