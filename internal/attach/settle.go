@@ -16,8 +16,9 @@ const mostRelistings = 4
 // settle gives a listing whose files were all still there, unchanged, when the location was listed once more. Files
 // that only arrive do not delay it. If known files have gone, their successors may have been missed, so then it is never the first.
 //
-// A file that changes twice running, as today's log does, shows a writer that never rests. Files that have changed under their
-// names are then taken as they were last seen, or no two listings would ever agree.
+// A file that grows twice running, as today's log does, shows a writer that never rests. Files that have grown are then taken as
+// they were last seen, or no two listings would ever agree. That is not done if a file has come meanwhile: it may be the log
+// under a new name, and its rows would be left out.
 func settle(location string, listed []file, records []record, again func() ([]file, error)) ([]file, error) {
 	known, has := map[piece.ID]bool{}, idsOf(listed)
 	lacks := false
@@ -30,22 +31,22 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 		return listed, nil
 	}
 	changing, isLive := location, false
-	var changed map[string]file // between the last two listings
+	var grown map[string]file // between the last two listings
 	for range mostRelistings {
 		next, err := again()
 		if err != nil {
 			return nil, err
 		}
-		changedAgain := changedFiles(listed, next)
-		for name := range changedAgain {
-			isLive = isLive || changed[name].Name != ""
+		grownAgain := grownFiles(listed, next)
+		for name := range grownAgain {
+			isLive = isLive || grown[name].Name != ""
 		}
 		for i, f := range listed {
-			if now, found := changedAgain[f.Name]; found && isLive {
+			if now, found := grownAgain[f.Name]; found && isLive && len(next) == len(listed) {
 				listed[i] = now
 			}
 		}
-		has, changed = idsOf(next), changedAgain
+		has, grown = idsOf(next), grownAgain
 		gone := slices.IndexFunc(listed, func(f file) bool { return !has[f.source().ID] })
 		if gone >= 0 {
 			changing = listed[gone].Name
@@ -57,18 +58,18 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 	return nil, fmt.Errorf("%s keeps changing while it is listed; write each file under a name that begins with . or _, and rename it when it is complete", changing)
 }
 
-// changedFiles has, by name, the files that the listing before had in another version.
-func changedFiles(before, now []file) map[string]file {
-	versions, changed := make(map[string]string, len(before)), map[string]file{}
+// grownFiles has, by name, the files that were shorter in the listing before.
+func grownFiles(before, now []file) map[string]file {
+	sizes, grown := make(map[string]int64, len(before)), map[string]file{}
 	for _, f := range before {
-		versions[f.Name] = f.Version
+		sizes[f.Name] = f.Size
 	}
 	for _, f := range now {
-		if was, found := versions[f.Name]; found && was != f.Version {
-			changed[f.Name] = f
+		if was, found := sizes[f.Name]; found && was < f.Size {
+			grown[f.Name] = f
 		}
 	}
-	return changed
+	return grown
 }
 
 func idsOf(listed []file) map[piece.ID]bool {

@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -11,7 +12,8 @@ func TestAListingThatMetASwapIsNotTaken(t *testing.T) {
 	filesOf := func(names string) (files []file) {
 		for name := range strings.FieldsSeq(names) {
 			name, version, _ := strings.Cut(name, "@")
-			files = append(files, file{File: origin.File{Name: name, Version: version}})
+			size, _ := strconv.ParseInt(version, 10, 64) // a version that is no number leaves the file empty
+			files = append(files, file{File: origin.File{Name: name, Version: version, Size: size}})
 		}
 		return files
 	}
@@ -28,7 +30,12 @@ func TestAListingThatMetASwapIsNotTaken(t *testing.T) {
 		"the same, after a removal":         {"a b, a b c, a b c d", "a b c"},
 		"a rewrite that never ends":         {"b, c, d, e, f", ""},
 		"a swap under the same names":       {"a old@1, a@1 old@1, a@1 old@1", "a@1 old@1"},
-		"a file that never stops growing":   {"a old@1, a old@2, a old@3 b", "a old@3"},
+		"a file that never stops growing":   {"a old@1, a old@2, a old@3", "a old@3"},
+		"a log that is rotated":             {"a old@5, a old@6, a b@7 old@1, a b@7 old@2, a b@7 old@3", "a b@7 old@3"},
+		"and soon is longer than before":    {"a old@1, a old@2, a b@3 old@4, a b@3 old@5", "a b@3 old@5"},
+		"and its rotation is seen late":     {"a old@5, a old@6, a old@1, a b@7 old@2, a b@7 old@3", "a b@7 old@3"},
+		"and is rotated all the time":       {"a old@1, a old@2, a b old@3, a b c old@4, a b c d old@5", ""},
+		"a rewrite beside a growing file":   {"a b old@1, a b old@2, a b@x old@3, a@x b@x old@4, a@x b@x old@5", "a@x b@x old@5"},
 		"a swap beside such a file":         {"a old@1, a old@2, b old@3, b old@4", "b old@4"},
 		"files that grow at their own pace": {"a old@1, a old@2, a@1 old@3", "a@1 old@3"},
 		"a growing file that goes":          {"a old@1, a old@2, a, a", "a"},

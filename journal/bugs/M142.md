@@ -25,5 +25,7 @@ A location that has changed is listed twice, or more. One whose files are remove
 
 On a real node, an independent reader wrote to a folder every 0.4 s that took about a second to list. With new files that kept arriving, jobs ended in 3 s.
 
-**A CSV file that kept growing broke the first version:** no two listings agreed, so every job waited. Once a file has changed twice running, those that change under their names are now taken as they were last seen, and the same jobs end.
+**A CSV file that kept growing broke the first version:** no two listings agreed, so every job waited. Once a file has grown twice running, those that grow are now taken as they were last seen, and the same jobs end.
 Each is still read only in the version that was listed. The test's cases of a growing file failed without that.
+
+**A log that was rotated broke that second version,** and gave short answers. See [M200](M200.md).

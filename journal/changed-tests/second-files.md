@@ -22,3 +22,8 @@ Both now demand the refusal, with the file's name. No value can be misread.
 
 All four entries match the changes to the tests, and no other test of these fixes changed what it expects. The witnesses' old last step demanded the bug. The steps that left "refusals" are in "touched files" with the same error.
 A refusal by name is at least as strict as the conversion that no commit would take. The reader added cases, and gave two set-ups in `internal/site` the table's ID and schema that the code now reads.
+
+## The verdict of a second reader, on that reader's changes
+
+No expectation was changed or removed. witness_test.go only passes the file's name in a new type, and attached_test.go gives its file an empty schema. settle_test.go, which no entry above names, gained
+versions for its files and five cases, and the old cases mean what they did. One of the new ones demanded a wrong answer, and has been replaced: see [second-files4.md](second-files4.md).
