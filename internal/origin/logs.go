@@ -130,7 +130,7 @@ func (b *Bucket) entries(ctx context.Context, location string) (entries []Entry,
 	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
 	defer stall.Stop()
 	bucket, prefix := bucketAndKey(location + "/")
-	for object := range b.client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+	for object := range b.objects(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if stall.Reset(stallLimit); object.Err != nil {
 			return nil, object.Err
 		}

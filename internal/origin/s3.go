@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"os"
@@ -121,6 +122,23 @@ func bucketAndKey(name string) (bucket, key string) {
 	return bucket, key
 }
 
+// objects ends with an error if a listing goes in circles under new tokens, which would fill the node's memory.
+// A store may still give a key twice.
+func (b *Bucket) objects(ctx context.Context, bucket string, options minio.ListObjectsOptions) iter.Seq[minio.ObjectInfo] {
+	return func(yield func(minio.ObjectInfo) bool) {
+		keys, count := map[string]bool{}, 0
+		for object := range b.client.ListObjectsIter(ctx, bucket, options) {
+			if keys[object.Key], count = true, count+1; count > 2*len(keys) {
+				yield(minio.ObjectInfo{Err: fmt.Errorf("the listing gives %s again and again; look at the store, and at any proxy before it", object.Key)})
+				return
+			}
+			if !yield(object) {
+				return
+			}
+		}
+	}
+}
+
 func (b *Bucket) list(ctx context.Context, location string, hidden func(string) bool) ([]File, error) {
 	files, err := b.listBelow(ctx, location, hidden)
 	if err != nil {
@@ -136,7 +154,7 @@ func (b *Bucket) listBelow(ctx context.Context, location string, hidden func(str
 	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
 	defer stall.Stop()
 	bucket, prefix := bucketAndKey(location + "/")
-	for object := range b.client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+	for object := range b.objects(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		stall.Reset(stallLimit)
 		below := strings.TrimPrefix(object.Key, prefix)
 		if err := cmp.Or(refuseTableKey(location, below, hidden), checkFinishedKey(location, below, hidden)); err != nil {

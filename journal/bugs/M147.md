@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestAListingFailsIfItsPagesDoNotLeadOn` in `internal/origin`, which failed without the fix.
+
+## Attempts to break it
+
+**An independent reader broke it** with pages that come again under new tokens. See [M201](M201.md).
