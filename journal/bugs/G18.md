@@ -24,3 +24,8 @@ A user may have at most 512 Postgres connections to one node. A load's request i
 ## The test
 
 `TestOneUserHoldsOnlySoMuchOfANode` in `pgwire` and `TestALoadsRequestIsWeighedBeforeItIsDecoded` in `service`, which both failed with their limits taken out. The reproduction has the time of a long `SET`.
+
+## Attempts to break it
+
+An independent reader sent a real node some 30 statements of up to 1 MB under a `statement_timeout` of 2 s: long settings, names, lists, comments, strings, savepoints and `COPY`s. **A number with very many digits broke it** ([M202](M202.md)). No other took over 2 s of the node's CPU time, and its memory stayed under 170 MB.
+The budgets for connections and for a load's request were not attacked again.

@@ -41,20 +41,32 @@ func (k Kind) Changes(text string) bool {
 
 // NeedsPlaces reports whether a text is a number, or a list of them, that so many places after the point cannot hold.
 func NeedsPlaces(text string, places int) bool {
-	unit := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(places)), nil))
 	separators := `,;|[]{}'"`
 	if strings.Contains(text, "{") { // a struct, or JSON; elsewhere a colon comes before a time's seconds
 		separators += ":="
 	}
 	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
-		if fraction.MatchString(field) {
-			exact, ok := new(big.Rat).SetString(strings.ReplaceAll(strings.TrimSpace(field), "_", ""))
-			if !ok || !exact.Mul(exact, unit).IsInt() {
-				return true
-			}
+		if leastPlaces(field) > places {
+			return true
 		}
 	}
 	return false
+}
+
+// leastPlaces gives the fewest places after the point that hold a number, or 0 for other text.
+// It counts digits, since arithmetic on a million of them would take the node many seconds.
+func leastPlaces(text string) int {
+	if !fraction.MatchString(text) {
+		return 0
+	}
+	mantissa, exponent, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(strings.TrimSpace(text), "_", "")), "e")
+	whole, part, _ := strings.Cut(strings.TrimLeft(mantissa, "+-"), ".")
+	significant := strings.TrimRight(whole+part, "0")
+	if significant == "" {
+		return 0
+	}
+	shift, _ := strconv.Atoi(exponent) // there may be none
+	return max(0, len(significant)-len(whole)-shift)
 }
 
 // Scale gives the places that a number needs after its point. It is 0 for other text.
@@ -162,13 +174,7 @@ func (d *Decoder) scalar(t *Type, value []byte, isBinary bool) (_ string, err er
 }
 
 // isWhole is false for a number that has a fraction. Text that is no number is left for DuckDB to refuse.
-func isWhole(text string) bool {
-	if !fraction.MatchString(text) {
-		return true
-	}
-	exact, ok := new(big.Rat).SetString(strings.TrimSpace(text))
-	return ok && exact.IsInt()
-}
+func isWhole(text string) bool { return leastPlaces(text) == 0 }
 
 // numericLiteral gives a DECIMAL that is just wide enough, since DuckDB would round a bare one to three places.
 func numericLiteral(text string) (string, error) {
