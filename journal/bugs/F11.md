@@ -35,3 +35,7 @@ One more request for each listing of an Iceberg table, and for a Delta version w
 
 An independent reader cut Delta commits at each line's end, and they read as whole. The check above came of that, with `TestADeltaCommitThatIsCutAtTheEndOfALineIsNotRead`, which was seen to fail.
 The counts were compared with the real logs of both writers.
+
+Another reader looked for sound tables that the counts refuse. On a real node, some 35 operations of delta-rs ran in random order, each followed by a query that was compared with delta-rs's own answer: appends, overwrites with and without a predicate, deletes, updates,
+six kinds of merge, compaction, Z-order, restore, vacuum, repair, checkpoints and changes of metadata. The tables were with and without partitions and the change feed. With six versions of its Python package, from 0.15.3 to 1.8.0, none of 829 queries was refused or waited.
+Two differed, each at a checkpoint after a restore. Versions 0.15 and 0.18 then lose the restored files themselves, as a trial without braid showed for 0.18. None of these versions writes a checksum file or a deletion vector, so those were not tried with a real writer.

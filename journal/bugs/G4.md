@@ -37,3 +37,6 @@ Each file of a log passes through the node's disk. A commit of 100,000 known fil
 
 An independent reader gave a deletion vector a limit of 256 MiB; `TestAHugeVectorIsNotRead` failed without it. `TestAManifestThatMakesItsDecoderPanicIsNamed` was seen to fail with the recovery taken out.
 Each fuzzer ran for about a minute more, from 4,000 inputs for the Delta log to 130,000 for vectors, and found nothing. Give them `-fuzzminimizetime 1x`, or they spend that time shrinking their first finds.
+
+Another reader gave a real node large sound Delta logs, as commits and as a checkpoint of delta-rs's: 200,000 files with statistics of 32 columns (460 MB of JSON), and 700,000 with 4. The child refused neither, and the answers were right. On busy cores, attaching took 49 to 87 s.
+The node's own memory peaked at 2.9 GB and 5.4 GB, so what it keeps for files that exist is the nearer limit. docs/table-formats.md now says so.

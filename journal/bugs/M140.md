@@ -18,3 +18,9 @@ A load of up to 100 files has two of each file's sampled rows in its record. For
 ## The test
 
 `TestAChangedCopyOfAFileOfAnyLoadIsRefused` in `internal/ledger`, which failed without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent reader made loads of 1, 15, 16, 100, 101 and 250 files, then 105 more loads, and restarted the site. A file of each of the six was corrected in one row or in a tenth, reversed, or grown by 40%.
+All 24 were refused with `--replace` under a wrong day, and 23 in the same partition at another site. The other was a grown one, which no longer had nearly all its sampled rows in common with the old, as docs/reloading.md demands there.
+In another partition, under a new name and with no flag, all count as new. That is documented too, since a daily snapshot looks the same.

@@ -18,3 +18,8 @@ Such a folder needs `--type`.
 ## The test
 
 `TestAFoldersValueIsKeptOrRefused` in `internal/load`, whose new cases failed without the fix.
+
+## Attempts to break it
+
+On a real node, an independent reader loaded 13 spellings into an integer column, among them `+7`, `007`, `0x10`, `1_000`, `0b11`, an Arabic digit and some with spaces. All were refused but `-0`, which gives 0.
+As a new table's first folder, ten such values kept their spelling as text or were refused, again apart from `-0`.

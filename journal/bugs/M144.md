@@ -20,3 +20,7 @@ The protocol gains `BeginLoadResponse.later_heals`. Each round still reads the l
 ## The test
 
 `TestHealingManyLoadsOffersEachFileOnlyTwice` in `internal/ledger`, which failed without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent reader made 25 loads over seven partitions, two of them with equal files in one partition, and wiped the site. The heal was killed four times, after 1 to 2.5 s, and then finished. The count and the sum were as before, and a later load added only its own rows.

@@ -18,3 +18,8 @@ A decimal in a `VARIANT` keeps its trailing zeros.
 ## The test
 
 `TestJSONValuesAreExportedWithAllTheirDigits` in `kernel`, whose new cases failed without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent reader downloaded decimals of up to 38 places, infinities, NaN, NULL and text with line breaks in a `VARIANT`, and decimals in lists, structs, maps and unions. Each came as valid JSON with all its digits.
+A `VARIANT` within another type is refused, and a `HUGEINT` in one that exceeds 64 bits gives an error.

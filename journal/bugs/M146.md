@@ -18,3 +18,7 @@ Two passes of SHA-256 over that list.
 ## The test
 
 `TestABitThatFlipsInAListOfDeletedRowsIsFound` in `internal/site`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader saw the test fail with the fix taken out, and otherwise only read. The other files that a map is given of a table, its data files and position deletes, are hashed as they are fetched.

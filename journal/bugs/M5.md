@@ -45,3 +45,7 @@ An independent reader ran some 50 ordinary command lines both in the box and in 
 - Loops crawled. `xargs sh -c` with a fixed script is judged once, and not for each line; `&&`, `||`, `2>&1` and prose no longer start the check; and it starts in a third of the time.
 
 `TestAPrivateProgramStillJudges`, `TestAScriptThatIsRunForEachLineIsJudgedOnce`, `TestOnlyTextThatMayHaveAPipelineWaitsForTheJudge` and new cases in the tests above guard these.
+
+A second reader ran a real node from a program with the mode 0700, and attacked the copy from within the box. It is mounted alone and read-only, so it cannot be changed, linked or removed, and its folder cannot be reached. Run there, it has no privilege and finds no key or configuration.
+`/proc/self/mountinfo` shows the path of the node's data folder, as the link to the standard input already did. The copy is made again if it is deleted, and goes when the node starts, so a power cut leaves no torn one.
+Twelve spellings of a failing pipeline or background command in `eval`, without spaces and beside `&&`, `||` and `2>&1`, all failed the job.
