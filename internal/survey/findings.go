@@ -141,7 +141,11 @@ func (p Picture) checkQuorum(tell tell) string {
 	voters, serving := p.Quorum()
 	spare := serving - (voters/2 + 1)
 	var ailing []string
+	due := 0 // the learners that could be given a vote
 	for _, seat := range p.Seats {
+		if !seat.Votes && !seat.Leaving {
+			due++
+		}
 		if !seat.Serving {
 			ailing = append(ailing, fmt.Sprintf("%s is %s", seat.Node, seat.Phase))
 		}
@@ -151,7 +155,7 @@ func (p Picture) checkQuorum(tell tell) string {
 		tell(Failure, "bring those nodes back; if their disks are lost, see docs/ledger.md on restoring", "the ledger has no quorum, so no job can begin or end: %d of %d voters serve; %s", serving, voters, few(ailing))
 	case len(ailing) > 0:
 		tell(Warning, "bring those nodes back, and restart no other voter meanwhile; a site with a live node replaces its own", "the ledger can lose %s: %s", some(spare, "more voter", "more voters"), few(ailing))
-	case voters%2 == 0 && len(p.Seats) > voters, voters == 1 && len(p.Seats) >= 3:
+	case voters%2 == 0 && due > 0, voters == 1 && due >= 2:
 		tell(Warning, "ask again in a few seconds, and restart no voter until then", "the ledger is changing its voters: it has %d, and a learner is due to vote", voters)
 	case p.Unread != "":
 		tell(Failure, "read this node's log, and try another node", "%s cannot read the ledger: %s", p.Node, p.Unread)

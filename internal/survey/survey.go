@@ -155,6 +155,8 @@ type Seat struct {
 	Votes   bool       `json:"votes"`
 	Serving bool       `json:"serving"`
 	Phase   string     `json:"phase"`
+	// Leaving says that its node or its site is being drained.
+	Leaving bool `json:"leaving,omitempty"`
 }
 
 // Look is for those who look again and again. It goes by recent answers, and
@@ -295,7 +297,7 @@ func (s *Surveyor) readHistory(ctx context.Context, old history) (history, error
 func (s *Surveyor) listSeats(ctx context.Context, maxAge time.Duration) (seats []Seat) {
 	standings, _ := s.seats.get(ctx, maxAge, func(ctx context.Context, _ []voter.Standing) ([]voter.Standing, error) { return s.Seats(ctx), nil })
 	for _, m := range standings {
-		seats = append(seats, Seat{m.Node, !m.Learner, m.Phase == voter.Serving, m.Phase.String()})
+		seats = append(seats, Seat{m.Node, !m.Learner, m.Phase == voter.Serving, m.Phase.String(), s.Mesh.Standing(m.Node) != mesh.Serving})
 	}
 	return seats
 }

@@ -35,6 +35,13 @@ func sound() Picture {
 	return p
 }
 
+// The draining one of two sites keeps a learner until it is removed.
+func TestALearnerThatIsLeavingIsNotDueToVote(t *testing.T) {
+	p := sound()
+	p.Seats[1].Votes, p.Seats[2].Votes, p.Seats[2].Leaving = false, false, true
+	p.checkQuorum(func(_ Level, _, format string, args ...any) { t.Errorf(format, args...) })
+}
+
 func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 	for want, harm := range map[string]func(p *Picture, b *Site){
 		"":                              func(*Picture, *Site) {},
