@@ -135,7 +135,7 @@ func TestAnInitThatWasCutShortCanBeRunAgain(t *testing.T) {
 	c := Config{Peer: Peer{Name: "a/0", Address: "10.0.0.1:7400"}, Data: dir}
 	cutShort := func() {
 		_, err := Init(path, c, profile)
-		if err := errors.Join(err, os.Rename(path, path+unfinishedSuffix), os.WriteFile(filepath.Join(dir, pki.TempPrefix+"1"), nil, 0o600)); err != nil {
+		if err := errors.Join(err, os.Rename(path, unfinished(path)), os.WriteFile(filepath.Join(dir, pki.TempPrefix+"1"), nil, 0o600)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -147,6 +147,22 @@ func TestAnInitThatWasCutShortCanBeRunAgain(t *testing.T) {
 	_, err := Init(path, c, profile)
 	if _, lost := pki.LoadAuthority(dir); err == nil || lost != nil {
 		t.Errorf("where a node has run, it gave %v, and reading the old key gave %v", err, lost)
+	}
+}
+
+// Keys have fixed names, so every configuration in a folder has the same ones.
+func TestAnInitThatWasCutShortIsNoReasonToDeleteALaterNodesKeys(t *testing.T) {
+	dir := t.TempDir()
+	first, second := filepath.Join(dir, "node.yaml"), filepath.Join(dir, "second.yaml")
+	node := func() Config { return Config{Peer: Peer{Name: "a/0", Address: "127.0.0.1:1"}, Data: t.TempDir()} }
+	err := node().Write(filepath.Join(dir, "node.yaml.unfinished")) // and it got no further
+	_, also := Init(second, node(), filepath.Join(dir, "admin.yaml"))
+	if err != nil || also != nil {
+		t.Fatal(err, also)
+	}
+	_, err = Init(first, node(), filepath.Join(dir, "trial.yaml"))
+	if err == nil || !strings.Contains(err.Error(), ownFolder) {
+		t.Errorf("in a folder with another cluster's keys, it gave %v", err)
 	}
 }
 

@@ -54,7 +54,7 @@ func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
 	}()
 	token := client.NewToken()
 	c.Voter, c.AdminTokenHash = true, client.HashToken(token)
-	if err := c.Write(path + unfinishedSuffix); err != nil {
+	if err := c.Write(unfinished(path)); err != nil {
 		return pki.Token{}, err
 	}
 	if err := profile(authority, token, []Peer{c.Peer}).Write(profilePath); err != nil {
@@ -63,16 +63,16 @@ func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
 	if err := c.writeIdentity(dir, authority, []piece.Node{c.Name}); err != nil {
 		return pki.Token{}, err
 	}
-	return authority.Invite("", time.Now().Add(firstInvitation)), durable.Rename(path+unfinishedSuffix, path)
+	return authority.Invite("", time.Now().Add(firstInvitation)), durable.Rename(unfinished(path), path)
 }
 
-// unfinishedSuffix is on the name of a configuration until Init has written everything else. It is the
-// proof that the keys beside it belong to a cluster that has never run.
-const unfinishedSuffix = ".unfinished"
+// unfinished is where a configuration is until Init has written everything else. It is the proof that the keys beside
+// it belong to a cluster that has never run. So it has one name in a folder, as they do, and any later Init or Join there clears it.
+func unfinished(path string) string { return filepath.Join(filepath.Dir(path), "node.yaml.unfinished") }
 
 // undoInit deletes what an Init has left that failed or was cut short, and that would stop the next try.
 func undoInit(path, profilePath string) {
-	c, err := ReadConfig(path + unfinishedSuffix)
+	c, err := ReadConfig(unfinished(path))
 	if _, absent := os.Lstat(path); err != nil || absent == nil {
 		return
 	}
@@ -83,7 +83,7 @@ func undoInit(path, profilePath string) {
 		os.Remove(profilePath)
 	}
 	os.RemoveAll(c.LedgerDir())
-	for _, file := range append(pki.IdentityFiles(filepath.Dir(path)), path+unfinishedSuffix) {
+	for _, file := range append(pki.IdentityFiles(filepath.Dir(path)), unfinished(path)) {
 		os.Remove(file)
 	}
 }
