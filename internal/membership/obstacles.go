@@ -37,7 +37,7 @@ func (d *Desk) obstacles(ctx context.Context, q inquiry) (found, unread notes, e
 	found.addIf(len(signers) > 0 && !slices.ContainsFunc(signers, stays),
 		"no other node holds the authority's key: copy %s to one, and restart that", pki.AuthorityKeyFile)
 	found.addIf(slices.ContainsFunc(d.Seats(ctx), func(s voter.Standing) bool { return !s.Learner && !stays(s.Node) }),
-		"its vote in the ledger has not moved yet")
+		"its vote in the ledger has not moved yet, and waits for any member that `braid doctor` names")
 	ofData := d.nodeObstacles
 	if name.isSite() {
 		ofData = d.siteObstacles

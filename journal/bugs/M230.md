@@ -10,7 +10,7 @@ but only the other site had their records. A drain may last for days and be undo
 
 ## The fix
 
-If just one site stays, a draining site keeps one learner, or is given one, until it is removed (`steward.withoutWitness`). Jobs and commands wait for it as for any second site.
+If just one site stays, a draining site keeps one learner, or is given one, until it is removed (`voter/witness.go`). Jobs and commands wait for it as for any second site.
 
 ## What it cost
 
@@ -19,3 +19,8 @@ During such a drain, jobs and changes take a round trip more, as they did before
 ## The test
 
 `TestTheSecondOfTwoSitesKeepsTheRecordsWhileItIsDrained` in `internal/node`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader broke it twice on real nodes, by wiping the site that stays while the other was between two copies of the ledger: see [M225](M225.md) and [M226](M226.md). It also misled `doctor` ([M228](M228.md)).
+These held: a drain of the site with the votes, which was undone and begun again; two draining sites of three; the death of the learner's node at a site of three nodes; and the removal of a drained site that was down.

@@ -95,7 +95,7 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	defer os.RemoveAll(work)
 	database, restored := filepath.Join(work, "database"), filepath.Join(work, "ledger")
 	if backup == nil {
-		database = filepath.Join(dir, etcdDir, "member", "snap", "db")
+		database = ownCopy(dir)
 	} else if err := unpack(backup, database); err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}

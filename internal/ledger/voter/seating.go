@@ -41,6 +41,8 @@ type health struct {
 	For     time.Duration // in this phase, and without progress
 	Leader  bool
 	Leaving bool // its node or its site is being drained, or has been removed
+	// MayWitness says that it is leaving, but could be the learner that its site keeps; see witness.go.
+	MayWitness bool
 }
 
 func (h health) gone() bool {
@@ -127,7 +129,9 @@ func nextStep(members, kept, voters []health) Step {
 	}
 	offer(remove, present, func(h health) bool { return !h.Leader && !slices.Contains(voters, h) && (calm || rebalances(h)) })
 	offer(remove, members, func(h health) bool {
-		surplus := !slices.Contains(kept, h) && (h.gone() || h.Leaving || h.Phase == Serving)
+		// A learner that is leaving may have its site's only copy, until its successor has caught up.
+		awaited := slices.ContainsFunc(kept, func(g health) bool { return g.Node.Site() == h.Node.Site() && !g.gone() && g.Phase != Serving })
+		surplus := !slices.Contains(kept, h) && (h.gone() || h.Leaving && !awaited || !h.Leaving && h.Phase == Serving)
 		return h.Learner && (surplus || h.Phase == Vacant || h.Phase == Unfit)
 	})
 	switch {

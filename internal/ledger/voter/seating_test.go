@@ -68,6 +68,8 @@ func TestSeating(t *testing.T) {
 		"a/0* a/1? b/0 c/0> c/1?~":    "[b c]",
 		"a/0> a/1 b/0* b/1?~ c/0":     "remove a/0 [a c]",
 		"a/0*>":                       "[a]",
+		"a/0* b/0?> b/1?~":            "[a b]",
+		"a/0* b/0?> b/1?":             "remove b/0 [a b]",
 	} {
 		step, short := seating(parse(members))
 		if got := strings.TrimSpace(fmt.Sprintf("%v %s %v", step.Act, step.Member.Node, short)); got != want {

@@ -26,7 +26,7 @@ func (r Roll) majority() (piece.Site, bool) {
 	return "", false
 }
 
-// Lopsided counts a site that is being drained, which keeps a learner until it is removed; see withoutWitness.
+// Lopsided counts a site that is being drained, which keeps a learner until it is removed; see witness.go.
 func (v *Voter) Lopsided() bool {
 	roll, _ := v.known()
 	major, found := roll.majority()

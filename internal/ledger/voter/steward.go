@@ -37,10 +37,7 @@ func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) 
 		return false
 	}
 	members := s.assess(report.Roll, answers)
-	sites := slices.DeleteFunc(slices.Clone(s.mesh.Sites()), func(site piece.Site) bool { return s.mesh.SiteStanding(site) != mesh.Serving })
-	seated, lacking := s.withoutWitness(sites, members)
-	step, short := seating(sites, seated)
-	short = append(short, lacking...)
+	step, short := seatingWithWitness(s.sitesThatAre(mesh.Serving), s.witnessSites(), members)
 	for _, site := range short {
 		if node, ok := s.candidate(ctx, site, members); ok {
 			step = Step{add, Member{Seat: newSeat(), Node: node, Learner: true}}
@@ -80,22 +77,6 @@ func (s *steward) soundHeir(roll Roll, answers map[Seat]answer) (Member, bool) {
 	return Member{}, false
 }
 
-// withoutWitness hides one learner at a draining site from seating, if just one site stays. Outputs still go to such a site
-// for their second copy, which is of no use without their records. If there is no such learner, it lists the sites that could have one.
-func (s *steward) withoutWitness(staying []piece.Site, members []health) (seated []health, lacking []piece.Site) {
-	if len(staying) != 1 {
-		return members, nil
-	}
-	if i := slices.IndexFunc(members, func(h health) bool { return h.Learner && !h.gone() && s.mayWitness(h.Node) }); i >= 0 {
-		return slices.Delete(slices.Clone(members), i, i+1), nil
-	}
-	return members, slices.DeleteFunc(slices.Clone(s.mesh.Sites()), func(site piece.Site) bool { return s.mesh.SiteStanding(site) != mesh.Draining })
-}
-
-func (s *steward) mayWitness(node piece.Node) bool {
-	return s.mesh.SiteStanding(node.Site()) == mesh.Draining && s.mesh.Standing(node) != mesh.Removed
-}
-
 func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) {
 	since := map[Seat]phaseStart{}
 	for _, m := range roll.Members {
@@ -108,7 +89,7 @@ func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) 
 			start = phaseStart{phase, time.Now(), copied}
 		}
 		since[m.Seat] = start
-		members = append(members, health{Standing{m, phase}, time.Since(start.at), m.Seat == s.seat, s.leaving(m.Node)})
+		members = append(members, health{Standing{m, phase}, time.Since(start.at), m.Seat == s.seat, s.leaving(m.Node), s.mayWitness(m.Node)})
 	}
 	s.since = since
 	return members

@@ -138,7 +138,7 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 		switch {
 		case ctx.Err() != nil:
 		case errors.Is(err, errRemoved):
-			t.log.Info("ledger: this node's seat has been removed", "cleanup", vacate(t.config.Dir))
+			t.log.Info("ledger: this node's seat has been removed", "cleanup", t.giveUpSeat())
 			return
 		case lost:
 			// The files stay: if no quorum is left, they are all that there is.
@@ -253,7 +253,7 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 	var report Report
 	told := time.Now()
 	for reported := child.begin("Report", struct{}{}); ; {
-		wasLed, fresh := report.Led, false
+		wasLed, wasReady, fresh := report.Led, report.Ready, false
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -280,6 +280,11 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 		}
 		if !fresh {
 			continue
+		}
+		if report.Ready && !wasReady {
+			if err := dropLastCopy(t.config.Dir); err != nil {
+				return err
+			}
 		}
 		if !report.Ready && time.Since(told) >= tellEvery {
 			told = time.Now()

@@ -335,7 +335,7 @@ func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 		}
 		old.end()
 	}
-	if err := vacate(v.config.Dir); err != nil {
+	if err := v.giveUpSeat(); err != nil {
 		return nil, err
 	}
 	if err := writeSeat(v.config.Dir, in.Seat, in.Roll); err != nil {

@@ -1,0 +1,71 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+// Site a stays, and site b is being drained.
+func TestADrainingSiteLosesNoCopyBeforeItsWitnessServes(t *testing.T) {
+	for text, want := range map[string]string{
+		"a/0* b/0?>":            "[a]",
+		"a/0* b/0?>-":           "[a b]",
+		"a/0* b/0?>!":           "[a b]",
+		"a/0* b/0?>- b/1?>~":    "[a]",
+		"a/0* b/0?>- b/1?>":     "remove b/0 [a]",
+		"a/0* b/0?>~ b/1?>":     "remove b/0 [a]",
+		"a/0* b/0> b/1?>~":      "[a]",
+		"a/0* b/0> b/1?>":       "remove b/0 [a]",
+		"a/0* b/0>":             "remove b/0 [a b]",
+		"a/0* b/0> b/1?>-":      "remove b/0 [a b]",
+		"a/0? b/0*> b/1?>~":     "promote a/0 [a]",
+		"a/0* a/1 b/0>! b/1?>!": "remove b/0 [a b]",
+	} {
+		_, members := parse(text)
+		for i := range members {
+			members[i].MayWitness = members[i].Leaving
+		}
+		step, short := seatingWithWitness([]piece.Site{"a"}, []piece.Site{"b"}, members)
+		if got := strings.TrimSpace(fmt.Sprint(step.Act, " ", step.Member.Node, " ", short)); got != want {
+			t.Errorf("%s: got %q, want %q", text, got, want)
+		}
+	}
+}
+
+func (c *cluster) drain(site piece.Site) {
+	for _, v := range c.voters {
+		v.mesh.Enact(mesh.Decree{Name: string(site), Standing: mesh.Draining, Count: 1})
+	}
+}
+
+func TestADrainingSitesOnlyNodeCanRestoreTheLedgerBetweenItsSeats(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "a/1", "b/0")
+	c.write("a/0", "acknowledged")
+	c.awaitDatabase("b/0")
+	_, held := c.voters["b/0"].known()
+	c.voters["b/0"].seating.Lock() // which keeps it from taking a new seat
+	c.drain("b")
+	c.until("it has given up its seat", func() bool {
+		_, err := os.Stat(c.data("b/0"))
+		return errors.Is(err, os.ErrNotExist)
+	})
+	c.Stop("b/0")
+	held.cancel() // so that it refuses an invitation that is waiting
+	held.seating.Unlock()
+	c.kill("a/0", "a/1", "b/0")
+
+	c.check(Restore(c.data("b/0"), "", "b/0", nil))
+	c.start("b/0")
+	c.read("b/0", "acknowledged")
+	c.settle("b/0", 1)
+	if _, err := os.Stat(c.data("b/0") + lastCopySuffix); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a later restore would take the old copy: %v", err)
+	}
+}
