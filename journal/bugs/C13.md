@@ -26,6 +26,8 @@ The format gains `head.Amendments`, at some tens of bytes for each load and part
 
 `TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads` in `internal/ledger`, which failed without the fix, and the reproduction, which is now `TestATableOfManyLoadsCanBeDropped` in `internal/ledger/voter`.
 
+That test takes two or three minutes on a busy machine with the race detector. Nearly all of it goes into the 1,440 loads, which have no time limit. In a run of 196 s, the two calls that have one, of 30 s, took 0.3 s and 0.15 s.
+
 ## Attempts to break it
 
 All of the ledger's tests, with their pins, lost answers and the random test of [C1](C1.md), were run with the megabyte set to zero, so that every write amends all loads but its first.

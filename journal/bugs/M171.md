@@ -15,8 +15,13 @@ at once, provided that most of the remaining voters serve (`nextStep` in `voter/
 
 ## What it cost
 
-The drain of a site's only voter waits while no other node of that site can take the vote, if the votes cannot be balanced without that site.
+The drain of a site's only voter waits while no other node of that site can take the vote, if the votes cannot be balanced without that site. So does the drain of one of four sites, while one that has no vote is dark.
 
 ## The test
 
 `TestNoStepGivesOneOfThreeSitesMostVotes` and two new cases of `TestSeating`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader drained one of four real sites while the only one without a vote was down. The drain waited, and ended within seconds of that site's return. It did not say what it waited for, and now points to `braid doctor`, which does.
+Two more of those sites were then drained, and neither drain waited. The random tests passed 30,000 cases each, and `TestNoStepGivesOneOfThreeSitesMostVotes` failed with the fix undone.

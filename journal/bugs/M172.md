@@ -27,3 +27,8 @@ A file `ledger/applied`, whose absence means nothing is known; a second reading 
 
 A disk that loses just what it synced in its last tenth of a second cannot be told from one that never got it, unless each write waits for a second record elsewhere. That record is what the other voters are.
 So a write is lost only if its other holder also stays away. A member that goes wrong in a way that no checksum shows serves until the next comparison, which is a minute or two.
+
+## Attempts to break it
+
+An independent reader started folders that 82f0afa had written, one of them from a snapshot, with this version, then with the old one, and twice more with this, killing all nodes each time. Every member kept its seat, also through 100 s of comparisons.
+The first two tests failed with their checks undone. See also [M220](M220.md).

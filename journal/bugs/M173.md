@@ -23,3 +23,7 @@ A new public call and a flag. Expiry no longer locks out a node that was retired
 
 `TestAClusterStartsAgainAfterAllItsCertificatesHaveExpired` and `TestALoneNodeRenewsAnExpiredCertificateOnlyIfItsClockIsVouchedFor`, which failed without the fix.
 Three real nodes were also started with clocks 400 days ahead and the folders of their certificates full. They answered a query, and saved their new certificates once there was room.
+
+## Attempts to break it
+
+An independent reader attacked the public call ([M222](M222.md)), and only read the rest.

@@ -20,3 +20,7 @@ Nothing.
 ## The test
 
 `TestAnInitThatWasCutShortCanBeRunAgain`, and `check/bugs/K1_power_cuts.py --setup`, which cuts the power between the syncs. Both failed without the fix.
+
+## Attempts to break it
+
+An independent reader went through what it deletes, and found [M227](M227.md).

@@ -21,3 +21,7 @@ Nothing.
 ## The test
 
 `TestOfTwoRestoresInOneMinuteNeitherIsThrownAway`, which failed without either fix.
+
+## Attempts to break it
+
+An independent reader only read it, and saw its test fail with the comparison of eras undone.

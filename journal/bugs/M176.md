@@ -18,3 +18,7 @@ One more field in the list of members. Its absence means that none is known.
 ## The test
 
 `TestARestoredLedgerKnowsTheSitesThatItHad`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader only read it, and saw its test fail with the fix undone.

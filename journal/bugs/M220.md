@@ -22,3 +22,8 @@ The note is now synced, since the check of the log depends on it: at most ten sm
 ## The test
 
 `TestAMemberWhoseDatabaseIsAheadOfItsLogKeepsItsVote` and `TestADatabaseMayBeOlderThanASnapshotInTheLog`. Both failed without the fix.
+
+## Attempts to break it
+
+An independent reader ran `K1_power_cuts.py --seed 7731 --cuts 14 --early` on three sites of one node, where a refused member costs the quorum while a site stays dark. It passed, with 28 cuts, 14 of them during a start.
+By reading, etcd syncs the rename that ends a defragmentation, so that cannot take a database back behind its note.

@@ -19,3 +19,8 @@ While one of two sites is dark, they give up after their `--patience` even if th
 ## The test
 
 `TestARepeatThatFindsNothingToDoConfirmsNothingAtOneOfTwoSites`, which failed without the fix for `cancel --all`, an output and a table.
+
+## Attempts to break it
+
+An independent reader cut one of two real sites off, with 40 jobs waiting for it. `cancel --all` at the site without a majority failed. At the other it cancelled all 40 and exited with 5, as did a repeat with `--user`.
+Once the link was back the repeat succeeded. The link's return in the middle of a repeat, with the second site draining, ended it with success.

@@ -19,3 +19,8 @@ The request has a new form.
 ## The test
 
 `TestACertificateIsRevivedOnlyForTheHolderOfItsKey`, which failed without the check.
+
+## Attempts to break it
+
+An independent reader sent a real node 159 requests without a key: its own certificate with no proof or a random one, that certificate with one bit flipped, malformed CBOR, and 5 MB. Each was refused, and no node logged a renewal or a panic.
+The test failed with the check undone. By reading, the call shares its rate with `join`, so a flood of either delays both.

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestARenewalByAClockThatIsBehindShortensNoCertificate`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader only read it.

@@ -21,3 +21,7 @@ Nothing.
 ## The test
 
 `TestADrainNamesTheJobWhosePinnedRowsCannotMove`, in `internal/membership`. The words that it looks for were not there without the fix.
+
+## Attempts to break it
+
+An independent reader only read it. It changes what a drain says, and not what it waits for.

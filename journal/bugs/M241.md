@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestAProgramThatIsStoredAgainForAForgottenJobIsDeleted`, in `internal/ledger`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader read the write against the submission's, and saw its test fail with the fix undone. A forgotten job cannot be recorded again, so its mark needs no guard.

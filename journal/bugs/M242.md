@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 `TestAHealGivesADroppedColumnTheTypeThatItHad`, in `internal/ledger`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader dropped a text column from four real tables, of CSV and of Parquet, wiped their site and healed them. The column was loaded again with another type before the heal in two, and after it in one.
+The healed rows had NULL there, and the fourth table did not regain the column, also after the site was drained to an heir and removed. The test failed with the fix undone.

@@ -44,6 +44,22 @@ A removal deletes nothing, but locks a disk out for good, and so was audited too
 | Downloads and backups | They delete only their own temporary names, and rename a synced file over the one that the user named | Nothing |
 | Receipts, notes, crash reports, a loader's delivered notices, the folders of tasks and of the lab | None holds confirmed data. These were judged by their paths alone | Nothing |
 
+## What has changed since
+
+A third reader went through the calls that were added or changed after 82f0afa, found by the same search in the difference.
+
+| What | On what proof | Found |
+|---|---|---|
+| A member's folder, at a draining site or node | As above, but a site's last copy went before its next had caught up | [M225](M225.md), [M226](M226.md) |
+| `ledger.last` | The node's new member has caught up | Nothing |
+| What an interrupted `init` has left (`undoInit`) | Its unfinished configuration, no finished one, and no store in its data folder. The profile must have that try's token | [M227](M227.md) |
+| A restore's working folder | It is inside the locked data folder, and has only copies | Nothing |
+| A member's mark (`forgetMark`) | Most voters agree on another sum. Its database stays | Nothing |
+| A table, a definition or a job that cannot be decoded | An administrator's word for the whole of it, and a record that passes its checksum, so one member's rot is not enough. It is refused while a job reads the table or the output | Nothing |
+| An output that has lost its name, and the note of a table's last name | The write guards the name's record, or the table's | Nothing |
+| A node's places in a table's queue | They are hints, and the write still decides | Nothing |
+| A table's log as a child process reads it, and a program's drafts and verdicts | They are temporary copies. These were judged by their paths alone | Nothing |
+
 ## The dbt adapter
 
 Its macros were read later, with those of dbt's own that it does not replace. None can reach a loaded table or a job's output, which SQL cannot change.

@@ -6,3 +6,13 @@
   the new case `a/0* a/1 b/0 b/1> c/0 c/1-` still demands that no live voter goes while another is in doubt and no site has half. With `a/0* a/1 b/0 b/1- c/0 c/1?`, the promotion now comes before the removal, which a new case demands next.
 - `TestNoStepLosesTheQuorum` only had its two helpers moved out, to share them.
 - `K1_power_cuts.py` has a new mode, `--setup`. Without it, it plays and demands what it did before.
+
+## The verdict of an independent reader
+
+All four stand.
+
+- The two commands that were taken out demanded the bug. The new test demands more of them: that they take effect, that they say why they are unconfirmed, and that the cancel succeeds later. The repeat of the drop has its own test ([M221](../bugs/M221.md)).
+- With `a/0* a/1 b/0 c/0-`, the loss of a would have left one voter of four, so the old expectation was the bug. After the step two of three voters serve, and the loss of one of them stops the ledger, as the loss of one of three did before it.
+  In the second case, removing b/1 first gives a two votes of four, and promoting first gives no site half. What the old cases guarded is still demanded by the two new ones.
+- The helpers were moved without a change, and the loop stops and fails where it did.
+- Without `--setup`, the script takes the same steps and draws the same random numbers.
