@@ -14,7 +14,7 @@ No fix keeps every promise. While one of two sites is dark, there is no second p
 But a dark site must only delay a job, and the reproduction of [I10](I10.md) and `TestAJobThatWaitsForASecondSiteUsesOneThatJoins` both demand that the job is accepted then. Every outage of over a minute would fail the
 night's `submit`, to guard against a loss after which an operator has to restore the ledger by hand anyway. So the job is accepted.
 
-An independent reader came to the same end. A `submit` that records the job and then exits with 5, as `cancel` does, would keep this promise. But a script or a folder of jobs stops at that code, so a dark site would then
+An independent reader came to the same end. A `submit` that records the job and then exits with 5, as `cancel` does, would keep this promise. But a script stops at that code, and a folder counts the job as failed, so a dark site would then
 cost the jobs behind it, which is worse and far more common. A warning would keep neither promise.
 
 ## The test

@@ -11,7 +11,7 @@ On real nodes, the other site was wiped in between. `braid restore --own-copy` f
 ## The fix
 
 Such a node keeps its old database as `ledger.last` in its data folder until its new member has caught up, and `restore --own-copy` takes that file while it is there (`voter/witness.go`).
-No job is reported as finished meanwhile, so the file has every output that was.
+The node confirms no write meanwhile, so the file has every output that was reported.
 
 ## What it cost
 
@@ -20,4 +20,4 @@ If several sites are drained at once, only one gets a learner. The others keep t
 
 ## The test
 
-`TestADrainingSitesOnlyNodeCanRestoreTheLedgerBetweenItsSeats`, which failed without the fix. The run on real nodes was repeated, and the output was fetched after the restore.
+`TestADrainingSitesOnlyNodeCanRestoreTheLedgerBetweenItsSeats` and `TestAMemberConfirmsNoWriteThatARestoreThereWouldMiss`, which failed without the fix. The run on real nodes was repeated, and the output was fetched after the restore.

@@ -72,7 +72,7 @@ func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
 // reach says whether this node's member has a revision in its database, on disk.
 func (v *Voter) reach(ctx context.Context, m *milestone) (*bool, error) {
 	child := v.runningChild()
-	if child == nil {
+	if child == nil || hasLastCopy(v.config.Dir) { // a restore would still take that
 		return new(false), nil
 	}
 	report, err := child.call(ctx, "Reach", m.Revision)

@@ -81,9 +81,14 @@ func dropLastCopy(dir string) error {
 	return syncPath(filepath.Dir(dir))
 }
 
+func hasLastCopy(dir string) bool {
+	_, err := os.Stat(dir + lastCopySuffix)
+	return err == nil
+}
+
 // ownCopy is the most complete database that a stopped node has.
 func ownCopy(dir string) string {
-	if _, err := os.Stat(dir + lastCopySuffix); err == nil {
+	if hasLastCopy(dir) {
 		return dir + lastCopySuffix
 	}
 	return databaseIn(dir)

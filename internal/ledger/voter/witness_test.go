@@ -69,3 +69,16 @@ func TestADrainingSitesOnlyNodeCanRestoreTheLedgerBetweenItsSeats(t *testing.T) 
 		t.Errorf("a later restore would take the old copy: %v", err)
 	}
 }
+
+func TestAMemberConfirmsNoWriteThatARestoreThereWouldMiss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "a/1", "b/0")
+	c.write("a/0", "note")
+	c.awaitDatabase("b/0")
+	roll, _ := c.voters["b/0"].known()
+	confirms := func() bool { return *must(c.voters["b/0"].reach(c.ctx, &milestone{roll.Era, 2})) }
+	c.until("it confirms the write", confirms)
+	if c.check(os.WriteFile(c.data("b/0")+lastCopySuffix, nil, 0o600)); confirms() {
+		t.Error("it confirms a write while an older database is kept for a restore")
+	}
+}
