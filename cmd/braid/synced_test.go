@@ -22,12 +22,12 @@ func TestWhatIsReportedAsSavedIsSyncedWithItsFolder(t *testing.T) {
 		traced := c.Command(c.Context(), "a", append(command, filepath.Join(dir, name))...)
 		traced.Args = append([]string{strace, "-f", "-y", "-b", "execve", "-e", "trace=fsync,/^rename", "-o", trace, traced.Path}, traced.Args[1:]...)
 		traced.Path, traced.Stderr = strace, t.Output()
-		_ = c.Within("a", traced.Run) // strace can fail as the threads exit, and a command that failed has renamed nothing
+		failure := c.Within("a", traced.Run) // strace can fail as the threads exit, and a command that failed has renamed nothing
 		calls, err := os.ReadFile(trace)
 		c.Must(err)
 		folder := regexp.QuoteMeta(dir)
 		if !regexp.MustCompile(`(?s)fsync\(\d+<` + folder + `/.*rename[^\n]*` + folder + `/` + name + `".*fsync\(\d+<` + folder + `>`).Match(calls) {
-			t.Errorf("%v did not sync %s, rename it and sync its folder:\n%s", command, name, calls)
+			t.Errorf("%v did not sync %s, rename it and sync its folder (its error: %v):\n%s", command, name, failure, calls)
 		}
 	}
 }

@@ -30,3 +30,6 @@ The reproduction, which cuts the power of a loop device, and `TestWhatIsReported
 ## Attempts to break it
 
 An independent reader traced `backup`, `get` to a file and to a folder, and `user add`: each syncs, renames and then syncs the folder. On a full disk, each failed and left nothing under the name that was asked for.
+
+The Go test failed once while it was being written, and its output was not kept. A second reader could not make it fail again: it passed 100 runs on three busy cores, and so did 2,900 further traced commands, in none of which `strace` failed.
+The cause is therefore not known. The test now prints the command's error beside the trace.

@@ -39,12 +39,14 @@ const (
 // A proxy joins a child's Unix sockets to the mesh. Etcd cannot be given a
 // dialer, so each other member has a socket here that leads to it.
 type proxy struct {
-	mesh    *mesh.Mesh
-	self    Seat
-	dir     *os.File
-	inbound *http.Server
-	clients net.Listener
-	routes  map[Seat]io.Closer
+	mesh *mesh.Mesh
+	self Seat
+	dir  *os.File
+	// byNumber is a short name for dir. It is made once, since connections are still being passed on when dir is closed.
+	byNumber string
+	inbound  *http.Server
+	clients  net.Listener
+	routes   map[Seat]io.Closer
 }
 
 func startProxy(m *mesh.Mesh, self Seat, dir string, copied *atomic.Int64) (*proxy, error) {
@@ -55,7 +57,7 @@ func startProxy(m *mesh.Mesh, self Seat, dir string, copied *atomic.Int64) (*pro
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{mesh: m, self: self, dir: d, routes: map[Seat]io.Closer{}, clients: m.Listen(clientService)}
+	p := &proxy{mesh: m, self: self, dir: d, byNumber: fmt.Sprint("/proc/self/fd/", d.Fd()), routes: map[Seat]io.Closer{}, clients: m.Listen(clientService)}
 	toChild := forward(self, &http.Transport{
 		DisableKeepAlives: true, // etcd closes idle connections without warning
 		DialContext:       func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", p.path(peerSocket)) },
@@ -95,7 +97,7 @@ func (p *proxy) path(socket string) string {
 	if path := filepath.Join(p.dir.Name(), socket); len(path) < 100 {
 		return path
 	}
-	return fmt.Sprintf("/proc/self/fd/%d/%s", p.dir.Fd(), socket)
+	return filepath.Join(p.byNumber, socket)
 }
 
 func onlyHTTP2() *http.Protocols {

@@ -1,0 +1,21 @@
+# M229: A data race when a member stops fails tests now and then
+
+Kind: crash or hang
+Status: fixed
+
+## How it showed, and its cause
+
+In a run of `internal/membership` on a busy machine, a node reported a data race in a goroutine that passes a client on to its member. Where the data folder's path is long, that goroutine names the member's socket
+by the number of an open folder, and read the number while the folder was being closed. Without the race detector the connection merely fails, as it would have a moment later.
+
+## The fix
+
+The number is read once, when the folder is opened (`voter/proxy.go`).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestASocketsNameDoesNotDependOnAFolderThatIsBeingClosed`, which failed without the fix.
