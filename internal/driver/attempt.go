@@ -140,7 +140,7 @@ func (a *attempt) configure(pin string, tables []ledger.Table, recall bool) (*jo
 
 // Query is what a job is planned from.
 func Query(spec ledger.Spec, tables []ledger.Table) plan.Query {
-	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil, IsNamed: spec.Name != ""}
+	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil}
 	for _, t := range tables {
 		table := plan.Table{Name: t.Name, Columns: t.Columns}
 		for _, h := range t.Holdings() {

@@ -107,7 +107,7 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 // values. A task's DuckDB has only counts of rows, so it takes every equality for a
 // match on a unique key, and may begin with one that multiplies rows a thousandfold.
 // It still chooses which side of each join to build, unless the query forbids that too.
-// See journal/join-order.md. It also obeys piece.KeepWindows, which needs the same setting.
+// See journal/join-order.md. It also obeys piece.KeepWindows and piece.Try, which need the same setting.
 func (e *engine) setJoinOrder(query string) error {
 	var optimizers []string
 	if !strings.Contains(query, piece.ReorderJoins) {
@@ -119,6 +119,9 @@ func (e *engine) setJoinOrder(query string) error {
 	}
 	if strings.Contains(query, piece.KeepWindows) {
 		optimizers = append(optimizers, "top_n_window_elimination")
+	}
+	if strings.Contains(query, piece.Try) {
+		optimizers = append(optimizers, "common_subexpressions")
 	}
 	disabled := strings.Join(optimizers, ",")
 	if disabled == e.disabled {

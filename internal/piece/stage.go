@@ -192,3 +192,7 @@ const KeepJoinSides = "/*+ keep_join_sides */"
 // KeepWindows is a comment that has a task's DuckDB compute row_number as a window. Otherwise it may
 // find the first rows of each partition with an aggregate, which is faster but turns -0.0 into 0.0.
 const KeepWindows = "/*+ keep_windows */"
+
+// Try is how the planner spells a try() that the user wrote. A task's DuckDB then computes a repeated
+// expression each time. Otherwise it may compute it once, outside the try(), and fail.
+const Try = "TRY("

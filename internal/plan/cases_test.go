@@ -108,6 +108,8 @@ func TestAnExistsOrALimitAboveAJoinEndsARecursion(t *testing.T) {
 		counter+" FROM w WHERE EXISTS (FROM n WHERE n = 5)",
 		counter+" SELECT k, NOT EXISTS (SELECT 1 FROM (FROM n) WHERE n > 5) FROM w",
 		counter+" SELECT EXISTS (FROM w JOIN n ON k = n)",
+		counter+" SELECT EXISTS (FROM n OFFSET 9)",
+		"WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < 3) SELECT EXISTS (FROM n OFFSET 2), EXISTS (FROM n OFFSET 3), EXISTS (FROM n LIMIT 0)",
 		counter+" SELECT n FROM w JOIN n ON k = n LIMIT 2",
 		counter+" FROM w JOIN n ON k = n LIMIT 2",
 		counter+" FROM w AS v(n) JOIN n USING (n) LIMIT 2",
@@ -121,7 +123,8 @@ func TestNoKindOfConditionFailsOnRowsThatAJoinHasDropped(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2, `CREATE TABLE u AS SELECT range AS k, range % 2 = 0 AS sound, if(sound, range::VARCHAR, 'x') AS val, [val] AS vals, {v: val} AS s,
 			if(sound, '2024-01-03', 'no') AS day, if(sound, 1.5, 1e30)::DOUBLE AS big, if(sound, 65, -2000000000)::INT AS code, sound::INT AS one,
-			if(sound, 't', 'x') AS flag FROM range(8);
+			if(sound, 'year', '(') AS word, if(sound, 1, 9e37)::DECIMAL(38, 0) AS wide, if(sound, 1, 1e18)::BIGINT AS far,
+			if(sound, 1, 127)::TINYINT AS tiny, if(sound, 'UTC', 'nowhere') AS zone, if(sound, 't', 'x') AS flag FROM range(8);
 		CREATE TABLE w AS SELECT range * 2 AS k FROM range(4); CREATE TABLE kept AS FROM u WHERE sound`)
 	w.spread(t, "u", "k // 4", 1)
 	w.spread(t, "w", "k // 4", 1)
@@ -129,6 +132,11 @@ func TestNoKindOfConditionFailsOnRowsThatAJoinHasDropped(t *testing.T) {
 		"day = DATE '2024-01-03'", "val = k", "val IN (k, 9)", "upper(val) = 2", "s.v = 2", "vals[1] = k", "vals = [k]", "s = {v: 2}",
 		"big::DECIMAL(5, 1) > 1", "big::BIGINT > 1", "vals::INT[] = [4]", "code::UBIGINT > 1", "chr(code) = 'A'", "k // one > 1", "k % one = 0", "code * 2 > 0",
 		"nullif(val, 2) IS NULL", "CASE val WHEN 2 THEN true END", "k < 0 OR flag", "NOT flag", "list_filter(vals, lambda v: v = 2) <> []",
+		"regexp_matches('a year', word)", "date_part(word, DATE '2024-01-03') > 0", "left('abc', far) = 'a'", "wide > 0.5", "coalesce(wide, 0.5) = 1",
+		"val || 'a' LIKE val || word ESCAPE '('", "round(tiny, -1) = 0", "to_days(1) / (1 / big / big) > to_days(0)",
+		"TIMESTAMP '2024-01-03' AT TIME ZONE zone IS NOT NULL", "make_timestamptz(2024, 1, 3, 0, 0, 0, zone) IS NOT NULL", "strptime('2024 ' || zone, '%Y %Z') IS NOT NULL",
+		"time_bucket(to_days(one), DATE '2024-01-03') IS NOT NULL", "date_trunc(if(sound, 'day', 'timezone'), DATE '2024-01-03') IS NOT NULL",
+		"EXISTS (FROM w WHERE w.k = val::INT)", "NOT EXISTS (FROM w WHERE w.k > val::INT)",
 	} {
 		want := must(w.rows("SELECT count(*) FROM kept WHERE " + condition))
 		for _, scale := range []int64{1, 1e6} {
@@ -150,6 +158,32 @@ func TestAConditionThatCannotFailIsTriedOnlyOnce(t *testing.T) {
 	if shown := show(made.plan); strings.Contains(shown, "try(") {
 		t.Errorf("a condition is tried twice:\n%s", shown)
 	}
+}
+
+// The DuckDB within braid gets some of these wrong, so the answers are written out.
+func TestExceptAndIntersectCompareByTheCollationOfEitherSide(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, "CREATE TABLE p AS FROM (VALUES ('Ann'), ('Bo'), ('Zed')) v(name); CREATE TABLE s AS FROM (VALUES ('ANN'), ('zed'), ('cy')) v(name)")
+	w.spread(t, "p", "rowid % 2", 1)
+	w.spread(t, "s", "rowid % 2", 1)
+	for query, want := range map[string]string{
+		"FROM s EXCEPT SELECT name COLLATE NOCASE FROM p":                                             "1",
+		"FROM s INTERSECT ALL SELECT DISTINCT name COLLATE NOCASE FROM p":                             "2",
+		"FROM s EXCEPT ALL (SELECT name COLLATE NOCASE FROM p LIMIT 100)":                             "1",
+		"FROM s INTERSECT FROM (SELECT * REPLACE (name COLLATE NOCASE AS name) FROM p)":               "2",
+		"SELECT name COLLATE NOCASE FROM s INTERSECT FROM p":                                          "2",
+		"WITH folded AS (SELECT name COLLATE NOCASE AS name FROM p) FROM (FROM s EXCEPT FROM folded)": "1",
+	} {
+		if got, err := w.newRun(t, 1, 1).answer("SELECT count(*) FROM (" + query + ")"); err != nil || got[0][0] != want {
+			t.Errorf("%s: got %v, %v, want %s rows", query, got, err, want)
+		}
+	}
+}
+
+// Plain DuckDB answers only because it does not see that the two casts are one.
+func TestTryCatchesTheErrorOfAnExpressionThatIsRepeated(t *testing.T) {
+	agreeOn(t, "CREATE TABLE t AS SELECT range AS k, if(k % 2 = 0, k::VARCHAR, 'x') AS s FROM range(4)",
+		"SELECT try(s::INT + k), try(same::INT) FROM (SELECT *, s AS same FROM t)")
 }
 
 func TestASubqueryReadsOneItemOfAnUnnestThatIsGroupedBy(t *testing.T) {

@@ -21,9 +21,9 @@ import (
 // nestedCollation stands for the collations of texts within a list, struct, map or union, which are not kept.
 const nestedCollation = "(nested)"
 
-// keepCollations notes the collations of an output that later queries can read. It refuses a created table that has any.
+// keepCollations notes the collations of an output, which later queries can read by its name or its id. It refuses a created table that has any.
 func (d *duck) keepCollations(q Query, tree syntax.Node, tables []Table, columns []piece.Column) error {
-	if !q.MakesTable && !q.IsNamed || !bind.Collates(tree) {
+	if !bind.Collates(tree) {
 		return nil
 	}
 	if err := d.noteCollations(tree, tables, columns); err != nil {
@@ -108,6 +108,32 @@ func (d *duck) readThrough(tree syntax.Node, table, selectList string) error {
 		maps.Copy(ref, subquery)
 	}
 	return nil
+}
+
+// fenceCollatedOperands gives OFFSET 0 to the operands of each EXCEPT and INTERSECT at which a collation may be at work.
+// Without that, DuckDB 2.0.0 can ignore a COLLATE on the right. 2.0.1 does not.
+func (d *duck) fenceCollatedOperands(tree syntax.Node) error {
+	inEntry := tree.Any(func(n syntax.Node) bool { return n["cte_map"] != nil && bind.Collates(n.Child("cte_map")) })
+	picks := func(n syntax.Node) bool {
+		kind := n.Text("setop_type")
+		return (kind == "EXCEPT" || kind == "INTERSECT") && (inEntry || bind.Collates(n))
+	}
+	return syntax.Rewrite(d.ask, tree, picks, func(n syntax.Node) error {
+		for _, operand := range n.Children("children") {
+			fence, err := syntax.Parse(d.ask, "FROM (SELECT 1) OFFSET 0")
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(operand.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "LIMIT_MODIFIER" }) {
+				fence.Child("from_table").Child("subquery")["node"] = map[string]any(operand.Clone())
+				clear(operand)
+				maps.Copy(operand, fence)
+			} else {
+				operand["modifiers"] = append(operand.List("modifiers"), fence.List("modifiers")...)
+			}
+		}
+		return nil
+	})
 }
 
 // textsIn gives an expression for each text within a value. A table's definition does not show the collation of a nested one.

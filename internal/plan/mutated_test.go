@@ -201,7 +201,7 @@ func compare(o oracle, r *run, query string, want [][]string) (outcome, string) 
 	}
 	columns := must(o.columns(query))
 	switch {
-	case !slices.Equal(r.plan.Columns, columns):
+	case !slices.EqualFunc(r.plan.Columns, columns, func(got, want piece.Column) bool { got.Collation = ""; return got == want }): // DESCRIBE shows none
 		return wrong, fmt.Sprintf("the columns are %v, want %v", r.plan.Columns, columns)
 	case strings.Contains(fmt.Sprint(r.plan.Warnings), "could not take apart"):
 		return wrong, fmt.Sprint("the planner made a plan that DuckDB refused: ", r.plan.Warnings)

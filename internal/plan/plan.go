@@ -43,8 +43,6 @@ type Query struct {
 	User string
 	// MakesTable is set if the output is to be a created table, which must answer as DuckDB's would.
 	MakesTable bool
-	// IsNamed is set if the job has a name, by which later queries can read its output.
-	IsNamed bool
 	// Program, if set, runs over the only table, in place of the SQL.
 	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the
@@ -132,6 +130,9 @@ func (d *duck) plan(q Query) (*Plan, error) {
 		return nil, err
 	}
 	if err := d.keepCollations(q, tree, tables, columns); err != nil {
+		return nil, err
+	}
+	if err := d.fenceCollatedOperands(tree); err != nil {
 		return nil, err
 	}
 	b := builder{duck: d, Query: q, tree: tree, columns: columns}

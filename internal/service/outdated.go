@@ -41,15 +41,13 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, repeat ledge
 		return nil, err
 	}
 	if job.ReplacedInput+job.RemovedInput == "" {
-		if job.RemovedInput, err = s.findRedefined(searching, j, repeat.Inputs); err != nil {
+		if job.RemovedInput, err = s.findRedefined(searching, j, repeat.Inputs, anyChange); err != nil {
 			return nil, err
 		}
-		// The request now means another query, and so is refused as one with other SQL is. A client that has only lost an answer is not.
-		if job.RemovedInput != "" && !strings.HasPrefix(repeat.RequestID, api.DrawnRequestID) {
-			why := fmt.Errorf("it repeated the request of job %s, and %s has been changed or dropped since; use a new request id", j.ID, job.RemovedInput)
-			if err := s.recordRefusal(ctx, repeat, j, why); err != nil {
-				return nil, err
-			}
+	}
+	if job.ReplacedInput+job.RemovedInput != "" && !strings.HasPrefix(repeat.RequestID, api.DrawnRequestID) { // which is only sent again for a lost answer
+		if err := s.refuseIfRedefined(ctx, j, repeat); err != nil {
+			return nil, err
 		}
 	}
 	if job.ChangedInput, err = findInput(searching, s.Ledger, j, hasChanged); err != nil || j.Name == "" {
@@ -68,6 +66,44 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, repeat ledge
 	return job, err
 }
 
+// refuseIfRedefined records a repeat that now means another query, as one with other SQL is recorded.
+func (s *Service) refuseIfRedefined(ctx context.Context, j ledger.Job, repeat ledger.Spec) error {
+	searching, cancel := context.WithTimeout(ctx, surveyFor)
+	defer cancel()
+	name, err := s.findRedefined(searching, j, repeat.Inputs, otherQuery)
+	if name == "" || err != nil {
+		return err
+	}
+	return s.recordRefusal(ctx, repeat, j, fmt.Errorf("it repeated the request of job %s, and %s has been changed or dropped since; use a new request id", j.ID, name))
+}
+
+// A scrutiny says which changes count, to the names that a job's SQL has.
+type scrutiny bool
+
+const (
+	anyChange scrutiny = false
+	// otherQuery passes over what a sound night does itself, so that running it again does not take its outputs' names from
+	// them: a name that now means nothing, a table that was made again, and a name that has gone to a job which was made from this job's output.
+	otherQuery scrutiny = true
+)
+
+// comesFrom reports whether another job's output went into a job's. Jobs that have been forgotten are passed over.
+func comesFrom(ctx context.Context, from *ledger.Ledger, j, source ledger.Job) (bool, error) {
+	ids := slices.Collect(maps.Values(j.Inputs))
+	for i := 0; i < len(ids) && !slices.Contains(ids, source.ID); i++ {
+		input, err := from.Job(ctx, ids[i])
+		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			return false, err
+		}
+		for _, id := range input.Inputs {
+			if input.Seq > source.Seq && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return slices.Contains(ids, source.ID), nil
+}
+
 func (s *Service) newestOfName(ctx context.Context, name string) (ledger.Job, error) {
 	return s.findWhere(ctx, name, func(other string) bool { return syntax.Fold(other) == syntax.Fold(name) })
 }
@@ -83,14 +119,18 @@ func (s *Service) remarkOnInput(ctx context.Context, j ledger.Job, job *api.Job)
 	}
 }
 
-// remarkOnDefinitions tells whoever fetches a name that its job read a view which has been corrected since.
+// remarkOnDefinitions tells whoever fetches a name that its job read a view which has been corrected since, or rows that have been dropped.
 func (s *Service) remarkOnDefinitions(ctx context.Context, j ledger.Job, job *api.Job) {
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
 	defer cancel()
-	if name, err := s.findChangedDefinitions(ctx, s.Ledger.Local(), j); err != nil {
+	if name, err := s.findChangedDefinitions(ctx, s.Ledger.Local(), j, anyChange); err != nil {
 		job.Warnings = append(job.Warnings, "braid could not tell in time whether the views that it read have changed since; ask again to be sure")
 	} else if name != "" {
 		job.Warnings = append(job.Warnings, "it read "+name+", which has been changed or dropped since; for the new rows, submit it again under a new request id")
+	} else if table, err := findInput(ctx, s.Ledger.Local(), j, s.hasLostRows); err != nil || ctx.Err() != nil {
+		job.Warnings = append(job.Warnings, "braid could not tell in time whether rows that it read have been dropped since; ask again to be sure")
+	} else if table != "" {
+		job.Warnings = append(job.Warnings, "it read rows of "+table+" that have been dropped or changed since; for an answer without them, submit it again under a new request id")
 	}
 }
 
@@ -150,7 +190,7 @@ func makes(j ledger.Job, table ddl.Key) bool { return j.Creates != nil && j.Crea
 
 // findRedefined names something that a job's SQL would not find as it did: a view or macro that has changed, a created
 // table that is gone, or a name that a later job has taken. Changes to the views of the jobs whose outputs it read count too.
-func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[string]ledger.JobID) (name string, err error) {
+func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[string]ledger.JobID, counts scrutiny) (name string, err error) {
 	if !givesRows(j) || j.Statement != "" && j.Creates == nil {
 		return "", nil
 	}
@@ -162,7 +202,11 @@ func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[str
 		if err != nil {
 			return "", err
 		} else if found && newest.ID != j.Inputs[name] {
-			return name, nil
+			if counts == anyChange {
+				return name, nil
+			} else if isOwn, err := comesFrom(ctx, s.Ledger, newest, j); !isOwn || err != nil {
+				return name, err
+			}
 		}
 		if isTable, err := isTableOrView(ctx, s.Ledger, name); err != nil {
 			return "", err
@@ -170,14 +214,14 @@ func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[str
 			return name, nil
 		}
 	}
-	return s.findChangedDefinitions(ctx, s.Ledger, j)
+	return s.findChangedDefinitions(ctx, s.Ledger, j, counts)
 }
 
 // findChangedDefinitions is findChangedDefinition for a job, and for all whose outputs went into it.
-func (s *Service) findChangedDefinitions(ctx context.Context, from *ledger.Ledger, j ledger.Job) (name string, err error) {
+func (s *Service) findChangedDefinitions(ctx context.Context, from *ledger.Ledger, j ledger.Job, counts scrutiny) (name string, err error) {
 	jobs := []ledger.Job{j}
 	for i := 0; i < len(jobs); i++ {
-		if name, err := s.findChangedDefinition(ctx, from, jobs[i]); name != "" || err != nil {
+		if name, err := s.findChangedDefinition(ctx, from, jobs[i], counts); name != "" || err != nil {
 			return name, err
 		}
 		for _, name := range jobsReadBy(jobs[i]) {
@@ -204,7 +248,7 @@ func jobsReadBy(j ledger.Job) []string {
 
 // findChangedDefinition expands a job's SQL again, and compares. So a view that was created again
 // just as it was is no change, and a new one that comes earlier on the search path is.
-func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger, j ledger.Job) (name string, err error) {
+func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger, j ledger.Job, counts scrutiny) (name string, err error) {
 	if len(j.Uses)+len(j.SearchPath) == 0 { // it reads only loaded tables and jobs
 		return "", nil
 	}
@@ -215,6 +259,8 @@ func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger
 	err = (&preparer{Service: s, from: from}).expand(ctx, &now, nil)
 	if err != nil && !isRefusal(err) {
 		return "", err
+	} else if err != nil && counts == otherQuery {
+		return "", nil
 	}
 	rewritten := err != nil || now.Query() != j.Query()
 	for _, use := range slices.Concat(j.Uses, now.Uses) {
@@ -223,7 +269,15 @@ func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger
 		}
 		table := use.Key.String()
 		isKnown := func(other ledger.Use) bool { return other.Key == use.Key }
-		if rewritten || !slices.ContainsFunc(j.Uses, isKnown) || !slices.ContainsFunc(now.Uses, isKnown) || !use.Key.Macro && now.Inputs[table] != j.Inputs[table] {
+		if counts == otherQuery && !slices.ContainsFunc(now.Uses, isKnown) {
+			if taken, err := isLoadedOrJob(ctx, from, use.Key.Name); err != nil {
+				return "", err
+			} else if !taken || use.Key.Macro {
+				continue
+			}
+		}
+		replaced := counts == anyChange && !use.Key.Macro && now.Inputs[table] != j.Inputs[table]
+		if rewritten || replaced || !slices.ContainsFunc(j.Uses, isKnown) || !slices.ContainsFunc(now.Uses, isKnown) {
 			return table, nil
 		}
 	}
@@ -235,12 +289,10 @@ func hasChanged(_ context.Context, j ledger.Job, pin ledger.Pin, now ledger.Tabl
 	return j.State == ledger.Finished && now.Version != pin.Version, nil
 }
 
-// wasRemoved goes by the names of partitions alone. Attached files are listed first, for no other job may have done that.
+// wasRemoved is hasLostRows once attached files have been listed, for no other job may have done that.
 func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (_ bool, err error) {
 	if j.State != ledger.Finished {
 		return false, nil
-	} else if now.Name == "" {
-		return true, nil
 	}
 	if len(now.Attachments) > 0 {
 		listing, cancel := context.WithTimeout(ctx, relistPatience)
@@ -249,6 +301,14 @@ func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, 
 		if now, err = s.Ledger.Table(ctx, now.Name); err != nil {
 			return false, err
 		}
+	}
+	return s.hasLostRows(ctx, j, pin, now)
+}
+
+// hasLostRows goes by the names of partitions alone.
+func (s *Service) hasLostRows(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+	if now.Name == "" {
+		return true, nil
 	}
 	partitions, all := now.RemovedSince(pin.Version)
 	return all || len(partitions) > 0 && s.mayHaveRead(ctx, j, now.Name, each(partitions, func(name string) piece.Split { return plan.PartitionAsSplit(name, now.Columns) })), nil

@@ -5,7 +5,6 @@ package bind
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"braid/internal/piece"
@@ -16,23 +15,29 @@ import (
 // limitedRecursion binds a query whose LIMIT may be what ends a recursive entry, and reports false for any
 // other. DuckDB gets it together with the entries through which the recursion's rows flow.
 func (b *binder) limitedRecursion(n syntax.Node, outer *cte) (relation, bool) {
-	isLimit := func(m syntax.Node) bool { return m.Text("type") == "LIMIT_MODIFIER" && m["limit"] != nil }
 	if !slices.ContainsFunc(n.Children("modifiers"), isLimit) {
 		return relation{}, false
 	}
 	return b.cutShort(n, outer, func() syntax.Node { return n })
 }
 
+func isLimit(m syntax.Node) bool { return m.Text("type") == "LIMIT_MODIFIER" && m["limit"] != nil }
+
 // probedRecursion is limitedRecursion for the query of an EXISTS, which needs only its first row.
 func (b *binder) probedRecursion(n syntax.Node, outer *cte) (relation, bool) {
-	if slices.ContainsFunc(n.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") != "DISTINCT_MODIFIER" }) {
+	if slices.ContainsFunc(n.Children("modifiers"), isLimit) {
 		return b.limitedRecursion(n, outer)
 	}
 	return b.cutShort(n, outer, func() syntax.Node {
 		first, err := syntax.Parse(b.Ask, "SELECT 1 LIMIT 1")
 		must(err)
-		limited := maps.Clone(n)
-		limited["modifiers"] = first["modifiers"]
+		limited := n.Clone()
+		modifiers := limited.Children("modifiers")
+		if i := slices.IndexFunc(modifiers, func(m syntax.Node) bool { return m["offset"] != nil }); i >= 0 {
+			modifiers[i]["limit"] = first.Children("modifiers")[0]["limit"]
+		} else {
+			limited["modifiers"] = first["modifiers"]
+		}
 		return limited
 	})
 }

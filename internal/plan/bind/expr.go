@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 	"braid/internal/sqltext"
@@ -331,7 +332,7 @@ func (k *block) operator(n syntax.Node) *rel.Expr {
 	case "OPERATOR_COALESCE":
 		return rel.Call("coalesce", args...)
 	case "OPERATOR_TRY":
-		return rel.Call("try", args...)
+		return rel.Form("try", piece.Try+rel.Hole+")", args...)
 	case "COMPARE_IN":
 		return rel.In(args[0], args[1:]...)
 	case "COMPARE_NOT_IN":

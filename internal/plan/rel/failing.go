@@ -23,6 +23,21 @@ const (
 // Early holds if a condition holds or fails.
 func Early(cond *Expr) *Expr { return Form(EarlyOp, "(try("+Hole+" IS TRUE) IS NOT FALSE)", cond) }
 
+// uncaught has, by function, the arguments whose bad values raise a kind of error that try() lets through:
+// a pattern that ends with its escape character, an unknown time zone, or a unit or period that does not fit.
+var uncaught = map[string][]int{
+	"like_escape": {1}, "not_like_escape": {1}, "ilike_escape": {1}, "not_ilike_escape": {1}, "timezone": {0}, "make_timestamptz": {6}, "time_bucket": {0, 2},
+	"date_part": {0}, "datepart": {0}, "date_trunc": {0}, "datetrunc": {0}, "date_diff": {0}, "datediff": {0}, "date_sub": {0}, "datesub": {0},
+}
+
+// EscapesTry reports whether e may fail even as Early.
+func (e *Expr) EscapesTry() bool {
+	return e.Any(func(call *Expr) bool {
+		parsesZone := strings.HasSuffix(call.Op, "strptime") && strings.Contains(call.String(), "%Z")
+		return parsesZone || slices.ContainsFunc(uncaught[call.Op], func(i int) bool { return i < len(call.Args) && !call.Args[i].IsConstant() })
+	})
+}
+
 // Late is the condition itself, marked so that no task may try it on rows that a step below drops.
 func Late(cond *Expr) *Expr { return Form(LateOp, Hole, cond) }
 
@@ -40,10 +55,12 @@ func (e *Expr) AsWritten() *Expr {
 var (
 	// total functions have a value for all arguments of the types that DuckDB binds them to.
 	total = syntax.Set(`~~ !~~ ~~* !~~* ^@ || contains starts_with ends_with prefix suffix concat concat_ws lower upper lcase ucase trim ltrim rtrim
-		length len strlen strpos instr position replace reverse split_part string_split md5 sha256 hash isnan isinf isfinite / floor ceil ceiling sign
+		length len strlen strpos instr position replace reverse split_part string_split md5 sha256 hash isnan isinf isfinite floor ceil ceiling sign
 		year quarter month week day dayofweek dayofyear hour minute second row struct_pack struct_extract`)
-	// guided functions are total if their other arguments are constants, such as a pattern. A bad one fails on every row.
-	guided = syntax.Set("regexp_matches regexp_full_match regexp_extract regexp_replace substring substr left right date_part date_trunc strftime round")
+	// guided functions are total if all arguments but the first are constants, such as a pattern. A bad one fails on every row.
+	guided = syntax.Set("regexp_matches regexp_full_match regexp_extract regexp_replace substring substr left right")
+	// calendrical functions are total if their unit or format, which is the argument that is text, is a constant.
+	calendrical = syntax.Set("date_part date_trunc strftime")
 	// unifying operators first cast all their operands to one type.
 	unifying = syntax.Set("= <> < <= > >= coalesce least greatest nullif list_value " + InOp + " " + Between)
 	// integerDigits has the most digits that a value of each type has.
@@ -80,7 +97,9 @@ func (t *Typist) isTotal(e *Expr) bool {
 	case total[e.Op], e.Op == IsNull, e.Op == IsNotNull, strings.HasPrefix(e.form, "TRY_CAST("), strings.HasPrefix(e.form, "("+Hole+")."):
 		return true
 	case guided[e.Op]:
-		return len(Keep(e.Args, func(arg *Expr) bool { return !arg.IsConstant() })) == 1
+		return All(e.Args[1:], (*Expr).IsConstant)
+	case calendrical[e.Op]:
+		return All(e.Args, func(arg *Expr) bool { return arg.IsConstant() || family(t.typeOf(arg)) == "instant" })
 	case e.Op == AndOp, e.Op == OrOp, e.Op == NotOp:
 		return All(e.Args, t.isTruth)
 	case unifying[e.Op], e.Op == Same:
@@ -97,6 +116,11 @@ func (t *Typist) isTotal(e *Expr) bool {
 			}
 		}
 		return t.areAlike(values)
+	case e.Op == "round": // to tens or more, it can overflow
+		places, err := strconv.Atoi(e.Args[len(e.Args)-1].Value)
+		return len(e.Args) == 1 || err == nil && places >= 0
+	case e.Op == "/":
+		return IsFloat(t.typeOf(e))
 	case e.Op == "%", e.Op == "//":
 		divisor, _ := strconv.Atoi(e.Args[1].Value)
 		return divisor > 0
@@ -135,13 +159,18 @@ func wholeDigits(typ string) int {
 // A string literal takes the others' type, and if it cannot, it fails on every row.
 func (t *Typist) areAlike(values []*Expr) bool {
 	var kinds []string
+	var whole, places int
 	for _, value := range values {
 		if _, err := strconv.ParseFloat(value.Value, 64); err == nil && !value.IsText() {
-			kinds = append(kinds, "number")
+			before, after, _ := strings.Cut(value.Value, ".")
+			kinds, whole, places = append(kinds, "number"), max(whole, len(before)), max(places, len(after))
 		} else if !value.IsText() {
 			typ := t.typeOf(value)
-			kinds = append(kinds, cmp.Or(family(typ), typ))
+			kinds, whole, places = append(kinds, cmp.Or(family(typ), typ)), max(whole, wholeDigits(typ)), max(places, placesOf(typ))
 		}
+	}
+	if places > 0 && whole+places > 38 { // no DECIMAL holds them all
+		return false
 	}
 	kinds = slices.Compact(slices.DeleteFunc(kinds, func(kind string) bool { return kind == `"NULL"` }))
 	return len(kinds) <= 1 && !slices.Contains(kinds, "") && !slices.Contains(kinds, "VARIANT")

@@ -113,6 +113,7 @@ func (r *region) postponeFailures() (late []*rel.Expr) {
 			r.conds[i], late = rel.Early(cond), append(late, rel.Late(cond))
 		}
 	}
+	r.conds = slices.DeleteFunc(r.conds, func(cond *rel.Expr) bool { return cond.Op == rel.EarlyOp && cond.EscapesTry() })
 	return late
 }
 
@@ -161,6 +162,8 @@ func (r *region) ride(n *rel.Node, all bool) *rel.Node {
 		early := rel.All(rider.Conds, reads) && right.Size.Rows < n.Size.Rows
 		if rider.Kind == rel.Scalar {
 			early = slices.ContainsFunc(r.conds, reads)
+		} else if early && !all { // the joins that are still to come may drop the rows on which it fails
+			early = !slices.ContainsFunc(rider.Conds, r.typist.MayFailAsCondition)
 		}
 		if !early && !all {
 			waiting = append(waiting, rider)

@@ -43,7 +43,7 @@
   {% call adapter.undo_on_failure([braid_rename(old, relation)]) %}
     {% do adapter.rename_relation(fresh, relation) %}
   {% endcall %}
-  {{ return([get_drop_sql(relation), braid_rename(old, relation)]) }}
+  {{ return(braid_put_back(old, relation)) }}
 {% endmacro %}
 
 {# Gives the statements that undo a model's replacement. A table is copied and not renamed, so that its readers never miss it. #}
@@ -61,14 +61,28 @@
   {% do braid_drop_leftover(old) %}
   {% do run_query('create or replace table ' ~ old ~ ' as from ' ~ existing) %}
   {% do adapter.cache_added(old) %}
-  {{ return(['create or replace table ' ~ relation ~ ' as from ' ~ old, get_drop_sql(old)]) }}
+  {{ return(braid_put_back(old, relation)) }}
 {% endmacro %}
 
-{# A run that was stopped between two renamings has left the model only under its backup's name. #}
+{# Gives the statements that put a backup in its model's place. The first fails if another run has dropped the backup, so that the model stays. #}
+{% macro braid_put_back(old, relation) %}
+  {% if old.is_table and relation.is_table %}
+    {{ return(['create or replace table ' ~ relation ~ ' as from ' ~ old, get_drop_sql(old)]) }}
+  {% endif %}
+  {{ return(["select error('its backup is gone') where to_regclass('" ~ old ~ "') is null", get_drop_sql(relation), braid_rename(old, relation)]) }}
+{% endmacro %}
+
+{# A backup is left by a run that did not succeed. Its model is then missing, or may have rows that no hook has passed. #}
 {% macro braid_recover(relation) %}
   {% set old = load_cached_relation(make_backup_relation(relation, relation.type)) %}
-  {% if old is not none and load_cached_relation(relation) is none %}
-    {% do adapter.rename_relation(old, relation.incorporate(type=old.type)) %}
+  {% if old is not none %}
+    {% set unchecked = load_cached_relation(relation) %}
+    {% for step in ([braid_rename(old, relation)] if unchecked is none else braid_put_back(old, unchecked)) %}
+      {% do run_query(step) %}
+    {% endfor %}
+    {% do adapter.cache_dropped(old) %}
+    {% do adapter.cache_dropped(relation) %}
+    {% do adapter.cache_added(relation.incorporate(type=old.type)) %}
   {% endif %}
 {% endmacro %}
 
