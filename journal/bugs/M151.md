@@ -10,7 +10,7 @@ Parquet has no collations.
 
 ## The fix
 
-A named job's manifest notes each column's collation, and a query that may read such a column has it put back (`plan/collation.go`). One within a list, struct, map or union is not kept, so a query that may read that column is refused.
+A job's manifest notes each column's collation, and a query that may read such a column has it put back (`plan/collation.go`). One within a list, struct, map or union is not kept, so a query that may read that column is refused.
 The job that makes it is not, since its output may only be downloaded.
 
 ## What it cost
@@ -20,3 +20,8 @@ A new field in the columns of a manifest; older outputs have no collations, as b
 ## The test
 
 The last part of `cmd/braid/testdata/define.txtar`, which failed without the fix.
+
+## Attempts to break it
+
+One reader found [M250](M250.md) and [M251](M251.md). After those fixes another ran 54 queries on seven collated outputs at two sites: filters, joins, subqueries, groups, windows, sorts and set operations, also through views and further jobs.
+All but one equalled DuckDB 2.0.1. That one, an ASOF join on a collated column, fails with an internal error, as it does in plain DuckDB 2.0.0.

@@ -11,7 +11,7 @@ A run that was stopped between the two renamings of a model that changes its kin
 ## The fix
 
 A hook must see the new rows under the model's name, and there are no transactions, so the adapter undoes the change. Before it replaces a model that has post-hooks, it copies the table to `NAME__dbt_backup`, or notes the view's query.
-If a hook fails it connects again, puts the old model back, or drops a new one. A failed renaming is undone likewise. If even that fails, the error gives the statements to run. A run first gives a backup its name back if the model is missing.
+If a hook fails it connects again, puts the old model back, or drops a new one. A failed renaming is undone likewise. If even that fails, the error gives the statements to run. A run first puts back any backup that it finds.
 
 While the hooks run, readers see the new rows, and a dbt that is killed then leaves them, beside the backup. Only transactions could avoid that. Such a model has not been reported as failed.
 
@@ -21,4 +21,8 @@ A table with post-hooks is copied once in every run, and again if a hook fails. 
 
 ## The test
 
-The last two parts of `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
+The parts on hooks and renamings in `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
+
+## Attempts to break it
+
+Independent readers ran dbt on what a run leaves if it is killed during its hooks, and with a hook that does what a second run would. Both broke the undoing: [M254](M254.md). No dbt process was really killed.

@@ -20,3 +20,8 @@ Nothing.
 ## The test
 
 `cmd/braid/testdata/methods.txtar`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader undid the fix and saw the test fail, and then ran 12 calls on real nodes: in a lambda, a subquery, a macro's argument and body, another user's view and a CREATE TABLE, on an alias, and in capitals. Ada always got her own macro.
+A call in a macro's body has the meaning that its caller owns, since a macro is bound where it is used. So Eve can change what Ada's macro gives to Eve, but to nobody else.

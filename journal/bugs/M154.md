@@ -19,3 +19,7 @@ It goes through one reducer.
 ## The test
 
 `TestASubqueryReadsOneItemOfAnUnnestThatIsGroupedBy` in `internal/plan`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader undid the fix and saw the test fail. Of 475 queries, which read an alias of an unnest, aggregate, window, constant, grouping key or subquery in 25 ways, DuckDB answered 294. Braid gave the same answer to all of those.

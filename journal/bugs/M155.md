@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 `cmd/braid/testdata/repeats.txtar`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader remade a table on real nodes by way of two others, on two nights in a row, and with the staging table dropped. Its readers were not warned; those of a copy that was really out of date were.
+Between the second night's two statements the table does count as out of date, since the staging table from which it came has then been replaced.

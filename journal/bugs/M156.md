@@ -18,3 +18,7 @@ While no job ends, a site drives two more each minute, up to 128.
 ## The test
 
 `TestLongJobsDoNotKeepThePlacesForStarvedOnes` in `internal/driver`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader undid the fix and saw the test fail, and read `admit.go` for a job that could stay queued or a count that could grow without bound. It found none, and ran no further case.

@@ -21,3 +21,7 @@ A recursion under an EXISTS is computed again if it is also read elsewhere, and 
 ## The test
 
 `TestAnExistsOrALimitAboveAJoinEndsARecursion` in `internal/plan`, which ran out of time without the fix, and M3_exists_over_recursion_hangs.py.
+
+## Attempts to break it
+
+An independent reader ran 62 queries, with OFFSET, DISTINCT, set operations, outer rows and each kind of join, over recursions with and without an end. DuckDB answered 48. One ran on in braid ([M257](M257.md)), and the rest were equal.

@@ -20,3 +20,7 @@ More conditions are computed twice, and their columns cross the links with the r
 ## The test
 
 `TestNoKindOfConditionFailsOnRowsThatAJoinHasDropped` in `internal/plan`, which failed without the fix; `TestAConditionThatCannotFailIsTriedOnlyOnce` for the other side; and M7_other_conditions_fail_on_dropped_rows.py.
+
+## Attempts to break it
+
+Two independent readers tried over 120 more conditions above a join. Those that failed are [M255](M255.md), and [M258](M258.md), which is open. None gave a wrong answer.

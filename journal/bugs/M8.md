@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestWhatAnOutputCannotHoldIsRefusedAtOnce` in `internal/plan` has six such forms, which were accepted without the fix. `TestAVariantBesideAnIntervalIsAccepted` guards the other side.
+
+## Attempts to break it
+
+An independent reader tried 32 ways to make a VARIANT, among them in a lambda, a window's default, VALUES and a struct's field. Each that had an interval or a bit string was refused at submission, and the sound ones ran.
+A VARIANT of a HUGEINT beyond 64 bits fails when it is written. That depends on the value, which a submission cannot know.

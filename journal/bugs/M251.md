@@ -1,0 +1,20 @@
+# M251: The output of a job without a name loses its collations
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+Left over from [M151](M151.md), which noted collations only for a named job. A query can also read an output by its job's id, and then counted `Ann` and `ann` as two.
+
+## The fix
+
+Every job's collations are noted (`plan/collation.go`).
+
+## What it cost
+
+Planning any query that has a collation asks DuckDB one more question.
+
+## The test
+
+The last part of `cmd/braid/testdata/define.txtar`, which failed without the fix.
