@@ -59,6 +59,10 @@ func described(rows [][]string, err error) (columns []piece.Column, _ error) {
 	return columns, err
 }
 
+// find matches a name in any case, but prefers the column that DuckDB would take, which tells É from é.
 func find(columns []piece.Column, name string) int {
+	if i := slices.IndexFunc(columns, func(c piece.Column) bool { return sqltext.SameName(c.Name, name) }); i >= 0 {
+		return i
+	}
 	return slices.IndexFunc(columns, func(c piece.Column) bool { return strings.EqualFold(c.Name, name) })
 }

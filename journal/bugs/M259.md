@@ -1,0 +1,21 @@
+# M259: The converter gives a column the values of one that differs in the case of a letter outside ASCII
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+`TestOddColumnsEqualDuckDB` failed: `É` had the values of `é`. The fix of [M9](M9.md) refuses such a file when it is inspected, but the converter still took the first column that matched in any case.
+The test calls the converter directly. A load inspects its files first, so no user is known to have been able to reach this.
+
+## The fix
+
+The converter prefers the column that DuckDB would take for the name (`find` in `kernel/sql.go`).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestOddColumnsEqualDuckDB` in `internal/plan`, unchanged, which failed without the fix.
