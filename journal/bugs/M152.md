@@ -25,4 +25,5 @@ The parts on hooks and renamings in `internal/pgwire/testdata/definitions/dbt.tx
 
 ## Attempts to break it
 
-Independent readers ran dbt on what a run leaves if it is killed during its hooks, and with a hook that does what a second run would. Both broke the undoing: [M254](M254.md). No dbt process was really killed.
+Independent readers ran dbt on what a run leaves if it is killed during its hooks, and with a hook that does what a second run would. Both broke the undoing: [M254](M254.md). With that fix, dbt was killed during a slow hook, once as a view became a table and once as a table stayed one.
+The next run failed, and the model had its last checked rows.
