@@ -65,6 +65,7 @@ func become(control *os.File, asNobody bool) error {
 		{"build its root", b.buildRoot},
 		{"enter its root", enterRoot},
 		{"drop privileges", func() error { return dropPrivileges(asNobody) }},
+		{"tie its life to the node's", dieWithParent},
 		{"set limits", b.setLimits},
 		{"filter its system calls", filterCalls},
 	} {
@@ -184,8 +185,19 @@ func dropPrivileges(asNobody bool) error {
 		err = errors.Join(err, unix.Fchown(1, nobody, nobody), unix.Fchown(2, nobody, nobody),
 			syscall.Setgroups(nil), syscall.Setgid(nobody), syscall.Setuid(nobody))
 	}
-	// Last, as a change of user clears it.
-	return errors.Join(err, unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0))
+	return err
+}
+
+// dieWithParent follows the change of user, which clears the signal. No signal comes from a parent
+// that has died already, but its end of the control socket is then closed.
+func dieWithParent() error {
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
+		return err
+	}
+	if _, _, err := unix.Recvfrom(controlFD, make([]byte, 1), unix.MSG_DONTWAIT); !errors.Is(err, unix.EAGAIN) {
+		return errors.Join(errors.New("the node has gone"), err)
+	}
+	return nil
 }
 
 func (b *Box) setLimits() (err error) {

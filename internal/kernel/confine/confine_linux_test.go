@@ -1,6 +1,7 @@
 package confine
 
 import (
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -353,6 +354,39 @@ func TestCallsThatGetRoundTheBoxAreAbsent(t *testing.T) {
 		out, err := run(t, Box{Command: `perl -e '$name = "x"; print syscall(` + call + `) < 0 ? $! + 0 : 0'`})
 		if err != nil || (out == fmt.Sprint(int(unix.ENOSYS))) != absent {
 			t.Errorf("call %s gives the error number %s, %v", call, out, err)
+		}
+	}
+}
+
+// The signal that ends a command with its node is not sent if the node died before it was asked for.
+func TestACommandWhoseNodeDiedAsItStartedDoesNotRun(t *testing.T) {
+	for _, died := range []bool{false, true} {
+		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		control, theirs := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
+		defer control.Close()
+		defer theirs.Close()
+		empty, err := os.Open(os.DevNull)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer empty.Close()
+		box := Box{Command: "echo ran", Memory: 64 << 20}
+		if err := gob.NewEncoder(control).Encode(order{Box: box}); err != nil {
+			t.Fatal(err)
+		}
+		if died {
+			control.Close()
+		}
+		cmd, stdout, _, err := (&watch{stdin: empty}).start(false, empty, theirs)
+		if err != nil {
+			t.Skip(err)
+		}
+		out, _ := io.ReadAll(stdout)
+		if err := cmd.Wait(); (string(out) == "ran\n") == died {
+			t.Errorf("node died: %v; the command wrote %q and ended with %v", died, out, err)
 		}
 	}
 }
