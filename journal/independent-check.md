@@ -516,3 +516,21 @@ Seeds 9102 (`--only corrupt`), 9103 (two sites), 6005 and 1828 passed. Seed 9100
 **The list of promises.** [docs/promises.md](../docs/promises.md) was compared with the list that was frozen at `99beb76`. It lacked twelve of the frozen entries, and some thirty others had lost a clause or were vaguer, so those were restored.
 Three entries differ on purpose, since the brief overrides them: 6a and 38b (a silent site is still waited for, and so 6d warns only of suspicions), and 14b (a plain `get` never does without the ledger).
 The list now also says that the judge does not compare columns' types, and that it demands only one of the refusals of promise 16.
+
+**The runs.** Each had four cores and the newest commit at its start. The machine's other 20 cores were running tests. No seed was played twice.
+
+| Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|---|
+| 6002 | `--long-cut` | `584bca5a` | 178 | 57 | 202 | Passed |
+| 1800 | `--heal` | `584bca5a` | 174 | 57 | 194 | Passed |
+| 1841 | `--heal` | `584bca5a` | 223 | 56 | 167 | Passed |
+| 9202 | `--with two-sites,faults` | `584bca5a` | 208 | 31 | 179 | Passed |
+| 9201 | `--with requests,faults,sick` | `584bca5a` | 212 | 56 | 675 | **Failed:** retiring a site took over 90 s, last for M106 |
+| 1843 | | `7d615cf1` | 172 | 54 | 184 | Passed |
+| 9200 | `--with requests,faults` | `584bca5a` | 132 | 44 | 1898 | **Failed:** the check's own `strace` hung for 17 minutes, and files piled up meanwhile. Two removals then missed the 90 s, below |
+| 9203 | `--long-cut --with faults,wipe-during-removal` | `7eb51b99` | 139 | 60 | 256 | Passed |
+
+- **Seed 9201.** The site's rows moved in 66 s, while its heir lost or spoilt six disks. `braid remove` was then refused for 14 s with "a load there has not ended", for a loader that had been killed a second after its start, and that
+  the draining site could only have refused. That is M106. The removal ended 98 s after the drain began. All clients share the operator's 90 s, so twenty of them gave up on jobs that were seconds old, and the run skipped its last steps.
+- **Seed 9200.** The tracer that makes reads fail deadlocked, and was killed by hand ([the mend](changed-tests/second-check.md)). The run went on with several times the usual files. The check's own hashing of them, which counts against
+  braid's 90 s, took 60 s of a node's removal and 45 s of a site's. The site's removal also met M106. The run counts as failed, but proves no other fault of braid's.
