@@ -34,3 +34,6 @@ Urgent jobs can lose up to an eighth of a site's slots to starving ones, where i
 ## Attempts to break it
 
 An independent reader ran the test of random mixes of jobs with 300 other seeds, and no job starved.
+
+A second reader played 400 mixes in which jobs of up to 30 users and three priorities come and go, with endless tasks and evictions, against the scheduler with modelled nodes. They found [M192](M192.md), which a later fix had caused,
+and nothing else. In 100 further mixes, lower priorities and later deadlines together kept to their eighth of the slots, and users to their equal shares, each within 0.05. Both tests fail without the quota.

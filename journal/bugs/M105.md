@@ -15,8 +15,14 @@ other such jobs, the oldest first, until it ends (`isOvertaken` in `lead/schedul
 
 ## What it cost
 
-At a site that is always full, a user's newest short jobs may have only half of what the large ones leave. A site that is given more work than it can do still queues it.
+At a site that is always full, a user's newest short jobs may have only half of the slots. Beside a large job, which has two thirds, they may have only the overdue jobs' eighth
+until the overtaken jobs have ended, and so wait three seconds for each step that cannot run beside the slots. A site that is given more work than it can do still queues it.
 
 ## The test
 
 `TestShorterJobsThatCameLaterDoNotHoldUpTheEarlierOnesForMinutes`: twelve jobs of seven steps end in 50 s, and took 92 s without the fix. The later jobs keep over half of the slots' time.
+
+## Attempts to break it
+
+All against the scheduler with modelled nodes. In 100 mixes whose jobs arrive up to 13 s apart, each shorter than the last, priorities, deadlines and users' equal shares were kept within 0.05, and nothing starved in the mixes of [H1](H1.md).
+Beside a large job and an overtaken one that never ends, a new tiny job took 18 s for seven steps, and 3 to 5 s without the fix. The cost above was corrected to say so. The test fails with the fix undone.

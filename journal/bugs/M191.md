@@ -19,3 +19,7 @@ Nothing. A job below endless urgent ones is still slow, as it has half of a sixt
 ## The test
 
 `TestManyEndlessUrgentJobsDoNotUseUpTheTurnsOfAnotherPriority`: seven steps take 131 s, and took 240 s without the fix. The case on real processes was not played again.
+
+## Attempts to break it
+
+Random mixes in which users come and go, played against the scheduler with modelled nodes, found that the fix let a job starve: [M192](M192.md). Its own test fails with the fix undone.

@@ -49,7 +49,8 @@ type pool struct {
 	// forBrief goes before that, while large jobs have a long spell of work.
 	forBrief    quota
 	inLongSpell bool
-	// tendedAt is when one of its jobs last had a slot from the neglected jobs' quota.
+	// tendedAt is when one of its jobs last had a slot from the neglected jobs' quota. A new pool joins at the back,
+	// or users who come and go would always go before one who stays.
 	tendedAt time.Duration
 }
 
@@ -79,7 +80,7 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 	for _, a := range jobs {
 		key := poolKey{a.Rank().Priority, a.Rank().User}
 		if a.pool = s.byKey[key]; a.pool == nil {
-			a.pool = cmp.Or(before[key], &pool{poolKey: key})
+			a.pool = cmp.Or(before[key], &pool{poolKey: key, tendedAt: a.arrivedAt})
 			a.pool.jobs, a.pool.held = a.pool.jobs[:0], 0
 			s.pools, s.byKey[key] = append(s.pools, a.pool), a.pool
 		}

@@ -167,3 +167,22 @@ func TestManyEndlessUrgentJobsDoNotUseUpTheTurnsOfAnotherPriority(t *testing.T) 
 		t.Errorf("in %v it finished %d of its %d brief tasks", limit, done, steps)
 	}
 }
+
+// Each urgent job is of a user who has no other, so its pool is new and has never had a turn.
+func TestUsersWhoComeAndGoDoNotUseUpTheTurnsOfOneWhoStays(t *testing.T) {
+	const steps, every, life, limit = 3, 4, 8, 15 * time.Minute
+	r, done := newRace(2), 0
+	r.enterWith("oldest", piece.Rank{Priority: 1, Work: 30}, time.Second, 4)
+	r.enterWith("victim", piece.Rank{Work: 22, Seq: 1}, lead.Tick, 1)
+	for n := 0; done < steps && r.now < limit; n++ {
+		r.enterWith(piece.Owner(fmt.Sprint(n)), piece.Rank{Priority: 1 + n%3, User: fmt.Sprint(n), Work: 30, Seq: int64(2 + n)}, 4*time.Second, 4)
+		if n >= life {
+			r.Ended(piece.Owner(fmt.Sprint(n - life)))
+		}
+		r.run(every * time.Second)
+		done += r.finished["victim"]
+	}
+	if done < steps {
+		t.Errorf("in %v it finished %d of its %d brief tasks", limit, done, steps)
+	}
+}
