@@ -24,8 +24,25 @@ const firstTight = 4 * firstCramped
 var margin = flag.Float64("margin", 2, "how many times the largest peak the tight seeds' disks have room for")
 
 func (w *trial) tight() {
+	jobs, peak := w.drawTightDisks()
+	w.drawTightStorm()
+	for i, p := range jobs {
+		p.guess = int64(float64(peak) * pick(w.rng, []float64{0, 0.01, 1, 1, 100}))
+		w.submitSoon(p, fmt.Sprint("job", i))
+	}
+	if w.chance(40) {
+		w.submitSoon(w.drawTooLarge(), tooLarge)
+	}
+	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
+	if !w.runUntil(w.now+time.Duration(len(jobs))*endWithin/4, w.allEnded) {
+		w.violate("jobs do not end: %s", w.stuck())
+	}
+}
+
+// drawTightDisks draws a cluster and its jobs, and cuts the disks down. It also returns the most that a job took at any site.
+func (w *trial) drawTightDisks() (jobs []*program, peak int64) {
 	w.drawCluster()
-	jobs := make([]*program, 6+w.rng.IntN(10))
+	jobs = make([]*program, 6+w.rng.IntN(10))
 	peaks, outputs := make([]int64, len(w.sites)), make([]int64, len(w.sites))
 	for i := range jobs {
 		jobs[i] = w.drawRollups(uint64(i))
@@ -39,18 +56,7 @@ func (w *trial) tight() {
 			n.size = n.disk.used() + max(room/int64(len(s.nodes))+w.largestFile, n.disk.used()/8)
 		}
 	}
-	w.drawTightStorm()
-	for i, p := range jobs {
-		p.guess = int64(float64(slices.Max(peaks)) * pick(w.rng, []float64{0, 0.01, 1, 1, 100}))
-		w.submitSoon(p, fmt.Sprint("job", i))
-	}
-	if w.chance(40) {
-		w.submitSoon(w.drawTooLarge(), tooLarge)
-	}
-	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
-	if !w.runUntil(w.now+time.Duration(len(jobs))*endWithin/4, w.allEnded) {
-		w.violate("jobs do not end: %s", w.stuck())
-	}
+	return jobs, slices.Max(peaks)
 }
 
 // drawRollups makes a program with much scratch and little output. Those with different numbers share no file.
@@ -161,6 +167,20 @@ func TestAJobIsCutFinerBeforeItIsSaidNotToFit(t *testing.T) {
 	for _, n := range []uint64{50118, 50254, 50796, 50851, 51082} {
 		if violation := chaos(firstTight+n, nil).violation; violation != "" {
 			t.Errorf("go test ./internal/sim -run 'Chaos$' -margin 1.25 -seed %d\n%s", firstTight+n, violation)
+		}
+	}
+}
+
+// In these seeds a stage goes through one reducer, and a site's share of it fits on a node only if none of its maps' files lie there.
+func TestANodeIsClearedForTheCombineOfAStageWithOneReducer(t *testing.T) {
+	defer func(was float64) { *margin = was }(*margin)
+	for _, c := range []struct {
+		n      uint64
+		margin float64
+	}{{50369, 1.25}, {50506, 1.25}, {60080, 2}, {60568, 2}, {7200802, 2}} {
+		*margin = c.margin
+		if violation := chaos(firstTight+c.n, nil).violation; violation != "" {
+			t.Errorf("go test ./internal/sim -run 'Chaos$' -margin %v -seed %d\n%s", c.margin, firstTight+c.n, violation)
 		}
 	}
 }

@@ -43,7 +43,7 @@ import (
 //     not fit. Then the next is first. Others may have lost work any number of times by
 //     then, but nothing bounds their tries.
 //
-// Only the last case fails a job, once its driver has tried reducing elsewhere, cutting finer, and
+// Only the last case fails a job, once a node has been cleared for it (clear.go) and its driver has tried reducing elsewhere, cutting finer, and
 // beginning again if other jobs or faults had a say in its placement (job/watch/disk.go); or else map
 // output that has been measured to be larger than the disks (oversize.go). If nodes are down
 // or something else has filled them, the site is at fault and not the job, which then waits
@@ -68,6 +68,9 @@ type tenure struct {
 	starvation
 	// tooLargeSince is when its maps were first measured to be too large, or 0.
 	tooLargeSince time.Duration
+	// cleared is the node that has been emptied for its combine, if any (clear.go).
+	cleared   piece.Node
+	clearedAt time.Duration
 }
 
 // A starvation is the refusals that a job has met since it last made something here.
@@ -158,6 +161,9 @@ func (d *admission) admit() {
 		}
 	}
 	starved := s.isStarved(first)
+	if starved {
+		s.clearNode(first)
+	}
 	s.impaired = (starved || s.jammed || slices.ContainsFunc(queue, func(a *job) bool { return a.disk.blocked })) && s.isImpaired()
 	s.reserve(queue, starved)
 	if s.now >= s.nextEviction {

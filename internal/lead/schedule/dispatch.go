@@ -236,7 +236,11 @@ func (w *work) shunned(now time.Duration) *lead.Node {
 
 // untried leaves out the nodes on which the work has crashed, while the site has any other. A node that
 // kills its tasks is always the one that is free, and would use up all the crashes that a job is allowed.
+// It also leaves out a node that has been cleared for a combine.
 func (s *site) untried(w *work, nodes []*lead.Node) []*lead.Node {
+	if w.job.disk.cleared != "" {
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *lead.Node) bool { return s.keepsOff(w, n) })
+	}
 	tried := func(n *lead.Node) bool { return slices.Contains(w.crashedOn, n) }
 	if len(w.crashedOn) == 0 || !s.Nodes().Any(func(n *lead.Node) bool { return !tried(n) && !s.IsSpared(n) }) {
 		return nodes
@@ -276,7 +280,7 @@ func (d *dispatcher) reuse(w *work) bool {
 		w.recipe = new(w.Recipe())
 	}
 	n := d.Node(d.memos.find(*w.recipe))
-	return n != nil && !d.IsSpared(n) && d.start(w, n, lead.FromMemory) != nil
+	return n != nil && !d.IsSpared(n) && !d.keepsOff(w, n) && d.start(w, n, lead.FromMemory) != nil
 }
 
 // memos has the node that last remembered each recipe.

@@ -153,7 +153,7 @@ func (c claim) victimOn(n *lead.Node) (victim *task) {
 
 // victimFor picks first, or another task of its job that runs where the work's input lies.
 func (c claim) victimFor(w *work, first *task) (victim *task) {
-	if len(w.crashedOn) > 0 {
+	if len(w.crashedOn) > 0 || w.job.disk.cleared != "" {
 		return c.victimAwayFromCrashes(w)
 	}
 	shunned := w.shunned(c.now)

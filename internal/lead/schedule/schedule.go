@@ -5,7 +5,7 @@
 // simulator plays its faults with a scheduler that chooses at random. Each decision goes this way:
 //
 //	links.go     give each outgoing link a carrier
-//	admission.go say which jobs the disks have room for, and evict others if they run short (oversize.go)
+//	admission.go say which jobs the disks have room for, and evict others if they run short (oversize.go, clear.go)
 //	             (the lead now lists the work that each job wants)
 //	links.go     say whether idle cores are spent on making pieces smaller
 //	shares.go    work out who is entitled to slots: by priority, then equally between users
