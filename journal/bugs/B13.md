@@ -19,7 +19,19 @@ Reproduced 2 of 2 times with go/internal/sim/bug_B13_test.go.
 (`finerMayFit` in `job/watch/disk.go`, `Router.Refine`). `TestAJobIsCutFinerBeforeItIsSaidNotToFit` plays five seeds that failed before. It costs a job that does not fit up to two more starts.
 A first version did the same when a part of the output was refused. Jobs whose output has no end then filled the disks slowly while others waited, and 6 of 500 seeds did not end in time, so the output's reduces are left as they were.
 
-**Still open for a stage that goes through one reducer,** such as a recursion or a PIVOT. It has one group, so each site's rows must meet on one node. All three of the 500 seeds from 4000050000 that still fail at 1.25 times the peak have such a stage, and so
-do the two that were reported at twice the peak. Each of those five jobs was run again alone on the same disks. Three failed again, so they do not fit alone, and the test's premise is wrong for them.
-Two finished (4000050369, and 4000060568 at twice the peak), because their maps or their reducer happened to lie better. Trying the reducer at every site, and not at half of them, did not mend the first and was taken out.
-What is left to try is a combine in two levels, and a placement that knows each node's free space. The job fails with the bytes that it needs on one node, and nothing is lost.
+**Mended for the combine of a stage that goes through one reducer,** such as a recursion, a PIVOT or an ordered `string_agg`. It has one group, so each site's rows must meet on one node, and the job's own map files lay on every node.
+When such a combine is refused with the site to itself, the lead now deletes the job's scratch there once, and maps again on every node but the roomiest (`lead/schedule/clear.go`). That costs the site's maps once more.
+`TestANodeIsClearedForTheCombineOfAStageWithOneReducer` plays five seeds that fail without it: both that were reported at twice the peak, 4000050369, 4000050506 and 4007200802.
+On four real nodes with 136 MB free each, an ordered `string_agg` of 64 MB failed 3 of 4 times without it and finished 3 of 3 times with it. With 115 MB free it still fails, after 22 s.
+
+**Some of the seeds' jobs do not fit alone.** In 4000050097, 4000050160, 4000050539 and 4000050732, a site's own rows of a one-group stage are more than any node there had free before the first job began.
+The test sizes the disks by a site's peak, not a node's. The reproduction now runs a failed job alone on the same disks ([the change](../changed-tests/second-sched.md)).
+
+**Still open, since placement does not know the sites' free space.** A job gives up at most half of the sites, in the order in which it happens to fill them, and the rest may be the small ones.
+Of about 2,000 seeds from 4000050000 at 1.25 times the peak, 10 have a job that fits in no run alone, one showed [M193](M193.md), and none fails in this way. Of 700 with no margin, two fail though their jobs finish alone: 4000050284, which has a one-group stage, and 4000050683, which has two leads.
+With seven stages in ten made one-group, 4 of 1,900 failed at 1.25 times: two fit alone, one does not, and one was not examined. Letting such a job give up all sites but one mended one of those two, and made the other fail three minutes later.
+It was left out, since each try evicts every other job at a site. What is left to try is a placement that knows each site's free space. The job fails with the bytes that it needs, and nothing is lost.
+
+## Attempts to break the first mend
+
+With the finer cut undone, three of its test's five seeds fail. The seeds above were all played with it, and every job in them ended. The clearing of a node has not had an independent reader.

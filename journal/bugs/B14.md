@@ -28,3 +28,8 @@ Wire version 7. A site posts its bulletin again for each two seconds of a large 
 
 `TestNoGroupWaitsForABroadcastAtTheSiteThatGetsItLast` plays the seed, and failed without the fix and with its first half alone. The transcript `job/testdata/slowed-link-near-the-end` keeps a transfer that is nearly through, which its twin
 `slowed-link` moves, and `TestOnlyUnfinishedParcelsCountAsBegun` checks the count.
+
+## Attempts to break it
+
+2,000 fresh seeds of the simulator were played with its draws changed, so that every job has two or more stages, four in five later stages read a broadcast, and rows are large. No job was late or wrong.
+With `passOverLate` and [M190](M190.md) undone, none was either, and the jobs' mean time was the same within 0.1%, so the fix neither harms nor often helps. The test then fails. It was not tried on real processes.

@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 `TestASiteThatHasABroadcastReducesWhileItIsOnItsWayToTheOthers` plays the seed, and failed without the fix.
+
+## Attempts to break it
+
+2,000 fresh seeds of the simulator were played with its draws changed, so that every job has two or more stages, four in five later stages read a broadcast, and rows are large. No job was late or wrong.
+With this fix and [B14](B14.md)'s `passOverLate` undone, none was either, and the jobs' mean time was the same within 0.1%, so the fix neither harms nor often helps. The test then fails. It was not tried on real processes.

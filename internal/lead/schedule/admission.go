@@ -185,7 +185,8 @@ func (d *admission) survey() (s survey, known bool) {
 			s.mostFree = max(s.mostFree, n.DiskFree())
 		}
 	}
-	s.ceiling = int64(float64(s.Size-s.Kept) * float64(d.NodeCount()) / float64(max(d.Nodes().Len(), 1)))
+	// Absent nodes count as empty, since what they keep may have been copied to the others already.
+	s.ceiling = int64(float64(s.Size)*float64(d.NodeCount())/float64(max(d.Nodes().Len(), 1))) - s.Kept
 	gateways := d.gateways()
 	s.jammed = d.Slots() == 0 && d.Nodes().Any(d.IsFull) ||
 		len(gateways) > 0 && d.Sites().Len() > 1 && len(slices.DeleteFunc(gateways, d.IsFull)) == 0

@@ -19,6 +19,7 @@ type disk struct {
 	t          *testing.T
 	now        time.Duration
 	size, free int64
+	kept       int64 // by loads and finished jobs
 	jobs       map[piece.Owner]*tenant
 	running    []lead.Task
 	files      uint16
@@ -59,7 +60,7 @@ func (d *disk) run(duration time.Duration) {
 				d.Ordered("b", order.Orders{Attempt: name, Rank: job.rank})
 			}
 		}
-		news.Disk = &lead.Disk{Free: d.free, Size: d.size}
+		news.Disk = &lead.Disk{Free: d.free, Size: d.size, Synced: d.kept}
 		d.Heard("a/0", news)
 		decisions := d.Decide(d.now)
 		for _, directive := range decisions.Directives {
@@ -102,7 +103,7 @@ func (d *disk) delete(holds []lead.Hold) {
 			delete(held, h.File)
 		}
 	}
-	d.Heard("a/0", lead.News{Dropped: holds, Disk: &lead.Disk{Free: d.free, Size: d.size}})
+	d.Heard("a/0", lead.News{Dropped: holds, Disk: &lead.Disk{Free: d.free, Size: d.size, Synced: d.kept}})
 }
 
 func (d *disk) end(name piece.Owner) {
@@ -249,4 +250,19 @@ func TestAParcelThatASlowLinkOffersSeldomStillGetsItsSpace(t *testing.T) {
 	d.run(time.Second)
 	d.expect("second", 0, 0, order.Evicted)
 	d.expect("first", 0, 0, order.Exhausted)
+}
+
+// The site has two nodes, and the one that is left has been given copies of all that the other kept.
+func TestAJobIsNotTooLargeForTheRoomThatRepairTookWhileANodeIsDown(t *testing.T) {
+	for _, c := range []struct {
+		batches int
+		want    order.ShortageState
+	}{{100, order.Blocked}, {200, order.TooLarge}} {
+		d := newDisk(t, 1000*mb)
+		d.Members([]piece.Node{"a/0", "a/1"}, nil, nil)
+		d.free, d.kept = 400*mb, 600*mb
+		d.submit("job", c.batches, 10*mb, 0)
+		d.run(time.Minute)
+		d.expect("job", 0, 40, c.want)
+	}
 }
