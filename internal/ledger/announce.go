@@ -162,6 +162,9 @@ func (t *txn) announce(n Notice, load Load) error {
 		t.extend(h.head)
 		return nil
 	}
+	if err := t.refuseIfRemoved(load.Site); err != nil { // only that site's lead would ever give it up
+		return err
+	}
 	if !named {
 		t.put(tablePrefix+h.id, h.head)
 	}

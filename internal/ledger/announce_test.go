@@ -286,3 +286,19 @@ func TestARefusalOfLoadedFilesIsNotGivenUntilItsCommandOwesNothing(t *testing.T)
 	c.tell(ledger.GaveUp, "day=2")
 	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
 }
+
+// A draining site can only refuse its loaders, which may try again and again.
+func TestAnAnnouncementNeitherHoldsNorOutlivesASitesRemoval(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "b", file{"x", "day=1"})
+	ok(0, f.decrees().Put(f.ctx, "a", standing{1}))
+	f.command(1).tell(ledger.Searching, "")
+	f.same(ok(f.StakeOf(f.ctx, "a")), ledger.Stake{})
+	f.is(f.removeIfEmpty("a"), nil)
+	ok(0, f.ForgetSite(f.ctx, "a"))
+
+	late := f.command(2).notice
+	late.Found = []ledger.Finding{{Files: []uint32{1}}}
+	f.is(f.Announce(f.ctx, late), ledger.ErrInvalid) // no lead there would ever give it up
+	f.same(len(ok(f.Table(f.ctx, "t")).Loading), 0)
+}

@@ -50,12 +50,19 @@ func (t *txn) standingOf(site piece.Site) (uint8, error) {
 	return d.Standing, err
 }
 
+// refuseIfRemoved reads and guards.
+func (t *txn) refuseIfRemoved(site piece.Site) error {
+	standing, err := t.standingOf(site)
+	if err == nil && standing == removed {
+		return fmt.Errorf("%w: site %s has been removed; load the files at another", ErrInvalid, site)
+	}
+	return err
+}
+
 // admit is part of the write that opens a load at a site.
 func (t *txn) admit(site piece.Site) error {
-	if standing, err := t.standingOf(site); err != nil {
+	if err := t.refuseIfRemoved(site); err != nil {
 		return err
-	} else if standing == removed {
-		return fmt.Errorf("%w: site %s has been removed; load the files at another", ErrInvalid, site)
 	}
 	t.put(gainedPrefix+string(site), true)
 	return nil
@@ -162,7 +169,8 @@ func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
 		if _, attached := table.Attachment(site); attached {
 			stake.Attached = append(stake.Attached, h.Name)
 		}
-		if slices.ContainsFunc(table.Loading, there) {
+		// An announcement has no rows, and a draining site refuses the load that would bring them.
+		if slices.ContainsFunc(table.Loading, func(load Load) bool { return there(load) && !load.Announces }) {
 			stake.Loading = append(stake.Loading, h.Name)
 		}
 		stake.addReaders(h, site, open)
