@@ -20,3 +20,5 @@ An announcement reads one more record.
 ## The test
 
 `TestAnAnnouncementNeitherHoldsNorOutlivesASitesRemoval`, in `internal/ledger`, which failed without either half of the fix.
+
+A real site was then drained and removed while four loaders tried again and again there. The removal succeeded at once, and the next job had every row once. The two seeds were not run again.
