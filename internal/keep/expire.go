@@ -53,7 +53,7 @@ func (t *term) abandon(ctx context.Context, policy Policy) error {
 		slog.Info("giving up a load whose loader has gone", "load", load)
 		// The loader may be back long before the ledger is.
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		err = errors.Join(err, t.Ledger.InterruptLoad(ctx, load))
+		err = errors.Join(err, t.Ledger.ExpireLoad(ctx, load))
 		cancel()
 	}
 	return err

@@ -250,7 +250,8 @@ func (l *Ledger) filesOf(ctx context.Context, loads []Load) (names, contents map
 
 // settle ends the announcement of a command that has loaded all that it found, and whatever that makes good: the setbacks
 // of earlier commands that it repeats, and their announcements, since they may have been killed. It also ends any load
-// of its own that is still open, as one is if the answer to its beginning was lost.
+// of its own that is still open, as one is if the answer to its beginning was lost. The earlier commands' loads may
+// still be running, so those stay open, and are only marked for ExpireLoad.
 func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 	arrived, err := l.arrived(ctx, table, n.Loader.Site())
 	if err != nil {
@@ -264,9 +265,12 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 		}
 		now := h.latest()
 		for _, open := range now.Loading {
-			if left := done.leaves(open.setback()); open.ID == n.Announcement || len(left) == len(open.Partitions) || !open.Announces && !open.isOf(n.Run) {
+			owed := open.unrepeated().setback()
+			if left := done.leaves(owed); open.ID == n.Announcement || len(left) == len(owed.Partitions) {
 				continue
-			} else if t.guard(open.key, open.written); len(left) == 0 {
+			} else if t.guard(open.key, open.written); !open.Announces && !open.isOf(n.Run) {
+				t.put(open.key, open.repeatedBut(left))
+			} else if len(left) == 0 {
 				t.bury(h, open.ID)
 			} else {
 				t.put(open.key, open.Only(func(p Partition) bool { return slices.Contains(left, p.Name) }))

@@ -302,3 +302,26 @@ func TestAnAnnouncementNeitherHoldsNorOutlivesASitesRemoval(t *testing.T) {
 	f.is(f.Announce(f.ctx, late), ledger.ErrInvalid) // no lead there would ever give it up
 	f.same(len(ok(f.Table(f.ctx, "t")).Loading), 0)
 }
+
+func TestARepeatMakesGoodAKilledLoadThatIsStillOpen(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	begin := func(c command, partitions ...string) ledger.Loading {
+		c.tell(ledger.Found, partitions...)
+		offer := ledger.Offer{Run: c.notice.Run}
+		for _, name := range partitions {
+			offer.Sources = append(offer.Sources, ledger.Source{ID: piece.Name(name), Partition: name})
+		}
+		return ok(f.BeginLoad(f.ctx, "t", "a/0", offer))
+	}
+	failing := f.command(1)
+	killed, elsewhere, slow, _ := begin(f.command(1), "day=2", "day=3"), begin(f.command(2), "day=4"), begin(f.command(1), "day=5"), begin(failing, "day=6")
+	f.command(1).tell(ledger.Loaded, "day=2", "day=4", "day=5", "day=6") // it found other files there
+	f.same(ok(f.OpenLoadsIn(f.ctx, "t", "a", []string{"day=5"})), []piece.Owner{slow.ID}) // it may be running, so jobs go on waiting
+	f.same(ok(f.commit(slow, numbers)).Partitions[0].Repeated, false)
+	ok(0, f.ExpireLoad(f.ctx, killed.ID))
+	ok(0, f.ExpireLoad(f.ctx, elsewhere.ID))
+	f.same(f.owed("a"), []string{"day=3", "day=4"})
+	failing.tell(ledger.GaveUp, "day=6")
+	f.same(f.owed("a"), []string{"day=3", "day=4", "day=6"})
+}

@@ -47,15 +47,21 @@ func OfOneTable(a, b piece.Owner) bool {
 // AbandonLoad makes a load dead for good, so that its splits are deleted. A load
 // that has been committed stays as it is.
 func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
-	return l.giveUp(ctx, id, false)
+	return l.giveUp(ctx, id, false, false)
 }
 
 // InterruptLoad is AbandonLoad, but keeps the splits if the load is resumable and no other has brought its files.
 func (l *Ledger) InterruptLoad(ctx context.Context, id piece.Owner) error {
-	return l.giveUp(ctx, id, true)
+	return l.giveUp(ctx, id, true, false)
 }
 
-func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
+// ExpireLoad is InterruptLoad for a loader that has gone silent. That one probably failed long ago,
+// so it owes nothing that a repeat has made good since.
+func (l *Ledger) ExpireLoad(ctx context.Context, id piece.Owner) error {
+	return l.giveUp(ctx, id, true, true)
+}
+
+func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep, silent bool) error {
 	table, ok := parseLoad(id)
 	if !ok {
 		return fmt.Errorf("%w: %q is not a load", ErrInvalid, id)
@@ -77,6 +83,9 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 				return err
 			}
 			t.put(interruptedKey(table, id), kept)
+		}
+		if silent {
+			load = load.unrepeated()
 		}
 		if load.Healed { // jobs that need the lost rows fail anyway, and those may turn up
 			t.extend(h.head)

@@ -243,6 +243,17 @@ func (l Load) setback() Setback {
 	return Setback{Site: l.Site, At: l.Began, Partitions: partitionNames(l.Partitions), Command: l.Command}
 }
 
+func (l Load) unrepeated() Load { return l.Only(func(p Partition) bool { return !p.Repeated }) }
+
+// repeatedBut marks all the partitions of an open load as Repeated, except some.
+func (l Load) repeatedBut(owed []string) Load {
+	l.Partitions = slices.Clone(l.Partitions)
+	for i, p := range l.Partitions {
+		l.Partitions[i].Repeated = !slices.Contains(owed, p.Name)
+	}
+	return l
+}
+
 func (s Setback) isSame(other Setback) bool {
 	return s.Site == other.Site && s.At.Equal(other.At) && s.ByName.Digest == other.ByName.Digest
 }

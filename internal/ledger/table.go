@@ -136,6 +136,8 @@ type Partition struct {
 	// Since is the version in which they were, by undoing the load that Reverts names.
 	Since   int64       `cbor:",omitempty"`
 	Reverts piece.Owner `cbor:",omitempty"`
+	// Repeated says of an open load that a later command has loaded all that it found of the partition in the same place.
+	Repeated bool `cbor:",omitempty"`
 }
 
 func (p Partition) plus(q Partition) Partition {
