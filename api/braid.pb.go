@@ -5043,7 +5043,9 @@ type BeginLoadRequest struct {
 	// Replaced files may go although only others beside them have a new version among the sources.
 	DropUnmatched bool `protobuf:"varint,17,opt,name=drop_unmatched,json=dropUnmatched,proto3" json:"drop_unmatched,omitempty"`
 	// The command has just healed a load, so the site need not wait again for nodes that may be starting.
-	HasHealed     bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
+	HasHealed bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
+	// How long ago the command began.
+	Took          *durationpb.Duration `protobuf:"bytes,31,opt,name=took,proto3" json:"took,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5160,6 +5162,13 @@ func (x *BeginLoadRequest) GetHasHealed() bool {
 		return x.HasHealed
 	}
 	return false
+}
+
+func (x *BeginLoadRequest) GetTook() *durationpb.Duration {
+	if x != nil {
+		return x.Took
+	}
+	return nil
 }
 
 type BeginLoadResponse struct {
@@ -8157,7 +8166,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\"\x8a\x03\n" +
+	"partitions\"\xb9\x03\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -8173,7 +8182,8 @@ const file_braid_proto_rawDesc = "" +
 	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
-	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11\"\xd6\x04\n" +
+	"has_healed\x18\x1e \x01(\bR\thasHealed\x12-\n" +
+	"\x04took\x18\x1f \x01(\v2\x19.google.protobuf.DurationR\x04tookJ\x04\b\x10\x10\x11\"\xd6\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -8615,143 +8625,144 @@ var file_braid_proto_depIdxs = []int32{
 	109, // 56: braid.v1.FoundPartition.written:type_name -> google.protobuf.Timestamp
 	58,  // 57: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
 	61,  // 58: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	67,  // 59: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	58,  // 60: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	31,  // 61: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	58,  // 62: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	66,  // 63: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	67,  // 64: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	34,  // 65: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	67,  // 66: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	31,  // 67: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	82,  // 68: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	67,  // 69: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	31,  // 70: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	34,  // 71: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	82,  // 72: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	67,  // 73: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	67,  // 74: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	34,  // 75: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	77,  // 76: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	46,  // 77: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	79,  // 78: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	67,  // 79: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	31,  // 80: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	81,  // 81: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	82,  // 82: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	59,  // 83: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	34,  // 84: braid.v1.Split.file:type_name -> braid.v1.File
-	83,  // 85: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	84,  // 86: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	84,  // 87: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	91,  // 88: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	96,  // 89: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	110, // 90: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	109, // 91: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	110, // 92: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	110, // 93: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	110, // 94: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	110, // 95: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	110, // 96: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	110, // 97: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	110, // 98: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	110, // 99: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	7,   // 100: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	6,   // 101: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	10,  // 102: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	9,   // 103: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	9,   // 104: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	11,  // 105: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	24,  // 106: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	25,  // 107: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	12,  // 108: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	12,  // 109: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	32,  // 110: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	36,  // 111: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	41,  // 112: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	38,  // 113: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	49,  // 114: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	50,  // 115: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	51,  // 116: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	52,  // 117: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	53,  // 118: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	56,  // 119: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	45,  // 120: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	48,  // 121: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	60,  // 122: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	63,  // 123: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	64,  // 124: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	68,  // 125: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	73,  // 126: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	75,  // 127: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	78,  // 128: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	70,  // 129: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	71,  // 130: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	67,  // 131: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	72,  // 132: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	103, // 133: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	104, // 134: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	87,  // 135: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	89,  // 136: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	90,  // 137: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	85,  // 138: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	86,  // 139: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	92,  // 140: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	94,  // 141: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	97,  // 142: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	99,  // 143: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	102, // 144: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	101, // 145: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 146: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 147: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 148: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	14,  // 149: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	14,  // 150: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	27,  // 151: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	26,  // 152: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	13,  // 153: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	13,  // 154: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	33,  // 155: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	37,  // 156: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	42,  // 157: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	39,  // 158: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	3,   // 159: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	3,   // 160: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 161: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 162: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	54,  // 163: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	57,  // 164: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	47,  // 165: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 166: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	67,  // 167: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 168: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	65,  // 169: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	69,  // 170: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	74,  // 171: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	76,  // 172: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	80,  // 173: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	34,  // 174: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 175: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 176: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 177: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	103, // 178: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	37,  // 179: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	88,  // 180: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 181: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 182: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 183: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 184: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	93,  // 185: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	95,  // 186: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	98,  // 187: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	100, // 188: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 189: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 190: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	146, // [146:191] is the sub-list for method output_type
-	101, // [101:146] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	110, // 59: braid.v1.BeginLoadRequest.took:type_name -> google.protobuf.Duration
+	67,  // 60: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	58,  // 61: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	31,  // 62: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	58,  // 63: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	66,  // 64: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	67,  // 65: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	34,  // 66: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	67,  // 67: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	31,  // 68: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	82,  // 69: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	67,  // 70: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	31,  // 71: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	34,  // 72: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	82,  // 73: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	67,  // 74: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	67,  // 75: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	34,  // 76: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	77,  // 77: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	46,  // 78: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	79,  // 79: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	67,  // 80: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	31,  // 81: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	81,  // 82: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	82,  // 83: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	59,  // 84: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	34,  // 85: braid.v1.Split.file:type_name -> braid.v1.File
+	83,  // 86: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	84,  // 87: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	84,  // 88: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	91,  // 89: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	96,  // 90: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	110, // 91: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	109, // 92: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	110, // 93: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	110, // 94: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	110, // 95: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	110, // 96: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	110, // 97: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	110, // 98: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	110, // 99: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	110, // 100: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	7,   // 101: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	6,   // 102: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	10,  // 103: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	9,   // 104: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	9,   // 105: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	11,  // 106: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	24,  // 107: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	25,  // 108: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	12,  // 109: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	12,  // 110: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	32,  // 111: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	36,  // 112: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	41,  // 113: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	38,  // 114: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	49,  // 115: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	50,  // 116: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	51,  // 117: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	52,  // 118: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	53,  // 119: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	56,  // 120: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	45,  // 121: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	48,  // 122: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	60,  // 123: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	63,  // 124: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	64,  // 125: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	68,  // 126: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	73,  // 127: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	75,  // 128: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	78,  // 129: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	70,  // 130: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	71,  // 131: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	67,  // 132: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	72,  // 133: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	103, // 134: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	104, // 135: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	87,  // 136: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	89,  // 137: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	90,  // 138: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	85,  // 139: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	86,  // 140: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	92,  // 141: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	94,  // 142: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	97,  // 143: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	99,  // 144: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	102, // 145: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	101, // 146: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 147: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 148: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 149: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	14,  // 150: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	14,  // 151: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	27,  // 152: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	26,  // 153: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	13,  // 154: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	13,  // 155: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	33,  // 156: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	37,  // 157: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	42,  // 158: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	39,  // 159: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	3,   // 160: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	3,   // 161: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 162: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 163: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	54,  // 164: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	57,  // 165: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	47,  // 166: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 167: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	67,  // 168: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 169: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	65,  // 170: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	69,  // 171: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	74,  // 172: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	76,  // 173: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	80,  // 174: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	34,  // 175: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 176: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 177: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 178: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	103, // 179: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	37,  // 180: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	88,  // 181: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 182: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 183: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 184: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 185: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	93,  // 186: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	95,  // 187: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	98,  // 188: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	100, // 189: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 190: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 191: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	147, // [147:192] is the sub-list for method output_type
+	102, // [102:147] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }

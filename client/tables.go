@@ -102,7 +102,11 @@ type Load struct {
 // of them is to be loaded, it opens nothing, and the result's Load is nil.
 func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Load, error) {
 	req.Site = c.site
-	res, err := ask(ctx, c, api.BraidClient.BeginLoad, req)
+	began := time.Now().Add(-req.Took.AsDuration())
+	res, err := ask(ctx, c, func(node api.BraidClient, ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
+		req.Took = durationpb.New(time.Since(began)) // anew for each try
+		return node.BeginLoad(ctx, req)
+	}, req)
 	if err != nil {
 		return nil, err
 	}

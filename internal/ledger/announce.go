@@ -332,14 +332,14 @@ func (l *Ledger) noteRefusal(ctx context.Context, table Table, loader piece.Node
 			lacking = append(lacking, *s)
 		}
 	}
-	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Began: time.Now().UTC(), Searched: c.Run.soleRoot()}
+	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Began: c.Began, Searched: c.Run.soleRoot()}
 	if len(lacking) == 0 { // then an earlier try that lost a race for these files has left nothing undone
 		for _, p := range partitionsOf(c.Sources, nil) {
 			n.Found = append(n.Found, Finding{Partition: p.Name})
 		}
 		return l.settle(ctx, table, n)
 	}
-	setback := Setback{Site: c.site, At: n.Began, Partitions: partitionNames(partitionsOf(lacking, nil)), Command: c.command(lacking)}
+	setback := Setback{Site: c.site, At: time.Now().UTC(), Partitions: partitionNames(partitionsOf(lacking, nil)), Command: c.command(lacking)}
 	return l.update(ctx, func(t *txn) error {
 		h, _, ended, err := t.announcement(n)
 		if err != nil || h.Name == "" {

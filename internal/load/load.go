@@ -24,6 +24,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
 	"braid/client"
@@ -114,7 +115,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 	if err := notice.tell(ctx, api.LoadStage_FOUND); err != nil {
 		return Progress{}, err
 	}
-	cmd := &command{Spec: spec, announced: notice.command, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
+	cmd := &command{Spec: spec, announced: notice, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
 	if slices.ContainsFunc(cmd.receipts.read(), func(r receipt) bool { return r.Whole }) {
 		cmd.extent = textfile.Whole
 	}
@@ -143,7 +144,7 @@ type command struct {
 	crew      *crew
 	receipts  *receiptBook
 	extent    textfile.Extent
-	announced *api.LoadCommand
+	announced *notice
 }
 
 func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
@@ -220,10 +221,11 @@ type loader struct {
 
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
-	offer.Resumable, offer.Command, offer.HasHealed = l.receipts.resumable(), l.announced, l.progress.HealedFiles > 0
+	offer.Resumable, offer.Command, offer.HasHealed = l.receipts.resumable(), l.announced.command, l.progress.HealedFiles > 0
 	if offer.Present, err = presentBeside(all); err != nil {
 		return err
 	}
+	offer.Took = durationpb.New(time.Since(l.announced.began))
 	l.open, err = l.client.BeginLoad(ctx, offer)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)

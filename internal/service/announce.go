@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
 	"braid/internal/auth"
@@ -29,6 +30,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
 		return nil, invalid("%d is no stage of a load", req.Stage)
 	}
+	began := beginningOf(req.Took)
 	// A success that may overtake the notice of an earlier try is kept as well, so that it is recorded again after that.
 	overtakes := req.Stage == api.LoadStage_LOADED && s.Outbox.MayOwe(req.Table)
 	briefly, cancel := context.WithTimeout(ctx, announcePatience)
@@ -39,7 +41,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	user := auth.From(ctx)
 	letter := outbox.Letter{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{
 		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: ledger.Stage(req.Stage),
-		Began: time.Now().UTC().Add(-max(0, req.Took.AsDuration())), Found: found, Searched: req.Searched,
+		Began: began, Found: found, Searched: req.Searched,
 	}}
 	err := s.recordNotice(briefly, letter)
 	if (err != nil || overtakes) && !errors.As(err, new(outbox.Refusal)) {
@@ -49,6 +51,12 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 		err = refusal.Err
 	}
 	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site}, err
+}
+
+// beginningOf must be called before a request waits for anything. A command that seemed to begin later than
+// it did would make good the failures of commands which have met newer files.
+func beginningOf(took *durationpb.Duration) time.Time {
+	return time.Now().UTC().Add(-max(0, took.AsDuration()))
 }
 
 // recordNotice checks the table's name for the user who sent a notice, however long ago, since an announcement takes the name.
