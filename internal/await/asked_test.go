@@ -2,11 +2,13 @@ package await_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"braid/internal/await"
+	"braid/internal/piece"
 )
 
 const bothLack4 = "a: day=2027-01-04; c: day=2027-01-04"
@@ -241,4 +243,71 @@ func TestAFilterNamesIcebergsDaysAsTextOrAsANumber(t *testing.T) {
 		"date_diff('hour', seen, '2027-01-02 09:00:00') = 4": "c: seen_day=2027-01-02", "seen::VARCHAR LIKE '2027-01-02 05%'": "c: seen_day=2027-01-02",
 		"strftime(seen, '%H %d') = '05 02'": "c: seen_day=2027-01-02",
 	}}}, waits)
+}
+
+func TestASecondDateThatLooksAheadIsNotTakenForTheNights(t *testing.T) {
+	orders := func(nights ...int) (site await.Site) {
+		for _, night := range nights {
+			for _, due := range days("/shipped=2006-01-02", night, night+7) {
+				site.Loaded = append(site.Loaded, days("cohort=2006-01-02", night, night)[0]+due)
+			}
+		}
+		return site
+	}
+	lacks4 := map[string]string{"true": "c: cohort=2027-01-04"}
+	judge(t, []story{
+		{"the table is new", orders(3, 4), orders(3), lacks4},
+		{"it is loaded on weekdays", orders(-3, -2, -1, 0, 1, 4), orders(-3, -2, -1, 0, 1), lacks4},
+		{"it is loaded on Mondays", orders(-10, -3, 4), orders(-10, -3), lacks4},
+		{"a small site has nothing due on some days", orders(3, 4), loaded(only("cohort=2027-01-03/shipped=2027-01-03", "cohort=2027-01-04/shipped=2027-01-09")), map[string]string{"true": ""}},
+	}, waits)
+}
+
+func TestADateThatLooksAheadDoesNotHideALateNight(t *testing.T) {
+	for name, story := range map[string]struct {
+		layout string // of the night and the day that is forecast
+		nights []int
+		late   string
+	}{
+		"the forecast's date comes first":           {"due=%[2]s/made=%[1]s", []int{1, 2, 3, 4}, "made=2027-01-04"},
+		"little of the newest night is still ahead": {"made=%[1]s/due=%[2]s", []int{-2, -1}, "made=2026-12-30"},
+		"the other date's name is the usual one":    {"made=%[1]s/day=%[2]s", []int{1, 2, 3, 4}, "made=2027-01-04"},
+	} {
+		forecasts := func(name piece.Site, nights []int) await.Site {
+			site := await.Site{Name: name}
+			for _, night := range nights {
+				for _, due := range days(time.DateOnly, night, night+7) {
+					site.Loaded = append(site.Loaded, fmt.Sprintf(story.layout, days(time.DateOnly, night, night)[0], due))
+				}
+			}
+			return site
+		}
+		for missing, want := range []string{"", story.late} {
+			first, _ := await.NewCalendar([]await.Site{forecasts("a", story.nights), forecasts("c", story.nights[:len(story.nights)-missing])}, now)
+			first = first.Nightly()
+			second, _ := first.BySecondDate()
+			late := second.LateBeside(first, await.Filters{Asked: [][]string{second.Candidates()}})
+			if got := strings.Join(slices.Concat(late["a"], late["c"]), " "); got != want {
+				t.Errorf("%s: a job without a filter waits for %q, want %q", name, got, want)
+			}
+		}
+	}
+}
+
+func TestARareRunThatSitesHaveInCommonIsNotOneByHand(t *testing.T) {
+	daily, earlier, last := days(stamp, -20, 4), only("ts=2026-12-20 12:00:00", "ts=2026-12-27 12:00:00"), only("ts=2027-01-03 12:00:00")
+	judge(t, []story{
+		{"c lacks Sunday's", loaded(daily, earlier, last), loaded(daily, earlier), map[string]string{"true": "c: " + last[0], "ts::DATE = '2027-01-03'": "c: " + last[0]}},
+		{"it has come", loaded(daily, earlier, last), loaded(daily, earlier, last), map[string]string{"true": "", "ts::DATE = '2027-01-04'": ""}},
+	}, waits)
+}
+
+func TestARunThatBeganAMinuteLateLeavesNoGap(t *testing.T) {
+	const pace = 10 * time.Minute
+	a, c := loaded(every(pace, time.Minute, 30)), every(pace, 9*time.Minute, 30)
+	judge(t, []story{
+		{"it fell into the next period", a, loaded(c[:4], only("ts=2027-01-02 00:50:00"), c[5:]), map[string]string{"true": ""}},
+		{"it has not come", a, loaded(c[:4], c[5:]), map[string]string{"true": "c: ts=2027-01-02 00:41:00"}},
+		{"the next has not come", a, loaded(c[:4], only("ts=2027-01-02 00:50:00"), c[6:]), map[string]string{"true": "c: ts=2027-01-02 00:41:00"}},
+	}, waits)
 }

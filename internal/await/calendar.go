@@ -138,7 +138,7 @@ func (c *Calendar) Nightly() *Calendar {
 		return c
 	}
 	own, other := c.newestOf(c.loaded), second.newestOf(second.loaded)
-	if other.Sub(own) <= longestGap && (other.Before(own) || second.daysUpTo(other) <= c.daysUpTo(own)) {
+	if other.Sub(own) <= longestGap && (other.Before(own) || second.daysUpTo(other) <= c.daysUpTo(own) || c.isOutrunBy(second.columns)) {
 		return c
 	}
 	var sites []Site
@@ -149,6 +149,29 @@ func (c *Calendar) Nightly() *Calendar {
 		return nightly
 	}
 	return c
+}
+
+// isOutrunBy reports whether the partitions of the newest date came with another that had not begun anywhere, as the date of a
+// forecast or of a delivery does. That one has every day, but says nothing of a night. A few such partitions may be mistyped.
+func (c *Calendar) isOutrunBy(other period.Columns) bool {
+	const farthestZone = 14 * time.Hour
+	newest, all, ahead := c.newestOf(c.loaded), 0, 0
+	for _, site := range c.sites {
+		for i, name := range site.Loaded {
+			if p, dated := c.columns.Parse(name); !dated || p.Start.Before(newest) {
+				continue
+			}
+			came := c.now
+			if i < len(site.Arrived) {
+				came = cmp.Or(site.Arrived[i], came)
+			}
+			all++
+			if p, dated := other.Parse(name); dated && p.Start.Sub(came) > farthestZone {
+				ahead++
+			}
+		}
+	}
+	return 4*ahead > all
 }
 
 // daysUpTo counts the days that have been loaded lately, as of some time.
@@ -213,7 +236,7 @@ func align(periods map[string]period.Period, sites []Site) (grain time.Duration)
 		starts = append(starts, p.Start)
 	}
 	starts = distinct(starts)
-	if grain = beatOf(starts); grain == 0 {
+	if grain = beatOf(starts, loadersOf(periods, sites)); grain == 0 {
 		// The times at which each site's export ran are compared by their day or, if it runs many times a day, by their hour or by the slowest site's pace.
 		for _, site := range sites {
 			var times, days []time.Time
@@ -224,7 +247,11 @@ func align(periods map[string]period.Period, sites []Site) (grain time.Duration)
 				grain = max(grain, paceOf(distinct(times)))
 			}
 		}
-		grain = cmp.Or(grain, day)
+		if grain = cmp.Or(grain, day); grain < time.Hour {
+			for _, site := range sites {
+				backdateLateRuns(periods, site.Loaded, grain)
+			}
+		}
 	}
 	for name, p := range periods {
 		if p.End.Sub(p.Start) < min(grain, time.Hour) {
@@ -236,12 +263,44 @@ func align(periods map[string]period.Period, sites []Site) (grain time.Duration)
 	return grain
 }
 
+// backdateLateRuns moves a site's run that began late, and so shares its period with the next, to the period that it has left empty.
+func backdateLateRuns(periods map[string]period.Period, names []string, pace time.Duration) {
+	var times []time.Time
+	for _, name := range names {
+		times = append(times, periods[name].Start)
+	}
+	times, late := distinct(times), map[time.Time]bool{}
+	for i := 1; i < len(times)-1; i++ {
+		own := times[i].Truncate(pace)
+		late[times[i]] = times[i+1].Truncate(pace).Equal(own) && own.Sub(times[i-1].Truncate(pace)) == 2*pace && times[i].Sub(times[i-1]) < pace*3/2
+	}
+	for _, name := range names {
+		if p := periods[name]; late[p.Start] {
+			p.Start, p.End = p.Start.Add(-pace/2), p.End.Add(-pace/2)
+			periods[name] = p
+		}
+	}
+}
+
+// loadersOf lists, by the start of each period, the sites that have loaded it.
+func loadersOf(periods map[string]period.Period, sites []Site) map[time.Time][]piece.Site {
+	loaders := map[time.Time][]piece.Site{}
+	for _, site := range sites {
+		for _, name := range site.Loaded {
+			if start := periods[name].Start; !slices.Contains(loaders[start], site.Name) {
+				loaders[start] = append(loaders[start], site.Name)
+			}
+		}
+	}
+	return loaders
+}
+
 func distinct(times []time.Time) []time.Time {
 	return slices.Compact(slices.SortedFunc(slices.Values(times), time.Time.Compare))
 }
 
 // beatOf finds the longest beat that some sorted times keep, or else gives zero. A few odd times, as from a run by hand, do not count.
-func beatOf(starts []time.Time) time.Duration {
+func beatOf(starts []time.Time, loaders map[time.Time][]piece.Site) time.Duration {
 	keeping := func(beat time.Duration) (n int) {
 		for _, at := range starts {
 			if at.Truncate(beat).Equal(at) {
@@ -264,25 +323,27 @@ func beatOf(starts []time.Time) time.Duration {
 		return 0
 	}
 	for _, beat := range []time.Duration{day, time.Hour, 30 * time.Minute, 15 * time.Minute} {
-		if onlyByHand(starts, beat) {
+		if onlyByHand(starts, loaders, beat) {
 			return beat
 		}
 	}
 	return 5 * time.Minute
 }
 
-// onlyByHand reports whether the round times that are off a beat are few and far apart. The newest may be the first of a quicker beat.
-func onlyByHand(starts []time.Time, beat time.Duration) bool {
+// onlyByHand reports whether the round times that are off a beat are few and far apart. The newest may be the first of a quicker beat,
+// and sites that had the last one in common may have a weekly run, with which one of them is late.
+func onlyByHand(starts []time.Time, loaders map[time.Time][]piece.Site, beat time.Duration) bool {
 	const apart = 5 // places in the list
 	round, last := slices.DeleteFunc(slices.Clone(starts), func(at time.Time) bool { return !at.Truncate(5 * time.Minute).Equal(at) }), -apart
+	var before []piece.Site
 	for i, at := range round {
 		if at.Truncate(beat).Equal(at) {
 			continue
 		}
-		if i-last < apart || i == len(round)-1 || len(round) < 2*apart {
+		if i-last < apart || i == len(round)-1 || len(round) < 2*apart || len(before) > 1 && len(loaders[at]) < len(before) {
 			return false
 		}
-		last = i
+		last, before = i, loaders[at]
 	}
 	return true
 }

@@ -144,6 +144,26 @@ func (c *Calendar) Late(filters Filters) map[piece.Site][]string {
 	return late
 }
 
+// LateBeside is Late for the calendar that another's BySecondDate gave. It counts only for the filters that bound it, unless the other may hide a late night.
+func (c *Calendar) LateBeside(first *Calendar, filters Filters) map[piece.Site][]string {
+	if !first.mayHideLatenessIn(c) {
+		filters = Filters{Asked: slices.DeleteFunc(slices.Clone(filters.Asked), func(passed []string) bool { return !c.hasBound(passed) })}
+	}
+	return c.Late(filters)
+}
+
+// mayHideLatenessIn reports whether this date reaches farther into the future than another, of which some site lacks the
+// newest. A late site may then have all of this one's dates up to today from its earlier nights, as with forecasts.
+func (c *Calendar) mayHideLatenessIn(other *Calendar) bool {
+	last, newest := other.loaded[len(other.loaded)-1].Start, other.newestOf(other.loaded)
+	isAhead := func(p period.Period) bool { return p.Start.After(c.now) && p.Start.After(last) && !c.stray[p.Start] }
+	if !slices.ContainsFunc(c.loaded, isAhead) || c.now.Sub(newest) > lately {
+		return false
+	}
+	p := other.loaded[slices.IndexFunc(other.loaded, func(p period.Period) bool { return p.Start.Equal(newest) })]
+	return slices.ContainsFunc(other.sites, func(site history) bool { return !site.Excused && other.owes(site, p, newest) })
+}
+
 // LateLabels gives, for each site that has begun the newest period which the job needs, but only
 // with labels that the job rules out, that period.
 func (c *Calendar) LateLabels(filters Filters) map[piece.Site][]string {
@@ -182,8 +202,8 @@ func (c *Calendar) HasLowerBound(passed []string) bool {
 	return !filterOf(passed).passesAny(c.longAgo)
 }
 
-// HasBound reports whether it rules out either that or the distant future.
-func (c *Calendar) HasBound(passed []string) bool {
+// hasBound reports whether it rules out either that or the distant future.
+func (c *Calendar) hasBound(passed []string) bool {
 	return c.HasLowerBound(passed) || !filterOf(passed).passesAny(c.farOff)
 }
 

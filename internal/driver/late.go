@@ -289,9 +289,7 @@ func (in Inspection) askAboutDates(q *questionnaire, v *Verdict, table ledger.Ta
 		}
 	})
 	if second, dated := calendar.BySecondDate(); dated && !table.Irregular {
-		askOf(second, func(filters await.Filters) {
-			v.add(table, unloaded, second.Late(await.Filters{Asked: slices.DeleteFunc(filters.Asked, func(passed []string) bool { return !second.HasBound(passed) })}))
-		})
+		askOf(second, func(filters await.Filters) { v.add(table, unloaded, second.LateBeside(calendar, filters)) })
 	}
 }
 
