@@ -77,12 +77,13 @@ func (l *lister) noteHad(at *ledger.Attachment, before ledger.Attachment, table 
 		}
 	}
 	at.Had = map[string]ledger.Partition{}
-	for _, name := range slices.Concat(at.Vanished, table.PartlyBack(before), before.Vanished) {
-		had, known := before.Had[name]
-		if !known && name != "" && !lostMarker[name] && !slices.Contains(before.Vanished, name) {
+	short := slices.Concat(table.PartlyBack(before), before.Vanished)
+	for _, name := range slices.Concat(at.Vanished, short) {
+		had := before.Had[name]
+		if name != "" && !lostMarker[name] && !slices.Contains(short, name) {
 			had = table.Listed(at.Site, name)
 		}
-		if had.Files > 1 && !lostMarker[name] {
+		if had.Rows > 0 && !lostMarker[name] {
 			at.Had[name] = had
 		}
 	}

@@ -166,6 +166,15 @@ func TestAVanishedPartitionIsNotBackWithItsFirstFile(t *testing.T) {
 	w.write(day+"/compacted.csv", "note\nfirst\nsecond\nthird\n")
 	gives("4")
 
+	// Its only file is half copied. The second time, it had come back with more rows.
+	for _, rows := range []string{"first\n", "first\nsecond\nthird\n"} {
+		vanish()
+		w.write(day+"/compacted.csv", "note\n"+rows)
+		w.holds(count, "has lost some of the files of day=2024-03-02")
+		w.write(day+"/compacted.csv", "note\nfirst\nsecond\nthird\nfourth\n")
+		gives("5")
+	}
+
 	// A writer that takes its marker away says itself when it is done.
 	w.rewrite(day, "3.csv", "4.csv", "_SUCCESS")
 	gives("3")

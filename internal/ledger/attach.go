@@ -42,7 +42,7 @@ type Attachment struct {
 	Vanished []string `cbor:",omitempty"`
 	// Thinned has the partitions that were complete and have lost some files, with the number that each had. Here too no name means all.
 	Thinned map[string]int `cbor:",omitempty"`
-	// Had has the files and rows of what has vanished, until as many of either are back.
+	// Had has the rows of what has vanished, until as many are back.
 	Had map[string]Partition `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
@@ -64,13 +64,14 @@ func attachmentAt(all []Attachment, site piece.Site) (Attachment, bool) {
 	return Attachment{}, false
 }
 
-// PartlyBack lists the partitions of an attachment that had vanished, and now have files, but fewer files and fewer rows than before.
+// PartlyBack lists the partitions of an attachment that had vanished, and now have files, but fewer rows than before.
+// The number of files shows nothing, since the last may be half copied.
 func (t Table) PartlyBack(at Attachment) (names []string) {
 	for name, had := range at.Had {
 		if slices.Contains(at.Vanished, name) {
 			continue
 		}
-		if has := t.Listed(at.Site, name); has.Files > 0 && has.Files < had.Files && has.Rows < had.Rows {
+		if has := t.Listed(at.Site, name); has.Files > 0 && has.Rows < had.Rows {
 			names = append(names, name)
 		}
 	}
