@@ -29,3 +29,5 @@ Availability: a site that has closed holds jobs until someone says so.
 ## Attempts to break it
 
 See [Waiting by default](../waiting-by-default.md#attempts-to-break-it), for the rule that these fixes share, and the random worlds of [J1](J1.md).
+
+On real processes, a site that had been silent for 200 days held jobs without a filter, on yesterday and on the last two days, until `braid declare --sites` left it out.

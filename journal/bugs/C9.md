@@ -24,3 +24,7 @@ Nothing.
 ## The test
 
 `TestIDsThatCanBeBroughtBackAreNotMadeDoubles`, which failed without the fix.
+
+## Attempts to break it
+
+On real processes, a list of 64-bit ids was replaced twice, and another partition then brought a list of fractions. That load was refused, and two reverts gave the id back exactly. See also [F9](F9.md#attempts-to-break-it).

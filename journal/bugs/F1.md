@@ -24,3 +24,8 @@ See C1.
 ## The test
 
 `TestAnHeirReplacesOnlyTheRowsThatItLoaded`, which failed without the fix.
+
+## Attempts to break it
+
+On real processes, after a drain and a removal, the heir replaced its own file of a day twice, once with `--drop-unmatched`, and reverted the second. The retired site's rows, from a file of the same name,
+were counted once each time. See also [C1](C1.md#attempts-to-break-it).

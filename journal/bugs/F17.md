@@ -31,7 +31,7 @@ After a partition is removed on purpose, `braid attach` must be repeated. So mus
 
 An independent reader got two short answers. When the oldest day vanished at the only site that had it, a job without a lower bound finished with a mere warning; it now waits.
 When two of a sealed day's three files vanished, a job finished without any; `TestAFileThatGoesFromAPartitionWhichWasCompleteHoldsTheJobsThatNeedIt` now guards that. Both tests were seen to fail.
-For a partition that comes back file by file, see [M133](M133.md).
+For a partition that comes back file by file, see [M133](M133.md) and [M264](M264.md).
 
 A seal cannot stop later changes of attached files, since braid has no say over that folder. A file that is added or rewritten after the seal is a correction: every later job lists it, so its answer is that of the
 files as they are. An earlier job was right for the files as they were, and nothing showed that more would come. Only a loss is a sign of missing rows, and that holds jobs.

@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 `TestALostVoteIsListedBesideItsSuccessor`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader wiped a voter's disk three times, on nine real processes, and listed the nodes about once a second from 3 s later. The lost seat had gone by then, and the listing showed four voters and a learner, or five voters.
+So the moment at which a node has two seats was not met, and was only read.

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestARefusalOfLoadedFilesIsNotGivenUntilItsCommandOwesNothing` in `internal/ledger`, seen to fail without the fix. In it the announcement also goes idle meanwhile, and a notice comes late.
+
+## Attempts to break it
+
+An independent reader had a copy of a loaded file refused on real processes, just as its site came back in reach with a node paused. That found [M261](M261.md). The loss of the ledger's leader within that one write was only read. Its test failed with the fix undone.

@@ -29,3 +29,9 @@ A notice whose every copy is on nodes that are down throughout the repeat still 
 
 `TestASuccessMakesGoodTheEarlierTriesWhoseNoticesItOvertook` and `TestARefusalOfLoadedFilesMakesGoodTheEarlierTriesWhoseNoticesItOvertook` in `internal/service`, and
 `TestASuccessIsRecordedAgainAfterAnotherNodesOlderLetter` in `internal/outbox`. Each was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader cut off a site of three real processes, and brought it back with one node paused. A try that was killed in the dark and repeated at once, and one that failed in the dark and
+was repeated there, held no job afterwards, nor once `idle-load` had passed. A try that began after a patient success, and met a newer file, stayed owed. After a patient refusal it did not: see [M261](M261.md).
+The outbox's test failed with the fix undone.

@@ -19,3 +19,7 @@ If an heir also loads the drained site's folder, and that command fails before i
 ## The test
 
 `TestAnInheritedFileDoesNotStandForTheHeirsOwnOfThatName` in `internal/ledger`, seen to fail without the fix.
+
+## Attempts to break it
+
+On real processes, an heir's load failed on `_temporary` in a day for which it had inherited a file of the same name. Jobs on that day waited, and one on the day before did not. Its test failed with the fix undone.

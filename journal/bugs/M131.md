@@ -20,3 +20,8 @@ One more exchange with the node for the first seal or `forgo` of a table at a si
 ## The test
 
 `TestASealOrAForgoThatWasSentBeforeALoadDoesNotApplyToIt` in `internal/ledger`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader tried to starve both commands on real processes, beside a loop of loads that succeeded and failed in turn. Each of five seals and four `forgo`s took under half a second.
+A request that is held up on its way was not played. Its test failed with the fix undone.

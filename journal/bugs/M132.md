@@ -18,4 +18,10 @@ One more write to the ledger for a job that lasts over half a second, and a fiel
 
 ## The test
 
-`TestANewDriverWaitsForADarkSiteUnlessTheLastOneHadItsAnswer` in `internal/driver`, seen to fail both without the write and with the old rule. It plays the drivers' parts; the race was not brought about on real processes.
+`TestANewDriverWaitsForADarkSiteUnlessTheLastOneHadItsAnswer` in `internal/driver`, seen to fail both without the write and with the old rule. It plays the drivers' parts.
+
+## Attempts to break it
+
+An independent reader brought the race about on real processes, with a build in which one site could be kept from recording its notices. That site mapped its rows while it kept the notice of a failed load, and went dark.
+The driver's node was killed. The new driver waited, started the job again when the notice came, and finished with every row after the load was repeated.
+Three tries to show on real processes that a site which has answered is not awaited proved nothing, since the job still needed that site's part. Its test failed with the fix undone.

@@ -9,12 +9,17 @@ It is what the fix of [F17](F17.md) left. A day of three files vanished, and was
 
 ## The fix
 
-The attachment remembers how many files and rows the partition had (`Attachment.Had`), and jobs wait until it has as many of either. A partition whose `_SUCCESS` file went with it is whole when that is back, as before.
+The attachment remembers how many rows the partition had (`Attachment.Had`), and jobs wait until it has as many. A partition whose `_SUCCESS` file went with it is whole when that is back, as before.
 
 ## What it cost
 
-A field in the attachment's record. If a job has seen such a partition empty, and it is then written anew with fewer files and fewer rows and no marker, `braid attach` must be repeated.
+A field in the attachment's record. If a job has seen such a partition empty, and it is then written anew with fewer rows and no marker, `braid attach` must be repeated.
 
 ## The test
 
 `TestAVanishedPartitionIsNotBackWithItsFirstFile` in `internal/attach`, seen to fail without the fix.
+
+## Attempts to break it
+
+On real processes, a day of two labels and four files came back one label and one file at a time, through a restart of its site and a second vanishing. Jobs waited throughout, and those on another day did not. A later correction held none.
+But a last file that was still empty let a job finish: see [M264](M264.md).

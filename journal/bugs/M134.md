@@ -20,3 +20,7 @@ A repeat at a node whose voter has not yet heard of the failed command's beginni
 ## The test
 
 `TestAClockThatIsAheadDoesNotLetEarlierWorkMakeGoodALaterFailure` in `internal/ledger`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader found two errors in the times that order the commands of a site which is cut off: see [M261](M261.md). No node's clock was shifted. Its test failed with the fix undone.

@@ -23,3 +23,7 @@ Nothing.
 ## The test
 
 `TestATableMayKeepAnyBeatAndEachSiteItsOwnMinute` and `TestARunByHandAtARoundTimeIsOwedByNobody` in `internal/await`, both seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader got one short answer and made one sound night wait, both new with this fix: see [M263](M263.md).

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestAFilterNamesIcebergsDaysAsTextOrAsANumber` in `internal/await`, seen to fail without the fix.
+
+## Attempts to break it
+
+Nobody but its author has tried further filters. An independent reader only read its test.

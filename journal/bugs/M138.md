@@ -20,3 +20,7 @@ One more read of the ledger for each `forgo`. A first load that a full ledger re
 ## The test
 
 `TestForgoingAFailedFirstLoadGivesItsNameBack` in `internal/service`, and new lines of `TestAFullLedgerRefusesOnlyNewWorkAndRecovers` in `internal/node`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+On real processes, a first load failed at two sites, one of them ran `forgo`, and a third loaded the table. Jobs still waited for the other site's files until it had run `forgo` too. The full ledger was only read.

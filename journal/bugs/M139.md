@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 Three cases of `TestWhatBecomesOfAnAwaitedLoad` in `internal/driver`, of which the two that must wait were seen to fail without the fix.
+
+## Attempts to break it
+
+On real processes, a failed load of an expired day held no job while the policy stood, nor after it was lengthened by too little to keep that day. Once it was lengthened enough, such a failure held
+a job without a filter and none on a newer day, and its repeat released them. Its test failed with the fix undone.

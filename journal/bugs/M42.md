@@ -26,3 +26,8 @@ still commits, or is owed again when it reports a failure. A load that is being 
 ## The test
 
 `TestForgoGivesUpAKilledLoadButNotOneThatIsRunning` in `internal/node`, and `TestASilentLoadThatIsForgoneLeavesNoFailureUnlessItsLoaderReportsOne` in `internal/ledger`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+On real processes, a loader was stopped, forgone and continued, with and without `--replace`. Jobs ran meanwhile, and had its rows once it had committed. A killed load of two partitions, of which one was forgone,
+still held jobs on the other, before and after it expired. A killed load whose file was deleted before the repeat held jobs for good: see [M260](M260.md). The ledger's test failed with the fix undone.

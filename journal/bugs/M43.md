@@ -22,3 +22,7 @@ Nothing.
 ## The test
 
 `TestASiteDoesNotOweTheFilesThatItHasHandedToAnHeir` in `internal/ledger`, seen to fail without the fix, and `M43_failed_load_after_undone_drain_holds_old_days.py`.
+
+## Attempts to break it
+
+An independent reader tried the other side on real processes: after a drain and a removal, a failed load of the heir's whole folder held no job on a day that was whole. Its test failed with the fix undone.

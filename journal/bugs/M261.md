@@ -1,0 +1,25 @@
+# M261: A refusal or a success makes good a command that began after its own
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+Found by attacking the fix of [M104](M104.md), and shown on real processes. A site was cut off while a patient loader offered a copy of a loaded file. A new file then arrived in that folder, and a second loader
+found it and was killed. When the links returned, the first command was refused, which ended the second's debt. A job finished without the new file.
+
+Only their times order the commands of a site that is cut off, and a refusal counted from when it was given. A success had a smaller error of the same kind: its time of
+beginning was worked out after the site's nodes had been asked for their notices, which takes 4 s if one is paused.
+
+## The fix
+
+`BeginLoad` says how long ago its command began, as `AnnounceLoad` does. Both turn that into a time before they wait for anything.
+
+## What it cost
+
+A field in `BeginLoadRequest`.
+
+## The test
+
+`TestARefusalOfLoadedFilesDoesNotMakeGoodATryThatBeganAfterItsCommand` and `TestASuccessThatWaitsForASlowNodeDoesNotMakeGoodALaterTry` in `internal/service`, both seen to fail without the fix.
+On real processes the job now waits.
