@@ -241,7 +241,10 @@ func TestAFilterNamesIcebergsDaysAsTextOrAsANumber(t *testing.T) {
 		"date_diff('day', seen, now()) = 1": both, "epoch(seen) BETWEEN 1799020800 AND 1799107199": both, "strftime(seen, '%Y-%m-%d %H') = '2027-01-04 05'": both,
 		"left(seen::VARCHAR, 10) = '2027-01-04'": both, "substr(seen::VARCHAR, 1, 10) = '2027-01-04'": both, "seen::VARCHAR LIKE '2027-01-04%'": both,
 		"date_diff('hour', seen, '2027-01-02 09:00:00') = 4": "c: seen_day=2027-01-02", "seen::VARCHAR LIKE '2027-01-02 05%'": "c: seen_day=2027-01-02",
-		"strftime(seen, '%H %d') = '05 02'": "c: seen_day=2027-01-02",
+		"strftime(seen, '%H %d') = '05 02'": "c: seen_day=2027-01-02", "substr(seen::VARCHAR, 12, 2) = '05'": "c: seen_day=2027-01-02",
+		"starts_with(seen::VARCHAR, '2027-01-04')": both, "starts_with(seen::VARCHAR, '2027-01-02 05')": "c: seen_day=2027-01-02",
+		"substring(seen::VARCHAR, 1, 13) = '2027-01-04 05'": both, "left(seen::VARCHAR, 13) = '2027-01-02 05'": "c: seen_day=2027-01-02",
+		"epoch(seen)::BIGINT // 86400 = 20822": both, "epoch(seen) % 86400 = 7200": "c: seen_day=2027-01-02",
 	}}}, waits)
 }
 

@@ -17,3 +17,7 @@ Reproduced 3 of 3 times with B15_flipped_bit_in_a_ledger_key.py.
 ## The fix
 
 See [C8](C8.md).
+
+## Attempts to break it
+
+On real processes, the bit was flipped in the key's last byte, and then in the table's part of it. Jobs at all three sites counted every row both times. See also [C8](C8.md#attempts-to-break-it).

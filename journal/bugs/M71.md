@@ -22,3 +22,7 @@ While the fault lasts, those bytes pass a third node. If packets are dropped and
 ## The test
 
 `TestANodeThatCannotDialANeighbourReachesItThroughAnother`, for every pair of three nodes, fails without the fix. The reproduction is right.
+
+## Attempts to break it
+
+On real processes, the node was barred from only two of its three other neighbours, by a rule that prohibits the route. Six jobs finished. Dropped packets were not tried.

@@ -85,24 +85,28 @@ func isText(e syntax.Node, column string) bool {
 
 // takesOnlyTheDate reports whether a function of a time's text, with these further arguments, looks at no more than its first ten characters.
 func takesOnlyTheDate(function string, args []syntax.Node) bool {
-	length, err := strconv.Atoi(literal(args[len(args)-1]))
-	short := err == nil && length >= 0 && length <= len(time.DateOnly)
 	switch function {
 	case "~~": // LIKE
 		return datePrefix.MatchString(literal(args[0]))
-	case "left":
-		return short
-	case "substr", "substring":
-		return short && len(args) == 2 && literal(args[0]) == "1"
+	case "starts_with", "prefix":
+		return datePrefix.MatchString(literal(args[0]) + "%")
 	}
-	return false
+	length, isPrefix := prefixTaken(function, args)
+	return isPrefix && length <= len(time.DateOnly)
+}
+
+// prefixTaken says how many characters a function takes from the start of a text, given its further arguments.
+func prefixTaken(function string, args []syntax.Node) (length int, isPrefix bool) {
+	length, err := strconv.Atoi(literal(args[len(args)-1]))
+	fromStart := function == "left" || (function == "substr" || function == "substring") && len(args) == 2 && literal(args[0]) == "1"
+	return length, fromStart && err == nil && length >= 0
 }
 
 // keepsOrder reports whether an expression never falls as the column rises, or else never rises.
 func keepsOrder(e syntax.Node, column string) bool {
 	name, args := syntax.Fold(e.Text("function_name")), operands(e)
 	switch {
-	case len(args) == 1 && (castsTo(e) == "DATE" || strings.HasPrefix(castsTo(e), "TIMESTAMP") || name == "date" || name == "year"):
+	case len(args) == 1 && (castsTo(e) == "DATE" || castsTo(e) == "BIGINT" || strings.HasPrefix(castsTo(e), "TIMESTAMP") || name == "date" || name == "year"):
 		return keepsOrder(args[0], column)
 	case len(args) == 2 && (name == "date_trunc" || name == "datetrunc" || name == "time_bucket" || name == "timezone"):
 		return !reads(args[0], column) && keepsOrder(args[1], column)
@@ -110,8 +114,11 @@ func keepsOrder(e syntax.Node, column string) bool {
 		return isColumn(args[0], column)
 	case len(args) == 3 && (name == "date_diff" || name == "datediff") && !reads(args[0], column):
 		return keepsOrder(args[1], column) && !reads(args[2], column) || keepsOrder(args[2], column) && !reads(args[1], column)
-	case len(args) == 2 && (name == "+" || name == "-"):
+	case len(args) == 2 && (name == "+" || name == "-" || name == "/" || name == "//"):
 		return keepsOrder(args[0], column) && !reads(args[1], column)
+	case len(args) > 1 && isText(args[0], column):
+		_, isPrefix := prefixTaken(name, args[1:])
+		return isPrefix
 	}
 	return isColumn(e, column)
 }
