@@ -316,7 +316,7 @@ func TestARepeatMakesGoodAKilledLoadThatIsStillOpen(t *testing.T) {
 	}
 	failing := f.command(1)
 	killed, elsewhere, slow, _ := begin(f.command(1), "day=2", "day=3"), begin(f.command(2), "day=4"), begin(f.command(1), "day=5"), begin(failing, "day=6")
-	f.command(1).tell(ledger.Loaded, "day=2", "day=4", "day=5", "day=6") // it found other files there
+	f.command(1).tell(ledger.Loaded, "day=2", "day=4", "day=5", "day=6")                  // it found other files there
 	f.same(ok(f.OpenLoadsIn(f.ctx, "t", "a", []string{"day=5"})), []piece.Owner{slow.ID}) // it may be running, so jobs go on waiting
 	f.same(ok(f.commit(slow, numbers)).Partitions[0].Repeated, false)
 	ok(0, f.ExpireLoad(f.ctx, killed.ID))
