@@ -25,3 +25,8 @@ See there.
 ## The test
 
 Those of H12. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader made every sync fail with an input/output error, under loads and queries: at a site's lead for 30 s, and at all six nodes for 15 s. The lead stood aside after 8 s and returned when it was well.
+When all failed, none stood aside. No command failed, and every acknowledged load was there once. [M188](M188.md) has a run with such faults at random.

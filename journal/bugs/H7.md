@@ -25,3 +25,8 @@ See C5.
 ## The test
 
 See C5.
+
+## Attempts to break it
+
+An independent reader put a load's only copy on a node that stood aside for its disk, and in another case on one whose drain had been undone and which was then killed. Each time `drain` did not end, and `remove` was refused and named the table.
+When the first node was well, both succeeded. All rows were there in both cases. [C5](C5.md) has other attempts.

@@ -25,3 +25,8 @@ While a site is dark, each other site's lead and three of its neighbours knock a
 ## The test
 
 `TestALeadOrAGatewayThatLosesItsRouteGoesThroughItsNeighbours` fails without the check. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader took routes away in a real site of four nodes. With one gateway or only the lead left with a way out, and with all four cut off from one site, queries took at most 9 s, and all nodes were open again afterwards.
+When every node had lost a route, and not all the same, queries at that site failed. That is [M235](M235.md), which is open. With the fix undone, its test failed.

@@ -25,3 +25,8 @@ See there.
 ## The test
 
 Those of H12. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+An independent reader hung the syncs of two nodes of four at once, of which one led the site and had a vote. Both stood aside after 20 s, the doctor named both, and no load or query failed or took over 25 s.
+The only node of another site then hung for 80 s. It stood aside after a minute, and returned when it was well. [M185](M185.md) has the attempts to have sound nodes taken out.

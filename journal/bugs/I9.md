@@ -25,3 +25,8 @@ See there.
 ## The test
 
 Those of H12. The reproduction printed BUG before, and is right now.
+
+## Attempts to break it
+
+In the runs of [I7](I7.md) and [M188](M188.md), an independent reader's commands went to nodes with hung disks, and every one ended. While all disks stalled together, commands waited for the whole stall, of up to 50 s.
+Nodes stand aside for that only after a minute, so a shorter `--patience` need not end a call sooner.

@@ -20,3 +20,8 @@ Input that is loaded meanwhile has two copies.
 ## The test
 
 `TestOneFullDiskIsExcusedButNeverDownToOneCopy` fails with the old count. A load beside a full disk, in a real cluster, was refused before and succeeds now.
+
+## Attempts to break it
+
+An independent reader filled one disk of three with real processes, and a load succeeded. With two full it was refused, and its repeat succeeded once one had room. When the first had room too, the doctor was soon content.
+The other two nodes were then killed, and the one that had been full gave both loads' rows, once each. With the fix undone, its test failed.

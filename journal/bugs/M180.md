@@ -21,3 +21,9 @@ A field in the question of health, in wire version 7.
 ## The test
 
 `TestALeadThatCanOpenNoConnectionStandsAsideAndNotItsNeighbours` fails without the fix, in both its cases.
+
+## Attempts to break it
+
+An independent reader made every new connection of a real lead fail, at a site of three under loads and queries. Only that node stood aside, nothing failed or took over 20 s, and it returned when the fault ended.
+At a site of two where neither node could connect to the other, neither stood aside, as for any fault that all share. Jobs that needed the site waited for the 45 s that it lasted, and then gave the right rows.
+With the fix undone, its test failed.

@@ -13,8 +13,13 @@ An attempt that has connected is left to end. There is one such with each gatewa
 
 ## What it cost
 
-If two gateways are paused at once, the third is tried after 5 s, unless their lead has given them up before.
+If two gateways are paused at once, the third is tried after 5 s or more, unless their lead has given them up before.
 
 ## The test
 
 `TestSlowHandshakesAreNotJoinedByMore` fails without the fix.
+
+## Attempts to break it
+
+An independent reader ran an exchange over links of 1 Mbps and 300 ms, which took 8 s. With two of a site's four gateways paused it took 11 s and 8 s, and with the site cut off for 12 s it took 20 s. No uplink was filled by other traffic.
+By reading, a slow attempt still tries up to five paths to its gateway, so the handshakes are bounded but can be more than four. With the fix undone, its test failed.

@@ -18,3 +18,8 @@ Such a job ends up to three nodes' processes, as a stack overflow does. A lead w
 ## The test
 
 `TestOnlyOneLongCallThatUsesTheProcessorIsTakenForALoop` fails if calls are not noted.
+
+## Attempts to break it
+
+An independent reader planted the loop in a real cluster of three sites, beside loads and queries at another site. Three processes ended, about 85 s apart, and then that job failed. None of 133 other commands failed or took over 4 s.
+No node was ended in the five minutes of starved cores and stalled disks that [M185](M185.md) describes. With the fix undone, its test failed.

@@ -19,3 +19,8 @@ Each panic ends the tasks under way at that site.
 ## The test
 
 `TestAJobThatKeepsCrashingALeadFailsAlone` in `internal/node` fails without the fix. `TestALeadNamesTheJobInWhosePlanItPanicked` in `internal/lead` has the blame for a plan, and fails without that.
+
+## Attempts to break it
+
+An independent reader built a lead that panics at random: before or after any news, in any question, and between the directives of one decision. Meanwhile loads and queries ran, four tables were made, and three nodes were drained, of which two were removed.
+No process died, no job failed, and every table had the right rows. The third removal was refused, since the copies could not be read back just then. By reading, each question that a deletion or a removal rests on gives an error after a panic, and not an empty answer.

@@ -21,3 +21,9 @@ A node whose own work keeps its disk that slow loses its tasks a few times in a 
 ## The test
 
 `TestANodeStandsAsideForASlowDiskUnlessItIsOnlyBusyOrAllAreSlow` fails without the fix.
+
+## Attempts to break it
+
+An independent reader ran six nodes and ten busy loops on one core, under loads and queries. All disks stalled together for 18 s, 27 s and 50 s, and then took 4 s for each sync for 70 s. No node stood aside.
+One query gave up on the ledger in that last spell. When stalled disks came back one after another, the last of a site stood aside for 2 s. Every acknowledged load was there once.
+A lead whose disk alone took 4 s stood aside after 36 s, the doctor named it, and it returned when its disk was well. With the fix undone, its test failed.

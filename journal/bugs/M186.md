@@ -19,3 +19,8 @@ A task that crashes wherever it runs waits for a slot at other nodes, so its job
 ## The test
 
 The transcript `lead/testdata/one-node-crashes` fails without the fix.
+
+## Attempts to break it
+
+An independent reader killed each new kernel at two nodes of three once it had used a quarter of a second, while an endless job held every slot. Two urgent jobs finished, each in under 10 s.
+Jobs whose tasks also ran out of memory at the third node failed after six crashes, as they should. With the fix undone, its test failed.

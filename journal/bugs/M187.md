@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 The second half of `TestANodeThatCannotStartATaskOrThePlannerStandsAsideAndFailsNoJob` in `internal/node` fails without the fix.
+
+## Attempts to break it
+
+An independent reader made every new process of a real lead fail. It stood aside within 5 s, and nothing failed. With the same fault at all three nodes of the site, all stood aside, and returned within a second of its end.
+The loads and queries that had waited then succeeded. Starved cores ([M185](M185.md)) took no node out.

@@ -20,3 +20,9 @@ A field in a member's answer, in wire version 7. Meanwhile that site's reads cro
 ## The test
 
 `TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk` fails without the fix, as does the leader's case of `TestAMemberWhoseDiskHangsIsReplacedEvenIfItLeads`.
+
+## Attempts to break it
+
+An independent reader delayed each sync by 2 s at each of three sites in turn, under loads and queries. The lead of the ledger moved away from each slow member, and nothing failed or took over 25 s.
+Then, for three minutes, each of seven nodes had a sound, slow, hung or failing disk, drawn anew every 24 s. Three commands gave up while most voters were sick. Afterwards the doctor was content, and every acknowledged load was there once.
+The test of a hung member could pass without any replacement, and [was replaced](../changed-tests/second-sick.md). With the fix undone, its test failed.

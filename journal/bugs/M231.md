@@ -26,3 +26,8 @@ Two fields in the question of health, in wire version 7. A slow disk holds up it
 
 `TestASlowNodeCannotBeSparedWhileItsLeadLacksAnything` in `internal/mesh` and `TestASlowNodeThatIsNeededOffAndOnDoesNotFlap` in `internal/site` fail without the fix. `TestAVoteIsNeededOnlyWhileTheOthersAreNoMajority` has the ledger's part.
 All three clusters were run again, and their loads and queries succeeded.
+
+## Attempts to break it
+
+An independent reader had a slow node stand aside at a site of three, and then killed another. The slow one was back within 10 s, and no load or query failed. With two slow nodes of three, neither left.
+By reading, the cost above is the usual state of a site of hundreds of nodes, where some node is nearly always down. Drain a slow node there. With the fix undone, its test failed.

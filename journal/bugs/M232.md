@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestAtABusySiteWorkTakesNoSlotWhereItHasCrashed` fails without the fix. It also demands that a job which crashes everywhere fails, whether it is urgent, another user's or starving.
+
+## Attempts to break it
+
+See [M186](M186.md), where an independent reader ran this case with real processes. With the fix undone, its test failed.

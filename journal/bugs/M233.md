@@ -19,3 +19,8 @@ One system call for each call of a decider.
 ## The test
 
 `TestACallIsChargedOnlyWithItsOwnProcessorTime` fails with the process's clock.
+
+## Attempts to break it
+
+See [M182](M182.md), where an independent reader's planted loop was still found. The test passed 50 times beside five busy loops on one core. A call that is blocked for a minute was not staged in a cluster.
+With the fix undone, its test failed.

@@ -20,3 +20,8 @@ Nothing, unless a lead panics. The search takes some seconds for each newer job,
 ## The test
 
 `TestPanicsThatNameNoJobFailOnlyTheJobsThatCauseThem` fails without the fix. In a real cluster, a panic was planted once where a lead takes a job's splits. That job failed, and a newer one beside it gave the right rows.
+
+## Attempts to break it
+
+An independent reader made the leads of three real sites panic in every decision while they had one job. That job failed after 104 s, and no other did, nor did earlier panics at random fail any.
+But each site searches by itself, and does not learn that another has found the job. So two sound queries were left out for two minutes, and the next two for 104 s. Loads were not held up. With the fix undone, its test failed.

@@ -14,6 +14,8 @@ import (
 
 // hangMarks makes a member's next mark wait for its disk, as a pipe does for its reader.
 func (c *cluster) hangMarks(node piece.Node) {
+	_, t := c.voters[node].known()
+	c.until("the first mark is written, which would replace the pipe", func() bool { return t.mark() > 0 })
 	path := filepath.Join(c.data(node), marksFile)
 	c.check(errors.Join(syscall.Mkfifo(path+".pipe", 0o600), os.Link(path+".pipe", path+".next"), os.Rename(path+".next", path)))
 	rescue := filepath.Join(c.t.TempDir(), "pipe")
@@ -25,22 +27,43 @@ func (c *cluster) hangMarks(node piece.Node) {
 	})
 }
 
+// urgeLeader reports whether a node's member leads, and if not has the one that does hand over to it.
+func (c *cluster) urgeLeader(node piece.Node) (leads bool) {
+	leader, _ := c.roles()
+	roll, t := c.voters[leader].known()
+	var child *process
+	t.set(func() { child = t.child })
+	for _, m := range roll.voters() {
+		if m.Node == node && leader != node && child != nil {
+			_, _ = child.call(c.ctx, "Change", Step{handOver, m}) // an election may have come between
+		}
+	}
+	return leader == node
+}
+
 func TestAMemberWhoseDiskHangsIsReplacedEvenIfItLeads(t *testing.T) {
 	t.Parallel()
 	for name, leads := range map[string]bool{"a follower": false, "the leader": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, "a/0", "a/1", "b/0", "b/1", "c/0", "c/1")
+			c := startCluster(t, "a/0", "a/1", "b/0", "c/0")
 			c.write("a/1", "before")
-			sick, _ := c.roles()
-			if !leads {
-				sick = map[piece.Site]piece.Node{"a": "b/0", "b": "c/0", "c": "a/0"}[sick.Site()]
+			votes := func(node piece.Node) bool {
+				return slices.ContainsFunc(c.voters["b/0"].Standings(c.ctx), func(s Standing) bool { return s.Node == node && !s.Learner })
 			}
-			heir := piece.Node(sick.Site() + "/1")
-			c.hangMarks(sick)
-			c.until("its neighbour has its vote", func() bool {
-				return slices.ContainsFunc(c.voters[heir].Standings(c.ctx), func(s Standing) bool { return s.Node == heir && !s.Learner })
+			sick, heir := piece.Node("a/0"), piece.Node("a/1")
+			c.until("site a has a voter in the case's role, and a learner", func() bool {
+				if votes(heir) { // a busy machine can move the vote
+					sick, heir = heir, sick
+				}
+				leader := sick
+				if !leads {
+					leader = "b/0"
+				}
+				return votes(sick) && !votes(heir) && c.status(heir).Phase == Serving && c.urgeLeader(leader)
 			})
+			c.hangMarks(sick)
+			c.until("its neighbour has its vote", func() bool { return votes(heir) && !votes(sick) })
 			c.read(heir, "before")
 		})
 	}
