@@ -53,6 +53,9 @@ Seeds 1,000,000 to 1,099,999 were clean too, at e268512. The counts below are th
 Most of the takeovers are one waste that is not fixed: while a site has two leads, they claim each other's jobs as fast
 as the ledger answers. (A real driver now waits 2 s between claims of a job; the simulator's still does not.)
 
+After the fixes of [B13](bugs/B13.md), [M192](bugs/M192.md) and [M193](bugs/M193.md), eight runs of `-seeds 1000`, from `-first 8000000` to `8007000`, played 21,512 fresh seeds of all kinds, and none failed.
+Nor did the 2,000 tight seeds from 4008010000, at twice the peak. Seed 4007200802, which had failed earlier, was B13 and now passes. B13's file has the counts at smaller margins, where some still fail.
+
 ## Bugs that it found
 
 | | Bug | How often | Fixed in |
