@@ -325,3 +325,18 @@ func TestARepeatMakesGoodAKilledLoadThatIsStillOpen(t *testing.T) {
 	failing.tell(ledger.GaveUp, "day=6")
 	f.same(f.owed("a"), []string{"day=3", "day=4", "day=6"})
 }
+
+func TestAKilledLoadIsNotOwedAfterItsRepeatsRowsAreDropped(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	begin := func(c command) ledger.Loading {
+		c.tell(ledger.Found, "day=2")
+		return ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Run: c.notice.Run, Sources: []ledger.Source{{ID: piece.Name("y"), Partition: "day=2"}}}))
+	}
+	killed, repeat := begin(f.command(1)), f.command(1)
+	ok(f.commit(begin(repeat), numbers))
+	repeat.tell(ledger.Loaded, "day=2")
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=2"}, 0))
+	ok(0, f.ExpireLoad(f.ctx, killed.ID))
+	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
+}

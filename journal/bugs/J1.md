@@ -85,6 +85,7 @@ The reproduction, which broke 287 checks before, and the tests in `internal/awai
 | 31014 to 31028 | five at a time | none |
 | 50000 to 50041, and 50100 to 50141 | on commits shortly after `82f0afa`, two at a time, on one core | none |
 | 51000 to 51041 | shortly after `584bca5a`, three at a time on four busy cores, at 14 s a world | none |
+| 51100 to 51120 | with the fixes of M260 to M265, likewise, at 9 s a world | none |
 | 40000 to 40139 | only the 80 worlds without a failed load, and only whether a job waits, asked of `await` and the planner in one process | none, of 449 jobs that had to wait and 424 that had to be released |
 
 ## Attempts to break it
