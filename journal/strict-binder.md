@@ -139,5 +139,15 @@ Those changed the planner in many places, so the fuzzer ran again: 13,911 querie
 - Two, with seeds 20003 and 20104, were one wrong answer, which is fixed: [M154](bugs/M154.md).
 - Seed 20034 joins on text against a number, and fails on a row that a later join would have dropped. docs/sql.md allows that of a join's key. The oracle has no excuse for it, so that seed still reports it.
 
+Seed 20034's cast is in the first join as written, and DuckDB too fails that join on other rows.
+
+A last run had 19,871 queries in 211 worlds, while the fixes [M255](bugs/M255.md) to [M257](bugs/M257.md) were made: seeds 30000 to 30076, 31000 to 31049, 32000 to 32042, 33000 to 33021 and 34000 to 34018.
+Of those, 18,628 were equal, 1,167 had several right answers, 50 failed as DuckDB can, and 22 were refused as documented. It reported four, of which none is a wrong answer. The last three seeds still report theirs.
+
+- Seed 31013 failed within `try()`, which is fixed: [M256](bugs/M256.md).
+- Seed 33006 gathers a `list` without ORDER BY from a RIGHT JOIN's unmatched rows. Their order is open, and the oracle did not vary it.
+- Seeds 32026 and 34017 fail where DuckDB answers, and are not fixed. Each has a cast that fails on every value, and that DuckDB never computes: a number to a struct in a subquery under `typeof`,
+  and the constant `'k'::DOUBLE` in a filter above a join that keeps no row.
+
 The same 600 rows were also attached as partitioned Parquet, as a Delta table and as an Iceberg table, at three sites. They had NaN, NULLs, text longer than a bound keeps, fractions of a millisecond across a change of the clocks, and partition
 values that need escapes. Each got 32 queries, of filters at the edges of their statistics, joins, windows and set operations. All 96 answers equalled DuckDB's.
