@@ -1,0 +1,4 @@
+# Reproductions that were changed after other bugs' fixes
+
+- `B10_dropped_output_is_served.py` demanded, as part of its set-up, that `drop` succeeds at one of two sites while the other is cut off. Since [M170](../bugs/M170.md) that drop takes effect but is not confirmed,
+  because the loss of that one site would bring the output back. With two sites the script now demands that answer. It still demands that the output is gone there, and its verdict on the cut-off site is unchanged.
