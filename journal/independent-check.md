@@ -517,7 +517,7 @@ Seeds 9102 (`--only corrupt`), 9103 (two sites), 6005 and 1828 passed. Seed 9100
 Three entries differ on purpose, since the brief overrides them: 6a and 38b (a silent site is still waited for, and so 6d warns only of suspicions), and 14b (a plain `get` never does without the ledger).
 The list now also says that the judge does not compare columns' types, and that it demands only one of the refusals of promise 16.
 
-**The runs.** Each had four cores and the newest commit at its start. The machine's other 20 cores were running tests. No seed was played twice.
+**The runs.** Each had four cores and the newest commit at its start. The machine's other 20 cores were running tests. A seed was played again only after a fix for its failure.
 
 | Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
 |---|---|---|---|---|---|---|
@@ -529,8 +529,19 @@ The list now also says that the judge does not compare columns' types, and that 
 | 1843 | | `7d615cf1` | 172 | 54 | 184 | Passed |
 | 9200 | `--with requests,faults` | `584bca5a` | 132 | 44 | 1898 | **Failed:** the check's own `strace` hung for 17 minutes, and files piled up meanwhile. Two removals then missed the 90 s, below |
 | 9203 | `--long-cut --with faults,wipe-during-removal` | `7eb51b99` | 139 | 60 | 256 | Passed |
+| 9204 | `--heal --with requests` | `0c4054b8` | 139 | 49 | 262 | **Failed:** M107: jobs waited for good for a killed load whose repeat had succeeded, and whose rows had then been dropped |
+| 1844 | `--heal` | `0c4054b8` | 126 | 56 | 179 | Passed |
+| 6001 | `--heal` | `0c4054b8` | 132 | 57 | 139 | Passed |
+| 9205 | `--with sick` | `01c45f05` | 114 | 51 | 311 | **Failed:** M108: at a site of two nodes, one that could send nothing to its own site took the lead, and the sound one stood aside |
 
 - **Seed 9201.** The site's rows moved in 66 s, while its heir lost or spoilt six disks. `braid remove` was then refused for 14 s with "a load there has not ended", for a loader that had been killed a second after its start, and that
   the draining site could only have refused. That is M106. The removal ended 98 s after the drain began. All clients share the operator's 90 s, so twenty of them gave up on jobs that were seconds old, and the run skipped its last steps.
 - **Seed 9200.** The tracer that makes reads fail deadlocked, and was killed by hand ([the mend](changed-tests/second-check.md)). The run went on with several times the usual files. The check's own hashing of them, which counts against
   braid's 90 s, took 60 s of a node's removal and 45 s of a site's. The site's removal also met M106. The run counts as failed, but proves no other fault of braid's.
+- **Seed 9204.** The logs do not say how far the killed loader had come. A test of the ledger showed the same result for one that had begun its real load, and [M107](bugs/M107.md) fixes that case.
+- **Seed 9205.** The ill node could not even dial its own address, so it led a site of no nodes, and two jobs waited until the fault ended. That is M108.
+- **A bug that the check did not see.** The earlier runs left thirteen sandboxes of sleeping mappers behind, which someone noticed on the machine ([M119](bugs/M119.md)). No judge looks for processes that outlive a lab.
+
+**The judge of starvation can fail, but it is blunt.** In a copy of `584bca5a` that was never committed, the scheduler gave a few jobs no slot for a while. With three jobs of any user held for 120 s, seed 9290 **passed**;
+its record was not kept, so those may have been jobs that the judge leaves out, such as hogs. With six good jobs held for 150 s, seed 9291 failed `nothing_starves` and nothing else, but the judge named only one of the six.
+The others had at most 65 s without a fault, and no later job of their kind and priority that finished 90 s before they did. So a pass does not rule out a job that stands still for two or three minutes while faults fall.
