@@ -93,6 +93,31 @@ func TestANodeThatIsCutOffFromItsSiteDoesNotSpeakForIt(t *testing.T) {
 	c.Settle()
 }
 
+func TestOfTwoNodesTheOneThatCannotReachItselfStandsAside(t *testing.T) {
+	t.Parallel()
+	for name, leads := range map[string]bool{"the lead": true, "the follower": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := meshtest.Start(t, "a/0", "a/1", "b/0")
+			sick, sound := piece.Node("a/0"), piece.Node("a/1")
+			if lead, _ := c.Mesh(sick).Lead("a"); (lead == sick) != leads {
+				sick, sound = sound, sick
+			}
+			c.Block(func(x, y piece.Node) bool { return x == sick && y.Site() == "a" })
+			meshtest.Eventually(t, "the sick node stands aside", func() bool {
+				_, err := c.Mesh(sick).Dial(t.Context(), "b/0", "test.none")
+				return err != nil && strings.Contains(err.Error(), "stands aside")
+			})
+			meshtest.Eventually(t, "the sound node leads alone", func() bool {
+				lead, _ := c.Mesh("b/0").Lead("a")
+				return lead == sound && slices.Equal(c.Mesh(sound).Live(), []piece.Node{sound}) && c.Mesh(sound).WhyAside(t.Context(), sound) == ""
+			})
+			c.Heal()
+			c.Settle()
+		})
+	}
+}
+
 func TestALeadOrAGatewayThatLosesItsRouteGoesThroughItsNeighbours(t *testing.T) {
 	t.Parallel()
 	for _, role := range []string{"lead", "gateway"} {

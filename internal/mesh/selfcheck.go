@@ -28,6 +28,7 @@ const (
 	closedPort Trouble = "port"
 	mute       Trouble = "mute"
 	outcast    Trouble = "outcast"
+	unreached  Trouble = "self"
 )
 
 // checkPort has the node stand aside while its neighbours cannot connect to it. It would
@@ -52,6 +53,22 @@ func (m *Mesh) checkPort() {
 			m.StandAside(closedPort, "")
 		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
 			m.StandAside(closedPort, fmt.Sprintf("its neighbours cannot connect to %s; open that port in its firewall", m.config.Self.Addr))
+		}
+	}
+}
+
+// checkOwnPort has a lead stand aside while it cannot connect to itself, and so to none of its own services.
+// It could run nothing, and yet its claim could outbid that of a sound neighbour, which would then stand aside for it.
+func (m *Mesh) checkOwnPort() {
+	for failed, pause := 0, portEvery; sleep(m.ctx, pause); {
+		if failed == 0 && (m.currentReign() == nil || len(m.Roster()) == 1) {
+			continue
+		}
+		if addr := m.view.address(m.Self()); m.knock(m.ctx, addr) {
+			failed, pause = 0, portEvery
+			m.StandAside(unreached, "")
+		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
+			m.StandAside(unreached, fmt.Sprintf("it cannot connect to its own address, %s; check its routes and its firewall", addr))
 		}
 	}
 }
