@@ -213,7 +213,14 @@ def failed_loads_hold_jobs(history, oracle):
             )
             if load["ended"] < job.submitted and load["lot"] not in seen and given_up > job.pinned_by:
                 yield f"job {job.id} finished without lot {load['lot']}, whose load had failed at {load['site']}"
-    for load in history.all("haul", exit=3, spoiler=None):
+    for load in history.all("haul"):
+        calls = history.all("give up", site=load["site"], partition=load["partition"], exit=0)
+        sealed = earliest([call for call in calls if call["sent"][0] == "seal"], "ended")
+        is_late = sealed < earliest(history.all("haul", lot=load["lot"]), "began")
+        if is_late and load["exit"] == 0:
+            yield f"{load['site']} loaded lot {load['lot']} into {load['partition']} after sealing it"
+        if load["exit"] != 3 or load.get("spoiler") or (is_late and f"has sealed {load['partition']}" in load["error"]):
+            continue
         if not history.may_be_draining(load["site"], load["began"], load["ended"]):
             yield f"the load of lot {load['lot']} at {load['site']} was refused: {load['error']}"
 

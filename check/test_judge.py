@@ -1097,6 +1097,21 @@ class Doctored(unittest.TestCase):
             self.get(f"SELECT lot, tag, count(*) n, sum(units) units FROM cargo WHERE lot IN {lots} GROUP BY ALL")
             self.expect(*checks)
 
+    def test_a_day_refuses_a_lot_only_after_its_site_has_sealed_it(self):
+        day = "day=2024-01-01"
+        for verb, site, code, error, *checks in [
+            ["seal", "a", 3, f"a has sealed {day}"],
+            ["seal", "a", 0, "", "failed_loads_hold_jobs"],
+            ["seal", "a", 3, "for another reason", "failed_loads_hold_jobs"],
+            ["seal", "b", 3, f"a has sealed {day}", "failed_loads_hold_jobs"],
+            ["forgo", "a", 3, f"a has sealed {day}", "failed_loads_hold_jobs"],
+        ]:
+            del self.entries[1:]
+            self.call("give up", lot=1, site=site, partition=day)
+            self.entries[-1]["sent"] = [verb, "cargo", day]
+            self.call("haul", exit=code, error=error, lot=2, site="a", partition=day)
+            self.expect(*checks)
+
     def test_a_replacement_at_an_heir_takes_the_retired_sites_rows(self):
         for lots, *checks in [["1, 3"], ["3", "replacing_is_atomic"]]:
             del self.entries[1:]

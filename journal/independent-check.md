@@ -533,13 +533,17 @@ The list now also says that the judge does not compare columns' types, and that 
 | 1844 | `--heal` | `0c4054b8` | 126 | 56 | 179 | Passed |
 | 6001 | `--heal` | `0c4054b8` | 132 | 57 | 139 | Passed |
 | 9205 | `--with sick` | `01c45f05` | 114 | 51 | 311 | **Failed:** M108: at a site of two nodes, one that could send nothing to its own site took the lead, and the sound one stood aside |
+| 9206 | `--long-cut` | `e7562f87` | 89 | 54 | 228 | Passed |
+| 1828 | `--long-cut` | `600aecfa` | 105 | 55 | 176 | Passed |
+| 9204 | `--heal --with requests` | `826aeaf9` | 105 | 59 | 303 | Passed |
+| 9207 | `--with requests,faults` | `eed24d1f` | 110 | 59 | 430 | **Failed:** only by [a mistake of the judge](changed-tests/second-check.md), which took a right refusal for a wrong one. The mended judge finds nothing in the same record |
 
 - **Seed 9201.** The site's rows moved in 66 s, while its heir lost or spoilt six disks. `braid remove` was then refused for 14 s with "a load there has not ended", for a loader that had been killed a second after its start, and that
-  the draining site could only have refused. That is M106. The removal ended 98 s after the drain began. All clients share the operator's 90 s, so twenty of them gave up on jobs that were seconds old, and the run skipped its last steps.
+  the draining site could only have refused. That is [M106](bugs/M106.md). The removal ended 98 s after the drain began. All clients share the operator's 90 s, so twenty of them gave up on jobs that were seconds old, and the run skipped its last steps.
 - **Seed 9200.** The tracer that makes reads fail deadlocked, and was killed by hand ([the mend](changed-tests/second-check.md)). The run went on with several times the usual files. The check's own hashing of them, which counts against
   braid's 90 s, took 60 s of a node's removal and 45 s of a site's. The site's removal also met M106. The run counts as failed, but proves no other fault of braid's.
 - **Seed 9204.** The logs do not say how far the killed loader had come. A test of the ledger showed the same result for one that had begun its real load, and [M107](bugs/M107.md) fixes that case.
-- **Seed 9205.** The ill node could not even dial its own address, so it led a site of no nodes, and two jobs waited until the fault ended. That is M108.
+- **Seed 9205.** The ill node could not even dial its own address, so it led a site of no nodes, and two jobs waited until the fault ended. That is [M108](bugs/M108.md).
 - **A bug that the check did not see.** The earlier runs left thirteen sandboxes of sleeping mappers behind, which someone noticed on the machine ([M119](bugs/M119.md)). No judge looks for processes that outlive a lab.
 
 **The judge of starvation can fail, but it is blunt.** In a copy of `584bca5a` that was never committed, the scheduler gave a few jobs no slot for a while. With three jobs of any user held for 120 s, seed 9290 **passed**;
