@@ -151,3 +151,13 @@ Of those, 18,628 were equal, 1,167 had several right answers, 50 failed as DuckD
 
 The same 600 rows were also attached as partitioned Parquet, as a Delta table and as an Iceberg table, at three sites. They had NaN, NULLs, text longer than a bound keeps, fractions of a millisecond across a change of the clocks, and partition
 values that need escapes. Each got 32 queries, of filters at the edges of their statistics, joins, windows and set operations. All 96 answers equalled DuckDB's.
+
+## Casts that DuckDB never computes
+
+An independent reader replayed seeds 20034, 32026 and 34017, which still report theirs, and judged them by docs/sql.md as it was at 99beb76. That says that a bad cast "fails the job if the expression is tried on it", and that braid
+"may try a filter before or after a join". None of the three is a broken promise, and each is an error and not a wrong answer.
+
+- In 20034 the cast is in the condition of the first join as written, and braid tries it on that join's rows. DuckDB is spared by a filter of the second join that it happens to try first.
+- In 32026 the cast is in the WHERE of a correlated `count(*)`, which the query as written computes for each row. DuckDB is spared because `typeof` needs no value. The document also allows a correlated aggregate for all keys.
+- In 34017 a filter reads a column that has `'k'::DOUBLE` in it, and braid tries the filter before a join that keeps no row. That is the very case that the document allows. The fix of [B11](bugs/B11.md) has since promised more,
+  but not of constants, which fail on any row at all; docs/sql.md now says so.

@@ -167,12 +167,15 @@ func TestExceptAndIntersectCompareByTheCollationOfEitherSide(t *testing.T) {
 	w.spread(t, "p", "rowid % 2", 1)
 	w.spread(t, "s", "rowid % 2", 1)
 	for query, want := range map[string]string{
-		"FROM s EXCEPT SELECT name COLLATE NOCASE FROM p":                                             "1",
-		"FROM s INTERSECT ALL SELECT DISTINCT name COLLATE NOCASE FROM p":                             "2",
-		"FROM s EXCEPT ALL (SELECT name COLLATE NOCASE FROM p LIMIT 100)":                             "1",
-		"FROM s INTERSECT FROM (SELECT * REPLACE (name COLLATE NOCASE AS name) FROM p)":               "2",
-		"SELECT name COLLATE NOCASE FROM s INTERSECT FROM p":                                          "2",
-		"WITH folded AS (SELECT name COLLATE NOCASE AS name FROM p) FROM (FROM s EXCEPT FROM folded)": "1",
+		"FROM s EXCEPT SELECT name COLLATE NOCASE FROM p":                                                     "1",
+		"FROM s INTERSECT ALL SELECT DISTINCT name COLLATE NOCASE FROM p":                                     "2",
+		"FROM s EXCEPT ALL (SELECT name COLLATE NOCASE FROM p LIMIT 100)":                                     "1",
+		"FROM s INTERSECT FROM (SELECT * REPLACE (name COLLATE NOCASE AS name) FROM p)":                       "2",
+		"FROM s EXCEPT (SELECT name COLLATE NOCASE FROM p LIMIT 100 OFFSET 0)":                                "1",
+		"(SELECT s.name || '' FROM s LIMIT 9) EXCEPT SELECT name COLLATE NOCASE FROM p ORDER BY s.name || ''": "1",
+		"FROM s EXCEPT (SELECT p.name COLLATE NOCASE FROM p LIMIT 9) ORDER BY p.name COLLATE NOCASE":          "1",
+		"SELECT name COLLATE NOCASE FROM s INTERSECT FROM p":                                                  "2",
+		"WITH folded AS (SELECT name COLLATE NOCASE AS name FROM p) FROM (FROM s EXCEPT FROM folded)":         "1",
 	} {
 		if got, err := w.newRun(t, 1, 1).answer("SELECT count(*) FROM (" + query + ")"); err != nil || got[0][0] != want {
 			t.Errorf("%s: got %v, %v, want %s rows", query, got, err, want)

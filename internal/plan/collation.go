@@ -120,12 +120,15 @@ func (d *duck) fenceCollatedOperands(tree syntax.Node) error {
 	}
 	return syntax.Rewrite(d.ask, tree, picks, func(n syntax.Node) error {
 		for _, operand := range n.Children("children") {
-			fence, err := syntax.Parse(d.ask, "FROM (SELECT 1) OFFSET 0")
+			fence, err := syntax.Parse(d.ask, "SELECT 1 UNION ALL (SELECT 1 LIMIT 0) OFFSET 0")
 			if err != nil {
 				return err
 			}
 			if slices.ContainsFunc(operand.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "LIMIT_MODIFIER" }) {
-				fence.Child("from_table").Child("subquery")["node"] = map[string]any(operand.Clone())
+				// A union with no further rows takes the OFFSET. A subquery would hide the select list from the ORDER BY above.
+				none := operand.Clone()
+				none["modifiers"] = fence.Children("children")[1]["modifiers"]
+				fence["children"] = []any{map[string]any(operand.Clone()), map[string]any(none)}
 				clear(operand)
 				maps.Copy(operand, fence)
 			} else {

@@ -22,3 +22,6 @@ DuckDB does not move filters into such an operand.
 ## Attempts to break it
 
 A second reader ran twelve set operations on collated outputs at two sites, among them nested, correlated, sorted, limited and recursive operands, and VALUES. All equalled DuckDB 2.0.1.
+
+A third reader ran 39 queries with collations at two sites, most of them set operations with a limited operand: by a percentage, a subquery or 0, nested, correlated and recursive. None gave a wrong answer.
+One was refused because of this fix, which is [M296](M296.md).

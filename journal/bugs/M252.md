@@ -20,3 +20,8 @@ A repeat that fails expands its query once more, and may read the records of the
 ## The test
 
 `cmd/braid/testdata/repeats.txtar`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader repeated requests on real nodes. A dropped scratch table alone left the name its output. A corrected view took it, also beside a dropped table or macro, or when only an upstream job had read the view;
+so did a table that had become a view. Putting the view and the macro back gave the name back. A refusal that is not recorded is still against the letter of promise 13, which is [M295](M295.md).

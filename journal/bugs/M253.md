@@ -21,3 +21,7 @@ Fetching a name reads the records of its job's tables, and plans the query again
 ## The test
 
 Two parts of `cmd/braid/testdata/repeats.txtar`. The one with the corrected view failed without the fix.
+
+## Attempts to break it
+
+An independent reader corrected a view after dropping a table or a macro that the job had also read ([M252](M252.md)), and each repeat was recorded. That dropped rows alone leave the name its output is a broken promise, and is [M295](M295.md).

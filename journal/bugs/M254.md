@@ -21,3 +21,8 @@ A run that finds a table's backup copies it once more.
 ## The test
 
 The last part of `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader left five backups on a real cluster: a view and a table beside a model of each kind, and a view whose model was missing. A run with `--no-populate-cache` whose post-hooks failed gave all five their checked rows.
+The next run made all five into views, and left no backup. The backups were made by hand, and no run was killed.

@@ -22,3 +22,8 @@ The rows that the last two would have dropped go through the join first, and ski
 ## The test
 
 `TestNoKindOfConditionFailsOnRowsThatAJoinHasDropped` in `internal/plan`, in which 14 conditions failed without the fix.
+
+## Attempts to break it
+
+An independent reader ran 14 more queries at two sites against DuckDB 2.0.1: casts under IN, NOT IN, ANY, a correlated aggregate, an EXISTS under OR and two at once; and a unit from a column in an inner or outer join's
+condition, in its key, and beside a subquery. All were equal. A constant that cannot be cast still fails above an empty join, which is [no broken promise](../strict-binder.md#casts-that-duckdb-never-computes).

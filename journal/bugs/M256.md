@@ -19,3 +19,7 @@ Such a task computes a repeated expression each time.
 ## The test
 
 `TestTryCatchesTheErrorOfAnExpressionThatIsRepeated` in `internal/plan`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader repeated a cast within `try()` in aggregates, a group's key and a window, and tried one in a lambda, at two sites. All four queries equalled DuckDB 2.0.1.

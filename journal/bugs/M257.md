@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestAnExistsOrALimitAboveAJoinEndsARecursion` in `internal/plan` has that query, which ran out of time without the fix.
+
+## Attempts to break it
+
+An independent reader ran nine queries whose EXISTS has an OFFSET at the last row or just past it, with ORDER BY, DISTINCT, DISTINCT ON, UNION, `LIMIT ALL`, a percentage or a correlation. These recursions were finite, so that a lost or
+added row would show. All equalled DuckDB 2.0.1.

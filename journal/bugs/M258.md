@@ -10,8 +10,14 @@ a timestamp, so a row with `999999-12-31` fails the job. No answer is wrong, and
 
 ## What was tried
 
-No fix was built. One is to count every such comparison as one that may fail, in `areAlike` and `holdsAll` of `rel/failing.go`. That would change the plans of the commonest filters, such as `day > now() - INTERVAL 7 DAY`, and
-`TestAConditionThatCannotFailIsTriedOnlyOnce` demands the opposite.
+Every comparison of a DATE that is not constant with a timestamp, and every such cast, was counted as one that may fail, in `areAlike` and `holdsAll` of `rel/failing.go`. The reproduction then passed. It was undone for three reasons.
+
+- It changes the plans of the commonest filters. With it, `explain` no longer showed `transitive-predicates` for `day >= TIMESTAMP '2027-01-04'` above a subquery that joins on `day`. A filter that does not reach a table skips none of its splits,
+  and does not narrow the dates that the job waits for.
+- `TestAConditionThatCannotFailIsTriedOnlyOnce` demands the opposite, and failed. The package's other tests passed; the fuzzers were not run.
+- It is not enough, since `date_trunc('month', day)` fails on such a date too.
+
+A column's least and greatest values could tell the planner that no such date is there, but it has them only as guesses. Plain DuckDB turns a single comparison with a constant TIMESTAMP into one of dates, so that one does not fail.
 
 ## The test
 

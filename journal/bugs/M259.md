@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestOddColumnsEqualDuckDB` in `internal/plan`, unchanged, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader loaded a Parquet file with both `É` and `é` into a real cluster, and it was refused. Two files that have one each, and another column in two spellings and places, gave one column for each pair, with every value in its row.
