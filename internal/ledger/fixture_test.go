@@ -33,7 +33,8 @@ type fixture struct {
 func setUp(t *testing.T) fixture {
 	t.Parallel()
 	client := ledgertest.Client(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	// This only ends a test that hangs. The largest needs most of a minute of a core under the race detector, and may share that core.
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 	t.Cleanup(cancel)
 	authority, disks := ok(pki.NewAuthority()), new(ledgertest.Disks)
 	var connect func() fixture

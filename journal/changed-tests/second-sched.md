@@ -6,4 +6,12 @@
   Those 170 seeds then pass, so it goes on to 1,240 more with no margin at all, which is stricter, and fails at 4000050284. It stops at the first failure. The simulator's own tests excuse nothing new.
 - `tight` in `internal/sim/tight_test.go` was split in two for that, with the same draws. The disk of `internal/lead/schedule/admission_test.go` can report kept bytes, which are 0 in the existing tests.
 
-No independent reader has checked these yet.
+## The verdict of an independent reader
+
+**The reproduction was not as strict, and has been tightened.** It asked the scheduler under test whether a job fits alone. With both mends of B13 undone, five of the seeds that they mended failed again, and it excused four
+(4000050506, 4000050796, 4000050851 and 4000051082). Of the original 170 seeds it now may excuse only the two that are named above, and only if they also fail alone. The other 168 are judged as they first were.
+The two do have a stage with one reducer and do fail alone; their sizes were not measured again. The further seeds keep the wide excuse, so a pass there would not prove the bug fixed.
+
+**It is deterministic for a given commit.** With one thread and with three it failed at seed 4000050284, at the same simulated millisecond, after about a minute. A change to the deciders can move the seeds.
+
+The split of `tight` keeps its draws in the same order, and the kept bytes change no existing test. Both are accepted, by reading.
