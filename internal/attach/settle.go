@@ -14,7 +14,8 @@ import (
 const mostRelistings = 4
 
 // settle gives a listing whose files were all still there, unchanged, when the location was listed once more. Files
-// that only arrive do not delay it. If known files have gone, their successors may have been missed, so then it is never the first.
+// that only arrive do not delay it. One from which files have gone, be they known or just listed, may have missed their
+// successors, so it is taken only if the next has no more.
 //
 // A file that grows twice running, as today's log does, shows a writer that never rests. Files that have grown are then taken as
 // they were last seen, or no two listings would ever agree. That is not done if a file has come meanwhile: it may be the log
@@ -53,7 +54,7 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 		} else if !lacks || len(next) == len(listed) {
 			return listed, nil
 		}
-		listed, lacks = next, false
+		listed, lacks = next, gone >= 0
 	}
 	return nil, fmt.Errorf("%s keeps changing while it is listed; write each file under a name that begins with . or _, and rename it when it is complete", changing)
 }

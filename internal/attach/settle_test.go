@@ -25,6 +25,8 @@ func TestAListingThatMetASwapIsNotTaken(t *testing.T) {
 		"no change, so no second listing":   {"a old", "a old"},
 		"both versions":                     {"a old new, a new, a new", "a new"},
 		"neither version":                   {"a, a new, a new", "a new"},
+		"neither, in the second listing":    {"a b old, a b, a b new, a b new", "a b new"},
+		"a quiet log, rotated in that one":  {"a old@5, a old@1, a b@5 old@1, a b@5 old@1", "a b@5 old@1"},
 		"a removal":                         {"a, a", "a"},
 		"files that never stop coming":      {"a old b, a old b c", "a old b"},
 		"the same, after a removal":         {"a b, a b c, a b c d", "a b c"},
