@@ -96,6 +96,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	if seat != 0 {
 		v.sit(seat, false)
 	}
+	v.spawn(v.expireLastCopy)
 	mesh.Serve(m, greetMethod, v.answer)
 	mesh.Serve(m, joinMethod, v.join)
 	mesh.Serve(m, reachMethod, v.reach)

@@ -53,12 +53,14 @@ const lastCopySuffix = ".last"
 
 func databaseIn(dir string) string { return filepath.Join(dir, etcdDir, "member", "snap", "db") }
 
-// giveUpSeat empties the ledger's folder. Etcd cannot make a voter a learner, so a site's only node becomes the witness
-// in a new seat, and must catch up from nothing. Until it has, its old database is kept for `braid restore --own-copy`.
+// giveUpSeat empties the ledger's folder. Etcd cannot make a voter a learner, so a site's only node becomes the witness, or the
+// learner at the second of two sites, in a new seat, and must catch up from nothing. Until it has, its old database is kept for `braid restore --own-copy`.
 func (v *Voter) giveUpSeat() error {
 	self := v.mesh.Self()
 	couldSit := func(m mesh.Member) bool { return m.Node != self && m.WideAddr != "" }
-	if v.mayWitness(self) && !slices.ContainsFunc(v.mesh.Roster(), couldSit) {
+	staying := v.sitesThatAre(mesh.Serving)
+	isOneOfTwo := len(staying) == 2 && slices.Contains(staying, self.Site())
+	if (isOneOfTwo || v.mayWitness(self)) && !slices.ContainsFunc(v.mesh.Roster(), couldSit) {
 		// If there is one already, the seat after it never caught up.
 		err := os.Link(databaseIn(v.config.Dir), v.config.Dir+lastCopySuffix)
 		if err == nil {
@@ -67,11 +69,33 @@ func (v *Voter) giveUpSeat() error {
 		if err != nil && !errors.Is(err, os.ErrExist) && !errors.Is(err, os.ErrNotExist) {
 			v.config.Log.Warn("ledger: this site has no copy of the ledger until its new member has caught up", "err", err)
 		}
+		v.spawn(v.expireLastCopy)
 	}
 	return vacate(v.config.Dir)
 }
 
-// dropLastCopy is for a member that has caught up.
+// expireLastCopy deletes the old database once other members serve at two sites, and keep their seats. Writes are then confirmed without
+// this node, which may never get a seat again, so a restore from that file would undo them and replace the newer copies.
+func (v *Voter) expireLastCopy() {
+	for ; hasLastCopy(v.config.Dir) && v.ctx.Err() == nil; sleep(v.ctx, lookEvery) {
+		others := map[piece.Site]bool{}
+		for _, s := range v.Standings(v.ctx) {
+			stays := v.mesh.SiteStanding(s.Node.Site()) == mesh.Serving || s.Learner && v.mayWitness(s.Node)
+			if stays && s.Phase == Serving && s.Node != v.mesh.Self() {
+				others[s.Node.Site()] = true
+			}
+		}
+		if len(others) < 2 {
+			continue
+		}
+		if err := dropLastCopy(v.config.Dir); err != nil {
+			v.config.Log.Warn("ledger: delete this node's old database by hand, and do not restore from it", "err", err)
+		}
+		return
+	}
+}
+
+// dropLastCopy is for when a newer one has taken its place.
 func dropLastCopy(dir string) error {
 	if err := os.Remove(dir + lastCopySuffix); errors.Is(err, os.ErrNotExist) {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -80,5 +81,60 @@ func TestAMemberConfirmsNoWriteThatARestoreThereWouldMiss(t *testing.T) {
 	c.until("it confirms the write", confirms)
 	if c.check(os.WriteFile(c.data("b/0")+lastCopySuffix, nil, 0o600)); confirms() {
 		t.Error("it confirms a write while an older database is kept for a restore")
+	}
+}
+
+func TestANodeKeepsNoAgeingCopyOnceAnotherSiteHasTheWitness(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.write("a/0", "note")
+	c.awaitDatabase("b/0")
+	c.awaitDatabase("c/0")
+	c.drain("b")
+	c.drain("c")
+	c.until("the site without the witness has nothing that a restore would take", func() bool {
+		return slices.ContainsFunc([]piece.Node{"b/0", "c/0"}, func(node piece.Node) bool {
+			_, err := os.Stat(c.data(node))
+			return errors.Is(err, os.ErrNotExist) && !hasLastCopy(c.data(node))
+		})
+	})
+	if members := c.settle("a/0", 1); len(members) != 2 {
+		t.Errorf("the members are %v; want the voter and one witness", members)
+	}
+}
+
+// With the third site goes the vote of the second, which then needs a new seat as a learner.
+func TestTheSecondSiteCanRestoreTheLedgerWhileAThirdLeaves(t *testing.T) {
+	t.Parallel()
+	for _, standing := range []mesh.Standing{mesh.Draining, mesh.Removed} {
+		c := startCluster(t, "a/0", "b/0", "c/0")
+		c.write("a/0", "acknowledged")
+		staying := []piece.Node{"a/0", "c/0"}
+		for _, node := range staying {
+			c.awaitDatabase(node)
+		}
+		for _, node := range staying {
+			c.voters[node].seating.Lock() // which keeps it from taking a new seat
+		}
+		for _, v := range c.voters {
+			v.mesh.Enact(mesh.Decree{Name: "b", Standing: standing, Count: 1})
+		}
+		var second piece.Node
+		c.until("one of the sites that stay has given up its seat", func() bool {
+			return slices.ContainsFunc(staying, func(node piece.Node) bool {
+				second = node
+				_, err := os.Stat(c.data(node))
+				return errors.Is(err, os.ErrNotExist)
+			})
+		})
+		for _, node := range staying {
+			c.voters[node].cancel() // so that it refuses an invitation that is waiting
+			c.voters[node].seating.Unlock()
+		}
+		c.kill("a/0", "b/0", "c/0")
+
+		c.check(Restore(c.data(second), "", second, nil))
+		c.start(second)
+		c.read(second, "acknowledged")
 	}
 }
