@@ -21,3 +21,7 @@ One system call for each command.
 ## The test
 
 `TestACommandWhoseNodeDiedAsItStartedDoesNotRun`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader killed a real node 60 times with SIGKILL, alone or with its process group, from 0 to 0.5 s after a command's process appeared. In 41 of them the task's processes had first been stopped from outside, as a pause stops them. All of them had gone within 4 s each time.

@@ -29,3 +29,5 @@ On a real node, an independent reader wrote to a folder every 0.4 s that took ab
 Each is still read only in the version that was listed. The test's cases of a growing file failed without that.
 
 **A log that was rotated broke that second version,** and gave short answers. See [M200](M200.md).
+
+**So did a rename during the second listing.** See [M281](M281.md).

@@ -21,3 +21,8 @@ Jobs wait, and say why, while each listing finds both a grown file and a new one
 ## The test
 
 `TestAListingThatMetASwapIsNotTaken` in `internal/attach`. Its cases of a rotated log, and of a rewrite beside a growing file, failed without the fix.
+
+## Attempts to break it
+
+**An independent reader broke the rule that it rests on:** see [M281](M281.md). After that fix, a log on a real node grew four times a second. With a rotation every five seconds, 16 jobs were right, and the slowest took 17 s.
+With a new file beside it every 0.75 s, 17 were right, and the slowest took 17 s (10 s before that fix). At ten rows a second, on busy cores, some jobs still waited after 25 s, because the log changed between its listing and its reading.

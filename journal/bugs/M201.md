@@ -18,3 +18,7 @@ A listing keeps a set of its keys while it runs.
 ## The test
 
 `TestAListingFailsIfItsKeysComeAgainAndAgain` in `internal/origin`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader only read it.

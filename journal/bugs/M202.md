@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestALongNumberIsJudgedWithoutArithmetic` in `pgwire/value`, which failed without the fix. `TestANumbersPlacesAreCountedExactly` holds the count to exact arithmetic.
+
+## Attempts to break it
+
+An independent reader sent a real node three other strings of 900,000 digits, as a literal and as a parameter, and two with huge exponents. None took over 1.3 s. Five short ones with exponents or trailing zeros gave the exact count or an error.

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "nor is it by way of a column or a macro", which lost its connection without the fix.
+
+## Attempts to break it
+
+An independent reader sent a real node such strings, as literals and as a parameter, beside an unknown column, table and function. Each query got its own error, and the connection stayed open.

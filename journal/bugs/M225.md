@@ -21,3 +21,7 @@ The drain of one of two sites takes as long as its learner needs to catch up.
 ## The test
 
 `TestADrainingSiteLosesNoCopyBeforeItsWitnessServes` and a new case of `TestSeating`, which failed without the fix. The run on real nodes was repeated: the learner kept its seat, and the output was fetched.
+
+## Attempts to break it
+
+An independent reader drained two of three real sites, in turn and at once, and one got its learner each time. With one of three sites drained, and two or three nodes at a site that stayed, two sites had a database at every look. With one node at each they did not: see [M282](M282.md).

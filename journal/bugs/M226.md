@@ -16,8 +16,12 @@ The node confirms no write meanwhile, so the file has every output that was repo
 ## What it cost
 
 A new file, and room for a second database while the member catches up. If the other site is lost just then, outputs can be fetched only after the restore, and not with `--unconfirmed`.
-If several sites are drained at once, only one gets a learner. The others keep the file, which grows old, so the restore must be made at the site with the learner.
+If several sites are drained at once, only one gets a learner. The others then delete the file ([M280](M280.md)), so the restore must be made at the site with the learner.
 
 ## The test
 
 `TestADrainingSitesOnlyNodeCanRestoreTheLedgerBetweenItsSeats` and `TestAMemberConfirmsNoWriteThatARestoreThereWouldMiss`, which failed without the fix. The run on real nodes was repeated, and the output was fetched after the restore.
+
+## Attempts to break it
+
+An independent reader broke it twice on real nodes: the file grew old at a second draining site ([M280](M280.md)), and the same gap was open when three sites became two ([M282](M282.md)). A restore at the site with the learner had every row and output.

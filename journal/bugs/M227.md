@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestAnInitThatWasCutShortIsNoReasonToDeleteALaterNodesKeys`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader killed a real `init` 40 times, 33 of them before it was complete, and ran one under another name in that folder, then the first again. The last was always refused, and changed no file.

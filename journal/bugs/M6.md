@@ -29,3 +29,5 @@ If a file came damaged in a way that its first job did not notice, its sound cop
 
 **An independent reader broke the first version.** A table that was made again, with a file of the same name and size, was refused for good, though `braid attach` used to mend that. The table's ID is now part of the key.
 The last step of "touched files" failed without it.
+
+A second reader only ran the reproduction again, which passed.
