@@ -22,3 +22,8 @@ An announcement reads one more record.
 `TestAnAnnouncementNeitherHoldsNorOutlivesASitesRemoval`, in `internal/ledger`, which failed without either half of the fix.
 
 A real site was then drained and removed while four loaders tried again and again there. The removal succeeded at once, and the next job had every row once. The two seeds were not run again.
+
+## Attempts to break it
+
+An independent reader ran three loaders without rest at one of four real sites, and killed a fifth of their commands, while the site was drained to an heir, put back in service, drained again and removed.
+The next job had the row of each of the 32 confirmed loads once, and none of the 735 refused ones. A killed command's real load still holds the drain until it is given up, which took over 50 s in one run.
