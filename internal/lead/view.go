@@ -131,6 +131,9 @@ func (v View) Space() (_ Space, known bool) {
 	return Space{Size: size, Free: free, Room: free + held, Kept: max(0, kept)}, known
 }
 
+// MayHaveSurplus reports whether some of the kept bytes may be copies that are about to be deleted, as after a node's return.
+func (v View) MayHaveSurplus() bool { return v.l.Replicas.MayHaveSurplus() }
+
 // SpaceOn describes one node's disk.
 func (v View) SpaceOn(n *Node) (_ Space, known bool) {
 	if n.disk == nil {

@@ -83,6 +83,7 @@ type backlog struct {
 	order []*file // the same, oldest first
 	// due has the files that were found to have each need, in the last pass.
 	due       [waiting][]*file
+	surplus   bool // some file had too many copies in that pass, though it may not be due
 	unsorted  bool
 	sortedAt  time.Duration
 	idleUntil time.Duration // all that is due was blocked, and no task has ended since
@@ -196,8 +197,11 @@ func (b *backlog) wakeBy(at time.Duration) { b.wake = min(cmp.Or(b.wake, at), at
 func (m *Manager) sortBacklog() {
 	b, most := &m.backlog, staying(m.nodes)
 	b.due, b.unsorted, b.sortedAt, b.wake, b.idleUntil = [waiting][]*file{}, false, m.now, 0, 0
+	b.surplus = false
 	b.order = slices.DeleteFunc(b.order, func(f *file) bool {
-		switch need := m.needOf(f, most); {
+		need := m.needOf(f, most)
+		b.surplus = b.surplus || need == surplusCopy
+		switch {
 		case f.copying, f.trimming && need >= surplusCopy, need == waiting:
 		case need == nothing:
 			delete(b.files, f.key)

@@ -31,6 +31,11 @@ import (
 // There is no later round, and this one does not name its own survivors. So deletion takes none of their
 // copies. The argument uses no clock and no ledger, and holds however long any node or lead is paused.
 
+// MayHaveSurplus reports whether such copies have yet to be deleted, or a node has come whose files have not all been counted.
+func (m *Manager) MayHaveSurplus() bool {
+	return m.backlog.surplus || len(m.nodes) > 1 && slices.ContainsFunc(m.nodes, func(n *node) bool { return n.walk > m.audit.ended })
+}
+
 // trim begins a round, if the survivors are free to read the file.
 func (m *Manager) trim(f *file, isFree func(*node) bool) bool {
 	survivors, victims := m.survivors(f)

@@ -34,4 +34,12 @@ It was left out, since each try evicts every other job at a site. What is left t
 
 ## Attempts to break the first mend
 
-With the finer cut undone, three of its test's five seeds fail. The seeds above were all played with it, and every job in them ended. The clearing of a node has not had an independent reader.
+With the finer cut undone, three of its test's five seeds fail. The seeds above were all played with it, and every job in them ended.
+
+## Attempts to break the second mend
+
+**It could hang a job,** if a map crashed on every node but the cleared one: [M300](M300.md), now fixed. After that, 400 random cases were run with the real lead and two to five scripted nodes, with up to two crashes,
+and a node that restarted, died or filled up within a second of the clearing. In 172 a node was cleared. Every job combined or was told that it lacks space, and none hung. No real processes were used.
+
+The rest was only read. It deletes through the same call as an eviction, which takes only the job's own unsynced files, so no last copy of a table or an output. It happens once for a job under one lead,
+and only while no other job has scratch or a task at the site. A task beside the slots may still put a small job's map on the cleared node, which can waste the clearing.

@@ -20,3 +20,8 @@ Nothing.
 
 `TestUsersWhoComeAndGoDoNotUseUpTheTurnsOfOneWhoStays`: three brief tasks take 48 s, and had not ended after 15 minutes without the fix.
 In 400 of the random mixes, half of them with nodes that evict every paused task, the slowest job then took 12 minutes.
+
+## Attempts to break it
+
+100 new random mixes were run on one to four slots, with up to 31 users who leave and come back, tasks of up to a minute, nodes that evict or do not, and a victim that arrives at any point of the stream.
+Its three tasks took at most 6.4 minutes. With the fix undone, at least seven of the mixes starved it for an hour.

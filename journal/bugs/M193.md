@@ -14,8 +14,12 @@ Absent nodes count as empty (`survey` in `lead/schedule/admission.go`). A job th
 
 ## What it cost
 
-While a node is down, a job that is a little too large waits for the node, and fails only when that is back or removed. When a node has just returned, its files still count twice until the surplus copies are deleted.
+While a node is down, a job that is a little too large waits for the node, and fails only when that is back or removed.
 
 ## The test
 
 `TestAJobIsNotTooLargeForTheRoomThatRepairTookWhileANodeIsDown` failed without the fix, and also checks that a job which could never fit still fails. The seed passes.
+
+## Attempts to break it
+
+With the real lead and three scripted nodes, of which one was away, a job that fits waited and one that can never fit failed. But when the node returned, its files counted twice again and the sound job failed: [M301](M301.md), now fixed.

@@ -318,6 +318,8 @@ func (s survey) judge(a *job, firstAndStarved bool) order.Shortage {
 	}
 	shortage := order.Shortage{Need: s.need(a), Room: s.Room, Kept: s.Kept}
 	switch {
+	case c.tooLargeSince > 0 && s.MayHaveSurplus(): // the ceiling may be about to rise
+		shortage.State, c.tooLargeSince = order.Blocked, s.now
 	case c.tooLargeSince > 0 && s.now > c.tooLargeSince+exhaustedAfter/2: // an ended job's output may be about to go
 		shortage.State, shortage.Room = order.TooLarge, s.ceiling
 		shortage.Least, shortage.Need = a.largestMaps()
@@ -350,7 +352,7 @@ func (s survey) isBehindOutput(a *job) bool {
 }
 
 // isImpaired reports whether a job that does not fit now should wait for the site to be mended:
-// its disks are full whatever jobs do, or too many nodes are down, draining, or filled by another program.
+// its disks are full whatever jobs do, or hold surplus copies, or too many nodes are down, draining, or filled by another program.
 func (s survey) isImpaired() bool {
 	useless := len(s.Absent())
 	for n := range s.Nodes().All() {
@@ -358,7 +360,7 @@ func (s survey) isImpaired() bool {
 			useless++
 		}
 	}
-	return s.isClogged() || useless > 0 && float64(useless) >= impairedNodes*float64(s.Nodes().Len()+len(s.Absent()))
+	return s.isClogged() || s.MayHaveSurplus() || useless > 0 && float64(useless) >= impairedNodes*float64(s.Nodes().Len()+len(s.Absent()))
 }
 
 func (s survey) isClogged() bool { return float64(s.Room) <= clogged*float64(s.Size) }

@@ -1,6 +1,10 @@
 package schedule
 
-import "braid/internal/lead"
+import (
+	"slices"
+
+	"braid/internal/lead"
+)
 
 // A stage that goes through one reducer cannot be cut finer, so its combine needs room on one node for all of the
 // site's share. But the maps have spread their files over every node, and may be all that is in its way. So before
@@ -29,6 +33,8 @@ func (s survey) clearNode(a *job) {
 // once those that refused the combine have had time to be asked again.
 func (s *site) keepsOff(w *work, n *lead.Node) bool {
 	c := &w.job.disk
-	return n.Name() == c.cleared && w.Op() == lead.Map && w.HasOneReducer() &&
-		(s.now < c.clearedAt+lead.FullFor || s.Nodes().Any(func(other *lead.Node) bool { return other != n && !s.IsSpared(other) }))
+	canTake := func(other *lead.Node) bool {
+		return other != n && !s.IsSpared(other) && !slices.Contains(w.crashedOn, other)
+	}
+	return n.Name() == c.cleared && w.Op() == lead.Map && w.HasOneReducer() && (s.now < c.clearedAt+lead.FullFor || s.Nodes().Any(canTake))
 }
