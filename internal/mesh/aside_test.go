@@ -118,6 +118,20 @@ func TestOfTwoNodesTheOneThatCannotReachItselfStandsAside(t *testing.T) {
 	}
 }
 
+// Many a NAT turns back no connection to the address that it publishes.
+func TestALeadThatReachesItselfOnlyThroughANeighbourStays(t *testing.T) {
+	t.Parallel()
+	knocks := map[piece.Node]*atomic.Int32{"a/0": {}, "a/1": {}}
+	c, on := startWalled(t, func(from, to piece.Node) bool { return from == to && knocks[from].Add(1) > 0 }, "a/0", "a/1")
+	on.Store(true)
+	meshtest.Eventually(t, "a lead has failed at its own port for a fourth time", func() bool { return max(knocks["a/0"].Load(), knocks["a/1"].Load()) >= 4 })
+	for node, other := range map[piece.Node]piece.Node{"a/0": "a/1", "a/1": "a/0"} {
+		if why := c.Mesh(other).WhyAside(t.Context(), node); why != "" {
+			t.Errorf("%s stands aside, since %s", node, why)
+		}
+	}
+}
+
 func TestALeadOrAGatewayThatLosesItsRouteGoesThroughItsNeighbours(t *testing.T) {
 	t.Parallel()
 	for _, role := range []string{"lead", "gateway"} {

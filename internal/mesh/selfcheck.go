@@ -59,18 +59,39 @@ func (m *Mesh) checkPort() {
 
 // checkOwnPort has a lead stand aside while it cannot connect to itself, and so to none of its own services.
 // It could run nothing, and yet its claim could outbid that of a sound neighbour, which would then stand aside for it.
+// A node behind NAT may never reach its own address, and goes through a neighbour, so to reach any neighbour is enough.
 func (m *Mesh) checkOwnPort() {
 	for failed, pause := 0, portEvery; sleep(m.ctx, pause); {
 		if failed == 0 && (m.currentReign() == nil || len(m.Roster()) == 1) {
 			continue
 		}
-		if addr := m.view.address(m.Self()); m.knock(m.ctx, addr) {
+		members := []Member{m.config.Self}
+		if failed > 0 {
+			members = m.Roster()
+		}
+		if m.knockAny(members) {
 			failed, pause = 0, portEvery
 			m.StandAside(unreached, "")
 		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
-			m.StandAside(unreached, fmt.Sprintf("it cannot connect to its own address, %s; check its routes and its firewall", addr))
+			m.StandAside(unreached, fmt.Sprintf("it can connect neither to its own address, %s, nor to a neighbour; check its routes and its firewall", m.config.Self.Addr))
 		}
 	}
+}
+
+// knockAny reports whether this node can connect to one of these members of its site.
+func (m *Mesh) knockAny(members []Member) bool {
+	ctx, found := context.WithCancel(m.ctx)
+	defer found()
+	var knocking sync.WaitGroup
+	for _, member := range members {
+		knocking.Go(func() {
+			if m.knock(ctx, member.Addr) {
+				found()
+			}
+		})
+	}
+	knocking.Wait()
+	return ctx.Err() != nil
 }
 
 // A doubt comes from a neighbour that this node could not connect to, and that has a sign of its own health.

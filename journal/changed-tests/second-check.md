@@ -28,3 +28,10 @@ A load at a site of two nodes may be refused while one disk is full, which is a 
 |---|---|---|
 | `--with read-errors` kills `strace` if it has not ended 3 s after it was told to | In seed 9200 it deadlocked while it let go of a task that was in `exec`. It then held a node's threads stopped, and the check waited for it without a limit | The reads fail for as long as before, and the proof and the judge are unchanged |
 | `failed_loads_hold_jobs` expects a new lot to be refused if the check has sealed its day at that site | In seed 9207 a draining site refused a lot, so the check sealed the day there. The drain was undone, the check offered another lot of that day, and braid refused it, as promise 18 demands. The judge allowed a refusal only during a drain | The seal must have been acknowledged, for that site and day, before the lot's first try, and the error must name it. The judge now also fails a run in which such a lot is accepted, which it did not before |
+
+## An independent reading of the `strace` row and the sealed day's row
+
+Both stand. The reader made neither change, read both against their commits, and ran the judge's own tests, but did not play seeds 9200 or 9207.
+
+- The tracer is told to end at the same moment as before, and is killed only if it has not. The judge is not touched. A killed tracer can at most leave its last lines unwritten, which lowers the count of failed reads in the proof.
+- A refusal is excused only after an acknowledged seal of that day at that site, and only if it names the seal. Promise 18 demands that refusal. Every other refusal is judged as before, and the demand that a late lot is not accepted is new.

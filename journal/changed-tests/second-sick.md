@@ -11,4 +11,9 @@ The limit on its time is the same. It no longer has a member added after the fau
 
 Both cases fail if a hung mark is ignored, and the leader's fails without the hand-over.
 
-Verdict: none yet. It needs a reader who did not make the change.
+## The verdict of an independent reader
+
+It stands. The old test could pass with no member replaced, and the new one cannot: before the fault the heir has no vote, and afterwards it must have one and the hung member none. The limit is the same three minutes.
+The one thing that it gives up is the member that is added after the fault, as said above.
+
+The reader ran it twelve times with `-race` on two shared cores. All 24 cases passed, in 19 to 24 s each. With a hung mark ignored, both cases failed. The reader did not take out the hand-over.
