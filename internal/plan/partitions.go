@@ -83,7 +83,10 @@ func (q PartitionQuestion) answer(d *duck, plan *Plan) PartitionAnswer {
 	var asked PartitionAnswer
 	tables := rel.Each(plan.scans, func(n *rel.Node) *rel.Table { return n.Table })
 	for _, filter := range reach.Trace(d.ask, plan.tree, tables, q.Table) {
-		passed := filter.Passing(d.ask, scans[0].Table.Columns, q.Partitions)
+		passed, named := filter.Naming(d.ask, scans[0].Table.Columns, q.Partitions)
+		if len(named) > 0 {
+			asked = append(asked, named)
+		}
 		// Of "month = 1 AND day IN (VALUES (4))" only the month reaches the scan, but the query asks for one day.
 		if asked = append(asked, passed); filter.TakesValuesFromElsewhere() && len(passed) > 0 {
 			read = rel.Keep(read, func(scan []string) bool { return !isSubsequence(passed, scan) })

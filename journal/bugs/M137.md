@@ -22,4 +22,4 @@ Nothing.
 
 ## Attempts to break it
 
-An independent reader tried 18 more filters in one process. None ran without a day that another site had. Five did not wait for a day that no site had, and three of those are mended: see [M265](M265.md).
+An independent reader tried 18 more filters in one process. None ran without a day that another site had. Five did not wait for a day that no site had, which is [M265](M265.md).

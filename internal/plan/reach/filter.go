@@ -137,6 +137,8 @@ type batch struct {
 	rows   [][]string
 	// selected makes columns of a row's values.
 	selected, names []string
+	// opaque says that a condition on a range had to count as true.
+	opaque bool
 }
 
 func (b *batch) add(place int, facts []fact) {
@@ -163,9 +165,15 @@ func sample(column string, i int) string {
 }
 
 // Passing keeps the partitions that the filter is not seen to rule out. A name may give only some of the table's partition columns.
-func (f Filter) Passing(ask syntax.Ask, columns []piece.Column, partitions []string) (passed []string) {
+func (f Filter) Passing(ask syntax.Ask, columns []piece.Column, partitions []string) []string {
+	passed, _ := f.try(ask, columns, partitions, false)
+	return passed
+}
+
+// try also reports whether it met an opaque condition on a range. If it is to scan those, its answer proves nothing; see Naming.
+func (f Filter) try(ask syntax.Ask, columns []piece.Column, partitions []string, scans bool) (passed []string, opaque bool) {
 	if len(f.conds) == 0 {
-		return slices.Clone(partitions)
+		return slices.Clone(partitions), false
 	}
 	byName, batches := map[string]piece.Column{}, map[string]*batch{}
 	for _, c := range columns {
@@ -181,16 +189,17 @@ func (f Filter) Passing(ask syntax.Ask, columns []piece.Column, partitions []str
 	}
 	ruledOut := map[int]bool{}
 	for _, shape := range slices.Sorted(maps.Keys(batches)) {
-		for _, place := range (trial{ask, f, batches[shape]}).ruledOut() {
+		for _, place := range (trial{ask, f, batches[shape], scans}).ruledOut() {
 			ruledOut[place] = true
 		}
+		opaque = opaque || batches[shape].opaque
 	}
 	for place, partition := range partitions {
 		if !ruledOut[place] {
 			passed = append(passed, partition)
 		}
 	}
-	return passed
+	return passed, opaque
 }
 
 // A trial tries a filter on a batch.
@@ -198,6 +207,7 @@ type trial struct {
 	ask syntax.Ask
 	Filter
 	*batch
+	scans bool
 }
 
 // ruledOut gives the places of the partitions that fail the filter. If DuckDB cannot evaluate all of
@@ -224,14 +234,18 @@ func (t trial) evaluate(test string) ([][]string, error) {
 	}
 	from := fmt.Sprintf(`(SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]')) WITH ORDINALITY partitions(facts, place))`,
 		strings.Join(append([]string{"place AS " + sqltext.Name(rowPrefix)}, t.selected...), ", "))
+	instants := t.instantsFor(test)
 	for _, c := range t.constants {
-		if strings.Contains(test, `"`+c.prefix) {
-			from += ", " + c.sql
+		if !strings.Contains(test, `"`+c.prefix) {
+			continue
+		} else if instants != "" {
+			c.sql = fmt.Sprintf("(FROM %s LIMIT %d)", c.sql, mostScannedRows)
 		}
+		from += ", " + c.sql
 	}
 	unfit := rel.Keep(t.names, func(name string) bool { return strings.Contains(test, name) })
 	rows, _ := json.Marshal(rel.Each(t.rows, func(row []string) []string { return append(row, "") })) // strings cannot fail
-	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR FROM %s GROUP BY %[1]s HAVING NOT bool_or(%[3]s)", sqltext.Name(rowPrefix), from,
+	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR FROM %s GROUP BY %[1]s HAVING NOT bool_or(%[3]s)", sqltext.Name(rowPrefix), from+instants,
 		strings.Join(append(unfit, "("+test+")"), " IS NULL OR ")), string(rows))
 }
 
@@ -266,10 +280,7 @@ func (t trial) mayHold(cond syntax.Node, usable func(test string) bool) string {
 	if len(ranges) > 1 {
 		return "true"
 	} else if len(ranges) == 1 && !showsAtSamples(cond, ranges[0], t.facts[ranges[0]].length) {
-		if bounds := asBounds(cond, ranges[0]); bounds != nil {
-			return t.mayHold(bounds, usable)
-		}
-		return "true"
+		return t.mayHoldWithin(cond, ranges[0], usable)
 	}
 	if test := t.holds(cond, ranges); usable(test) {
 		return test
