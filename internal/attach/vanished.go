@@ -37,7 +37,7 @@ func noteVanished(at *ledger.Attachment, table ledger.Table, listed []file, reco
 			has[f.Partition], has[dateOf(f.Partition)] = true, true
 		}
 	}
-	had := slices.Concat(at.Vanished, at.Unfinished)
+	had := slices.Concat(at.Vanished, at.Unfinished, table.PartlyBack(*at)) // what came back may have had no rows yet
 	for _, r := range records {
 		for _, p := range r.load.Partitions {
 			if p.Rows > 0 {

@@ -182,3 +182,24 @@ func TestAVanishedPartitionIsNotBackWithItsFirstFile(t *testing.T) {
 	w.rewrite(day, "5.csv", "_SUCCESS")
 	gives("2")
 }
+
+func TestAVanishedPartitionIsStillMissingAfterACopyThatBroughtNoRows(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const day, count = "scans/day=2024-03-02", "SELECT count(*) AS n FROM scans"
+	w.rewrite("scans/day=2024-03-01", "0.csv")
+	w.rewrite(day, "0.csv")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	for _, begun := range []string{"", "note\n"} {
+		w.rewrite(day)
+		w.holds(count, "no longer has the files of day=2024-03-02")
+		w.write(day+"/0.csv", begun)
+		w.holds(count, "of day=2024-03-02")
+	}
+	w.rewrite(day)
+	w.holds(count, "no longer has the files of day=2024-03-02")
+	w.rewrite(day, "0.csv")
+	if got := w.Do("c", "sql", count); got != "n\n2\n" {
+		t.Errorf("once the file was back, the job gave %q", got)
+	}
+}

@@ -1,0 +1,21 @@
+# M293: A vanished partition is forgotten after a copy that brought no rows
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+Found by attacking the fix of [M264](M264.md), on a cluster in one process. An attached day vanished. A copy began, a job saw its file while that was empty, and the copy failed and deleted the file. The next job did not wait for the day.
+It was no longer among the vanished partitions, since it had had a file again, and it did not vanish anew, since that file had had no rows.
+
+## The fix
+
+A partition that is partly back vanishes again when its files go, whether or not they had rows.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAVanishedPartitionIsStillMissingAfterACopyThatBroughtNoRows` in `internal/attach`, seen to fail without the fix. Nobody else has tried to break the fix.
