@@ -248,6 +248,33 @@ func TestAFilterNamesIcebergsDaysAsTextOrAsANumber(t *testing.T) {
 	}}}, waits)
 }
 
+func TestAFilterNamesIcebergsDaysByAnyPatternOfTheTime(t *testing.T) {
+	const hidden, both = "seen_day=2006-01-02", "a: seen_day=2027-01-04; c: seen_day=2027-01-04"
+	late, sound := map[string]string{}, map[string]string{}
+	for _, filter := range []string{
+		"seen::VARCHAR LIKE '2027-01-04 12:%'", "(seen::VARCHAR)[1:10] = '2027-01-04'", "seen::VARCHAR LIKE '2027-01-04 12:2%'",
+		"seen::VARCHAR LIKE (current_date - 1)::VARCHAR || ' 23:59:58%'", "regexp_matches(seen::VARCHAR, '^2027-01-0[34] 0[6-9]')",
+		"strftime(seen, '%d/%m/%Y %H') IN ('03/01/2027 05', '04/01/2027 05')", "split_part(seen::VARCHAR, ' ', 1) = '2027-01-04' AND second(seen) = 7",
+		"seen >= '2027-01-01' AND NOT (seen >= '2027-01-05')", "seen::VARCHAR LIKE (SELECT '2027-01-04 12:%')",
+		"WITH p(wanted) AS (VALUES ('2027-01-04 12')) FROM t, p WHERE contains(seen::VARCHAR, wanted)",
+	} {
+		late[filter], sound[filter] = both, ""
+	}
+	for _, namesNoDay := range []string{
+		"hour(seen) = 5", "second(seen) = 7", "seen::TIME BETWEEN '09:07' AND '09:08'", "seen::VARCHAR LIKE '% 12:34%'", "strftime(seen, '%a %H') = 'Tue 05'",
+		"epoch(seen) % 86400 = 7200", "now() - seen < INTERVAL 7 DAY", "hash(seen) % 100000 = hash(TIMESTAMPTZ '2027-01-05 12:00:00') % 100000", // a sample that happens to hit today
+	} {
+		late[namesNoDay], sound[namesNoDay] = "", ""
+	}
+	stories := []story{
+		{"nobody has yesterday", loaded(days(hidden, -9, 3)), loaded(days(hidden, -9, 3)), late},
+		{"a sound night", loaded(days(hidden, -9, 4)), loaded(days(hidden, -9, 4)), sound},
+	}
+	judge(t, stories, waits)
+	stories[0].waits = map[string]string{"seen::VARCHAR LIKE '2027-01-04 12:34%'": both}
+	judgeIn(t, "Asia/Kathmandu", stories[:1], waits)
+}
+
 func TestASecondDateThatLooksAheadIsNotTakenForTheNights(t *testing.T) {
 	orders := func(nights ...int) (site await.Site) {
 		for _, night := range nights {
@@ -297,10 +324,41 @@ func TestADateThatLooksAheadDoesNotHideALateNight(t *testing.T) {
 	}
 }
 
+func TestADateThatLooksAheadDoesNotHideASkippedNight(t *testing.T) {
+	for name, story := range map[string]struct {
+		ahead, skipped int
+		late           string
+	}{
+		"the night before last":                       {7, 3, "made=2027-01-03"},
+		"weeks ago":                                   {7, -20, "made=2026-12-11"},
+		"the date may be only another zone's morning": {2, 3, "made=2027-01-03"},
+		"an old cohort is not owed for that":          {2, -20, ""},
+	} {
+		sites := []await.Site{{Name: "a"}, {Name: "c"}}
+		for night := -30; night <= 4; night++ {
+			partitions := days("due=2006-01-02", night, night+story.ahead)
+			for i := range partitions {
+				partitions[i] += days("/made=2006-01-02", night, night)[0]
+			}
+			if sites[0].Loaded = append(sites[0].Loaded, partitions...); night != story.skipped {
+				sites[1].Loaded = append(sites[1].Loaded, partitions...)
+			}
+		}
+		first, _ := await.NewCalendar(sites, now.Add(15*time.Hour))
+		first = first.Nightly()
+		second, _ := first.BySecondDate()
+		late := second.LateBeside(first, await.Filters{Asked: [][]string{second.Candidates()}})
+		if got := strings.Join(slices.Concat(late["a"], late["c"]), " "); got != story.late {
+			t.Errorf("%s: a job without a filter waits for %q, want %q", name, got, story.late)
+		}
+	}
+}
+
 func TestARareRunThatSitesHaveInCommonIsNotOneByHand(t *testing.T) {
 	daily, earlier, last := days(stamp, -20, 4), only("ts=2026-12-20 12:00:00", "ts=2026-12-27 12:00:00"), only("ts=2027-01-03 12:00:00")
 	judge(t, []story{
 		{"c lacks Sunday's", loaded(daily, earlier, last), loaded(daily, earlier), map[string]string{"true": "c: " + last[0], "ts::DATE = '2027-01-03'": "c: " + last[0]}},
+		{"c has Sunday's, but not that night's", loaded(daily, earlier, last), loaded(days(stamp, -20, 2), days(stamp, 4, 4), earlier, last), map[string]string{"true": "c: ts=2027-01-03 00:00:00"}},
 		{"it has come", loaded(daily, earlier, last), loaded(daily, earlier, last), map[string]string{"true": "", "ts::DATE = '2027-01-04'": ""}},
 	}, waits)
 }

@@ -26,7 +26,7 @@ const (
 	longestGap = 90 * day
 	// A job waits for a partition that no site has only if it begins this soon after
 	// the job's clock. Time zones are up to 14 hours ahead of UTC.
-	soon = day
+	soon, farthestZone = day, 14 * time.Hour
 	// A filter that goes on for longer than this after the job's clock asks for whatever has come.
 	// It is more than a month, so that the end of this month is a bound.
 	distant = 40 * day
@@ -154,7 +154,6 @@ func (c *Calendar) Nightly() *Calendar {
 // isOutrunBy reports whether the partitions of the newest date came with another that had not begun anywhere, as the date of a
 // forecast or of a delivery does. That one has every day, but says nothing of a night. A few such partitions may be mistyped.
 func (c *Calendar) isOutrunBy(other period.Columns) bool {
-	const farthestZone = 14 * time.Hour
 	newest, all, ahead := c.newestOf(c.loaded), 0, 0
 	for _, site := range c.sites {
 		for i, name := range site.Loaded {
@@ -339,6 +338,11 @@ func onlyByHand(starts []time.Time, loaders map[time.Time][]piece.Site, beat tim
 	for i, at := range round {
 		if at.Truncate(beat).Equal(at) {
 			continue
+		}
+		// A run that sites have in common does not stand in for the usual one of its period.
+		usual := loaders[at.Truncate(beat)]
+		if len(loaders[at]) > 1 && len(usual) > 0 && slices.ContainsFunc(loaders[at], func(site piece.Site) bool { return !slices.Contains(usual, site) }) {
+			return false
 		}
 		if i-last < apart || i == len(round)-1 || len(round) < 2*apart || len(before) > 1 && len(loaders[at]) < len(before) {
 			return false

@@ -152,16 +152,20 @@ func (c *Calendar) LateBeside(first *Calendar, filters Filters) map[piece.Site][
 	return c.Late(filters)
 }
 
-// mayHideLatenessIn reports whether this date reaches farther into the future than another, of which some site lacks the
-// newest. A late site may then have all of this one's dates up to today from its earlier nights, as with forecasts.
+// mayHideLatenessIn reports whether this date reaches farther into the future than another, of which some site lacks a
+// period. That site may then have all of this one's dates up to today from its other nights, as with forecasts.
+// If this date may be only another time zone's morning, the other may be a cohort's, and only its latest periods count.
 func (c *Calendar) mayHideLatenessIn(other *Calendar) bool {
 	last, newest := other.loaded[len(other.loaded)-1].Start, other.newestOf(other.loaded)
-	isAhead := func(p period.Period) bool { return p.Start.After(c.now) && p.Start.After(last) && !c.stray[p.Start] }
-	if !slices.ContainsFunc(c.loaded, isAhead) || c.now.Sub(newest) > lately {
+	ahead := keep(c.loaded, func(p period.Period) bool { return p.Start.After(c.now) && p.Start.After(last) && !c.stray[p.Start] })
+	if len(ahead) == 0 || c.now.Sub(newest) > lately {
 		return false
 	}
-	p := other.loaded[slices.IndexFunc(other.loaded, func(p period.Period) bool { return p.Start.Equal(newest) })]
-	return slices.ContainsFunc(other.sites, func(site history) bool { return !site.Excused && other.owes(site, p, newest) })
+	foretells := ahead[len(ahead)-1].Start.Sub(c.now) > farthestZone
+	return slices.ContainsFunc(other.loaded, func(p period.Period) bool {
+		lacks := func(site history) bool { return !site.Excused && other.owes(site, p, newest) }
+		return other.current(p) && (foretells || c.now.Sub(p.Start) <= lately) && slices.ContainsFunc(other.sites, lacks)
+	})
 }
 
 // LateLabels gives, for each site that has begun the newest period which the job needs, but only

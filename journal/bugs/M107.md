@@ -19,3 +19,7 @@ See M260.
 ## The test
 
 `TestAKilledLoadIsNotOwedAfterItsRepeatsRowsAreDropped` in `internal/ledger`, seen to fail without the fix. The seed has not been played again.
+
+## Attempts to break it
+
+An independent reader played it on real processes: a killed loader, a repeat, a drop of the partition, and then the expiry. Jobs finished, with the right rows. See [M260](M260.md) for the cases that must still wait.

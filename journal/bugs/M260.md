@@ -21,3 +21,8 @@ A field in an open load's record. Jobs still wait until the killed load has expi
 ## The test
 
 `TestARepeatMakesGoodAKilledLoadThatIsStillOpen` in `internal/ledger`, seen to fail without the fix. On real processes, the job that had failed at its deadline now finishes.
+
+## Attempts to break it
+
+An independent reader killed loaders on real processes, with their receipts in another home, and ran jobs once the loads had expired. After a whole repeat, jobs finished. They still waited, rightly, for a partition that the repeat had not searched,
+for one whose folder had been deleted before the repeat, and for a second try that was killed after it. Nothing broke.

@@ -23,3 +23,8 @@ A field in `BeginLoadRequest`.
 
 `TestARefusalOfLoadedFilesDoesNotMakeGoodATryThatBeganAfterItsCommand` and `TestASuccessThatWaitsForASlowNodeDoesNotMakeGoodALaterTry` in `internal/service`, both seen to fail without the fix.
 On real processes the job now waits.
+
+## Attempts to break it
+
+An independent reader only read it. A request's time on its way still counts towards the command's beginning, so a node that is paused with the request unread takes the command for younger than it is.
+The table's version guards against that if the first command had committed before the second began. For commands that overlap, it has not been played.

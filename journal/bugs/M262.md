@@ -23,3 +23,8 @@ A table whose other date is a cohort's waits for a site that lacks a cohort of t
 `TestASecondDateThatLooksAheadIsNotTakenForTheNights` and `TestADateThatLooksAheadDoesNotHideALateNight` in `internal/await`, both seen to fail without the fix.
 A sweep in one process tried 4,620 tables: five schedules, both orders of the dates, up to a week back and over a week ahead, loaded or attached, and jobs up to eight days later. No job without a filter
 missed a late site, and none waited on a sound night.
+
+## Attempts to break it
+
+An independent reader tried 168 tables in one process: four layouts, seven reaches, sites that reach equally far or not, and a sound, a late or a skipped night. No late night was missed. A skipped one was, which is [M291](M291.md).
+A sound night waited only if every date lay a month ahead, and one site's reached two days farther than the other's.

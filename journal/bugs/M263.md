@@ -23,3 +23,8 @@ partitions have come, since nothing tells the two apart.
 ## The test
 
 `TestARareRunThatSitesHaveInCommonIsNotOneByHand` and `TestARunThatBeganAMinuteLateLeavesNoGap` in `internal/await`, both seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader tried six weekly tables and 666 with a late run, at paces of 2 to 30 minutes, in one process. A weekly run hid the lack of that day's usual one, which is [M292](M292.md). No late run hid a missing one.
+At a pace of two minutes, a run that is a minute late is half a step late, and still makes jobs wait.

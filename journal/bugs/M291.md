@@ -1,0 +1,21 @@
+# M291: A date that looks ahead hides a night that a site has skipped
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+Found by attacking the fix of [M262](M262.md), in one process. A table lay in `due=.../made=...`, and each night brought the coming week. A site skipped one night and loaded the next. It then had every `due`,
+and the newest `made`, which alone was looked at. A job without a filter finished without the skipped night.
+
+## The fix
+
+`Calendar.mayHideLatenessIn` looks at every period of the other date. If the awaited date is at most 14 hours ahead, and so may be only another time zone's morning, it looks at the last ten days.
+
+## What it cost
+
+On a table whose date looks ahead, a site must seal a night on which it had nothing, as on any daily table. If the date looks only a day ahead, a gap that is over ten days old does not hold a job without a filter on it.
+
+## The test
+
+`TestADateThatLooksAheadDoesNotHideASkippedNight` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.
