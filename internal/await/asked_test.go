@@ -329,8 +329,8 @@ func TestADateThatLooksAheadDoesNotHideASkippedNight(t *testing.T) {
 		ahead, skipped int
 		late           string
 	}{
-		"the night before last":                       {7, 3, "made=2027-01-03"},
-		"weeks ago":                                   {7, -20, "made=2026-12-11"},
+		"the night before last": {7, 3, "made=2027-01-03"},
+		"weeks ago":             {7, -20, "made=2026-12-11"},
 		"the date may be only another zone's morning": {2, 3, "made=2027-01-03"},
 		"an old cohort is not owed for that":          {2, -20, ""},
 	} {
