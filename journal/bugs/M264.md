@@ -22,5 +22,5 @@ New lines of `TestAVanishedPartitionIsNotBackWithItsFirstFile` in `internal/atta
 
 ## Attempts to break it
 
-An independent reader brought a vanished day back as an empty file and as a header alone, on a cluster in one process, and jobs waited. When that file went again, the day was forgotten, which is [M293](M293.md).
+An independent reader brought a vanished day back as an empty file and as a header alone, on real processes, and jobs waited. When that file went again, the day was forgotten, which is [M293](M293.md).
 A day that came back whole held no job.

@@ -5,7 +5,7 @@ Status: fixed
 
 ## How it showed, and its cause
 
-Found by attacking the fix of [M264](M264.md), on a cluster in one process. An attached day vanished. A copy began, a job saw its file while that was empty, and the copy failed and deleted the file. The next job did not wait for the day.
+Found by attacking the fix of [M264](M264.md), on real processes. An attached day vanished. A copy began, a job saw its file while that was empty, and the copy failed and deleted the file. The next job did not wait for the day.
 It was no longer among the vanished partitions, since it had had a file again, and it did not vanish anew, since that file had had no rows.
 
 ## The fix
