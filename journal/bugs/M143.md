@@ -27,3 +27,5 @@ On a real node, an independent reader attached snapshots day by day: equal ones,
 
 **Two broke the first version,** which counted any two partitions: a snapshot of two countries failed on its second night, and so did one that began with a day without rows. The story `secondDayOfASnapshot` failed without the narrower rule.
 An unchanged snapshot with three or more partitions a day still needs `braid attach --append` once, as it did before, since it cannot be told from a copy of a day of hourly logs.
+
+A second reader ran five tables of three days on a real node. A copy of the first or second day on the third was refused. Equal days, days that drift and wholly new days all counted.
