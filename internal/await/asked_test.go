@@ -372,3 +372,35 @@ func TestARunThatBeganAMinuteLateLeavesNoGap(t *testing.T) {
 		{"the next has not come", a, loaded(c[:4], only("ts=2027-01-02 00:50:00"), c[6:]), map[string]string{"true": "c: ts=2027-01-02 00:41:00"}},
 	}, waits)
 }
+
+func TestANightWhoseRowsHaveExpiredIsNotTakenForSkipped(t *testing.T) {
+	const oldestKept = -30
+	for skipped, want := range map[int]string{0: "made=2026-12-31", -25: "made=2026-12-06", 99: ""} {
+		sites := []await.Site{{Name: "a"}, {Name: "c"}}
+		for i, ahead := range []int{7, 3} {
+			sites[i].Empty = only("due=2026-10-01/made=2026-10-01") // the first that it has lost
+			for night := oldestKept - ahead; night <= 4; night++ {
+				for _, due := range days("due=2006-01-02", max(night, oldestKept), night+ahead) {
+					if i == 0 || night != skipped {
+						sites[i].Loaded = append(sites[i].Loaded, due+days("/made=2006-01-02", night, night)[0])
+					}
+				}
+			}
+		}
+		first, _ := await.NewCalendar(sites, now)
+		first = first.Nightly()
+		second, _ := first.BySecondDate()
+		late := second.LateBeside(first, await.Filters{Asked: [][]string{second.Candidates()}})
+		if got := slices.Concat(late["a"], late["c"]); want == "" && len(got) > 0 || want != "" && !slices.Contains(got, want) {
+			t.Errorf("a job without a filter waits for %q, want %q", got, want)
+		}
+	}
+}
+
+// With 31 rows of each list, the planner ran out of memory and the job was refused.
+func TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants(t *testing.T) {
+	const query = "WITH h(h) AS (FROM range(24)), m(m) AS (FROM range(60)), s(s) AS (FROM range(60)), w(w) AS (FROM range(7)) " +
+		"FROM t, h, m, s, w WHERE strftime(seen, '%w %-H %-M %-S') LIKE concat_ws(' ', w, h, m, s)"
+	sound := loaded(days("seen_day=2006-01-02", -9, 4))
+	judge(t, []story{{"a sound night", sound, sound, map[string]string{query: ""}}}, waits)
+}

@@ -162,9 +162,13 @@ func (c *Calendar) mayHideLatenessIn(other *Calendar) bool {
 		return false
 	}
 	foretells := ahead[len(ahead)-1].Start.Sub(c.now) > farthestZone
+	// Rows expire by this date. Of a night before the oldest that is kept, a site has only what it foretold far enough.
+	oldest := c.loaded[0].Start
+	expires := slices.ContainsFunc(c.sites, func(site history) bool { return len(site.Empty) > 0 && site.activeIn(time.Time{}, oldest.Add(-1)) })
 	return slices.ContainsFunc(other.loaded, func(p period.Period) bool {
 		lacks := func(site history) bool { return !site.Excused && other.owes(site, p, newest) }
-		return other.current(p) && (foretells || c.now.Sub(p.Start) <= lately) && slices.ContainsFunc(other.sites, lacks)
+		whole := !expires || !p.Start.Before(oldest)
+		return other.current(p) && (foretells && whole || c.now.Sub(p.Start) <= lately) && slices.ContainsFunc(other.sites, lacks)
 	})
 }
 

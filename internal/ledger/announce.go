@@ -150,6 +150,7 @@ func (t *txn) announce(n Notice, load Load) error {
 	if err != nil || ended || n.Stage < GaveUp && open.Announces && (open.Searched || !load.Searched) {
 		return err
 	}
+	load.Began = n.beganBy(open)
 	named := h.Name != ""
 	if !named {
 		h.Name = n.Table
@@ -171,6 +172,15 @@ func (t *txn) announce(n Notice, load Load) error {
 	t.put(loadKey(h.id, load.ID), load)
 	t.put(h.begunKey(load.Site), true)
 	return t.commute(h, h.sealedKey(load.Site), loadKey(h.id, load.ID))
+}
+
+// beganBy is when a notice's command began, given its announcement if that is open. A notice makes the command
+// seem younger by the time that it spent on its way, which is long if its node was paused, so the earliest time counts.
+func (n Notice) beganBy(open Load) time.Time {
+	if open.Announces && open.Began.Before(n.Began) {
+		return open.Began
+	}
+	return n.Began
 }
 
 // announcement reads a notice's table, and its announcement if that is open. It guards only the proof of its end.
@@ -257,13 +267,13 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 	if err != nil {
 		return err
 	}
-	done := repeatOf(n)
 	return l.update(ctx, func(t *txn) error {
-		h, _, ended, err := t.announcement(n)
+		h, own, ended, err := t.announcement(n)
 		if err != nil {
 			return err
 		}
-		now := h.latest()
+		now, done := h.latest(), repeatOf(n)
+		done.began = n.beganBy(own)
 		for _, open := range now.Loading {
 			owed := open.unrepeated().setback()
 			if left := done.leaves(owed); open.ID == n.Announcement || len(left) == len(owed.Partitions) {

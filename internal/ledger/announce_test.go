@@ -340,3 +340,19 @@ func TestAKilledLoadIsNotOwedAfterItsRepeatsRowsAreDropped(t *testing.T) {
 	ok(0, f.ExpireLoad(f.ctx, killed.ID))
 	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
 }
+
+func TestANoticeThatWasLongOnItsWayDoesNotMakeGoodALaterCommand(t *testing.T) {
+	f := setUp(t)
+	const day = "day=2027-01-04"
+	f.load("t", "a", file{"x", day})
+	first, second := f.command(1), f.command(1)
+	second.notice.Began = first.notice.Began.Add(time.Second)
+	first.tell(ledger.Searching, "")
+	second.tell(ledger.GaveUp, day)
+	first.notice.Began = first.notice.Began.Add(time.Minute) // so it seems to a node that was paused with the request unread
+	first.tell(ledger.Found, day)
+	first.tell(ledger.Loaded, day)
+	if got := f.owed("a"); !slices.Equal(got, []string{day}) {
+		t.Errorf("the site owes %q, want the later command's %s", got, day)
+	}
+}

@@ -27,4 +27,4 @@ On real processes the job now waits.
 ## Attempts to break it
 
 An independent reader only read it. A request's time on its way still counts towards the command's beginning, so a node that is paused with the request unread takes the command for younger than it is.
-The table's version guards against that if the first command had committed before the second began. For commands that overlap, it has not been played.
+The table's version guards against that if the first command had committed before the second began. A second reader played commands that overlap, on the ledger in one process, and the suspicion was right: see [M315](M315.md) and [M319](M319.md).

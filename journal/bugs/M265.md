@@ -20,7 +20,7 @@ What remains is [M290](M290.md).
 
 ## What it cost
 
-With such a condition, asking which of 1,000 days a job needs takes 0.1 to 0.2 s, and up to 0.8 s if the condition reads a joined list of constants.
+With one such condition, asking which of 1,000 days a job needs takes 0.1 to 0.2 s, and up to 5 s if the condition reads a joined list of constants.
 
 ## The test
 
@@ -28,4 +28,8 @@ With such a condition, asking which of 1,000 days a job needs takes 0.1 to 0.2 s
 
 ## Attempts to break it
 
-The author of the scan tried three filters in one process on partitions by hour, day, month and year, with four types of column, and each waited rightly. Nobody else has tried to break it.
+The author of the scan tried three filters in one process on partitions by hour, day, month and year, with four types of column, and each waited rightly.
+
+An independent reader tried 18 filters on five sound tables in one process: weekdays only, weekly, monthly, hourly, and one with a site that began late. A job waited only where it would otherwise have read nothing.
+An OR of 30 patterns took 6 s on 1,000 days, and a join by text with a list of hours 5 s, or 11 s on ten years. Costlier conditions were refused: [M317](M317.md), which is fixed, and [M318](M318.md).
+The test of patterns failed with the scan turned off.

@@ -18,4 +18,10 @@ On a table whose date looks ahead, a site must seal a night on which it had noth
 
 ## The test
 
-`TestADateThatLooksAheadDoesNotHideASkippedNight` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.
+`TestADateThatLooksAheadDoesNotHideASkippedNight` in `internal/await`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader tried seven histories in three layouts, in one process, with and without a filter. Tables that load daily, on weekdays or weekly, and a site that began late, did not wait. A table whose rows expire did: [M316](M316.md).
+One more case waits, and is left so, since it looks just like a skipped night. A site once caught up on a night a day late, and the table now has a single partition that is dated weeks ahead.
+That old night then holds every job, even one that names only yesterday by the other date, until it is sealed.

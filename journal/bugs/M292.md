@@ -17,4 +17,9 @@ If several sites run by hand at the same round time, and one does so in place of
 
 ## The test
 
-A new line of `TestARareRunThatSitesHaveInCommonIsNotOneByHand` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.
+A new line of `TestARareRunThatSitesHaveInCommonIsNotOneByHand` in `internal/await`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent reader tried five filters on five daily tables in one process. Both sites had run by hand at 14:00: beside the usual run, in its place at one site (sealed or not) or at both, or as one site's first load.
+No job waited. That includes the unsealed one, because that site has one run on each day and so counts as keeping its own hours.

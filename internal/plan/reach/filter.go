@@ -234,15 +234,16 @@ func (t trial) evaluate(test string) ([][]string, error) {
 	}
 	from := fmt.Sprintf(`(SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]')) WITH ORDINALITY partitions(facts, place))`,
 		strings.Join(append([]string{"place AS " + sqltext.Name(rowPrefix)}, t.selected...), ", "))
-	instants := t.instantsFor(test)
+	instants, constants := t.instantsFor(test), ""
 	for _, c := range t.constants {
-		if !strings.Contains(test, `"`+c.prefix) {
-			continue
-		} else if instants != "" {
-			c.sql = fmt.Sprintf("(FROM %s LIMIT %d)", c.sql, mostScannedRows)
+		if strings.Contains(test, `"`+c.prefix) {
+			constants += ", " + c.sql
 		}
-		from += ", " + c.sql
 	}
+	if instants != "" && constants != "" { // one limit for them all, since their rows multiply
+		constants = fmt.Sprintf(", (FROM %s LIMIT %d)", constants[1:], mostScannedRows)
+	}
+	from += constants
 	unfit := rel.Keep(t.names, func(name string) bool { return strings.Contains(test, name) })
 	rows, _ := json.Marshal(rel.Each(t.rows, func(row []string) []string { return append(row, "") })) // strings cannot fail
 	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR FROM %s GROUP BY %[1]s HAVING NOT bool_or(%[3]s)", sqltext.Name(rowPrefix), from+instants,

@@ -19,7 +19,7 @@ import (
 const (
 	// scanStep is in seconds. Every time zone is a whole number of these from UTC.
 	scanStep = 15 * 60
-	// A scan is repeated for each row of a joined constant, and for each time of day that a condition spells, up to these numbers.
+	// A scan is repeated for each row of the joined constants, and for each time of day that a condition spells, up to these numbers.
 	mostScannedRows, mostScannedTimes = 31, 4
 	// instant is the number of the sample that stands for each step of a scan.
 	instant = 3

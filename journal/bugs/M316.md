@@ -1,0 +1,22 @@
+# M316: A table with a date that looks ahead waits for nights whose rows have expired
+
+Kind: sound use waits
+Status: fixed
+
+## How it showed, and its cause
+
+Found by attacking the fix of [M291](M291.md), in one process, and caused by it. A table lay in `due=.../made=...`, and its rows expired by `due`. One site's nights reached seven days ahead, and the other's three.
+The first so kept rows of four nights of which the second had none left. Those were taken for skipped, and every job waited, with a new night to seal each day.
+
+## The fix
+
+If a site has lost partitions before the oldest date that the table keeps, `Calendar.mayHideLatenessIn` passes over the nights before that date, unless they are among the last ten days.
+
+## What it cost
+
+A night that a site skipped, and nobody sealed, stops holding jobs once its own date has expired and it is ten days old, though some of its rows might have been due later. Nothing then tells it from a night that has expired.
+While a newer night is really missing, a job's status lists the expired ones too.
+
+## The test
+
+`TestANightWhoseRowsHaveExpiredIsNotTakenForSkipped` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.

@@ -1,0 +1,21 @@
+# M317: A condition on an Iceberg table's time that reads several lists of constants is refused
+
+Kind: sound use refused
+Status: fixed
+
+## How it showed, and its cause
+
+Found by attacking the fix of [M265](M265.md), in one process, and caused by it. The scan took up to 31 rows of each joined list, and those multiply. With a list of hours and one of minutes, asking about 1,000 days
+had not ended after 25 s. With four lists and two weeks, the planner ran out of memory.
+
+## The fix
+
+The scan takes 31 rows of all the lists together. The two lists now take 1.6 s.
+
+## What it cost
+
+A day that no site has, and that only a later combination of rows names, is not awaited. That is part of [M290](M290.md).
+
+## The test
+
+`TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.
