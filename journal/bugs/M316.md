@@ -1,6 +1,6 @@
 # M316: A table with a date that looks ahead waits for nights whose rows have expired
 
-Kind: sound use waits
+Kind: broken promise
 Status: fixed
 
 ## How it showed, and its cause
@@ -15,7 +15,7 @@ If a site has lost partitions before the oldest date that the table keeps, `Cale
 ## What it cost
 
 A night that a site skipped, and nobody sealed, stops holding jobs once its own date has expired and it is ten days old, though some of its rows might have been due later. Nothing then tells it from a night that has expired.
-While a newer night is really missing, a job's status lists the expired ones too.
+While a newer night is really missing, a job's status lists the expired ones too. A table that leaves no record of what it has lost, such as an attached folder that was attached again, still waits until those nights are sealed.
 
 ## The test
 

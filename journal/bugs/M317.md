@@ -1,6 +1,6 @@
 # M317: A condition on an Iceberg table's time that reads several lists of constants is refused
 
-Kind: sound use refused
+Kind: broken promise
 Status: fixed
 
 ## How it showed, and its cause

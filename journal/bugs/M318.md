@@ -1,6 +1,6 @@
 # M318: A costly condition on an Iceberg table's time can run the planner out of time
 
-Kind: sound use refused
+Kind: broken promise
 Status: open
 
 ## How it showed, and its cause
