@@ -58,9 +58,9 @@ func databaseIn(dir string) string { return filepath.Join(dir, etcdDir, "member"
 func (v *Voter) giveUpSeat() error {
 	self := v.mesh.Self()
 	couldSit := func(m mesh.Member) bool { return m.Node != self && m.WideAddr != "" }
-	staying := v.sitesThatAre(mesh.Serving)
-	isOneOfTwo := len(staying) == 2 && slices.Contains(staying, self.Site())
-	if (isOneOfTwo || v.mayWitness(self)) && !slices.ContainsFunc(v.mesh.Roster(), couldSit) {
+	// A node that was away may not know yet that only two sites stay. If more do, the file soon expires.
+	stays := v.mesh.SiteStanding(self.Site()) == mesh.Serving
+	if (stays || v.mayWitness(self)) && !slices.ContainsFunc(v.mesh.Roster(), couldSit) {
 		// If there is one already, the seat after it never caught up.
 		err := os.Link(databaseIn(v.config.Dir), v.config.Dir+lastCopySuffix)
 		if err == nil {

@@ -138,3 +138,20 @@ func TestTheSecondSiteCanRestoreTheLedgerWhileAThirdLeaves(t *testing.T) {
 		c.read(second, "acknowledged")
 	}
 }
+
+// A node that was down while a third site left may hear that its seat has gone before it hears of the drain.
+func TestASitesOnlyNodeKeepsItsCopyThoughItKnowsOfNoDrain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.write("a/0", "acknowledged")
+	c.awaitDatabase("c/0")
+	c.kill("a/0", "b/0")
+	_, held := c.voters["c/0"].known()
+	held.end()
+	c.check(held.giveUpSeat())
+	c.kill("c/0")
+
+	c.check(Restore(c.data("c/0"), "", "c/0", nil))
+	c.start("c/0")
+	c.read("c/0", "acknowledged")
+}
