@@ -79,7 +79,7 @@ func TestTheSealOfAnEmptyPartitionIsDroppedOnceWhateverElseChanges(t *testing.T)
 
 // The records of these loads are several times what one write to the test's ledger may have.
 func TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads(t *testing.T) {
-	f := setUp(t)
+	f := setUpWithin(t, 15*time.Minute) // it needs most of a minute of a core under the race detector, and may share that core
 	const loads = 40
 	var last ledger.Load
 	for i := range loads {

@@ -30,11 +30,12 @@ type fixture struct {
 	near func() fixture
 }
 
-func setUp(t *testing.T) fixture {
+func setUp(t *testing.T) fixture { return setUpWithin(t, 2*time.Minute) }
+
+func setUpWithin(t *testing.T, limit time.Duration) fixture {
 	t.Parallel()
 	client := ledgertest.Client(t)
-	// This only ends a test that hangs. The largest needs most of a minute of a core under the race detector, and may share that core.
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
 	authority, disks := ok(pki.NewAuthority()), new(ledgertest.Disks)
 	var connect func() fixture
