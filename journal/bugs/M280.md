@@ -20,3 +20,7 @@ A node asks the members how they are once a second while it has the file.
 ## The test
 
 `TestANodeKeepsNoAgeingCopyOnceAnotherSiteHasTheWitness`, which failed without the fix. The run on real nodes was repeated: the restore was refused, and the table kept its 200 rows.
+
+## Attempts to break it
+
+An independent reader ran the five cases in [M282](M282.md), and no node had a `ledger.last` at the end of any. A node that was restarted while the only voter was dead kept the file, and a restore from it had the acknowledged write.

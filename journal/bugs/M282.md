@@ -19,3 +19,9 @@ Room for a second database while the member catches up, whatever made it lose it
 ## The test
 
 `TestTheSecondSiteCanRestoreTheLedgerWhileAThirdLeaves`, which failed without the fix. The runs on real nodes were repeated, and the second site had a database at every look, fifty times a second.
+
+## Attempts to break it
+
+An independent reader ran real etcd members on the tests' mesh, and looked every 20 ms for an acknowledged write on the disks of two sites. It was always there, in five cases: two of four sites were drained at once, and then a third;
+a drain was undone between the seats; the voter died between the seats, and the ledger was restored; the sites that stayed had two nodes each; and the second site was down during the drain.
+When that last case was repeated with the new seat held back, the returning node deleted its copy in one run of four. That is [M310](M310.md).

@@ -14,7 +14,7 @@ The OFFSET goes on a UNION ALL of the operand and a copy of it with `LIMIT 0`, t
 
 ## What it cost
 
-Such an operand is planned twice.
+Such an operand is planned twice, and so the time doubles with each level at which they are nested. Five levels took 0.4 s and ten took 14 s, against under 0.2 s before.
 
 ## The test
 
@@ -22,4 +22,5 @@ Such an operand is planned twice.
 
 ## Attempts to break it
 
-Only its author has tried: the 39 queries of M250's third reader all equalled DuckDB 2.0.1 with this fix.
+The 39 queries of M250's third reader all equalled DuckDB 2.0.1 with this fix. An independent reader ran 18 more at two sites, whose limited operand had an untyped NULL, text or list, DISTINCT ON, its own WITH, an aggregate in its ORDER BY,
+QUALIFY, VALUES or a repeated name. All had the number of rows that was worked out by hand. Nested operands were right too, but slow, as said above. With the fix undone, its test failed.

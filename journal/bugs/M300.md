@@ -22,4 +22,5 @@ That map's file lies on the cleared node, and may leave too little room for the 
 
 ## Attempts to break it
 
-The 400 random cases in [B13](B13.md) were run with it, by its author. It has had no independent reader.
+The 400 random cases in [B13](B13.md) were run with it, by its author. An independent reader ran 72 more with the real lead and two to four scripted nodes, with up to three crashes, on the cleared node too. None hung.
+In 66 the job combined. In six, all with two nodes and at least two crashes, it was told that it lacks space, which is the cost above.

@@ -22,4 +22,5 @@ A lead that cannot connect to itself opens one connection, without a handshake, 
 
 ## Attempts to break it
 
-Nobody but its author has tried yet.
+An independent reader ran two cases on the tests' mesh, with three nodes that could not connect to their own addresses. When the lead was stopped, the other two formed the site, and neither stood aside after 40 s.
+When every new connection was refused for 50 s, the site was whole again a second after the nodes could connect to each other. No real processes were used.
