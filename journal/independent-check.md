@@ -537,6 +537,10 @@ The list now also says that the judge does not compare columns' types, and that 
 | 1828 | `--long-cut` | `600aecfa` | 105 | 55 | 176 | Passed |
 | 9204 | `--heal --with requests` | `826aeaf9` | 105 | 59 | 303 | Passed |
 | 9207 | `--with requests,faults` | `eed24d1f` | 110 | 59 | 430 | **Failed:** only by [a mistake of the judge](changed-tests/second-check.md), which took a right refusal for a wrong one. The mended judge finds nothing in the same record |
+| 6005 | `--heal` | `6b2013f7` | 142 | 55 | 168 | Passed |
+| 9205 | `--with sick` | `6b2013f7` | 106 | 64 | 335 | Passed |
+| 9201 | `--with requests,faults,sick` | `6b2013f7` | 98 | 65 | 680 | Passed |
+| 9208 | `--heal` | `5bb4c4dc` | 118 | 54 | 182 | Passed |
 
 - **Seed 9201.** The site's rows moved in 66 s, while its heir lost or spoilt six disks. `braid remove` was then refused for 14 s with "a load there has not ended", for a loader that had been killed a second after its start, and that
   the draining site could only have refused. That is [M106](bugs/M106.md). The removal ended 98 s after the drain began. All clients share the operator's 90 s, so twenty of them gave up on jobs that were seconds old, and the run skipped its last steps.
