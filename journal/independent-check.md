@@ -541,6 +541,9 @@ The list now also says that the judge does not compare columns' types, and that 
 | 9205 | `--with sick` | `6b2013f7` | 106 | 64 | 335 | Passed |
 | 9201 | `--with requests,faults,sick` | `6b2013f7` | 98 | 65 | 680 | Passed |
 | 9208 | `--heal` | `5bb4c4dc` | 118 | 54 | 182 | Passed |
+| 9211 | | `21c4520a` | 77 | 56 | 163 | Passed |
+| 9210 | `--long-cut --with requests` | `21c4520a` | 65 | 55 | 296 | Passed |
+| 9209 | `--with faults,sick` | `21c4520a` | 60 | 64 | 403 | Passed |
 
 - **Seed 9201.** The site's rows moved in 66 s, while its heir lost or spoilt six disks. `braid remove` was then refused for 14 s with "a load there has not ended", for a loader that had been killed a second after its start, and that
   the draining site could only have refused. That is [M106](bugs/M106.md). The removal ended 98 s after the drain began. All clients share the operator's 90 s, so twenty of them gave up on jobs that were seconds old, and the run skipped its last steps.
@@ -553,3 +556,10 @@ The list now also says that the judge does not compare columns' types, and that 
 **The judge of starvation can fail, but it is blunt.** In a copy of `584bca5a` that was never committed, the scheduler gave a few jobs no slot for a while. With three jobs of any user held for 120 s, seed 9290 **passed**;
 its record was not kept, so those may have been jobs that the judge leaves out, such as hogs. With six good jobs held for 150 s, seed 9291 failed `nothing_starves` and nothing else, but the judge named only one of the six.
 The others had at most 65 s without a fault, and no later job of their kind and priority that finished 90 s before they did. So a pass does not rule out a job that stands still for two or three minutes while faults fall.
+
+**Conclusion.** In these 23 runs, with 1,268 faults and 8,010 outputs compared, there was no wrong answer, short answer or lost data. All eight seeds that had failed before passed. Of twelve fresh seeds, seven passed and five failed.
+Three of those five found M106, M107 and M108, which are all waits, and each passed when it was played once more after its fix. A seed does not fix the timing, so it is the fixes' own tests that prove them.
+Seed 9207 was the judge's mistake. Seed 9200 was not played again. The last seven runs, from `6b2013f7` on, all passed, but only three were on `21c4520a`, the newest commit that was played.
+
+**That is far short of the 40 fresh runs on the final code that were wanted,** and one fresh seed in four found a new bug, so more are likely. Two weaknesses of the check remain: its judge of starvation is blunt, and its own hashing
+counts against a removal's 90 s.
