@@ -317,13 +317,17 @@ func (o *Outbox) askNodes() (backlog, error) {
 
 // Flush returns once the ledger has all that a site's loaders had said of some tables when it was called. It asks again until the context ends.
 func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
+	var reason error
 	for {
 		err := Ask(ctx, m, site, tables...)
 		if err == nil {
 			return nil
 		}
+		if !errors.Is(reason, ErrKept) { // a last try that the deadline cuts short must not hide the site's answer
+			reason = err
+		}
 		if !pause(ctx) {
-			return fmt.Errorf("ask site %s for the loads that it has not recorded: %w", site, err)
+			return fmt.Errorf("ask site %s for the loads that it has not recorded: %w", site, reason)
 		}
 	}
 }

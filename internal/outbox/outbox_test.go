@@ -199,3 +199,29 @@ func TestOneTablesLettersDoNotWaitForAnothers(t *testing.T) {
 		t.Errorf("the letters were recorded in the order %s", got)
 	}
 }
+
+func TestFlushGivesItsReasonThoughItsLastTryIsCutShort(t *testing.T) {
+	w := start(t)
+	w.keep(ledger.GaveUp)
+	w.awaitAnswer("t", ErrKept)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	flushed := make(chan error, 1)
+	box := w.boxes["c/0"]
+	go func() { flushed <- Flush(ctx, w.Mesh("c/0"), "c", "t") }()
+	for range 3 { // so that Flush has had a whole answer
+		since := time.Now()
+		meshtest.Eventually(t, "the site is asked again", func() bool {
+			box.surveying.Lock()
+			defer box.surveying.Unlock()
+			return box.surveyed.After(since)
+		})
+	}
+	box.surveying.Lock()
+	defer box.surveying.Unlock()
+	time.Sleep(2 * RetryEvery) // the next try begins, and hangs
+	giveUp()
+	if err := <-flushed; !errors.Is(err, ErrKept) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -389,4 +390,41 @@ func TestACommandWhoseNodeDiedAsItStartedDoesNotRun(t *testing.T) {
 			t.Errorf("node died: %v; the command wrote %q and ended with %v", died, out, err)
 		}
 	}
+}
+
+func TestACommandThatIsPausedAsItStartsDiesWithItsParent(t *testing.T) {
+	unwritten, order, err := os.Pipe() // the child waits for its order, and so has asked for no signal itself
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unwritten.Close()
+	defer order.Close()
+	var cmd *exec.Cmd
+	onAThreadThatEnds(func() {
+		if cmd, _, _, err = (&watch{stdin: unwritten}).start(false, unwritten, unwritten); err == nil {
+			err = cmd.Process.Signal(unix.SIGSTOP)
+		}
+	})
+	if err != nil {
+		t.Skip(err)
+	}
+	cleanUp := time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() })
+	if _ = cmd.Wait(); !cleanUp.Stop() {
+		t.Error("the command outlived the thread that started it")
+	}
+}
+
+func onAThreadThatEnds(do func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread()
+		if unix.Gettid() != unix.Getpid() {
+			do()
+			return
+		}
+		defer runtime.UnlockOSThread()
+		onAThreadThatEnds(do) // Go never ends the first thread
+	}()
+	<-done
 }

@@ -85,6 +85,8 @@ func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, 
 		// A group of its own keeps signals apart, and it has no way to open a terminal. It gets no session
 		// of its own, since Linux may share processors by session: each command would weigh as much as its whole node.
 		Setpgid: true,
+		// The child asks for this again once it has changed its user, but it may be paused before it gets that far.
+		Pdeathsig: syscall.SIGKILL,
 	}
 	if stdout, err = cmd.StdoutPipe(); err != nil {
 		return nil, nil, nil, err
