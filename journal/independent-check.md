@@ -552,7 +552,7 @@ The list now also says that the judge does not compare columns' types, and that 
 - **Seed 9204.** The logs do not say how far the killed loader had come. A test of the ledger showed the same result for one that had begun its real load, and [M107](bugs/M107.md) fixes that case.
 - **Seed 9205.** The ill node could not even dial its own address, so it led a site of no nodes, and two jobs waited until the fault ended. That is [M108](bugs/M108.md).
 - **A bug that the check did not see.** The earlier runs left thirteen sandboxes of sleeping mappers behind, which someone noticed on the machine ([M119](bugs/M119.md)). No judge looks for processes that outlive a lab.
-  **Open (M109):** after that fix, seed 9211 still left one sandbox behind, stopped, with 48 MB and no processor time. It seems to have been paused before it asked to die with its node, which was then killed. That breaks promise 44, though the run passed.
+  After that fix, seed 9211 still left one sandbox behind, stopped, with 48 MB and no processor time. It seems to have been paused before it asked to die with its node, which was then killed. That breaks promise 44, though the run passed. It is [M109](bugs/M109.md), whose fix no run has played.
 
 **The judge of starvation can fail, but it is blunt.** In a copy of `584bca5a` that was never committed, the scheduler gave a few jobs no slot for a while. With three jobs of any user held for 120 s, seed 9290 **passed**;
 its record was not kept, so those may have been jobs that the judge leaves out, such as hogs. With six good jobs held for 150 s, seed 9291 failed `nothing_starves` and nothing else, but the judge named only one of the six.

@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestALearnerThatIsLeavingIsNotDueToVote`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader only read the change. The doctor still warns of a learner that is due to vote, unless its node or its site is being drained.

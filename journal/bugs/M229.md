@@ -21,3 +21,7 @@ Nothing.
 ## The test
 
 `TestASocketsNameDoesNotDependOnAFolderThatIsBeingClosed`, which failed without the fix.
+
+## Attempts to break it
+
+An independent reader only read the change. Once the folder is closed its number may be used again, so a connection that is passed on at that very moment could reach the socket of the node's next member. That was not played.

@@ -20,3 +20,7 @@ Nothing.
 ## The test
 
 `TestANoticeThatWasLongOnItsWayDoesNotMakeGoodALaterCommand` in `internal/ledger`, seen to fail without the fix. No real process was paused. Only its author has tried to break the fix, and found M319.
+
+## Attempts to break it
+
+An independent reader has only read the change, and found nothing.

@@ -20,3 +20,7 @@ While a newer night is really missing, a job's status lists the expired ones too
 ## The test
 
 `TestANightWhoseRowsHaveExpiredIsNotTakenForSkipped` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.
+
+## Attempts to break it
+
+An independent reader has only read the change, and found nothing.

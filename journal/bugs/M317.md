@@ -19,3 +19,7 @@ A day that no site has, and that only a later combination of rows names, is not 
 ## The test
 
 `TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.
+
+## Attempts to break it
+
+An independent reader has only read the change, and found nothing.
