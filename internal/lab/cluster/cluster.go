@@ -63,12 +63,15 @@ type Cluster struct {
 	folder   *folder
 	nodes    []*Node
 	prepared node.Prepared
-	loopback [2]byte // tells this cluster's addresses from those of others
+	loopback *loopbackRange
 }
 
 // Start returns once every node serves.
 func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
-	c := &Cluster{Config: config, loopback: [2]byte{byte(1 + rand.N(254)), byte(rand.N(256))}}
+	c := &Cluster{Config: config}
+	if c.loopback, err = claimLoopback(rand.N(loopbackRanges)); err != nil {
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
 			c.Close()
@@ -124,7 +127,7 @@ func (c *Cluster) addr(site int) netip.Addr {
 	if c.Network != nil {
 		return c.Network.Addr(c.Sites[site].Name)
 	}
-	return netip.AddrFrom4([4]byte{127, c.loopback[0], c.loopback[1], byte(1 + site)})
+	return c.loopback.addr(1 + site)
 }
 
 // Close kills every node, and removes the network and the folder.
@@ -136,6 +139,7 @@ func (c *Cluster) Close() {
 	if c.folder != nil {
 		c.folder.remove()
 	}
+	c.loopback.claim.Close()
 }
 
 // Dir is a folder that lasts as long as the cluster.
