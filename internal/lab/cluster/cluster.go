@@ -139,7 +139,9 @@ func (c *Cluster) Close() {
 	if c.folder != nil {
 		c.folder.remove()
 	}
-	c.loopback.claim.Close()
+	if c.loopback != nil {
+		c.loopback.claim.Close()
+	}
 }
 
 // Dir is a folder that lasts as long as the cluster.
