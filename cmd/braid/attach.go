@@ -33,7 +33,12 @@ starts. Columns and partitions are then the table's own. See docs/table-formats.
 		Args: cobra.ExactArgs(2),
 	}
 	readTypes, readText := typeFlag(cmd), textFlags(cmd)
+	// This attaches files that have the same bytes as the table's. It is off because a copied file would count twice,
+	// so turn it on only if equal files really hold new rows. The gain was not measured. See journal/reloading.md.
 	appending := cmd.Flags().Bool("append", false, "files whose bytes the table has already hold new rows: attach them all the same")
+	// This reads a table whose catalog is out of reach. It is off because the newest metadata file may be of a commit
+	// that failed, so turn it on only if no writer can have left one. The gain was not measured. See
+	// journal/table-formats.md.
 	trusting := cmd.Flags().Bool("trust-newest", false, "read an Iceberg table without its catalog, by its newest metadata file, which a failed commit may have left")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, err := readTypes()

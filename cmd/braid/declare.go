@@ -30,6 +30,9 @@ A new declaration replaces the old one, and --sites '' ends it.`,
 	var req api.DeclareRequest
 	cmd.Flags().StringSliceVar(&req.Sites, "sites", nil, "the sites that hold the table's rows")
 	cmd.Flags().StringSliceVar(&req.SealBy, "seal-by", nil, "the partition columns that seals go by, such as day")
+	// This keeps jobs from waiting for dates that a site will never have. It is off because it also hides a site that
+	// is late, so turn it on only for a table that is not loaded date by date. The gain was not measured. See
+	// journal/late-sites.md.
 	cmd.Flags().BoolVar(&req.Irregular, "irregular", false, "a site that lacks a date is not late")
 	cmd.MarkFlagsOneRequired("sites", "irregular")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {

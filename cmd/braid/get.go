@@ -58,7 +58,12 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 	}
 	flag := cmd.Flags().String("format", "", "write one file of parquet, csv or jsonl, whatever its name")
 	var req api.OutputRequest
+	// This reads an output at a site that cannot reach the ledger. It is off because the output may have been dropped
+	// or replaced since, so turn it on only in an outage, when old rows are better than none. The gain was not
+	// measured. See journal/bugs/B10.md.
 	cmd.Flags().BoolVar(&req.Unconfirmed, "unconfirmed", false, "do without the ledger's majority")
+	// This gives rows while a name's newest job runs or has failed. It is off because they are an older night's, so
+	// turn it on for a reader that prefers those to an error. The gain was not measured. See journal/bugs/M150.md.
 	cmd.Flags().BoolVar(&req.LastFinished, "last-finished", false, "take a name's last output, even if a newer job of that name has not finished")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		to := args[len(args)-1]

@@ -24,6 +24,7 @@ cluster. This writes the node's configuration and certificate, and starts nothin
 		Args:    cobra.ExactArgs(1),
 	}
 	text := cmd.Flags().String("token", "", "the join token (default $BRAID_JOIN_TOKEN, which other users cannot see)")
+	// Peer.Private says why this is off, and when to turn it on.
 	private := cmd.Flags().Bool("private", false, "other sites cannot reach this machine, or it cannot reach them")
 	return withSetup(cmd, func(path string, c node.Config, args []string) error {
 		token, err := pki.ParseToken(cmp.Or(*text, os.Getenv("BRAID_JOIN_TOKEN")))

@@ -94,6 +94,8 @@ func labUpVerb() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	name := addLabName(cmd)
+	// This runs a lab without root. It is off because the links then have no rate or delay and cannot be cut, so turn
+	// it on only where they do not matter. The gain was not measured. See journal/lab-network.md.
 	unshaped := cmd.Flags().Bool("unshaped", false, "run on loopback, which needs no root")
 	foreground := cmd.Flags().Bool("foreground", false, "stay until the lab is down")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

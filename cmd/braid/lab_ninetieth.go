@@ -33,6 +33,8 @@ The nodes' disks go under $TMPDIR, which is best in memory, such as /dev/shm.`,
 	flags.IntVar(&o.Sites, "sites", 7, "how many sites")
 	flags.IntVar(&o.Nodes, "nodes", 8, "nodes at the largest site")
 	flags.IntVar(&o.OtherNodes, "other-nodes", 3, "nodes at each other site")
+	// This runs a lab without root. It is off because the links then have no rate or delay and cannot be cut, so turn
+	// it on only where they do not matter. The gain was not measured. See journal/lab-network.md.
 	flags.BoolVar(&o.Unshaped, "unshaped", false, "run on loopback, which needs no root, and leave out what needs links")
 	flags.DurationVar(&o.Watch, "watch", 30*time.Second, "how long to look for idle work and for needless copies")
 	flags.DurationVar(&o.Outage, "outage", 2*time.Minute, "how long the largest site is dark; 0 leaves that out")

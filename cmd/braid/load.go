@@ -17,6 +17,14 @@ import (
 	"braid/internal/origin"
 )
 
+// loadVerb has four switches that let a load go on which would be refused. Their gain was not measured.
+//
+// Three are for files that resemble loaded ones. They are off because braid cannot tell which is meant, and the wrong
+// one doubles, omits or deletes rows. Turn on --append if the files hold new rows, --skip-loaded if they were only
+// moved or copied, and --replace if they are corrections. See journal/reloading.md.
+//
+// --drop-unmatched lets a replacement have fewer files than it replaces. It is off because a forgotten file's rows would
+// be deleted, so turn it on only when the files given are the whole of their partitions. See journal/bugs/F18.md.
 func loadVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "load TABLE FILE|FOLDER...",
@@ -57,6 +65,7 @@ two). See docs/files.md.`,
 	}
 	readTypes, readText := typeFlag(cmd), textFlags(cmd)
 	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once on this machine; it leaves them to the site's nodes only if those offer as many slots")
+	// The comment on loadVerb says why the next four are off.
 	appending := cmd.Flags().Bool("append", false, "files that resemble loaded ones hold new rows: add them")
 	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")

@@ -17,6 +17,9 @@ func textFlags(cmd *cobra.Command) func() (*api.TextOptions, error) {
 	flags.StringVar(&text.Encoding, "encoding", "", "the `name` of the files' encoding, such as windows-1252 (default utf-8)")
 	flags.StringArrayVar(&text.Nulls, "null", nil, "`text` that means NULL in CSV when it has no quotes; may be repeated (default: an empty field)")
 	flags.StringSliceVar(&text.Columns, "columns", nil, "the `names` of the columns, for CSV files without a header line")
+	// This loads CSV files whose header braid would refuse or read as a row. It is off because a file without a header
+	// would lose its first row, so turn it on only if every file has one. The gain was not measured. See
+	// journal/strict-reading.md.
 	flags.BoolVar(&text.Header, "header", false, "the first line is a header, though it looks like values or --columns replaces it")
 	flags.StringArrayVar(&text.DateFormats, "date-format", nil, "a `format` such as %d/%m/%Y, for dates that do not begin with the year; may be repeated")
 	return func() (*api.TextOptions, error) {

@@ -31,6 +31,7 @@ from its cluster exits with code 3.`,
 		Args: cobra.NoArgs,
 	}
 	path, flags := nodeFlags(cmd, "")
+	// Config.TrustClock says why this is off, and when to turn it on.
 	trustClock := cmd.Flags().Bool("trust-clock", false, "let a cluster of one node renew a certificate that has expired")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := node.ReadConfig(*path)

@@ -12,6 +12,9 @@ import (
 
 // This file words what users are told of late sites, and of outputs that lack their rows.
 
+// addPartialFlag adds the switch that gives an answer now, without waiting for late sites. It is off because the
+// answer may lack their rows, so turn it on for a job whose readers prefer a marked estimate to a delay. It saves
+// as much time as the site is late, which was not measured. See journal/late-sites.md.
 func addPartialFlag(flags *pflag.FlagSet, allow *bool) {
 	flags.BoolVar(allow, "allow-partial", false, "do not wait for late sites; if any is late, the output is marked as partial")
 }

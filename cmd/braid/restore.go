@@ -29,6 +29,9 @@ That is usually newer than any backup, but may lack the last writes.`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	path := cmd.Flags().String("config", defaultConfig, "the configuration of the stopped node")
+	// This restores a ledger without a backup file. It is off because this node's copy may lack the last writes of
+	// those that were lost, so turn it on when it is newer than any backup. The gain was not measured. See
+	// journal/bugs/H18.md.
 	own := cmd.Flags().Bool("own-copy", false, "restore from this node's copy of the ledger, not from a file")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if *own == (len(args) == 1) {

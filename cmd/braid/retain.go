@@ -32,6 +32,9 @@ passes over files that would expire at once.`,
 	}
 	var req api.RetainRequest
 	cmd.Flags().Int32Var(&req.Days, "days", 0, "how many days to keep")
+	// This frees the space of old partitions at once. It is off because a mistyped --days would delete rows for good,
+	// so turn it on after reading what the refusal says would expire. The gain was not measured. See
+	// journal/bugs/C3.md.
 	cmd.Flags().BoolVar(&req.DropNow, "drop-now", false, "allow it although older rows then expire at once")
 	forever := cmd.Flags().Bool("forever", false, "end the policy; what has expired stays gone")
 	cmd.MarkFlagsOneRequired("days", "forever")

@@ -22,6 +22,8 @@ without columns such as region. Sealing a day seals all of its hours.`,
 		Example: "  braid seal scans day=2027-01-04",
 		Args:    cobra.MinimumNArgs(2),
 	}
+	// This releases the jobs that wait for a failed load. It is off because they then finish without its rows, so turn
+	// it on only when those files will never be loaded. The gain was not measured. See journal/second-tester.md.
 	despiteFailure := cmd.Flags().Bool("despite-failure", false, "seal it although a load into it has failed, and do without those files")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		seal := s.Seal

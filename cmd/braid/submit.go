@@ -53,6 +53,9 @@ func submitVerb() *cobra.Command {
 	}
 	flags, program := addJobFlags(cmd), addProgramFlags(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait for the end, and exit as the job did; the default for a folder")
+	// This runs a failed or cancelled job again under its request id. It is off because a mere repeat of a request
+	// must not undo a cancel, so turn it on once the cause of the failure is mended. The gain was not measured. See
+	// journal/client.md.
 	cmd.Flags().BoolVar(&flags.retry, "retry", false, "if --request-id finds a job that failed or was cancelled, start it again")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		read := flags.read

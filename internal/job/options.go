@@ -14,23 +14,38 @@ import (
 
 // Options say how a job's groups are placed. All but the rule turn some part of
 // braid off, so that its worth can be measured, or bring rare paths within a test's reach.
+// They are all off by default. Turn one on for such a measurement or test, and not for a night's jobs.
 type Options struct {
 	Rule    place.Rule
 	Without place.Parts
 	// Frozen keeps each stage's first matching.
+	// It gains only a baseline. It is off because an exchange whose links drifted took 3.4 times its ideal with it,
+	// and 1.21 times without. See journal/drift.md.
 	Frozen bool
 	// Unpacked sends second copies as they are.
+	// It saves the packing's CPU time, 18 and 28 s in two trials, which pays where links give each busy core over 14
+	// to 30 Mbps. It is off because real links give less, and a job took 19.3 s with it against 16.0 s. See
+	// journal/cost-of-savings.md and journal/second-copy.md.
 	Unpacked bool
 	// Unasked sends pieces whole, without asking which of their minimums and maximums can win.
+	// It saves the 2 to 8% that asking adds to a night's CPU time. It is off because a rollup of wide extremes then
+	// sends 1.25 times the bytes. See journal/asking.md.
 	Unasked bool
 	// Patient sends nothing until every site has mapped.
+	// It saves the bytes that an early start adds, which are up to 5%. It is off because simulated jobs took up to 6%
+	// longer, and one slow site holds up all the others. See journal/early-start.md.
 	Patient bool
 	// Forgo is for the planner.
+	// Forgoing bars or late columns saves CPU time, 2 to 6 s in the queries tried, and forgoing any other saving gains
+	// nothing. None is forgone by default because those queries then sent 2.8 to 94 times the bytes. See
+	// journal/cost-of-savings.md.
 	Forgo  []piece.Saving
 	Limits order.Limits
 }
 
 // cramped has sites treat megabytes as they would terabytes.
+// It lets a test reach the paths of huge jobs with little data, and is off because it only adds rounds of work to
+// a real job. What it costs was not measured. See journal/terabytes.md.
 var cramped = order.Limits{Batches: 16, Effort: 8, Window: 32, Early: 1 << 20}
 
 // Place sets the options from a placement as a user writes it: a rule's name and

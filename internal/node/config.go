@@ -29,6 +29,9 @@ type Peer struct {
 	// WideAddress is the host:port that other sites dial, if it is not Address.
 	WideAddress string `json:"wide_address,omitempty"`
 	// Private says that the node has no way to or from other sites but its site's gateways.
+	// It lets a machine behind a firewall work without being given a link that it cannot carry. It is off because a
+	// site needs open nodes as its gateways, so turn it on only for a firewalled machine. Four private nodes sent no
+	// packet at their firewall; no time was measured. See journal/behind-firewalls.md.
 	Private bool `json:"private,omitempty"`
 	// Rack is shared by the nodes that can fail together. A file's copies avoid sharing one.
 	Rack string `json:"rack,omitempty"`
@@ -52,18 +55,30 @@ type Config struct {
 	// Memory is for all tasks together. The default is 2 GiB a slot.
 	Memory Bytes `json:"memory,omitempty"`
 	// Programs lets users run their own commands as jobs, confined. Set it on all nodes or none.
+	// It allows jobs that SQL does badly, which is a gain that was not measured. It is off because a program is any
+	// user's code on a node that holds keys, and a flaw in Linux would be a way out of its sandbox. Turn it on if
+	// users need such jobs and the nodes run Linux 5.12 or later. See journal/confinement.md.
 	Programs bool `json:"programs,omitempty"`
 	// Attach says which stores and shared folders tables may be attached to, and
 	// has the stores' keys. Give all of a site's nodes the same.
+	// It lets jobs read files where they lie, without a load. It is empty by default because users can read whatever
+	// it names, so name only the places that hold their data. No figure is recorded for it as a switch;
+	// journal/attaching.md has the design.
 	Attach origin.Config `json:"attach,omitzero"`
 	// LinkCaps bound, by the other site's name, the Mbit/s of job data that this
 	// site sends it. Any gateway may carry any link, so give them all the same.
+	// A cap leaves room on a link for other traffic: under one of 4 Mbps, the fullest 2 s carried 4.2 Mbps. There is
+	// none by default because it slows every job that needs the link, so set one only for a link that is shared or
+	// metered. See journal/behind-firewalls.md.
 	LinkCaps map[piece.Site]float64 `json:"link_caps_mbps,omitempty"`
 	// AdminTokenHash admits the cluster's first administrator.
 	AdminTokenHash string `json:"admin_token_hash,omitempty"`
 	// Peers are some nodes to start from. The node learns the rest, and remembers them.
 	Peers []Peer `json:"peers,omitempty"`
 	// TrustClock is the operator's word, for one start, that the machine's clock is right. See checkClock.
+	// It lets a cluster of one node start after its certificate has expired. It is off because that node cannot tell a
+	// long outage from a clock that is years ahead, so turn it on only after checking the date. There is no gain to
+	// measure. See journal/bugs/M173.md.
 	TrustClock bool `json:"-"`
 }
 

@@ -29,6 +29,9 @@ type definition struct {
 }
 
 const (
+	// partialSetting is --allow-partial for a session: an answer now, which may lack a late site's rows. It is off for
+	// that reason, so turn it on only where a marked estimate is better than a delay. The gain was not measured. See
+	// journal/late-sites.md.
 	partialSetting  = "braid.allow_partial"
 	zoneSetting     = "TimeZone"
 	timeoutSetting  = "statement_timeout"

@@ -19,6 +19,9 @@ package place
 import "time"
 
 // A Rule is a way to choose each group's reducer.
+// Priced is the default. The others gain only a baseline to measure it against, and are for nothing else: in the
+// model they took 3.6 to 13 times the best possible time, where Priced took 1.00 to 1.02 times. See
+// journal/placement.md.
 type Rule string
 
 const (
@@ -61,6 +64,9 @@ type Problem struct {
 }
 
 // Parts are the parts of the Priced rule.
+// A job can go without each, which gains a baseline for measuring that part, and is for nothing else. By default
+// it has them all, because a job of 16.0 s took 17.2 s without prices, 18.4 s without merging and 30.3 s without
+// relays, though that sent 11% fewer bytes. See journal/placement.md, and docs/performance.md for those runs.
 type Parts struct {
 	Prices  bool // without them, reducers are chosen as by Matching
 	Relays  bool // without them, only cut links are gone round

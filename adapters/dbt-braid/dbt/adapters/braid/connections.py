@@ -24,6 +24,8 @@ class BraidCredentials(Credentials):
     sslmode: Optional[str] = None
     sslrootcert: Optional[str] = None
     time_zone: str = "UTC"
+    # This builds models without waiting for late sites. It is off because they may then lack those sites' rows, so
+    # turn it on only where that is better than a delay. The gain was not measured. See journal/late-sites.md.
     allow_partial: bool = False
 
     @property
