@@ -4,9 +4,9 @@ package attach
 // So one that would change the table counts only once the next has borne it out.
 
 import (
-	"fmt"
 	"slices"
 
+	"braid/internal/origin"
 	"braid/internal/piece"
 )
 
@@ -15,14 +15,15 @@ const mostRelistings = 4
 
 // settle gives a listing whose files were all still there, unchanged, when the location was listed once more. Files
 // that only arrive do not delay it. One from which files have gone, be they known or just listed, may have missed their
-// successors, so it is taken only if the next has no more.
+// successors, so it is taken only if the next has no more. Nor is a store's first, which shows no sign of a new object
+// that has moved from a later page to an earlier one.
 //
-// A file that grows twice running, as today's log does, shows a writer that never rests. Files that have grown are then taken as
-// they were last seen, or no two listings would ever agree. That is not done if a file has come meanwhile: it may be the log
-// under a new name, and its rows would be left out.
+// A file that grows twice running, as today's log does, shows a writer that never rests. It is then taken as it was last seen,
+// or no two listings would ever agree. One that has grown just once may have been replaced, with others that were listed too soon to
+// show it. And none is taken so if a file has come meanwhile: that may be the log under a new name, and its rows would be left out.
 func settle(location string, listed []file, records []record, again func() ([]file, error)) ([]file, error) {
 	known, has := map[piece.ID]bool{}, idsOf(listed)
-	lacks := false
+	lacks := origin.InStore(location)
 	for _, r := range records {
 		for _, s := range r.sources {
 			known[s.ID], lacks = true, lacks || !has[s.ID]
@@ -31,7 +32,7 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 	if !lacks && len(has) == len(known) {
 		return listed, nil
 	}
-	changing, isLive := location, false
+	changing := location
 	var grown map[string]file // between the last two listings
 	for range mostRelistings {
 		next, err := again()
@@ -39,11 +40,8 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 			return nil, err
 		}
 		grownAgain := grownFiles(listed, next)
-		for name := range grownAgain {
-			isLive = isLive || grown[name].Name != ""
-		}
 		for i, f := range listed {
-			if now, found := grownAgain[f.Name]; found && isLive && len(next) == len(listed) {
+			if now, found := grownAgain[f.Name]; found && grown[f.Name].Name != "" && len(next) == len(listed) {
 				listed[i] = now
 			}
 		}
@@ -56,7 +54,7 @@ func settle(location string, listed []file, records []record, again func() ([]fi
 		}
 		listed, lacks = next, gone >= 0
 	}
-	return nil, fmt.Errorf("%s keeps changing while it is listed; write each file under a name that begins with . or _, and rename it when it is complete", changing)
+	return nil, origin.KeepsChanging(changing)
 }
 
 // grownFiles has, by name, the files that were shorter in the listing before.

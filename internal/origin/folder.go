@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,43 +19,6 @@ type folder string
 
 func (f folder) relative(name string) string {
 	return path.Clean("./" + strings.TrimPrefix(name, string(f)))
-}
-
-func (f folder) list(ctx context.Context, location string, hidden func(string) bool) (files []File, err error) {
-	root, err := os.OpenRoot(string(f))
-	if err != nil {
-		return nil, err
-	}
-	defer root.Close()
-	top := f.relative(location)
-	var tables TableGuard
-	err = fs.WalkDir(root.FS(), top, func(at string, entry fs.DirEntry, err error) error {
-		name := path.Join(string(f), at)
-		switch {
-		case err != nil || ctx.Err() != nil:
-			return errors.Join(err, ctx.Err())
-		case at == top && !entry.IsDir():
-			return fmt.Errorf("%s %w: name its folder", name, ErrRefused)
-		case at != top && hidden(entry.Name()) && entry.IsDir():
-			return cmp.Or(CheckFinished(name), fs.SkipDir)
-		case at == top:
-			return cmp.Or(tables.Check(name), tables.Check(resolved(name)))
-		case entry.IsDir():
-			return tables.Check(name)
-		case hidden(entry.Name()):
-			return nil
-		case !entry.Type().IsRegular():
-			return fmt.Errorf("%s %w: it is a link or a device; move it away", name, ErrRefused)
-		}
-		file, listed, err := openFile(root, at)
-		if err != nil {
-			return err
-		}
-		listed.Name = name
-		files = append(files, listed)
-		return file.Close()
-	})
-	return files, err
 }
 
 // openFile does not hang on a pipe that has taken a file's place.

@@ -12,7 +12,7 @@ Once a file had changed twice running, a listing took each changed file as the n
 
 A file is taken as it was last seen only if it has grown, and no file has come since the listing before. Otherwise the location is listed again. The same writer then gave no wrong answer in 9 jobs, nor in 20 when it rotated every eight seconds.
 
-A listing has only sizes to go by. So beside a growing log, a file that is replaced by a larger one counts as grown, as it would if its writer had paused there.
+A listing has only sizes to go by. So beside a growing log, a file that is replaced by a larger one counted as grown, which is [M401](M401.md).
 
 ## What it cost
 

@@ -24,4 +24,4 @@ Two new cases of `TestAListingThatMetASwapIsNotTaken`, which failed without the 
 
 An independent reader gave `settle` 200,000 random histories, without real files. Each of four files was renamed at most once, and a listing that met the rename had either name, both or neither. In two thirds of them other files kept coming.
 No listing that was taken lacked a file or had one twice; without the fix 22,407 did. In that storm 6% of the tries ended as "keeps changing", after which a job asks again, against 0.3% before.
-By reading, a file that is renamed during each of two listings in a row, and missed by both, still looks deleted.
+By reading, a file that is renamed during each of two listings in a row, and missed by both, still looked deleted, which is [M400](M400.md).

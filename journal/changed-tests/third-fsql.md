@@ -1,0 +1,4 @@
+# Tests that were changed with the fixes to listings, repeats and Iceberg's times
+
+- In `TestAListingThatMetASwapIsNotTaken`, the case "files that grow at their own pace" took a file that had grown once from the listing that first showed it so. That was [M401](../bugs/M401.md).
+  It now demands one more listing, and that this one is taken. A new case has two files that always grow. The test's loop became a helper, with the same checks.
