@@ -46,7 +46,7 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, repeat ledge
 		}
 	}
 	if job.ReplacedInput+job.RemovedInput != "" && !strings.HasPrefix(repeat.RequestID, api.DrawnRequestID) { // which is only sent again for a lost answer
-		if err := s.refuseIfRedefined(ctx, j, repeat); err != nil {
+		if err := s.refuseIfCorrected(ctx, j, repeat); err != nil {
 			return nil, err
 		}
 	}
@@ -66,11 +66,14 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, repeat ledge
 	return job, err
 }
 
-// refuseIfRedefined records a repeat that now means another query, as one with other SQL is recorded.
-func (s *Service) refuseIfRedefined(ctx context.Context, j ledger.Job, repeat ledger.Spec) error {
+// refuseIfCorrected records a repeat that now means another query, or whose rows have been corrected, as one with other SQL is recorded.
+func (s *Service) refuseIfCorrected(ctx context.Context, j ledger.Job, repeat ledger.Spec) error {
 	searching, cancel := context.WithTimeout(ctx, surveyFor)
 	defer cancel()
 	name, err := s.findRedefined(searching, j, repeat.Inputs, otherQuery)
+	if name == "" && err == nil {
+		name, err = findInputBy(searching, s.Ledger, j, s.wasCorrected, otherQuery)
+	}
 	if name == "" || err != nil {
 		return err
 	}
@@ -134,6 +137,28 @@ func (s *Service) remarkOnDefinitions(ctx context.Context, j ledger.Job, job *ap
 	}
 }
 
+// remarksOnInputs tells a query what it would be told if it fetched the names that it reads. It passes over the inputs that are
+// given by their ids, which are the jobs of its own folder and created tables.
+func (s *Service) remarksOnInputs(ctx context.Context, inputs, given map[string]ledger.JobID) (warnings []string) {
+	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
+	defer cancel()
+	for name, id := range inputs {
+		if given[name] != "" {
+			continue
+		}
+		j, err := s.Ledger.Local().Job(ctx, id)
+		if err != nil || j.State != ledger.Finished {
+			continue
+		}
+		var remarks api.Job
+		s.remarkOnDefinitions(ctx, j, &remarks)
+		for _, remark := range remarks.Warnings {
+			warnings = append(warnings, "its input "+name+" may be out of date: "+remark)
+		}
+	}
+	return warnings
+}
+
 // An inputTest compares the version of a table that a job pinned with the table as it is now.
 type inputTest func(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error)
 
@@ -142,6 +167,11 @@ type inputTest func(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledge
 // passed over. A created table passes any test once it has been replaced, unless by the very job that read it, or by one
 // through which those rows came.
 func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest) (name string, err error) {
+	return findInputBy(ctx, from, j, test, anyChange)
+}
+
+// findInputBy is findInput, which may pass over the created tables that were made again.
+func findInputBy(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest, counts scrutiny) (name string, err error) {
 	jobs, through := []ledger.Job{j}, [][]ledger.JobID{{j.ID}}
 	for i := 0; i < len(jobs); i++ {
 		for _, pin := range jobs[i].Pin {
@@ -156,7 +186,9 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 					passes, err = test(ctx, jobs[i], pin, table)
 				}
 			} else if jobOf(jobs[i]).Table != pin.Table {
-				passes, err = tableWasReplaced(ctx, from, jobs[i], syntax.Fold(pin.Table), through[i])
+				if counts == anyChange {
+					passes, err = tableWasReplaced(ctx, from, jobs[i], syntax.Fold(pin.Table), through[i])
+				}
 				if !passes && err == nil && !slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) {
 					var input ledger.Job
 					input, err = from.Job(ctx, id)
@@ -311,7 +343,22 @@ func (s *Service) hasLostRows(ctx context.Context, j ledger.Job, pin ledger.Pin,
 		return true, nil
 	}
 	partitions, all := now.RemovedSince(pin.Version)
-	return all || len(partitions) > 0 && s.mayHaveRead(ctx, j, now.Name, each(partitions, func(name string) piece.Split { return plan.PartitionAsSplit(name, now.Columns) })), nil
+	return all || s.mayHaveReadAny(ctx, j, now, partitions), nil
+}
+
+// wasCorrected reports whether rows that a job read were replaced, or dropped from a table that goes on. The loss of its oldest dates is
+// how a table ages, and the output could not be made again. So it does not count, and nor does a loss whose partitions are no longer known.
+func (s *Service) wasCorrected(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+	if replaced, err := s.wasReplaced(ctx, j, pin, now); replaced || err != nil {
+		return replaced, err
+	}
+	removed, _ := now.RemovedSince(pin.Version)
+	_, removed = now.AgedOut(removed)
+	return s.mayHaveReadAny(ctx, j, now, removed), nil
+}
+
+func (s *Service) mayHaveReadAny(ctx context.Context, j ledger.Job, table ledger.Table, partitions []string) bool {
+	return len(partitions) > 0 && s.mayHaveRead(ctx, j, table.Name, each(partitions, func(name string) piece.Split { return plan.PartitionAsSplit(name, table.Columns) }))
 }
 
 // wasReplaced knows of replaced rows for as long as they can be brought back.

@@ -218,6 +218,7 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 			return j, err
 		}
 	}
+	query.warnings = append(query.warnings, s.remarksOnInputs(ctx, query.inputs, spec.Inputs)...)
 	writing, cancel := patiently(ctx)
 	defer cancel()
 	spec.Tables, spec.Inputs = query.names, query.inputs

@@ -12,7 +12,7 @@ and a query on the name gave the old view's rows without a warning. After droppe
 
 A repeat that fails for any change to its input also looks at its views (`service/outdated.go`). `braid get NAME` warns if rows that the job may have read have been dropped.
 
-Dropped rows alone still leave the name its output, which is the right answer over the input that the job pinned. Otherwise a night that is run again after retention has dropped a date would lose its names. A query on such a name is not warned.
+Dropped rows alone still leave the name its output, which is the right answer over the input that the job pinned. Otherwise a night that is run again after retention has dropped a date would lose its names. [M295](M295.md) has since changed that.
 
 ## What it cost
 

@@ -1,24 +1,27 @@
 # M295: A repeat that is refused for replaced, dropped or missing input leaves the name its old rows
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
-Left over from [M253](M253.md). A partition is dropped, and the night is run again under its request id. The command fails, as promise 16 demands. Promise 13 says that a refused submission counts as a failed job of its name, so
+An independent reader of the fix of [M253](M253.md) found it. A partition is dropped, and the night is run again under its request id. The command fails, as promise 16 demands. Promise 13 says that a refused submission counts as a failed job of its name, so
 the name should then give an error. But `braid get NAME` gives the old output with a warning, and a query on the name gives it with none. After replaced rows, both warn.
 
-`refuseIfRedefined` in `service/outdated.go` records only a repeat that would now be another query. docs/analysts.md says so, but that sentence is newer than the promise, and is no fix.
-The rows are the right answer over the input that the job pinned, and are those that the name gave before the repeat.
+Only a repeat that would now be another query was recorded. A first attempt recorded every refusal, and was undone, since a sound night then lost its names by being run again ([M252](M252.md)).
 
-## What was tried
+## The fix
 
-Every such refusal was recorded. The reproduction then passed, but `cmd/braid/testdata/repeats.txtar` failed at `braid get carried_over`: a sound night that replaces a table after reading it lost its name merely by being run again.
-That is [M252](M252.md), which is worse, since a scheduler reruns nights as a matter of course. It was undone.
+A repeat is also recorded as refused if rows that its job read, itself or through other outputs, were replaced, or dropped from a loaded or attached table that still exists (`wasCorrected` in `service/outdated.go`).
+A retention policy's drops never counted, and the loss of a table's oldest dates by hand or by a store's lifecycle rule does not take the name either. A query that reads a job by its name now gets the warnings that `braid get NAME` gives.
 
-Recording it only for the rows of loaded and attached tables was not built. It would still take the names from a night that is run again after retention has dropped a date, whose outputs cannot be made again.
-A fix has to tell such drops from corrections.
+What still leaves the name its output is [M403](M403.md).
+
+## What it cost
+
+After such a repeat the name gives no rows until the job is run under a new request id; `get --last-finished` still has the old ones. That goes too for a night that drops a recent partition once it has read it, or reads an attached file that keeps growing.
+A query on a finished job's name reads the records of that job's tables, and may expand and plan its query again, for at most 5 s.
 
 ## The test
 
-`check/bugs/M295_refused_repeat_leaves_the_name_its_rows.py`, which is expected to fail.
+New parts of `cmd/braid/testdata/repeats.txtar`, which failed without the fix. The first reproduction failed before it and passed after it. One older part was [changed](../changed-tests/third-fsql.md).

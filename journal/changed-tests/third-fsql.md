@@ -2,3 +2,5 @@
 
 - In `TestAListingThatMetASwapIsNotTaken`, the case "files that grow at their own pace" took a file that had grown once from the listing that first showed it so. That was [M401](../bugs/M401.md).
   It now demands one more listing, and that this one is taken. A new case has two files that always grow. The test's loop became a helper, with the same checks.
+- The part of `cmd/braid/testdata/repeats.txtar` about `of_multiplied` demanded that a name keep its output after a repeat that was refused for a dropped partition. That was [M295](../bugs/M295.md).
+  It now drops a table's oldest date, which still leaves the name, and makes the same demands of the corrected view. A new part demands that any other drop takes the name.
