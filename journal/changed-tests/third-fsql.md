@@ -4,3 +4,4 @@
   It now demands one more listing, and that this one is taken. A new case has two files that always grow. The test's loop became a helper, with the same checks.
 - The part of `cmd/braid/testdata/repeats.txtar` about `of_multiplied` demanded that a name keep its output after a repeat that was refused for a dropped partition. That was [M295](../bugs/M295.md).
   It now drops a table's oldest date, which still leaves the name, and makes the same demands of the corrected view. A new part demands that any other drop takes the name.
+- `cmd/braid/testdata/names.txtar` fetched `pricing-tail` by its name after a repeat that was refused for replaced rows, which was M295 too. The same checks of the warning now come before the repeat. After it, the name must give no rows, and the last finished output must warn.
