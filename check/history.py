@@ -116,9 +116,10 @@ class History:
         return [entry for entry in self.by_kind[what] if all(entry.get(key) == fields[key] for key in fields)]
 
     def outdated_tries(self, request):
-        """All tries of a request, if one was refused because its table, which is made in SQL, had changed."""
+        """All tries of a request, if one was refused for rows that had gone, or for loaded rows that had been replaced."""
         tries = self.all("submit", request=request)
-        return tries if any("table" in call["ask"] and REMOVED in call["error"] for call in tries) else []
+        replaced = any("table" not in call["ask"] and OUTDATED in call["error"] for call in tries)
+        return tries if replaced or any(REMOVED in call["error"] for call in tries) else []
 
     def calls_on(self, what, job):
         return [call for call in self.all(what, forbidden=None) if call["sent"][1] == job.id]

@@ -443,6 +443,17 @@ class Doctored(unittest.TestCase):
             self.call("status", "k", got=[self.job("failed", "k", reason="it was refused")])
             self.expect(*checks)
 
+    def test_a_repeat_that_is_refused_for_dropped_rows_is_listed(self):
+        for error, *checks in [[REMOVED], ["", "failures_have_cause"]]:
+            del self.entries[1:]
+            self.load("feed", 1)
+            self.call("submit", exit=5, ask={"query": "feed"}, request="r")
+            self.call("drop", "--table", partition="batch=1")
+            self.call("submit", exit=1, error=error, ask={"query": "feed"}, request="r")
+            self.names["k"] = "r"
+            self.call("status", "k", got=[self.job("failed", "k", reason="it was refused")])
+            self.expect(*checks)
+
     def test_a_full_disk_refuses_a_load_only_at_a_site_of_two_nodes(self):
         wrong = "one_full_disk_stops_no_load"
         for nodes, site, began, *checks in [[2, "c", 5], [3, "c", 5, wrong], [2, "a", 5, wrong], [2, "c", 20, wrong]]:

@@ -5,3 +5,5 @@
 - The part of `cmd/braid/testdata/repeats.txtar` about `of_multiplied` demanded that a name keep its output after a repeat that was refused for a dropped partition. That was [M295](../bugs/M295.md).
   It now drops a table's oldest date, which still leaves the name, and makes the same demands of the corrected view. A new part demands that any other drop takes the name.
 - `cmd/braid/testdata/names.txtar` fetched `pricing-tail` by its name after a repeat that was refused for replaced rows, which was M295 too. The same checks of the warning now come before the repeat. After it, the name must give no rows, and the last finished output must warn.
+- The judge of `check/` took a listed refusal for causeless unless its request had been repeated with other SQL, or after a created table had gone. Since M295 it is also expected of a repeat that was refused for replaced or dropped rows
+  (`outdated_tries` in `check/history.py`). `outdated_outputs_say_so` still demands that such rows were really replaced or dropped.
