@@ -231,12 +231,13 @@ func judgeIn(t *testing.T, zone string, stories []story, verdict func(*await.Cal
 			t.Fatalf("%s: the table is not taken for dated", s.name)
 		}
 		calendar = calendar.Nightly()
+		ranked, due := calendar.Ranked()
 		for filter, want := range s.waits {
 			query := plan.Query{SQL: filter, Now: now, TimeZone: zone, Tables: []plan.Table{{Name: "t", Columns: columns}}}
 			if !strings.HasPrefix(filter, "SELECT") && !strings.HasPrefix(filter, "WITH") {
 				query.SQL = "SELECT count(*) FROM t WHERE " + filter
 			}
-			answers, err := plan.Partitions(t.Context(), pool, query, []plan.PartitionQuestion{{Table: "t", Partitions: calendar.Candidates()}, {Table: "t", Partitions: calendar.Candidates(), Asked: true}})
+			answers, err := plan.Partitions(t.Context(), pool, query, []plan.PartitionQuestion{{Table: "t", Partitions: calendar.Candidates()}, {Table: "t", Partitions: calendar.Candidates(), Asked: true, Ranked: ranked, Due: due}})
 			if err != nil {
 				t.Fatal(err)
 			}

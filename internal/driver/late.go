@@ -198,7 +198,7 @@ func (b lowerBounds) askWhichAreNamed(q *questionnaire, table string, partitions
 		return
 	}
 	bygone := slices.Sorted(slices.Values(partitions))
-	q.ask(plan.PartitionQuestion{Table: table, Partitions: slices.Concat(bygone, b.calendar.Candidates()), Asked: true}, func(asked plan.PartitionAnswer) {
+	q.ask(plan.PartitionQuestion{Table: table, Partitions: slices.Concat(bygone, b.calendar.Candidates()), Asked: true, Due: bygone}, func(asked plan.PartitionAnswer) {
 		blank := slices.ContainsFunc(asked, func(passed []string) bool { return len(passed) == 0 })
 		named := passedByAny(slices.DeleteFunc(asked, func(passed []string) bool { return !b.calendar.HasLowerBound(passed) }))
 		judge(slices.DeleteFunc(named, func(name string) bool { _, found := slices.BinarySearch(bygone, name); return !found }), blank)
@@ -266,7 +266,8 @@ func (in Inspection) askAboutDates(q *questionnaire, v *Verdict, table ledger.Ta
 		var read plan.PartitionAnswer
 		candidates := calendar.Candidates()
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(passed plan.PartitionAnswer) { read = passed })
-		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true}, func(asked plan.PartitionAnswer) { judge(await.Filters{Read: read, Asked: asked, Until: until}) })
+		ranked, due := calendar.Ranked()
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true, Ranked: ranked, Due: due}, func(asked plan.PartitionAnswer) { judge(await.Filters{Read: read, Asked: asked, Until: until}) })
 	}
 	// Rows expire by the first of two dates, whichever of them comes with the nights.
 	first, calendar := calendar, calendar.Nightly()

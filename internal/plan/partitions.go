@@ -37,6 +37,8 @@ type PartitionQuestion struct {
 	// Asked is for the partitions that the query asks for, and not for those that it may read. The answer then has a list for
 	// each filter that can be followed down to the table, and for each scan whose filter none of those says more exactly.
 	Asked bool
+	// Ranked and Due serve Asked where a filter must be scanned for the times at which it holds; see reach.Focus.
+	Ranked, Due []string
 }
 
 // A PartitionAnswer lists, for each scan of the table, the partitions that its filter may pass.
@@ -83,10 +85,8 @@ func (q PartitionQuestion) answer(d *duck, plan *Plan) PartitionAnswer {
 	var asked PartitionAnswer
 	tables := rel.Each(plan.scans, func(n *rel.Node) *rel.Table { return n.Table })
 	for _, filter := range reach.Trace(d.ask, plan.tree, tables, q.Table) {
-		passed, named := filter.Naming(d.ask, scans[0].Table.Columns, q.Partitions)
-		if len(named) > 0 {
-			asked = append(asked, named)
-		}
+		passed, named := filter.Naming(d.ask, scans[0].Table.Columns, q.Partitions, reach.Focus{Ranked: q.Ranked, Due: q.Due})
+		asked = append(asked, named...)
 		// Of "month = 1 AND day IN (VALUES (4))" only the month reaches the scan, but the query asks for one day.
 		if asked = append(asked, passed); filter.TakesValuesFromElsewhere() && len(passed) > 0 {
 			read = rel.Keep(read, func(scan []string) bool { return !isSubsequence(passed, scan) })

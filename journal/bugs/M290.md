@@ -1,24 +1,28 @@
 # M290: A day of an Iceberg table that no site has is not awaited if a filter names only a few minutes of it, in a spelling of its own
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
-This is what the fix of [M265](M265.md) leaves. While every site lacks yesterday, a job with `strftime(ts, '%d.%m.%Y %H.%M') = '04.01.2027 12.34'` finishes at once. A day that some site has is awaited rightly.
+The engineer who fixed [M265](M265.md) found that this was left. While every site lacks yesterday, a job with `strftime(ts, '%d.%m.%Y %H.%M') = '04.01.2027 12.34'` finishes at once. A day that some site has is awaited rightly.
 The condition is of no form that braid knows, and holds at no quarter of an hour and at no time that it spells as `12:34`. So it counts as no filter at all.
 The same goes for a pattern that comes from a joined list of constants, if it is after the 31st row of all such lists together, or names a single minute.
 
-## What was tried
+Two attempts failed. A finer scan of every day took too long. To wait whenever a condition held at no sample held checks of data quality, such as `ts IS NULL`, on Mondays, for a weekend that would never come.
 
-The scan of M265, whose time grows with its steps: one for each minute would take fifteen times as long, and would still miss a second. No number of samples is enough, since a day has 86 billion instants.
-To wait for every day whenever a condition holds at no sample would make `second(ts) = 7` wait on every sound night until it failed.
+## The fix
 
-A second attempt followed the rule that a filter which cannot be understood waits for more. A condition that held at no sample was made to need every day that is over. The job on yesterday then waited, but the change was not kept, for two reasons.
-A job on a minute of today still did not wait for today, and to need today too would hold every sound night. And checks of data quality are written to hold nowhere, so the scan cannot tell them from a rare minute:
-on a table that is loaded on weekdays, `ts IS NULL`, `NOT isfinite(ts)` and `ts <> date_trunc('second', ts)` all waited on Monday for a weekend that would never come.
-Telling the two apart means deciding whether an arbitrary expression holds anywhere in a day. More forms can be taught, but there is no last one.
+A day that some site has is needed unless the filter is shown to rule it out, so sampling never mattered there. It matters only for the days that are due and that no site has, which are two or three. Where the scan sees a condition fail on one of those,
+it now tries every minute of it, and then every second (`search` in `reach/opaque.go`). For a condition that does not look at fractions of a second, that is every value that it can take. The time of day that is found is then scanned on all days,
+and a far-off day is searched too, so that `minute(ts) = 7` still names no day. Joined lists are scanned up to 3,660 rows; with more, the job waits for all the days that are due ([M318](M318.md)).
+
+What no search can reach is [M404](M404.md).
+
+## What it cost
+
+About 0.1 to 0.3 s more for a job with such a condition, and up to 1 s on a table that has had no new day for a year. Joined lists cost more, up to 5 s in the trials.
 
 ## The test
 
-`check/bugs/testdata/internal/await/bug_M290_test.go`, which is expected to fail.
+`TestAFilterNamesIcebergsDayByOneSecondInAnySpelling` and `TestAFilterNamesIcebergsHourOrMonthByOneMinuteInAnySpelling` in `internal/await`, both seen to fail without the fix.

@@ -1,18 +1,24 @@
 # M318: A costly condition on an Iceberg table's time can run the planner out of time
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
-Found by attacking the fix of [M265](M265.md), in one process, and caused by it. On 1,000 days, `EXISTS (FROM range(2000) r(i) WHERE ts::VARCHAR LIKE '%' || i::VARCHAR || '%')` was refused, with the reason,
+An independent reader found it by attacking the fix of [M265](M265.md), which caused it, in one process. On 1,000 days, `EXISTS (FROM range(2000) r(i) WHERE ts::VARCHAR LIKE '%' || i::VARCHAR || '%')` was refused, with the reason,
 after the planner's 30 s of CPU time. The scan runs a correlated subquery 96 times for each day, and nothing bounds its rows. An OR of 30 patterns took 6 s, so one of some 150 would probably be refused too.
 
-## Why it stays
+## The fix
 
-No fix was tried. To scan no subquery, or only so many conditions, would let such a job finish without a day that it names, which is worse than a refusal. The same holds for undoing M265.
-A range of `ts` beside the condition narrows the scan to its days.
+The scan's work is estimated beforehand, from the condition's calls and the rows of its subqueries and joined lists, and is bounded (`Naming` in `reach/opaque.go`). It goes first to the days that decide the wait: those that are due,
+the newest that are loaded, and far-off ones (`await/ranked.go`). A due day that it does not reach counts as named, so the job waits for more and never for less. The bound is a count and not a time, so a busy machine changes no verdict.
+
+The estimate knows nothing of what one call costs. A filter that takes very long for a single row is still refused, with the reason, as on any other table.
+
+## What it cost
+
+A filter so costly that not even the due days can be scanned waits for all of them, today and tomorrow too, and says so. A range of `ts` beside it, or a seal, ends that.
 
 ## The test
 
-`check/bugs/testdata/internal/await/bug_M318_test.go`, which is expected to fail. It passes in 0.1 s with the scan turned off.
+`TestACostlyConditionOnIcebergsTimeIsScannedOnlyWhereItMatters` and `TestADayThatIsTooCostlyToScanIsAwaited` in `internal/await`, both seen to fail without the fix. The first query now takes under a second, and an OR of 150 patterns 6 s.

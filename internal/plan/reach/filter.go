@@ -97,8 +97,9 @@ type fact struct {
 	column piece.Column
 	// values has the one value or, under Iceberg's hidden partitioning, the start, the middle and the end of a range.
 	values []string
-	// length is that of the range.
-	length time.Duration
+	// length is that of the range, up to two days, and seconds is all of it.
+	length  time.Duration
+	seconds int
 }
 
 // factsOf reads a partition's name. A NULL gives no fact, which errs towards reading it.
@@ -123,7 +124,7 @@ func factsOf(partition string, columns map[string]piece.Column) (facts []fact) {
 			if p, dated := period.Parse(term); dated {
 				length := p.End.Sub(p.Start)
 				values := []string{p.Start.Format(layout), p.Start.Add(length / 2).Format(layout), p.End.Add(-time.Microsecond).Format(layout)}
-				facts = append(facts, fact{source, values, min(length, 2*day)})
+				facts = append(facts, fact{source, values, min(length, 2*day), int(length.Seconds())})
 			}
 		}
 	}
@@ -132,13 +133,14 @@ func factsOf(partition string, columns map[string]piece.Column) (facts []fact) {
 
 // A batch is the partitions whose names give the same columns.
 type batch struct {
-	facts  map[string]fact // of the first, by rowColumn
-	places []int
-	rows   [][]string
+	facts   map[string]fact // of the first, by rowColumn
+	places  []int
+	rows    [][]string
+	seconds []int // of each row's longest range
 	// selected makes columns of a row's values.
 	selected, names []string
-	// opaque says that a condition on a range had to count as true.
-	opaque bool
+	// opaque has the conditions on a range that had to count as true.
+	opaque []opaqueCond
 }
 
 func (b *batch) add(place int, facts []fact) {
@@ -156,7 +158,7 @@ func (b *batch) add(place int, facts []fact) {
 			b.facts[name] = f
 		}
 	}
-	b.places, b.rows = append(b.places, place), append(b.rows, row)
+	b.places, b.rows, b.seconds = append(b.places, place), append(b.rows, row), append(b.seconds, secondsOf(facts))
 }
 
 // sample names one of a fact's values in SQL.
@@ -166,19 +168,24 @@ func sample(column string, i int) string {
 
 // Passing keeps the partitions that the filter is not seen to rule out. A name may give only some of the table's partition columns.
 func (f Filter) Passing(ask syntax.Ask, columns []piece.Column, partitions []string) []string {
-	passed, _ := f.try(ask, columns, partitions, false)
+	passed, _ := f.try(ask, columns, partitions, nil)
 	return passed
 }
 
-// try also reports whether it met an opaque condition on a range. If it is to scan those, its answer proves nothing; see Naming.
-func (f Filter) try(ask syntax.Ask, columns []piece.Column, partitions []string, scans bool) (passed []string, opaque bool) {
-	if len(f.conds) == 0 {
-		return slices.Clone(partitions), false
-	}
-	byName, batches := map[string]piece.Column{}, map[string]*batch{}
+func columnsByName(columns []piece.Column) map[string]piece.Column {
+	byName := map[string]piece.Column{}
 	for _, c := range columns {
 		byName[syntax.Fold(c.Name)] = c
 	}
+	return byName
+}
+
+// try also gives the opaque conditions on a range, for the batch that has most. If it is to scan those, its answer proves nothing; see Naming.
+func (f Filter) try(ask syntax.Ask, columns []piece.Column, partitions []string, scan *scan) (passed []string, opaque []opaqueCond) {
+	if len(f.conds) == 0 {
+		return slices.Clone(partitions), nil
+	}
+	byName, batches := columnsByName(columns), map[string]*batch{}
 	for place, partition := range partitions {
 		facts := factsOf(partition, byName)
 		shape := strings.Join(rel.Each(facts, func(f fact) string { return sqltext.Name(f.column.Name) + f.length.String() }), "")
@@ -189,10 +196,12 @@ func (f Filter) try(ask syntax.Ask, columns []piece.Column, partitions []string,
 	}
 	ruledOut := map[int]bool{}
 	for _, shape := range slices.Sorted(maps.Keys(batches)) {
-		for _, place := range (trial{ask, f, batches[shape], scans}).ruledOut() {
+		for _, place := range (trial{ask, f, batches[shape], scan}).ruledOut() {
 			ruledOut[place] = true
 		}
-		opaque = opaque || batches[shape].opaque
+		if met := batches[shape].opaque; len(met) > len(opaque) {
+			opaque = met
+		}
 	}
 	for place, partition := range partitions {
 		if !ruledOut[place] {
@@ -207,7 +216,7 @@ type trial struct {
 	ask syntax.Ask
 	Filter
 	*batch
-	scans bool
+	*scan // nil unless it is to scan
 }
 
 // ruledOut gives the places of the partitions that fail the filter. If DuckDB cannot evaluate all of
@@ -216,6 +225,7 @@ func (t trial) ruledOut() (places []int) {
 	all := allOf(t.conds...)
 	rows, err := t.evaluate(t.mayHold(all, func(string) bool { return true }))
 	if err != nil {
+		t.opaque = nil // they are met again
 		rows, err = t.evaluate(t.mayHold(all, func(test string) bool { _, err := t.evaluate(test); return err == nil }))
 	}
 	for _, row := range rows {
@@ -232,22 +242,29 @@ func (t trial) evaluate(test string) ([][]string, error) {
 	if test == "true" {
 		return nil, nil
 	}
+	unfit := rel.Keep(t.names, func(name string) bool { return strings.Contains(test, name) })
+	return t.askOver(test, scanStep, "", fmt.Sprintf("GROUP BY %s HAVING NOT bool_or(%s)", sqltext.Name(rowPrefix), strings.Join(append(unfit, "("+test+")"), " IS NULL OR ")))
+}
+
+// askOver selects each row's number and any further items, from all that a test reads. Clauses follow the FROM.
+func (t trial) askOver(test string, step int, items, clauses string) ([][]string, error) {
 	from := fmt.Sprintf(`(SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]')) WITH ORDINALITY partitions(facts, place))`,
 		strings.Join(append([]string{"place AS " + sqltext.Name(rowPrefix)}, t.selected...), ", "))
-	instants, constants := t.instantsFor(test), ""
-	for _, c := range t.constants {
-		if strings.Contains(test, `"`+c.prefix) {
-			constants += ", " + c.sql
-		}
-	}
+	instants, constants := t.instantsFor(test, step), t.constantsOf(test)
 	if instants != "" && constants != "" { // one limit for them all, since their rows multiply
-		constants = fmt.Sprintf(", (FROM %s LIMIT %d)", constants[1:], mostScannedRows)
+		constants = fmt.Sprintf("(FROM %s LIMIT %d)", constants, mostScannedRows)
 	}
-	from += constants
-	unfit := rel.Keep(t.names, func(name string) bool { return strings.Contains(test, name) })
+	if constants != "" {
+		from += ", " + constants
+	}
 	rows, _ := json.Marshal(rel.Each(t.rows, func(row []string) []string { return append(row, "") })) // strings cannot fail
-	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR FROM %s GROUP BY %[1]s HAVING NOT bool_or(%[3]s)", sqltext.Name(rowPrefix), from+instants,
-		strings.Join(append(unfit, "("+test+")"), " IS NULL OR ")), string(rows))
+	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR%s FROM %s %s", sqltext.Name(rowPrefix), items, from+instants, clauses), string(rows))
+}
+
+// constantsOf lists, as a FROM does, the constants that some SQL reads.
+func (f Filter) constantsOf(sql string) string {
+	read := rel.Keep(f.constants, func(c constant) bool { return strings.Contains(sql, `"`+c.prefix) })
+	return strings.Join(rel.Each(read, func(c constant) string { return c.sql }), ", ")
 }
 
 // mayHold writes a test that is false only if no row of a partition meets a condition. It has only the parts that are usable.

@@ -112,7 +112,7 @@ func (t *tracer) constant(ref syntax.Node, s scope) (_ relation, ok bool) {
 	if ref.Text("type") == "EMPTY" {
 		return relation{}, false
 	}
-	query := t.standalone(t.selectAll(ref), s.ctes)
+	query := t.standalone(selectAll(t.ask, ref), s.ctes)
 	if query == nil {
 		return relation{}, false
 	}
@@ -134,8 +134,8 @@ func (t *tracer) constant(ref syntax.Node, s scope) (_ relation, ok bool) {
 }
 
 // selectAll makes a query of a part of a FROM. It gives nil if DuckDB cannot be asked.
-func (t *tracer) selectAll(ref syntax.Node) syntax.Node {
-	query, err := syntax.Parse(t.ask, "FROM t")
+func selectAll(ask syntax.Ask, ref syntax.Node) syntax.Node {
+	query, err := syntax.Parse(ask, "FROM t")
 	if err != nil {
 		return nil
 	}
@@ -151,7 +151,7 @@ func (t *tracer) standalone(query syntax.Node, ctes *cte) syntax.Node {
 	query, rows := t.writtenOut(query, ctes), 1
 	if query.Any(func(n syntax.Node) bool {
 		if n.Text("type") == "TABLE_FUNCTION" {
-			rows *= max(1, t.rowsOf(n))
+			rows *= max(1, rowsOf(t.ask, n))
 		}
 		return rows > mostConstantRows || n.Text("type") == "RECURSIVE_CTE_NODE"
 	}) {
@@ -189,13 +189,18 @@ func (t *tracer) writtenOut(query syntax.Node, ctes *cte) syntax.Node {
 	return query
 }
 
-// rowsOf counts a table function's rows, as far as one more than mostConstantRows.
-func (t *tracer) rowsOf(call syntax.Node) int {
-	sql, err := syntax.Print(t.ask, t.selectAll(call))
+// rowsOf counts the rows of a part of a FROM, as far as one more than mostConstantRows.
+func rowsOf(ask syntax.Ask, ref syntax.Node) int {
+	sql, err := syntax.Print(ask, selectAll(ask, ref))
 	if err != nil {
 		return mostConstantRows + 1
 	}
-	rows, err := t.ask(fmt.Sprintf("SELECT count(*)::VARCHAR FROM (%s LIMIT %d)", sql, mostConstantRows+1))
+	return countRows(ask, sql)
+}
+
+// countRows does the same for a query.
+func countRows(ask syntax.Ask, sql string) int {
+	rows, err := ask(fmt.Sprintf("SELECT count(*)::VARCHAR FROM (%s LIMIT %d)", sql, mostConstantRows+1))
 	if err != nil {
 		return mostConstantRows + 1
 	}

@@ -1,0 +1,63 @@
+package await_test
+
+import (
+	"strings"
+	"testing"
+)
+
+const (
+	icebergDay        = "seen_day=2006-01-02"
+	bothLackYesterday = "a: seen_day=2027-01-04; c: seen_day=2027-01-04"
+)
+
+func TestAFilterNamesIcebergsDayByOneSecondInAnySpelling(t *testing.T) {
+	const minute, second = "strftime(seen, '%d.%m.%Y %H.%M')", "strftime(seen, '%S%M%H%d%m%y')"
+	late, sound := map[string]string{}, map[string]string{}
+	for _, filter := range []string{
+		minute + " = '04.01.2027 12.34'", minute + " IN ('03.01.2027 12.30', '04.01.2027 23.59')", second + " = '563412040127'",
+		"WITH p(wanted) AS (SELECT strftime(TIMESTAMP '2027-01-04 12:34' - to_days(99 - i::INT), '%d.%m.%Y %H.%M') FROM range(100) r(i)) FROM t, p WHERE contains(" + minute + ", wanted)",
+	} {
+		late[filter], sound[filter] = bothLackYesterday, ""
+	}
+	for _, namesNoDay := range []string{"minute(seen) = 7", "strftime(seen, '%H.%M.%S') = '12.34.56'", "epoch(seen) % 1000 = 7", "seen IS NULL", "seen <> date_trunc('second', seen)"} {
+		late[namesNoDay], sound[namesNoDay] = "", ""
+	}
+	sound[minute+" = '05.01.2027 00.34'"] = "a: seen_day=2027-01-05; c: seen_day=2027-01-05"
+	lateSite, soundSite, weekdays := loaded(days(icebergDay, -9, 3)), loaded(days(icebergDay, -9, 4)), loaded(days(icebergDay, -10, -6), days(icebergDay, -3, 1))
+	stories := []story{
+		{"nobody has yesterday", lateSite, lateSite, late},
+		{"a sound night", soundSite, soundSite, sound},
+		{"nobody loads at weekends", weekdays, weekdays, map[string]string{minute + " = '01.01.2027 12.34'": "", "seen IS NULL": ""}},
+	}
+	judge(t, stories, waits)
+	stories[0].waits = map[string]string{second + " = '563412040127'": bothLackYesterday}
+	judgeIn(t, "Asia/Kathmandu", stories[:1], waits)
+}
+
+func TestAFilterNamesIcebergsHourOrMonthByOneMinuteInAnySpelling(t *testing.T) {
+	const filter = "strftime(seen, '%d.%m.%Y %H.%M') = '04.01.2027 12.34'"
+	hourly, monthly := loaded(only("seen_hour=2027-01-04-09", "seen_hour=2027-01-04-10", "seen_hour=2027-01-04-11")), loaded(only("seen_month=2026-11", "seen_month=2026-12"))
+	judge(t, []story{
+		{"by hours", hourly, hourly, map[string]string{filter: "a: seen_hour=2027-01-04-12; c: seen_hour=2027-01-04-12"}},
+		{"by months", monthly, monthly, map[string]string{filter: "a: seen_month=2027-01; c: seen_month=2027-01"}},
+	}, waits)
+}
+
+// A scan of every day took more than the planner's 30 s of CPU time, and the job was refused.
+func TestACostlyConditionOnIcebergsTimeIsScannedOnlyWhereItMatters(t *testing.T) {
+	const patterns = "EXISTS (FROM range(2000) r(i) WHERE seen::VARCHAR LIKE "
+	late, sound := loaded(days(icebergDay, -995, 3)), loaded(days(icebergDay, -995, 4))
+	judge(t, []story{
+		{"a sound night", sound, sound, map[string]string{patterns + "'%' || i::VARCHAR || '%')": "", patterns + "'2026-01-04 ' || i::VARCHAR || '%')": ""}},
+		{"nobody has yesterday", late, late, map[string]string{patterns + "'2027-01-04 ' || i::VARCHAR || '%')": bothLackYesterday}},
+	}, waits)
+}
+
+func TestADayThatIsTooCostlyToScanIsAwaited(t *testing.T) {
+	const all = "a: seen_day=2027-01-04 seen_day=2027-01-05 seen_day=2027-01-06; c: seen_day=2027-01-04 seen_day=2027-01-05 seen_day=2027-01-06"
+	site := loaded(days(icebergDay+"/region=eu", -9, 3))
+	judge(t, []story{{"nobody has yesterday", site, site, map[string]string{
+		"WITH q(c) AS (FROM range(100)), r(e) AS (FROM range(100)) FROM t, q, r WHERE contains(seen::VARCHAR, concat('2027-01-04 ', c * e - 9789))": all,
+		"EXISTS (FROM range(3000) r(i) WHERE " + strings.Repeat("seen::VARCHAR LIKE i::VARCHAR || '-01-04 12%' AND ", 20) + "true)":                 all,
+	}}}, waits)
+}

@@ -1,0 +1,20 @@
+# M404: A day of an Iceberg table that no site has is not awaited if a filter names less than a second of it, in a spelling of its own
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+The engineer who fixed [M290](M290.md) found that this is left. While every site lacks yesterday, a job with `strftime(ts, '%d.%m.%Y %H.%M.%S.%g') = '04.01.2027 12.34.56.789'` finishes at once, as a job without a filter does.
+The search tries whole seconds. It is also bounded, at 1.5 million calls for the seconds and as many for the minutes. So a single second is missed too in a month's partition, on a day that is over a week late,
+or among many such conditions; and a single minute where there are hundreds of them. A day that some site has is awaited rightly in every case.
+
+## Why no fix is possible without holding sound nights
+
+A job waits for a day that no site has only if its filter names that day; else every job would wait for tomorrow. So braid must tell a condition that holds at one instant of today from one that holds nowhere, as `ts <> date_trunc('second', ts)` is meant to,
+or only in the past. A day has 86 billion instants, and the condition may be any expression. If every undecided one waited for today, or were refused, no job with a pattern of the time could run on a sound night.
+M290's second attempt waited only for days that are over, and held such jobs on Mondays. More forms can be taught, but there is no last one.
+
+## The test
+
+`check/bugs/testdata/internal/await/bug_M404_test.go`, which is expected to fail.
