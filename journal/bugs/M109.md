@@ -21,3 +21,8 @@ Nothing.
 ## The test
 
 `TestACommandThatIsPausedAsItStartsDiesWithItsParent`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester paused a real node's sandboxes from outside as soon as they appeared, and killed the node, 38 times. Those that had begun their own program were gone.
+Four were caught earlier, between their birth and the first request for the signal, and each stayed behind, stopped (M383).

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestClustersThatDrawTheSameAddressesGetDifferentOnes`, which fails if the claim does not exclude a second one.
+
+## Attempts to break it
+
+An independent tester claimed all but two ranges, in a network namespace of its own, and started three real labs at once. Two came up, each on one of those ranges, and the third said that other labs had all the addresses.

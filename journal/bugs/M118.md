@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 `TestFlushGivesItsReasonThoughItsLastTryIsCutShort`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester read the change, and ran `forgo` three times at a real site that kept a failed load's notice while most voters were down. It blamed the ledger each time, which was true, and succeeded once they were back.
+A full ledger, which is the case above, was not tried.

@@ -23,3 +23,6 @@ Nothing.
 ## Attempts to break it
 
 An independent reader only read it.
+
+An independent tester then ran three real nodes, from copies of the program whose clocks were shifted. After a renewal on day 200, a node on day 330 asked a signer on day 1. Its certificate was written again, once, with the same end,
+and with right clocks its rows could be read.

@@ -22,3 +22,5 @@ Nothing.
 ## Attempts to break it
 
 An independent reader only read the change. The doctor still warns of a learner that is due to vote, unless its node or its site is being drained.
+
+An independent tester then drained a real site of one node beside one of two. It kept its learner, and `doctor` found nothing, nor after `--undo`, when all three voted again.

@@ -25,3 +25,6 @@ Nothing.
 ## Attempts to break it
 
 An independent reader only read the change. Once the folder is closed its number may be used again, so a connection that is passed on at that very moment could reach the socket of the node's next member. That was not played.
+
+An independent tester then ran four real nodes, without the race detector, in folders whose paths were too long for a socket. Members were killed, or their nodes stopped and started, in eight rounds while a client declared tables.
+All 320 that were confirmed were listed afterwards, and no node panicked. That does not aim at the moment above.

@@ -25,3 +25,6 @@ Nothing.
 ## Attempts to break it
 
 An independent reader only read it. It changes what a drain says, and not what it waits for.
+
+An independent tester then stopped a real site, dropped a partition that a long job had pinned there, and drained the site. The drain named the job and `braid retry`.
+When the site was back, the drain ended while the job ran on, and the site could be removed. A lost copy was not tried, nor was the retry.

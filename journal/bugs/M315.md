@@ -19,8 +19,11 @@ Nothing.
 
 ## The test
 
-`TestANoticeThatWasLongOnItsWayDoesNotMakeGoodALaterCommand` in `internal/ledger`, seen to fail without the fix. No real process was paused. Only its author has tried to break the fix, and found M319.
+`TestANoticeThatWasLongOnItsWayDoesNotMakeGoodALaterCommand` in `internal/ledger`, seen to fail without the fix. It pauses no real process. Its author tried to break the fix, and found M319.
 
 ## Attempts to break it
 
 An independent reader has only read the change, and found nothing.
+
+An independent tester then ran two commands on one folder six times at a site of three real nodes, the second with a new bad file, and paused one node for nine seconds. In four of them the first command was still running at the pause.
+The job waited for the bad file each time. It is not known whether a report of success ever lay unread at the paused node, so this may have missed the very case.

@@ -18,8 +18,11 @@ A day that no site has, and that only a later combination of rows names, is not 
 
 ## The test
 
-`TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants` in `internal/await`, seen to fail without the fix. Nobody else has tried to break the fix.
+`TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants` in `internal/await`, seen to fail without the fix.
 
 ## Attempts to break it
 
 An independent reader has only read the change, and found nothing.
+
+An independent tester then attached Iceberg tables on real nodes, on a very busy machine. Queries with two and with four lists answered in 7 s on 14 days, and in 12 to 20 s on 365.
+While no site had yesterday, a job waited if it joined a list of two dates, the last of them yesterday, with 24 hours. With three dates it finished, and was only warned: the cost above takes no more than that.
