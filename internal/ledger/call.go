@@ -31,6 +31,8 @@ type Call struct {
 	Site  piece.Site
 	// Since is the revision of the last OvertakenError that the client had when it sent this copy, or 0.
 	Since int64
+	// Aimed says that the request names the version that it is for, so that other calls need not turn it back.
+	Aimed bool
 }
 
 func (c Call) key() string { return answeredPrefix + piece.Name(c.User, c.ID).String() }
@@ -46,6 +48,8 @@ type OvertakenError struct{ Revision int64 }
 func (OvertakenError) Error() string {
 	return "another change has been made since this request was sent; send it again"
 }
+
+var errRefusedBefore = fmt.Errorf("%w: an earlier try at this request was refused, and its answer was lost; run the command again", ErrInvalid)
 
 type callKey struct{}
 
@@ -87,12 +91,26 @@ func (t *txn) checkSentAfter(revision int64) error {
 	return nil
 }
 
+// checkSentAfterCancel keeps a retry from undoing a later cancel, which leaves the job the attempt that the retry names.
+func (t *txn) checkSentAfterCancel(j Job) error {
+	if j.State != Cancelled {
+		return nil
+	}
+	kvs, err := t.peek(j.key())
+	if err != nil {
+		return err
+	}
+	return t.checkSentAfter(kvs[0].GetModRevision())
+}
+
 // Answer must succeed before the client is told the outcome of a call. Its context is not Within the call.
 func (l *Ledger) Answer(ctx context.Context, c Call, refused bool) error {
 	return l.update(ctx, func(t *txn) error {
 		found, err := t.get(c.key(), new(bool))
 		if !found {
 			t.put(c.key(), refused)
+		}
+		if !found && (!c.Aimed || c.Table != "") {
 			t.put(c.subjectKey(c.Site), c.key()) // even if it changed nothing, as when it set what was set already
 		}
 		return err
@@ -110,9 +128,11 @@ func (t *txn) fenceCall() error {
 	case err != nil:
 		return err
 	case refused:
-		return fmt.Errorf("%w: an earlier try at this request was refused, and its answer was lost; run the command again", ErrInvalid)
+		return errRefusedBefore
 	case answered:
 		t.writes = nil
+		return nil
+	case c.Aimed:
 		return nil
 	}
 	t.put(c.subjectKey(c.Site), c.key())

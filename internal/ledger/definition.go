@@ -12,6 +12,7 @@ package ledger
 // has either again, and no race calls for a guard in DropOutput. It guards the table's record all the same, since one member may have lost that.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -196,9 +197,10 @@ func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, chang
 		for _, key := range jobKeys(job.ID) {
 			t.guard(key, 0)
 		}
-		if err := checkUses(t, spec.Consulted); err != nil {
+		if err := cmp.Or(t.checkSubmission(job), checkUses(t, spec.Consulted)); err != nil {
 			return err
 		}
+		t.fenceSubmission(job)
 		job.Unsettled = t.voters.Lopsided()
 		t.putJob(Job{}, job)
 		return change.write(t)

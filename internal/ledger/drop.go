@@ -134,6 +134,9 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 			}
 		}
 		switch _, known := h.answering(s.Load); {
+		case len(t.writes) > 0 && version == 0: // its client saw no such table
+			dropped = now
+			return t.checkSentAfter(h.lastLoad())
 		case len(t.writes) > 0:
 			dropped = now
 		case !t.unsure && (upTo == h.Version || s.Load != "" && !known):
@@ -274,4 +277,12 @@ func (t *txn) rewrite(load Load, change func(Partition) Partition) {
 		load.Partitions = changed
 		t.putPartitions(load)
 	}
+}
+
+// lastLoad is the revision at which the table's newest load began.
+func (h history) lastLoad() (revision int64) {
+	for _, load := range h.loads {
+		revision = max(revision, load.created)
+	}
+	return revision
 }

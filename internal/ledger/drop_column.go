@@ -49,7 +49,7 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 		}
 		h.DroppedColumns = append(slices.Clone(h.DroppedColumns), droppedColumn{name, h.Version + 1})
 		t.advance(h.reshaped(left))
-		return nil
+		return t.checkSentAfter(h.lastLoad()) // a column goes from all loads, and not only from those of the version
 	})
 }
 

@@ -66,7 +66,10 @@ func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, re
 	job := NewJob(spec, at, nonce())
 	job.State, job.Refused, job.Repeats, job.Ended = Failed, true, repeats, spec.Now
 	job.Reason = strings.ToValidUTF8("it was refused: "+reason[:min(len(reason), maxReason)], "")
-	_, _, err := l.create(ctx, job, nil)
+	_, applied, err := l.create(ctx, job, nil)
+	if !applied && err == nil {
+		_, _, err = l.submitted(ctx, job)
+	}
 	return err
 }
 
@@ -84,6 +87,7 @@ func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, ap
 			t.guard(definitionKey(use.Key), use.Revision)
 		}
 		t.guardProgram(job)
+		t.fenceSubmission(job)
 		t.putJob(Job{}, job)
 		t.expectReading(job)
 		resp, err := t.commit()
@@ -100,7 +104,7 @@ func (l *Ledger) submitted(ctx context.Context, job Job) (stored Job, found bool
 	expired := false
 	stored, err = view(ctx, l.Local(), func(t *txn) (j Job, err error) {
 		if j, found, expired, err = t.findJob(job.ID); !found && !expired && err == nil {
-			err = cmp.Or(checkUses(t, job.Consulted), t.checkProgram(job))
+			err = cmp.Or(t.checkSubmission(job), checkUses(t, job.Consulted), t.checkProgram(job))
 		}
 		return j, err
 	})
@@ -286,7 +290,7 @@ func (l *Ledger) changeOnce(ctx context.Context, attempt piece.Owner, step func(
 		}
 		after, err := step(j)
 		if err == nil && j.State.Ended() && !after.State.Ended() { // one that is still open has held on to its inputs
-			if err := after.checkRetry(t); err != nil {
+			if err := cmp.Or(after.checkRetry(t), t.checkSentAfterCancel(j)); err != nil {
 				return j, err
 			}
 			t.expectReading(after)

@@ -125,6 +125,33 @@ func TestACallThatWasNeverAnsweredUndoesNoLaterOne(t *testing.T) {
 	f.same(ok(notes.Get(f.ctx, "days")), "9")
 }
 
+func TestARetryThatWasSentBeforeACancelDoesNotUndoIt(t *testing.T) {
+	f := setUp(t)
+	j := ok(f.Submit(f.ctx, ledger.Spec{RequestID: "nightly"}, "a", nil, true))
+	ok(f.Cancel(f.ctx, j.Attempt, "by its user"))
+	retry := ledger.Call{ID: "1", Aimed: true}
+	_, err := f.Retry(retry.Within(f.ctx), j.Attempt, "a")
+	overtaken, is := errors.AsType[ledger.OvertakenError](err)
+	f.same(is, true)
+
+	retry.Since = overtaken.Revision // its client is still there
+	f.same(ok(f.Retry(retry.Within(f.ctx), j.Attempt, "a")).State, ledger.Waiting)
+}
+
+func TestADropWhoseClientSawNoTableSparesOneThatWasLoadedSince(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	drop := ledger.Call{ID: "1", Table: "t", Aimed: true}
+	_, err := f.DropAsOf(drop.Within(f.ctx), "t", ledger.Selection{}, 0)
+	overtaken, is := errors.AsType[ledger.OvertakenError](err)
+	f.same(is, true)
+
+	drop.Since = overtaken.Revision
+	f.is(f.Answer(f.ctx, drop, true), nil)
+	_, err = f.DropAsOf(drop.Within(f.ctx), "t", ledger.Selection{}, 0)
+	f.is(err, ledger.ErrInvalid)
+}
+
 func TestAProgramThatIsStoredAgainForAForgottenJobIsDeleted(t *testing.T) {
 	f := setUp(t)
 	id, program := ledger.IDOf("", "nightly"), piece.Program{Mapper: "cat"}

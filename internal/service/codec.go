@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -20,12 +19,6 @@ const (
 )
 
 var errBloated = errors.New("the request has too many parts for its size, so they cannot be those of real files")
-
-// weighingCodecs take the places of all that a handler has by default.
-func weighingCodecs() connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(weighingCodec{}),
-		connect.WithCodec(smallJSON("json")), connect.WithCodec(smallJSON("json; charset=utf-8")))
-}
 
 type weighingCodec struct{}
 
@@ -62,7 +55,8 @@ func growth(data []byte, of protoreflect.MessageDescriptor) (sum int) {
 	return sum
 }
 
-// smallJSON is for requests that are written by hand. Braid's own client sends none.
+// smallJSON is for requests that are written by hand. Braid's own client sends none. Unlike Connect's own codec
+// it refuses a field that it does not know, since a request without that field may mean much more, as a drop does.
 type smallJSON string
 
 func (name smallJSON) Name() string { return string(name) }
@@ -70,8 +64,8 @@ func (name smallJSON) Name() string { return string(name) }
 func (smallJSON) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
 
 func (smallJSON) Unmarshal(data []byte, into any) error {
-	if len(data) > maxRequest {
-		return fmt.Errorf("a request in JSON may have %d bytes; send it as protocol buffers", maxRequest)
+	if len(data) > maxRequest+maxProgram {
+		return fmt.Errorf("a request in JSON may have %d bytes; send it as protocol buffers", maxRequest+maxProgram)
 	}
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, into.(proto.Message))
+	return protojson.Unmarshal(data, into.(proto.Message))
 }

@@ -107,9 +107,10 @@ func Register(config Config) {
 			limit += maxProgram
 		}
 		options := []connect.HandlerOption{connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}, s.atTwoSites(), s.fenceLateCopies()),
+			connect.WithCodec(smallJSON("json")), connect.WithCodec(smallJSON("json; charset=utf-8")),
 			connect.WithCompression("gzip", nil, nil)} // parts are compressed already
 		if limit >= maxPageRequest {
-			options = append(options, weighingCodecs())
+			options = append(options, connect.WithCodec(weighingCodec{}))
 		}
 		_, handler := api.NewBraidHandler(s, options...)
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))

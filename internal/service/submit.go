@@ -49,9 +49,12 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		j, err = s.submit(ctx, spec, program)
 	}
 	if isFinal(err) {
-		// This may be a repeat of one that was accepted before its table was dropped, or the ledger filled.
 		ctx, cancel := patiently(ctx)
 		defer cancel()
+		if err := s.Ledger.AnswerRefusal(ctx); err != nil {
+			return nil, err
+		}
+		// This may be a repeat of one that was accepted before its table was dropped, or the ledger filled.
 		if first, lookup := s.Ledger.Job(ctx, ledger.IDOf(spec.User, spec.RequestID)); !errors.Is(lookup, ledger.ErrNotFound) {
 			j, err = first, lookup
 		}

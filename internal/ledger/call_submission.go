@@ -1,0 +1,94 @@
+package ledger
+
+// This file does for submissions what call.go does for other requests. A job that was accepted is found again by its
+// request id, so only a refusal is recorded as an answer. The write that makes a job reads nothing first, so it only has guards.
+
+import (
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// A Submission is one of the copies of a request for a job.
+type Submission struct {
+	Call
+	// Changes lists the subjects that its job changes, such as its name. Follows lists those on which a later job must not be undone by it.
+	Changes, Follows []string
+}
+
+type submissionKey struct{}
+
+// Within gives a context in which a job is made only while the submission is neither refused nor overtaken.
+func (s Submission) Within(ctx context.Context) context.Context {
+	return context.WithValue(ctx, submissionKey{}, s)
+}
+
+func submittedKey(subject string) string {
+	return answeredPrefix + "submitted/" + piece.Name(subject).String()
+}
+
+// AdmitSubmission spares the planning of a copy that would be turned back. It goes by the nearest voter, since the job's write has the last word.
+func (l *Ledger) AdmitSubmission(ctx context.Context, s Submission) error {
+	if len(s.Follows) == 0 {
+		return nil
+	}
+	_, err := view(ctx, l.Local(), func(t *txn) (struct{}, error) { return struct{}{}, t.checkFollows(s) })
+	return err
+}
+
+// AnswerRefusal must succeed before a submission is refused. No copy of it makes a job afterwards.
+func (l *Ledger) AnswerRefusal(ctx context.Context) error {
+	s, within := ctx.Value(submissionKey{}).(Submission)
+	if !within {
+		return nil
+	}
+	s.Aimed = true
+	return l.Answer(ctx, s.Call, true)
+}
+
+// fenceSubmission guards the write that makes a job. The record of a refusal follows its answer, so that must not hold it back.
+func (t *txn) fenceSubmission(job Job) {
+	s, within := t.ctx.Value(submissionKey{}).(Submission)
+	if !within {
+		return
+	}
+	if !job.Refused {
+		t.guard(s.key(), 0)
+	}
+	for _, subject := range s.Follows {
+		t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(submittedKey(subject)), "<", s.Since+1))
+	}
+	for _, subject := range s.Changes {
+		t.put(submittedKey(subject), true)
+	}
+}
+
+// checkSubmission says why the guards of fenceSubmission do not hold, if so.
+func (t *txn) checkSubmission(job Job) error {
+	s, within := t.ctx.Value(submissionKey{}).(Submission)
+	if !within {
+		return nil
+	}
+	if kvs, err := t.peek(s.key()); err != nil {
+		return err
+	} else if kvs[0] != nil && !job.Refused {
+		return errRefusedBefore
+	}
+	return t.checkFollows(s)
+}
+
+func (t *txn) checkFollows(s Submission) error {
+	var keys []string
+	for _, subject := range s.Follows {
+		keys = append(keys, submittedKey(subject))
+	}
+	kvs, err := t.peek(keys...)
+	for _, kv := range kvs {
+		if kv.GetModRevision() > s.Since {
+			return OvertakenError{t.revision}
+		}
+	}
+	return err
+}
