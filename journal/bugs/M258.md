@@ -19,6 +19,10 @@ Every comparison of a DATE that is not constant with a timestamp, and every such
 
 A column's least and greatest values could tell the planner that no such date is there, but it has them only as guesses. Plain DuckDB turns a single comparison with a constant TIMESTAMP into one of dates, so that one does not fail.
 
+A second attempt tried such a condition under `try()` below the joins, and again above them, only where the DATE is not compared with constants: in a cast, `date_trunc`, `coalesce`, or beside a timestamp column.
+That passed `TestAConditionThatCannotFailIsTriedOnlyOnce`, and mended four of six failing forms, the reproduction's among them. `day < now()` and `day IN (TIMESTAMP ...)` still failed, and they are the forms that are carried across joins.
+It was not kept. It also put under `try()` a join's own `day > v.since`, where DuckDB could no longer see a range join, and `date_trunc('month', day) = ...`. Both are common, and neither failed in that trial.
+
 ## The test
 
 `check/bugs/M258_far_date_fails_on_dropped_rows.py`, which is expected to fail.
