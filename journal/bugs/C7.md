@@ -30,3 +30,6 @@ Nothing.
 
 An independent reader loaded 1,000 tables, and one more of 1,101 loads, at a site 240 ms from three others, on a busy machine. That found [M125](M125.md) and [M126](M126.md). The drain then moved 588 tables in five minutes,
 steadily and without a warning, and was broken off for [C6](C6.md). So it had not reached the table of many loads, and 5,000 loads were not tried. At that pace they would take about forty minutes.
+
+An independent tester made all 5,000 loads, in 999 tables of four and one of 1,004, at 240 ms on a very busy machine. That found M382. The drain moved about 1,790 of them in 18 minutes, without a warning after its first half minute,
+and had not reached the large table when the tester's time ran out; so a drain of this size has still not been seen to end, and would take about fifty minutes. A forced removal then took 8 s, no table named the site, and the heir still listed all that had moved.
