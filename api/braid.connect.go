@@ -173,7 +173,7 @@ type BraidClient interface {
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
 	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
-	// until they are loaded. Without an id it only gives one. Renew that id while the command runs.
+	// until they are loaded. Without a command it only gives the site's time and, at SEARCHING, an id. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)
@@ -988,7 +988,7 @@ type BraidHandler interface {
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
 	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
-	// until they are loaded. Without an id it only gives one. Renew that id while the command runs.
+	// until they are loaded. Without a command it only gives the site's time and, at SEARCHING, an id. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)

@@ -4727,9 +4727,7 @@ type AnnounceLoadRequest struct {
 	// While it is SEARCHING, these are what its arguments name.
 	Found []*FoundPartition `protobuf:"bytes,8,rep,name=found,proto3" json:"found,omitempty"`
 	// Once it has LOADED, hashes of every file and folder of which it has loaded all.
-	Searched []uint32 `protobuf:"fixed32,9,rep,packed,name=searched,proto3" json:"searched,omitempty"`
-	// How long ago it began.
-	Took          *durationpb.Duration `protobuf:"bytes,10,opt,name=took,proto3" json:"took,omitempty"`
+	Searched      []uint32 `protobuf:"fixed32,9,rep,packed,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4806,13 +4804,6 @@ func (x *AnnounceLoadRequest) GetSearched() []uint32 {
 	return nil
 }
 
-func (x *AnnounceLoadRequest) GetTook() *durationpb.Duration {
-	if x != nil {
-		return x.Took
-	}
-	return nil
-}
-
 // A LoadCommand is one run of a loader.
 type LoadCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4821,7 +4812,10 @@ type LoadCommand struct {
 	// Hashes of the paths that it was given or, if those are over 32, of folders above them.
 	Roots []uint32 `protobuf:"fixed32,2,rep,packed,name=roots,proto3" json:"roots,omitempty"`
 	// One hash of all the paths that it was given.
-	Arguments     uint32 `protobuf:"fixed32,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	Arguments uint32 `protobuf:"fixed32,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	// The times that AnnounceLoad gave before it searched for files and, once it has, after that.
+	Began         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=began,proto3" json:"began,omitempty"`
+	SearchEnded   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=search_ended,json=searchEnded,proto3" json:"search_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4875,6 +4869,20 @@ func (x *LoadCommand) GetArguments() uint32 {
 		return x.Arguments
 	}
 	return 0
+}
+
+func (x *LoadCommand) GetBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetSearchEnded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SearchEnded
+	}
+	return nil
 }
 
 // A FoundPartition is what a loader knows of a partition before it has read any file.
@@ -5043,9 +5051,7 @@ type BeginLoadRequest struct {
 	// Replaced files may go although only others beside them have a new version among the sources.
 	DropUnmatched bool `protobuf:"varint,17,opt,name=drop_unmatched,json=dropUnmatched,proto3" json:"drop_unmatched,omitempty"`
 	// The command has just healed a load, so the site need not wait again for nodes that may be starting.
-	HasHealed bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
-	// How long ago the command began.
-	Took          *durationpb.Duration `protobuf:"bytes,31,opt,name=took,proto3" json:"took,omitempty"`
+	HasHealed     bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5162,13 +5168,6 @@ func (x *BeginLoadRequest) GetHasHealed() bool {
 		return x.HasHealed
 	}
 	return false
-}
-
-func (x *BeginLoadRequest) GetTook() *durationpb.Duration {
-	if x != nil {
-		return x.Took
-	}
-	return nil
 }
 
 type BeginLoadResponse struct {
@@ -5435,7 +5434,9 @@ type Load struct {
 	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	Site  string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	// Names the sources that it was begun with, which the site keeps for its commit.
-	SourcesHash   []byte `protobuf:"bytes,4,opt,name=sources_hash,json=sourcesHash,proto3" json:"sources_hash,omitempty"`
+	SourcesHash []byte `protobuf:"bytes,4,opt,name=sources_hash,json=sourcesHash,proto3" json:"sources_hash,omitempty"`
+	// The site's time, if AnnounceLoad was called without a command.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5494,6 +5495,13 @@ func (x *Load) GetSite() string {
 func (x *Load) GetSourcesHash() []byte {
 	if x != nil {
 		return x.SourcesHash
+	}
+	return nil
+}
+
+func (x *Load) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
 	}
 	return nil
 }
@@ -8141,20 +8149,21 @@ const file_braid_proto_rawDesc = "" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
 	"\bnarrower\x18\b \x03(\x06R\bnarrower\x12\x18\n" +
-	"\aoutline\x18\t \x01(\x06R\aoutline\"\xa8\x02\n" +
+	"\aoutline\x18\t \x01(\x06R\aoutline\"\xff\x01\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12/\n" +
 	"\acommand\x18\x06 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12)\n" +
 	"\x05stage\x18\a \x01(\x0e2\x13.braid.v1.LoadStageR\x05stage\x12.\n" +
 	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x1a\n" +
-	"\bsearched\x18\t \x03(\aR\bsearched\x12-\n" +
-	"\x04took\x18\n" +
-	" \x01(\v2\x19.google.protobuf.DurationR\x04tookJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"Q\n" +
+	"\bsearched\x18\t \x03(\aR\bsearchedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\n" +
+	"\x10\v\"\xc2\x01\n" +
 	"\vLoadCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
-	"\targuments\x18\x03 \x01(\aR\targuments\"\xa0\x01\n" +
+	"\targuments\x18\x03 \x01(\aR\targuments\x120\n" +
+	"\x05began\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x12=\n" +
+	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\"\xa0\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +
@@ -8166,7 +8175,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\"\xb9\x03\n" +
+	"partitions\"\x90\x03\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -8182,8 +8191,7 @@ const file_braid_proto_rawDesc = "" +
 	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
-	"has_healed\x18\x1e \x01(\bR\thasHealed\x12-\n" +
-	"\x04took\x18\x1f \x01(\v2\x19.google.protobuf.DurationR\x04tookJ\x04\b\x10\x10\x11\"\xd6\x04\n" +
+	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\xd6\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -8211,12 +8219,13 @@ const file_braid_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\x06R\x05paths\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"c\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"\x93\x01\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12!\n" +
-	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\"\x83\x01\n" +
+	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x83\x01\n" +
 	"\x0fPutSplitRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
 	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
@@ -8621,148 +8630,149 @@ var file_braid_proto_depIdxs = []int32{
 	61,  // 52: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
 	1,   // 53: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
 	62,  // 54: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
-	110, // 55: braid.v1.AnnounceLoadRequest.took:type_name -> google.protobuf.Duration
-	109, // 56: braid.v1.FoundPartition.written:type_name -> google.protobuf.Timestamp
-	58,  // 57: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	61,  // 58: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	110, // 59: braid.v1.BeginLoadRequest.took:type_name -> google.protobuf.Duration
+	109, // 55: braid.v1.LoadCommand.began:type_name -> google.protobuf.Timestamp
+	109, // 56: braid.v1.LoadCommand.search_ended:type_name -> google.protobuf.Timestamp
+	109, // 57: braid.v1.FoundPartition.written:type_name -> google.protobuf.Timestamp
+	58,  // 58: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	61,  // 59: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
 	67,  // 60: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
 	58,  // 61: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
 	31,  // 62: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
 	58,  // 63: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
 	66,  // 64: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	67,  // 65: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	34,  // 66: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	67,  // 67: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	31,  // 68: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	82,  // 69: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	67,  // 70: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	31,  // 71: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	34,  // 72: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	82,  // 73: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	67,  // 74: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	67,  // 75: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	34,  // 76: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	77,  // 77: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	46,  // 78: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	79,  // 79: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	67,  // 80: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	31,  // 81: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	81,  // 82: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	82,  // 83: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	59,  // 84: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	34,  // 85: braid.v1.Split.file:type_name -> braid.v1.File
-	83,  // 86: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	84,  // 87: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	84,  // 88: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	91,  // 89: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	96,  // 90: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	110, // 91: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	109, // 92: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	110, // 93: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	110, // 94: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	110, // 95: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	110, // 96: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	110, // 97: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	110, // 98: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	110, // 99: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	110, // 100: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	7,   // 101: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	6,   // 102: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	10,  // 103: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	9,   // 104: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	9,   // 105: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	11,  // 106: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	24,  // 107: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	25,  // 108: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	12,  // 109: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	12,  // 110: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	32,  // 111: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	36,  // 112: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	41,  // 113: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	38,  // 114: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	49,  // 115: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	50,  // 116: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	51,  // 117: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	52,  // 118: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	53,  // 119: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	56,  // 120: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	45,  // 121: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	48,  // 122: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	60,  // 123: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	63,  // 124: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	64,  // 125: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	68,  // 126: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	73,  // 127: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	75,  // 128: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	78,  // 129: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	70,  // 130: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	71,  // 131: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	67,  // 132: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	72,  // 133: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	103, // 134: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	104, // 135: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	87,  // 136: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	89,  // 137: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	90,  // 138: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	85,  // 139: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	86,  // 140: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	92,  // 141: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	94,  // 142: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	97,  // 143: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	99,  // 144: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	102, // 145: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	101, // 146: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 147: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 148: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 149: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	14,  // 150: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	14,  // 151: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	27,  // 152: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	26,  // 153: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	13,  // 154: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	13,  // 155: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	33,  // 156: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	37,  // 157: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	42,  // 158: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	39,  // 159: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	3,   // 160: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	3,   // 161: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 162: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 163: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	54,  // 164: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	57,  // 165: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	47,  // 166: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 167: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	67,  // 168: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 169: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	65,  // 170: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	69,  // 171: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	74,  // 172: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	76,  // 173: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	80,  // 174: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	34,  // 175: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 176: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 177: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 178: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	103, // 179: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	37,  // 180: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	88,  // 181: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 182: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 183: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 184: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 185: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	93,  // 186: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	95,  // 187: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	98,  // 188: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	100, // 189: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 190: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 191: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	147, // [147:192] is the sub-list for method output_type
-	102, // [102:147] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	109, // 65: braid.v1.Load.time:type_name -> google.protobuf.Timestamp
+	67,  // 66: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	34,  // 67: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	67,  // 68: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	31,  // 69: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	82,  // 70: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	67,  // 71: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	31,  // 72: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	34,  // 73: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	82,  // 74: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	67,  // 75: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	67,  // 76: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	34,  // 77: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	77,  // 78: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	46,  // 79: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	79,  // 80: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	67,  // 81: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	31,  // 82: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	81,  // 83: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	82,  // 84: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	59,  // 85: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	34,  // 86: braid.v1.Split.file:type_name -> braid.v1.File
+	83,  // 87: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	84,  // 88: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	84,  // 89: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	91,  // 90: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	96,  // 91: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	110, // 92: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	109, // 93: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	110, // 94: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	110, // 95: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	110, // 96: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	110, // 97: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	110, // 98: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	110, // 99: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	110, // 100: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	110, // 101: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	7,   // 102: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	6,   // 103: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	10,  // 104: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	9,   // 105: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	9,   // 106: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	11,  // 107: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	24,  // 108: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	25,  // 109: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	12,  // 110: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	12,  // 111: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	32,  // 112: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	36,  // 113: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	41,  // 114: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	38,  // 115: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	49,  // 116: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	50,  // 117: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	51,  // 118: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	52,  // 119: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	53,  // 120: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	56,  // 121: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	45,  // 122: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	48,  // 123: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	60,  // 124: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	63,  // 125: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	64,  // 126: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	68,  // 127: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	73,  // 128: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	75,  // 129: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	78,  // 130: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	70,  // 131: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	71,  // 132: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	67,  // 133: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	72,  // 134: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	103, // 135: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	104, // 136: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	87,  // 137: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	89,  // 138: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	90,  // 139: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	85,  // 140: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	86,  // 141: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	92,  // 142: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	94,  // 143: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	97,  // 144: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	99,  // 145: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	102, // 146: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	101, // 147: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 148: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 149: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 150: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	14,  // 151: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	14,  // 152: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	27,  // 153: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	26,  // 154: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	13,  // 155: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	13,  // 156: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	33,  // 157: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	37,  // 158: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	42,  // 159: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	39,  // 160: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	3,   // 161: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	3,   // 162: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 163: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 164: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	54,  // 165: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	57,  // 166: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	47,  // 167: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 168: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	67,  // 169: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 170: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	65,  // 171: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	69,  // 172: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	74,  // 173: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	76,  // 174: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	80,  // 175: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	34,  // 176: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 177: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 178: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 179: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	103, // 180: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	37,  // 181: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	88,  // 182: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 183: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 184: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 185: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 186: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	93,  // 187: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	95,  // 188: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	98,  // 189: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	100, // 190: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 191: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 192: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	148, // [148:193] is the sub-list for method output_type
+	103, // [103:148] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }

@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
 )
@@ -102,11 +101,7 @@ type Load struct {
 // of them is to be loaded, it opens nothing, and the result's Load is nil.
 func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Load, error) {
 	req.Site = c.site
-	began := time.Now().Add(-req.Took.AsDuration())
-	res, err := ask(ctx, c, func(node api.BraidClient, ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
-		req.Took = durationpb.New(time.Since(began)) // anew for each try
-		return node.BeginLoad(ctx, req)
-	}, req)
+	res, err := ask(ctx, c, api.BraidClient.BeginLoad, req)
 	if err != nil {
 		return nil, err
 	}
@@ -191,14 +186,11 @@ func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.
 // Abort frees the splits of a load that was not committed.
 func (l *Load) Abort(ctx context.Context) error { return l.client.AbortLoad(ctx, l.Load.Id) }
 
-// AnnounceLoad says how far a command that began at some time has come, and fills in the request's site. Without
-// the command's id, it only gives one. Hold the result until the command has loaded its files or has given up.
-func (c *Client) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest, began time.Time) (*Load, error) {
+// AnnounceLoad says how far a command has come, and fills in the request's site. Without a command, it only gives
+// the site's time and, at SEARCHING, an id. Hold the result until the command has loaded its files or has given up.
+func (c *Client) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*Load, error) {
 	req.Site = c.site
-	load, err := ask(ctx, c, func(node api.BraidClient, ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
-		req.Took = durationpb.New(time.Since(began)) // anew for each try
-		return node.AnnounceLoad(ctx, req)
-	}, req)
+	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, req)
 	if err != nil {
 		return nil, err
 	}

@@ -41,8 +41,9 @@ type Notice struct {
 	Table  string
 	Loader piece.Node
 	Stage  Stage
-	Began  time.Time
-	Found  []Finding
+	// Began is from before its search for files, and SearchEnded from after that, or zero. Both are by the site's time (outbox.Now).
+	Began, SearchEnded time.Time
+	Found              []Finding
 	// Searched has, once it has Loaded, a hash of every file and folder of which it has loaded all.
 	Searched []uint32
 	// Delayed says that the ledger could not be told at once.
@@ -124,7 +125,7 @@ func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {
 	if err != nil {
 		return err
 	}
-	load := Load{ID: n.Announcement, Site: n.Loader.Site(), Loader: n.Loader, Began: n.Began, Announces: true, Searched: n.Stage != Searching}
+	load := Load{ID: n.Announcement, Site: n.Loader.Site(), Loader: n.Loader, Began: laterOf(n.Began, n.SearchEnded), Announces: true, Searched: n.Stage != Searching}
 	load.Files = piece.Name(load.ID) // no other load brings those
 	load.Command = Command{Run: n.Run, ByName: setOf(names), Folders: n.foldersOf(owed)}
 	for _, name := range brief(partitionNames(partitionsOf(owed, nil))) {
@@ -150,14 +151,17 @@ func (t *txn) announce(n Notice, load Load) error {
 	if err != nil || ended || n.Stage < GaveUp && open.Announces && (open.Searched || !load.Searched) {
 		return err
 	}
-	load.Began = n.beganBy(open)
+	var answered time.Time
+	if found, err := t.get(dismissedKey(load.ID), &answered); err != nil || found && !load.Began.After(answered) {
+		return err
+	}
 	named := h.Name != ""
 	if !named {
 		h.Name = n.Table
 	}
 	if n.Stage == GaveUp {
 		t.guard(versionPrefix+h.id, h.Version)
-		if t.bury(h, load.ID); !h.hasBegun(n.Run) {
+		if t.bury(h, load.ID); !h.hasBegun(load) {
 			h.head = h.withSetback(load.setback())
 		}
 		t.extend(h.head)
@@ -174,14 +178,19 @@ func (t *txn) announce(n Notice, load Load) error {
 	return t.commute(h, h.sealedKey(load.Site), loadKey(h.id, load.ID))
 }
 
-// beganBy is when a notice's command began, given its announcement if that is open. A notice makes the command
-// seem younger by the time that it spent on its way, which is long if its node was paused, so the earliest time counts.
-func (n Notice) beganBy(open Load) time.Time {
-	if open.Announces && open.Began.Before(n.Began) {
-		return open.Began
+// dismiss ends an open load without its loader's word, because a repeat or a setback stands for what it had found by some time.
+// A loader that was still searching may only be slow, and may yet find newer files. So its notices count again if its search ends later.
+func (t *txn) dismiss(h history, open Load, at time.Time) {
+	if !open.Announces || open.Searched {
+		t.bury(h, open.ID)
+		return
 	}
-	return n.Began
+	t.erase(h, open.ID)
+	t.put(dismissedKey(open.ID), laterOf(at, open.Began))
 }
+
+// dismissedKey lies among the proofs of loads that are gone, and is deleted with them.
+func dismissedKey(id piece.Owner) string { return gonePrefix + string(id) + "/search" }
 
 // announcement reads a notice's table, and its announcement if that is open. It guards only the proof of its end.
 func (t *txn) announcement(n Notice) (h history, open Load, ended bool, err error) {
@@ -196,9 +205,11 @@ func (t *txn) announcement(n Notice) (h history, open Load, ended bool, err erro
 	return h, open, ended, err
 }
 
-// hasBegun reports whether a command has got as far as a real load or a refusal, which say exactly what the table lacks.
-func (h history) hasBegun(run Run) bool {
-	return slices.ContainsFunc(h.Setbacks, func(s Setback) bool { return s.isOf(run) }) ||
+// hasBegun reports whether an announcement's command has got as far as a real load or a refusal, which say exactly what the table lacks.
+// A setback from before the end of its search is neither.
+func (h history) hasBegun(announcement Load) bool {
+	run := announcement.Run
+	return slices.ContainsFunc(h.Setbacks, func(s Setback) bool { return s.isOf(run) && !s.At.Before(announcement.Began) }) ||
 		slices.ContainsFunc(h.latest().Loading, func(l Load) bool { return l.isOf(run) && !l.Announces && !l.Healed })
 }
 
@@ -268,12 +279,11 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 		return err
 	}
 	return l.update(ctx, func(t *txn) error {
-		h, own, ended, err := t.announcement(n)
+		h, _, ended, err := t.announcement(n)
 		if err != nil {
 			return err
 		}
 		now, done := h.latest(), repeatOf(n)
-		done.began = n.beganBy(own)
 		for _, open := range now.Loading {
 			owed := open.unrepeated().setback()
 			if left := done.leaves(owed); open.ID == n.Announcement || len(left) == len(owed.Partitions) {
@@ -281,7 +291,7 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 			} else if t.guard(open.key, open.written); !open.Announces && !open.isOf(n.Run) {
 				t.put(open.key, open.repeatedBut(left))
 			} else if len(left) == 0 {
-				t.bury(h, open.ID)
+				t.dismiss(h, open, n.Began)
 			} else {
 				t.put(open.key, open.Only(func(p Partition) bool { return slices.Contains(left, p.Name) }))
 			}
@@ -349,7 +359,7 @@ func (l *Ledger) noteRefusal(ctx context.Context, table Table, loader piece.Node
 		}
 		return l.settle(ctx, table, n)
 	}
-	setback := Setback{Site: c.site, At: time.Now().UTC(), Partitions: partitionNames(partitionsOf(lacking, nil)), Command: c.command(lacking)}
+	setback := Setback{Site: c.site, At: laterOf(time.Now().UTC(), c.SearchEnded), Partitions: partitionNames(partitionsOf(lacking, nil)), Command: c.command(lacking)}
 	return l.update(ctx, func(t *txn) error {
 		h, _, ended, err := t.announcement(n)
 		if err != nil || h.Name == "" {

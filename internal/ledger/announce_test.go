@@ -341,18 +341,73 @@ func TestAKilledLoadIsNotOwedAfterItsRepeatsRowsAreDropped(t *testing.T) {
 	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
 }
 
-func TestANoticeThatWasLongOnItsWayDoesNotMakeGoodALaterCommand(t *testing.T) {
-	f := setUp(t)
+func TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded(t *testing.T) {
 	const day = "day=2027-01-04"
-	f.load("t", "a", file{"x", day})
-	first, second := f.command(1), f.command(1)
-	second.notice.Began = first.notice.Began.Add(time.Second)
-	first.tell(ledger.Searching, "")
-	second.tell(ledger.GaveUp, day)
-	first.notice.Began = first.notice.Began.Add(time.Minute) // so it seems to a node that was paused with the request unread
-	first.tell(ledger.Found, day)
-	first.tell(ledger.Loaded, day)
-	if got := f.owed("a"); !slices.Equal(got, []string{day}) {
-		t.Errorf("the site owes %q, want the later command's %s", got, day)
+	announce := func(slow command) { slow.tell(ledger.Searching, "") }
+	expire := func(slow command) { ok(0, slow.ExpireLoad(slow.ctx, slow.notice.Announcement)) }
+	fail := func(slow command) { slow.tell(ledger.GaveUp, day) }
+	die := func(slow command) { slow.tell(ledger.Found, day); expire(slow) }
+	for name, story := range map[string]struct{ searching, beforeSuccess, afterSuccess []func(command) }{
+		"it fails first":                       {[]func(command){announce}, []func(command){fail}, nil},
+		"it fails afterwards":                  {[]func(command){announce}, nil, []func(command){fail}},
+		"it is killed afterwards":              {[]func(command){announce}, nil, []func(command){die}},
+		"it is given up, and fails first":      {[]func(command){announce, expire}, []func(command){fail}, nil},
+		"it is given up, and fails afterwards": {[]func(command){announce, expire}, nil, []func(command){fail}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", file{"x", day})
+			slow, quick := f.command(1), f.command(1)
+			play := func(steps []func(command)) {
+				for _, step := range steps {
+					step(slow)
+				}
+			}
+			play(story.searching)
+			slow.notice.SearchEnded = quick.notice.Began.Add(time.Nanosecond) // so it may have met a file that the other has not
+			play(story.beforeSuccess)
+			quick.tell(ledger.Loaded, day)
+			play(story.afterSuccess)
+			f.same(f.owed("a"), []string{day})
+			f.command(1).tell(ledger.Loaded, day)
+			f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
+		})
 	}
+}
+
+func TestTheLateNoticesOfACommandThatWasMadeGoodOweNothing(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	killed := f.command(1)
+	killed.tell(ledger.Searching, "")
+	searchEnded := time.Now()
+	f.command(1).tell(ledger.Loaded, "day=2")
+	killed.tell(ledger.Searching, "")
+	killed.notice.SearchEnded = searchEnded
+	killed.tell(ledger.Found, "day=2")
+	killed.tell(ledger.GaveUp, "day=2")
+	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
+}
+
+func TestALoadThatANodeWithASlowClockBeganIsNotMadeGoodByAnEarlierCommand(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	first, second := f.command(1), f.command(1)
+	first.notice.Began = time.Now().Add(time.Hour)
+	offer := ledger.Offer{Run: second.notice.Run, SearchEnded: first.notice.Began.Add(time.Second), Sources: []ledger.Source{{ID: piece.Name("y"), Partition: "day=2"}}}
+	ok(0, f.AbandonLoad(f.ctx, ok(f.BeginLoad(f.ctx, "t", "a/0", offer)).ID))
+	first.tell(ledger.Loaded, "day=2")
+	f.same(f.owed("a"), []string{"day=2"})
+}
+
+func TestAFailureDoesNotTakeOverFromOneThatOverlappedIt(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	slow, quick := f.command(1), f.command(1)
+	quick.notice.Found = []ledger.Finding{{Partition: "day=2", Files: []uint32{7}}} // the other had passed that folder before this came
+	quick.tell(ledger.GaveUp)
+	slow.notice.SearchEnded = time.Now()
+	slow.tell(ledger.GaveUp, "day=2")
+	f.loadNamed("a", "day=2", 1)
+	f.same(f.owed("a"), []string{"day=2"})
 }

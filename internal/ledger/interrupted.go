@@ -72,8 +72,8 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep, silent bool) 
 		if err != nil || !found || load.Since != 0 {
 			return err
 		}
-		t.bury(h, id)
-		if load.Announces && h.hasBegun(load.Run) || h.wasRerun(load) { // then no job need wait for this one
+		t.dismiss(h, load, load.Began)
+		if load.Announces && h.hasBegun(load) || h.wasRerun(load) { // then no job need wait for this one
 			t.extend(h.head)
 			return nil
 		}

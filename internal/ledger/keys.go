@@ -38,6 +38,7 @@ import (
 //	seal/<table>/<site>/<part>     a seal
 //	blob/<owner>/<hash>/<chunk>    a short list of sources, a manifest or a story
 //	gone/<job or load>             proof that a record was deleted on purpose
+//	gone/<load>/search             when an announcement was ended while its loader was still searching
 //	clock                          the time, as the sites' clocks last gave it; see clock.go
 //	shelf/<kind>/<key>             other packages' records
 const (

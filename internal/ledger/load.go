@@ -62,6 +62,8 @@ type pending struct {
 	// Relied is set if files were passed over because the table had them.
 	Relied    earlierRows `cbor:",omitzero"`
 	Resumable bool        `cbor:",omitempty"`
+	// SearchEnded is its command's, by the site's time, which may be ahead of the node's that began the load.
+	SearchEnded time.Time `cbor:",omitzero"`
 }
 
 // BeginLoad begins a load at the loader's site. End it with CommitLoad or AbandonLoad.
@@ -118,6 +120,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
 	load.Command = offer.command(begun.Sources)
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append), Resumable: offer.Resumable}, begun.Heals
+	load.Pending.SearchEnded = offer.SearchEnded
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
@@ -527,6 +530,11 @@ func unansweredUnlessForged(err error) error {
 
 // bury deletes a load's records, and leaves the proof that it is dead.
 func (t *txn) bury(h history, load piece.Owner) {
+	t.erase(h, load)
+	t.put(gonePrefix+string(load), true)
+}
+
+func (t *txn) erase(h history, load piece.Owner) {
 	// Every member checks this for itself. So one that has lost the load's commit cannot have the others delete it.
 	if open, found := h.load(load); found && open.Since == 0 {
 		t.guard(open.key, open.written)
@@ -534,5 +542,4 @@ func (t *txn) bury(h history, load piece.Owner) {
 	t.delete(loadKey(h.id, load))
 	t.deleteBlobs(load)
 	t.delete(rivalPrefix + string(load))
-	t.put(gonePrefix+string(load), true)
 }

@@ -43,9 +43,9 @@ type Offer struct {
 	// Present has the hashed paths of all the files, offered or not, in the sources' Folders.
 	// If it is empty, no loaded file is taken to have gone.
 	Present []uint64
-	// Run is the loader's command, if that was announced, and Began is when it began.
-	Run   Run
-	Began time.Time
+	// Run is the loader's command, if that was announced, and the times are as in its Notice.
+	Run                Run
+	Began, SearchEnded time.Time
 	// Lost says which partitions of some loads have a split that no live node holds.
 	// If it is nil, nothing is healed.
 	Lost func(context.Context, []Load) ([]LoadPartition, error)

@@ -50,7 +50,7 @@ type Setback struct {
 	Partitions []string
 	// Since is the table's first version with it. It is 0 for what an open load would leave.
 	Since int64 `cbor:",omitempty"`
-	// Command is that of the failed load. At is when that began.
+	// Command is that of the failed load. At is when that began or, if it got so far, no earlier than the end of its search.
 	Command
 }
 
@@ -240,8 +240,14 @@ func partitionNames(partitions []Partition) (names []string) {
 
 // setback is what an open load leaves if it fails.
 func (l Load) setback() Setback {
-	return Setback{Site: l.Site, At: l.Began, Partitions: partitionNames(l.Partitions), Command: l.Command}
+	at := l.Began
+	if l.Pending != nil {
+		at = laterOf(at, l.Pending.SearchEnded)
+	}
+	return Setback{Site: l.Site, At: at, Partitions: partitionNames(l.Partitions), Command: l.Command}
 }
+
+func laterOf(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 func (l Load) unrepeated() Load { return l.Only(func(p Partition) bool { return !p.Repeated }) }
 
@@ -311,7 +317,7 @@ func repeatOf(n Notice) repeat {
 }
 
 // covers reports whether it has searched wherever a failed command had files of a partition. It must
-// have begun later, or the other may have met files that it has not.
+// have begun after the other's search, or that may have met files that it has not.
 func (r repeat) covers(s Setback, partition string) bool {
 	folder, known := s.Folders[partition]
 	samePaths := s.Arguments == r.Arguments && r.Arguments != 0 || isSubset(s.Roots, r.searched) || known && r.searched[folder]
@@ -412,7 +418,8 @@ func (h history) withSetback(s Setback) head {
 		return h.head
 	}
 	s.Partitions, s.Since = brief(s.Partitions), h.Version+1
-	again := repeat{Run: s.Run, site: s.Site, began: s.At, searched: indexOf(s.soleRoot())}
+	// At may be long after its search began, so only the table's versions show which tries were earlier.
+	again := repeat{Run: s.Run, site: s.Site, searched: indexOf(s.soleRoot())}
 	var own, others []Setback
 	for _, old := range h.latest().OpenSetbacks() {
 		old.Partitions = slices.DeleteFunc(old.Partitions, func(name string) bool {
@@ -447,8 +454,7 @@ func joined(a, b Setback) Setback {
 	if a.Arguments == b.Arguments {
 		both.Arguments = a.Arguments
 	}
-	at := slices.MaxFunc([]time.Time{a.At, b.At}, time.Time.Compare)
-	return Setback{Site: a.Site, At: at, Since: max(a.Since, b.Since), Partitions: brief(slices.Concat(a.Partitions, b.Partitions)), Command: both}
+	return Setback{Site: a.Site, At: laterOf(a.At, b.At), Since: max(a.Since, b.Since), Partitions: brief(slices.Concat(a.Partitions, b.Partitions)), Command: both}
 }
 
 // brief bounds a list of partitions by leaving columns out of their names. It forgets no partition.

@@ -35,14 +35,13 @@ type notice struct {
 	table   string
 	paths   []string // absolute, and sorted
 	found   *finder
-	began   time.Time
 	command *api.LoadCommand
 	release context.CancelFunc
 }
 
 // announce makes jobs wait until end is called.
 func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (*notice, error) {
-	n := &notice{client: c, table: spec.Table, found: found, began: time.Now()}
+	n := &notice{client: c, table: spec.Table, found: found}
 	for _, path := range spec.Paths {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -51,9 +50,9 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 		n.paths = append(n.paths, path)
 	}
 	n.paths = slices.Compact(slices.Sorted(slices.Values(n.paths)))
-	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table}, n.began)
+	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table})
 	if err == nil {
-		n.command = &api.LoadCommand{Id: open.Load.Id, Roots: hashPaths(rootsOf(n.paths)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
+		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Roots: hashPaths(rootsOf(n.paths)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
 		err = n.tell(ctx, api.LoadStage_SEARCHING)
 	}
 	if client.IsUnavailable(err) {
@@ -67,6 +66,13 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 }
 
 func (n *notice) tell(ctx context.Context, stage api.LoadStage) error {
+	if stage != api.LoadStage_SEARCHING && n.command.SearchEnded == nil { // only a command that begins after this is sure to see the same files
+		now, err := n.client.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table, Stage: stage})
+		if err != nil {
+			return err
+		}
+		n.command.SearchEnded = now.Load.Time
+	}
 	req := &api.AnnounceLoadRequest{Table: n.table, Command: n.command, Stage: stage}
 	found := findings{}
 	if stage == api.LoadStage_SEARCHING {
@@ -82,7 +88,7 @@ func (n *notice) tell(ctx context.Context, stage api.LoadStage) error {
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		req.Found = append(req.Found, found[name])
 	}
-	_, err := n.client.AnnounceLoad(ctx, req, n.began)
+	_, err := n.client.AnnounceLoad(ctx, req)
 	return err
 }
 

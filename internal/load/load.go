@@ -24,7 +24,6 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
 	"braid/client"
@@ -225,7 +224,6 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	if offer.Present, err = presentBeside(all); err != nil {
 		return err
 	}
-	offer.Took = durationpb.New(time.Since(l.announced.began))
 	l.open, err = l.client.BeginLoad(ctx, offer)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)

@@ -79,6 +79,7 @@ type Outbox struct {
 	mesh   *mesh.Mesh
 	dir    string
 	record func(context.Context, Letter) error
+	clock  *clock
 
 	mu      sync.Mutex
 	letters map[string]Letter // by fileName
@@ -92,7 +93,7 @@ type Outbox struct {
 
 // Open reads the letters that an earlier run of the node has left in a folder.
 func Open(m *mesh.Mesh, dir string) *Outbox {
-	o := &Outbox{mesh: m, dir: dir, letters: map[string]Letter{}}
+	o := &Outbox{mesh: m, dir: dir, clock: openClock(filepath.Join(dir, "time")), letters: map[string]Letter{}}
 	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
 	for _, path := range paths {
 		if letter, err := read(path); err != nil {
@@ -126,6 +127,12 @@ func (o *Outbox) Serve(record func(context.Context, Letter) error) {
 			return nil, fmt.Errorf("that is no notice of a load at site %s", site)
 		}
 		return new(true), o.store(*letter)
+	})
+	mesh.Serve(o.mesh, clockMethod, func(ctx context.Context, at *time.Time) (*time.Time, error) {
+		if site := o.mesh.Self().Site(); mesh.Caller(ctx).Site() != site {
+			return nil, fmt.Errorf("only the nodes of site %s keep its loaders' time", site)
+		}
+		return o.clock.answer(at)
 	})
 	mesh.Serve(o.mesh, listMethod, func(context.Context, *bool) (*backlog, error) { return new(o.backlog()), nil })
 	mesh.Serve(o.mesh, siteMethod, func(context.Context, *bool) (*[]string, error) {

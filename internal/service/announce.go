@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"braid/api"
 	"braid/internal/auth"
@@ -30,18 +30,18 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
 		return nil, invalid("%d is no stage of a load", req.Stage)
 	}
-	began := beginningOf(req.Took)
+	if run.Announcement == "" {
+		return s.timeAndID(ctx, req), nil
+	}
+	began, searchEnded := timesOf(req.Command)
 	// A success that may overtake the notice of an earlier try is kept as well, so that it is recorded again after that.
 	overtakes := req.Stage == api.LoadStage_LOADED && s.Outbox.MayOwe(req.Table)
 	briefly, cancel := context.WithTimeout(ctx, announcePatience)
 	defer cancel()
-	if run.Announcement == "" {
-		return &api.Load{Id: string(s.Ledger.NewRun(briefly, req.Table)), Table: req.Table, Site: req.Site}, nil
-	}
 	user := auth.From(ctx)
 	letter := outbox.Letter{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{
 		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: ledger.Stage(req.Stage),
-		Began: began, Found: found, Searched: req.Searched,
+		Began: began, SearchEnded: searchEnded, Found: found, Searched: req.Searched,
 	}}
 	err := s.recordNotice(briefly, letter)
 	if (err != nil || overtakes) && !errors.As(err, new(outbox.Refusal)) {
@@ -53,10 +53,25 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site}, err
 }
 
-// beginningOf must be called before a request waits for anything. A command that seemed to begin later than
-// it did would make good the failures of commands which have met newer files.
-func beginningOf(took *durationpb.Duration) time.Time {
-	return time.Now().UTC().Add(-max(0, took.AsDuration()))
+func (s *Service) timeAndID(ctx context.Context, req *api.AnnounceLoadRequest) *api.Load {
+	given := &api.Load{Table: req.Table, Site: req.Site, Time: timestamppb.New(s.Outbox.Now(ctx))}
+	if req.Stage == api.LoadStage_SEARCHING {
+		briefly, cancel := context.WithTimeout(ctx, announcePatience)
+		defer cancel()
+		given.Id = string(s.Ledger.NewRun(briefly, req.Table))
+	}
+	return given
+}
+
+// timesOf gives zero for a time that a command does not have.
+func timesOf(command *api.LoadCommand) (began, searchEnded time.Time) {
+	if command.GetBegan().IsValid() {
+		began = command.Began.AsTime()
+	}
+	if command.GetSearchEnded().IsValid() {
+		searchEnded = command.SearchEnded.AsTime()
+	}
+	return began, searchEnded
 }
 
 // recordNotice checks the table's name for the user who sent a notice, however long ago, since an announcement takes the name.
@@ -87,6 +102,9 @@ func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
 	run := ledger.Run{Announcement: piece.Owner(command.GetId()), Roots: command.GetRoots(), Arguments: command.GetArguments()}
 	if len(run.Roots) > ledger.MostRoots || run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
 		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table, and at most %d roots", ledger.MostRoots)
+	}
+	if run.Announcement != "" && !command.Began.IsValid() {
+		return run, invalid("a load's command needs the time that AnnounceLoad gave with its id; load with the same release of braid as the nodes run")
 	}
 	return run, nil
 }

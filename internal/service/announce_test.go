@@ -3,13 +3,18 @@ package service_test
 import (
 	"context"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"braid/api"
 	"braid/internal/ledger"
 	"braid/internal/load"
+	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/outbox"
 	"braid/internal/piece"
@@ -95,9 +100,9 @@ func TestASuccessThatWaitsForASlowNodeDoesNotMakeGoodALaterTry(t *testing.T) {
 	}
 	c.keepTry(dir, ledger.Searching)
 	root := uint32(load.PathHash(dir))
-	command := &api.LoadCommand{Id: string(c.ledger.NewRun(c.ctx, "t")), Roots: []uint32{root}, Arguments: root}
+	command := &api.LoadCommand{Id: string(c.ledger.NewRun(c.ctx, "t")), Began: timestamppb.Now(), Roots: []uint32{root}, Arguments: root}
 	success := &api.AnnounceLoadRequest{Table: "t", Command: command, Stage: api.LoadStage_LOADED, Found: []*api.FoundPartition{{Name: "day=0"}}}
-	must(c.admin("a").AnnounceLoad(c.ctx, success, time.Now()))
+	must(c.admin("a").AnnounceLoad(c.ctx, success))
 	c.deliver()
 	if got := c.owing(); got != 1 {
 		t.Errorf("%d loads are open or have failed, want the later one", got)
@@ -135,5 +140,65 @@ func TestARefusalOfLoadedFilesDoesNotMakeGoodATryThatBeganAfterItsCommand(t *tes
 	c := start(t, "a/0")
 	if got := c.refuseBehindANotice(func(dir string, id piece.Owner) { c.keepRun(id, dir, ledger.GaveUp) }); got != 1 {
 		t.Errorf("%d loads are open or have failed, want the later one", got)
+	}
+}
+
+// darkCommand is that of a loader which has asked a node for its id while the table's version was that of some id, as at a site that is cut off.
+func (c *cluster) darkCommand(node piece.Node, id piece.Owner) *api.LoadCommand {
+	ctx, at := c.direct(node)
+	given := must(at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a"}))
+	return &api.LoadCommand{Id: string(id), Began: given.Time, Roots: []uint32{1}, Arguments: 1}
+}
+
+func (c *cluster) tell(node piece.Node, command *api.LoadCommand, stage api.LoadStage) {
+	ctx, at := c.direct(node)
+	found := []*api.FoundPartition{{Name: "day=7", Files: []uint32{1}}}
+	must(at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: stage, Found: found}))
+}
+
+func TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand(t *testing.T) {
+	for name, before := range map[string][]api.LoadStage{
+		"its announcement is open":       {api.LoadStage_SEARCHING},
+		"its announcement has ended":     {api.LoadStage_SEARCHING, api.LoadStage_LOADED},
+		"it overtakes its first notices": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, "a/0", "a/1")
+			must(c.load("a", "t", days(t, 1)))
+			first, second := c.darkCommand("a/0", c.ledger.NewRun(c.ctx, "t")), c.darkCommand("a/0", c.ledger.NewRun(c.ctx, "t"))
+			c.tell("a/0", second, api.LoadStage_GAVE_UP)
+			for _, stage := range before {
+				c.tell("a/0", first, stage)
+			}
+			c.tell("a/1", first, api.LoadStage_LOADED) // this node was paused with the request unread
+			c.deliver()
+			if got := c.owing(); got != 1 {
+				t.Errorf("%d loads are open or have failed, want the later one", got)
+			}
+		})
+	}
+}
+
+func TestALoaderGoesByTheSitesTimeAndNotByOneNodesClock(t *testing.T) {
+	c := start(t, "a/0")
+	must(c.load("a", "t", days(t, 1)))
+	ahead := time.Now().Add(time.Hour) // a node whose clock was wrong has given this to a loader
+	must(mesh.Call[time.Time, time.Time](c.ctx, c.Mesh("a/0"), "a/0", "outbox.Clock", &ahead))
+	dir := write(t.TempDir(), "day=7/log.parquet", "this is no Parquet")
+	if _, err := c.load("a", "t", dir); err == nil {
+		t.Fatal("the bad file was loaded")
+	}
+	c.deliver()
+	if c.owing() != 1 {
+		t.Fatal("the failure is not owed")
+	}
+	// The site's time now only moves by a nanosecond whenever it is given: once before the loader's search, and once after.
+	if at := must(c.ledger.Table(c.ctx, "t")).Failures("a")[0].At; at.Sub(ahead) < 2*time.Nanosecond {
+		t.Errorf("the failure counts from %v, want a time after its search, and after the earlier command's %v", at, ahead)
+	}
+	write(dir, "day=7/log.csv", "kg\n70\n")
+	must(0, os.Remove(filepath.Join(dir, "day=7/log.parquet")))
+	if must(c.load("a", "t", dir)); c.owing() != 0 {
+		t.Error("a repeat has not made the failure good")
 	}
 }

@@ -33,7 +33,6 @@ const (
 
 // BeginLoad opens a load of those input files that this site does not have, or has lost.
 func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
-	began := beginningOf(req.Took)
 	sources, err := parseAll(req.Sources, parseSource)
 	intent, badIntent := parseIntent(req)
 	run, badRun := parseRun(req.Table, req.Command)
@@ -45,7 +44,8 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	}
 	intent.Administrator = auth.From(ctx).May(auth.Administer)
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
-	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Began: began, Lost: s.lostHere(req.HasHealed)}
+	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere(req.HasHealed)}
+	offer.Began, offer.SearchEnded = timesOf(req.Command)
 	begun, err := s.beginAfterNotices(ctx, req.Table, offer)
 	if err != nil || begun.ID == "" {
 		return &api.BeginLoadResponse{Notes: begun.Notes, Expired: int64(begun.Expired)}, err

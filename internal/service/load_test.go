@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -217,10 +216,10 @@ func TestALateCopyOfADropSparesWhatWasLoadedSince(t *testing.T) {
 func TestALoadOfVeryManyFilesCanBeAnnounced(t *testing.T) {
 	c := start(t, "a/0")
 	must(c.load("a", "t", days(t, 1)))
-	at, began := c.admin("a"), time.Now()
-	id := must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t"}, began)).Load.Id
+	at := c.admin("a")
+	given := must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t"})).Load
 	found := &api.FoundPartition{Name: "day=7", Files: make([]uint32, 500_000)}
-	must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t", Command: &api.LoadCommand{Id: id}, Stage: api.LoadStage_GAVE_UP, Found: []*api.FoundPartition{found}}, began))
+	must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t", Command: &api.LoadCommand{Id: given.Id, Began: given.Time}, Stage: api.LoadStage_GAVE_UP, Found: []*api.FoundPartition{found}}))
 	if failures := must(c.ledger.Table(c.ctx, "t")).Failures("a"); len(failures) != 1 || !slices.Equal(failures[0].Partitions, []string{"day=7"}) {
 		t.Errorf("the failures are %+v", failures)
 	}

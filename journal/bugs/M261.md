@@ -13,7 +13,7 @@ beginning was worked out after the site's nodes had been asked for their notices
 
 ## The fix
 
-`BeginLoad` says how long ago its command began, as `AnnounceLoad` does. Both turn that into a time before they wait for anything.
+`BeginLoad` says how long ago its command began, as `AnnounceLoad` does. Both turn that into a time before they wait for anything. Since [M319](M319.md), both carry the time itself.
 
 ## What it cost
 

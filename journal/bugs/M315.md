@@ -11,7 +11,7 @@ given the time that a node would work out after a pause with the request unread.
 ## The fix
 
 An announcement keeps the earliest beginning that any of its notices gave, and a success or a refusal counts from that (`Notice.beganBy`). The first notice is answered before the search for files begins,
-so its time is early enough however long it took. What remains is [M319](M319.md).
+so its time is early enough however long it took. The fix of [M319](M319.md), which that left, has since replaced this rule and its test.
 
 ## What it cost
 

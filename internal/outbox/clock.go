@@ -1,0 +1,114 @@
+package outbox
+
+// This file puts a site's loaders in order, which the ledger cannot do while the site is cut off.
+//
+// A success makes good the failures whose search for files ended before its own began. Loaders ask a node for both times, and
+// repeat them in every request, so it does not matter when a request is read. The nodes' clocks may differ or be set back, so this
+// is a Lamport clock: a few nodes remember the latest time that was given, and the next one is later still.
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"braid/internal/pki"
+)
+
+const (
+	clockMethod = "outbox.Clock"
+	// timekeepers is how many of a site's nodes remember the time. Most of them must answer, so a paused one delays nothing.
+	timekeepers = 5
+	// clockPatience is short, since a loader that is killed before it has the time leaves no sign.
+	clockPatience = time.Second
+	// farthestAhead is more than two clocks may differ by. A time beyond it is forgotten, or it would never be caught up with.
+	farthestAhead = 48 * time.Hour
+)
+
+// A clock is one node's memory of the latest time that its site has given.
+type clock struct {
+	path string
+
+	mu     sync.Mutex
+	latest time.Time
+
+	saving sync.Mutex
+	saved  time.Time
+}
+
+func openClock(path string) *clock {
+	c := &clock{path: path}
+	if text, err := os.ReadFile(path); err == nil && c.saved.UnmarshalText(text) == nil {
+		c.latest = c.saved
+	}
+	return c
+}
+
+// note remembers a time, and gives the latest that it knows.
+func (c *clock) note(at time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if at.After(c.latest) || time.Until(c.latest) > farthestAhead {
+		c.latest = at
+	}
+	return c.latest
+}
+
+// answer has a time on disk before it returns. The zero time only asks.
+func (c *clock) answer(at *time.Time) (*time.Time, error) {
+	latest := c.note(*at)
+	if at.IsZero() {
+		return &latest, nil
+	}
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	if latest = c.note(*at); latest.Equal(c.saved) { // one write serves all who waited for the last
+		return &latest, nil
+	}
+	err := pki.WriteSecret(c.path, latest.AppendFormat(nil, time.RFC3339Nano))
+	if err == nil {
+		c.saved = latest
+	}
+	return &latest, err
+}
+
+// Now gives the time by this node's clock or, if the site has already given a later one, a moment after that.
+func (o *Outbox) Now(ctx context.Context) time.Time {
+	latest := o.exchangeTime(ctx, time.Time{})
+	now := slices.MaxFunc([]time.Time{time.Now().UTC(), latest.Add(time.Nanosecond)}, time.Time.Compare)
+	o.exchangeTime(ctx, now)
+	return now
+}
+
+// exchangeTime tells the timekeepers a time, and gives the latest that they know. It does without those that are slow, since a load must begin anyway.
+func (o *Outbox) exchangeTime(ctx context.Context, at time.Time) time.Time {
+	nodes := slices.Sorted(slices.Values(o.mesh.Live()))
+	nodes = nodes[:min(len(nodes), timekeepers)]
+	answers := make(chan *time.Time, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			theirs, err := call[time.Time, time.Time](context.WithoutCancel(ctx), o.mesh, node, clockMethod, &at)
+			if err != nil {
+				slog.Debug("a node did not take the loaders' time", "node", node, "err", err)
+				theirs = nil
+			}
+			answers <- theirs
+		}()
+	}
+	ctx, cancel := context.WithTimeout(ctx, clockPatience)
+	defer cancel()
+	o.clock.note(at)
+	for left, needed := len(nodes), len(nodes)/2+1; left > 0 && needed > 0; left-- {
+		select {
+		case theirs := <-answers:
+			if theirs != nil {
+				o.clock.note(*theirs)
+				needed--
+			}
+		case <-ctx.Done():
+		}
+	}
+	return o.clock.note(at)
+}

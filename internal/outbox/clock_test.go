@@ -1,0 +1,37 @@
+package outbox
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"braid/internal/mesh/meshtest"
+)
+
+func TestTheSitesTimeOnlyMovesForward(t *testing.T) {
+	w := start(t)
+	awaitOnDisk := func(at time.Time) {
+		for _, node := range nodesOfC {
+			meshtest.Eventually(t, "a restart would find the time", func() bool { return Open(nil, w.folder(node)).clock.latest.Equal(at) })
+		}
+	}
+	ahead := time.Now().Add(time.Hour).UTC() // c/3 gives this while its clock is wrong
+	w.boxes["c/3"].exchangeTime(t.Context(), ahead)
+	awaitOnDisk(ahead)
+
+	stranger, last := Open(w.Mesh("c/0"), t.TempDir()), time.Time{}
+	// A busy machine may make it do without the others' answers.
+	meshtest.Eventually(t, "a node that has not heard of that time gives a later one", func() bool {
+		last = stranger.Now(t.Context())
+		return last.After(ahead)
+	})
+	awaitOnDisk(last)
+}
+
+func TestATimeThatIsFarAheadIsForgotten(t *testing.T) {
+	c, now := openClock(filepath.Join(t.TempDir(), "time")), time.Now()
+	c.note(now.AddDate(1, 0, 0))
+	if latest := c.note(time.Time{}); latest.After(now) {
+		t.Errorf("the site's time stays at %v", latest)
+	}
+}
