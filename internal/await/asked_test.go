@@ -332,7 +332,7 @@ func TestADateThatLooksAheadDoesNotHideASkippedNight(t *testing.T) {
 		"the night before last": {7, 3, "made=2027-01-03"},
 		"weeks ago":             {7, -20, "made=2026-12-11"},
 		"the date may be only another zone's morning": {2, 3, "made=2027-01-03"},
-		"an old cohort is not owed for that":          {2, -20, ""},
+		"that was weeks ago":                          {2, -20, "made=2026-12-11"},
 	} {
 		sites := []await.Site{{Name: "a"}, {Name: "c"}}
 		for night := -30; night <= 4; night++ {
@@ -403,4 +403,132 @@ func TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants(t *testing.T) {
 		"FROM t, h, m, s, w WHERE strftime(seen, '%w %-H %-M %-S') LIKE concat_ws(' ', w, h, m, s)"
 	sound := loaded(days("seen_day=2006-01-02", -9, 4))
 	judge(t, []story{{"a sound night", sound, sound, map[string]string{query: ""}}}, waits)
+}
+
+func TestARunInCommonDoesNotStandInForTheUsualOneOfASiteThatLoadsOnceADay(t *testing.T) {
+	daily, gap := days(stamp, -20, 4), slices.Concat(days(stamp, -20, 2), days(stamp, 4, 4))
+	const hour9, lacks3 = "day=2006-01-02/hour=9", "c: ts=2027-01-03 00:00:00"
+	var hourly []string
+	for _, day := range days(time.DateOnly, -5, 4) {
+		hourly = append(hourly, hours(day, 0, 23)...)
+	}
+	round, odd, hour14 := only("ts=2027-01-03 14:00:00"), only("ts=2027-01-03 14:07:00"), only("day=2027-01-03/hour=14")
+	moved, sealed := loaded(days(hour9, -5, 2), hour14, days(hour9, 4, 4)), loaded(gap, round)
+	sealed.Sealed = only("ts=2027-01-03 00:00:00")
+	sound := map[string]string{"true": "", "ts::DATE = '2027-01-03'": ""}
+	judge(t, []story{
+		{"c has only the run in common", loaded(daily, round), loaded(gap, round), map[string]string{"true": lacks3, "ts::DATE = '2027-01-03'": lacks3}},
+		{"it was not at a round time", loaded(daily, odd), loaded(gap, odd), map[string]string{"true": lacks3}},
+		{"it was minutes after the usual one", loaded(daily, only("ts=2027-01-03 00:02:00")), loaded(gap, only("ts=2027-01-03 00:02:00")), map[string]string{"true": lacks3}},
+		{"the folders are hours", loaded(days(hour9, -5, 4), hour14), moved, map[string]string{"true": "c: day=2027-01-03/hour=9"}},
+		{"c has sealed the usual one", loaded(daily, round), sealed, sound},
+		{"both have both", loaded(daily, odd), loaded(daily, odd), sound},
+		{"both ran late", loaded(gap, round), loaded(gap, round), sound},
+		{"c alone ran late", loaded(daily), loaded(gap, round), sound},
+		{"c ran late, and a has every hour", loaded(hourly), moved, map[string]string{"true": ""}},
+	}, waits)
+}
+
+// nightsOf has a site load some nights of January, each at 01:00 on the next day, with the partitions that a function spells.
+func nightsOf(name piece.Site, first int, skips func(night int) bool, partitions func(night int) []string) await.Site {
+	site := await.Site{Name: name}
+	for night := first; night <= 4; night++ {
+		if skips(night) {
+			continue
+		}
+		for _, partition := range partitions(night) {
+			site.Loaded, site.Arrived = append(site.Loaded, partition), append(site.Arrived, time.Date(2027, 1, night+1, 1, 0, 0, 0, time.UTC))
+		}
+	}
+	return site
+}
+
+func onlyOn(nights ...int) func(int) bool {
+	return func(night int) bool { return slices.Contains(nights, night) }
+}
+
+// reaching spells a night's partitions, whose first date is from so many days after the night to so many.
+func reaching(from, to int) func(int) []string {
+	return func(night int) []string {
+		partitions := days("due=2006-01-02", night+from, night+to)
+		for i := range partitions {
+			partitions[i] += days("/made=2006-01-02", night, night)[0]
+		}
+		return partitions
+	}
+}
+
+// lateByTheOtherDate lists what a job without a filter waits for by the date that is not awaited first.
+func lateByTheOtherDate(a, c await.Site) string {
+	first, _ := await.NewCalendar([]await.Site{a, c}, now)
+	first = first.Nightly()
+	second, _ := first.BySecondDate()
+	late := second.LateBeside(first, await.Filters{Asked: [][]string{second.Candidates()}})
+	return strings.Join(slices.Concat(late["a"], late["c"]), " ")
+}
+
+func TestNightsThatShareTheirDatesDoNotHideASkippedOne(t *testing.T) {
+	uneven := func(night int) []string { return reaching(0, 1+night&1)(night) }
+	for name, story := range map[string]struct {
+		partitions func(int) []string
+		attached   bool
+	}{
+		"each night has the next day too":    {partitions: reaching(0, 1)},
+		"each night has the last three days": {partitions: reaching(-2, 0)},
+		"the nights do not reach equally":    {partitions: uneven},
+		"the times of the loads are unknown": {partitions: reaching(0, 1), attached: true},
+	} {
+		for skipped, want := range map[int]string{-20: "made=2026-12-11", 2: "made=2027-01-02", 3: "made=2027-01-03", 99: ""} {
+			a, c := nightsOf("a", -30, onlyOn(), story.partitions), nightsOf("c", -30, onlyOn(skipped), story.partitions)
+			if story.attached {
+				a.Arrived, c.Arrived = nil, nil
+			}
+			if got := lateByTheOtherDate(a, c); got != want {
+				t.Errorf("%s: a job without a filter waits for %q, want %q", name, got, want)
+			}
+		}
+	}
+}
+
+func TestASoundTableWithTwoDatesWaitsByNeither(t *testing.T) {
+	cohorts := func(without int) func(int) []string { // each has rows for five days
+		return func(night int) (partitions []string) {
+			for cohort := night - 4; cohort <= night; cohort++ {
+				if cohort != without {
+					partitions = append(partitions, days(date, night, night)[0]+days("/cohort=2006-01-02", cohort, cohort)[0])
+				}
+			}
+			return partitions
+		}
+	}
+	ahead := nightsOf("a", -30, onlyOn(), cohorts(99))
+	ahead.Loaded, ahead.Arrived = append(ahead.Loaded, "day=2027-01-05/cohort=2027-01-04"), append(ahead.Arrived, now)
+	mistyped := nightsOf("a", -30, onlyOn(), reaching(0, 0))
+	mistyped.Loaded, mistyped.Arrived = append(mistyped.Loaded, "due=2027-01-24/made=2027-01-04"), append(mistyped.Arrived, now)
+	caughtUp := func(night int) []string {
+		if night == -19 {
+			return reaching(-1, 0)(night)
+		}
+		return reaching(0, 0)(night)
+	}
+	weekends := func(night int) bool { return (night+35)%7 == 2 || (night+35)%7 == 3 }
+	expired := func(name piece.Site, to int) await.Site {
+		site := nightsOf(name, -30, onlyOn(), func(night int) []string { return reaching(max(-3, -20-night), to)(night) })
+		site.Empty = only("due=2026-10-01/made=2026-10-01")
+		return site
+	}
+	for name, sites := range map[string][2]await.Site{
+		"c has no old cohort, and a is a day ahead":      {ahead, nightsOf("c", -30, onlyOn(), cohorts(-20))},
+		"c has no recent cohort":                         {nightsOf("a", -30, onlyOn(), cohorts(99)), nightsOf("c", -30, onlyOn(), cohorts(2))},
+		"c once caught up, and one date is weeks ahead":  {mistyped, nightsOf("c", -30, onlyOn(-20), caughtUp)},
+		"c never loads at weekends":                      {nightsOf("a", -30, onlyOn(), reaching(-3, 0)), nightsOf("c", -30, weekends, reaching(-3, 0))},
+		"c's oldest nights have expired sooner than a's": {expired("a", 0), expired("c", -1)},
+	} {
+		for _, times := range []string{"known", "unknown"} {
+			if got := lateByTheOtherDate(sites[0], sites[1]); got != "" {
+				t.Errorf("%s, and the times of the loads are %s: a job without a filter waits for %q", name, times, got)
+			}
+			sites[0].Arrived, sites[1].Arrived = nil, nil
+		}
+	}
 }

@@ -321,12 +321,12 @@ func beatOf(starts []time.Time, loaders map[time.Time][]piece.Site) time.Duratio
 	default:
 		return 0
 	}
-	for _, beat := range []time.Duration{day, time.Hour, 30 * time.Minute, 15 * time.Minute} {
-		if onlyByHand(starts, loaders, beat) {
+	for _, beat := range []time.Duration{day, time.Hour, 30 * time.Minute, 15 * time.Minute, 5 * time.Minute} {
+		if onlyByHand(starts, loaders, beat) && !hidesUsualRun(starts, loaders, beat) {
 			return beat
 		}
 	}
-	return 5 * time.Minute
+	return time.Minute
 }
 
 // onlyByHand reports whether the round times that are off a beat are few and far apart. The newest may be the first of a quicker beat,
@@ -339,17 +339,20 @@ func onlyByHand(starts []time.Time, loaders map[time.Time][]piece.Site, beat tim
 		if at.Truncate(beat).Equal(at) {
 			continue
 		}
-		// A run that sites have in common does not stand in for the usual one of its period.
-		usual := loaders[at.Truncate(beat)]
-		if len(loaders[at]) > 1 && len(usual) > 0 && slices.ContainsFunc(loaders[at], func(site piece.Site) bool { return !slices.Contains(usual, site) }) {
-			return false
-		}
 		if i-last < apart || i == len(round)-1 || len(round) < 2*apart || len(before) > 1 && len(loaders[at]) < len(before) {
 			return false
 		}
 		last, before = i, loaders[at]
 	}
 	return true
+}
+
+// hidesUsualRun reports whether a run that sites have in common would stand in, at one of them, for the usual one of its period.
+func hidesUsualRun(starts []time.Time, loaders map[time.Time][]piece.Site, beat time.Duration) bool {
+	return slices.ContainsFunc(starts, func(at time.Time) bool {
+		usual := loaders[at.Truncate(beat)]
+		return len(loaders[at]) > 1 && len(usual) > 0 && slices.ContainsFunc(loaders[at], func(site piece.Site) bool { return !slices.Contains(usual, site) })
+	})
 }
 
 // paceOf finds the step by which most of some sorted times follow each other, if an hour is a multiple of it. Otherwise it gives an hour.

@@ -152,26 +152,6 @@ func (c *Calendar) LateBeside(first *Calendar, filters Filters) map[piece.Site][
 	return c.Late(filters)
 }
 
-// mayHideLatenessIn reports whether this date reaches farther into the future than another, of which some site lacks a
-// period. That site may then have all of this one's dates up to today from its other nights, as with forecasts.
-// If this date may be only another time zone's morning, the other may be a cohort's, and only its latest periods count.
-func (c *Calendar) mayHideLatenessIn(other *Calendar) bool {
-	last, newest := other.loaded[len(other.loaded)-1].Start, other.newestOf(other.loaded)
-	ahead := keep(c.loaded, func(p period.Period) bool { return p.Start.After(c.now) && p.Start.After(last) && !c.stray[p.Start] })
-	if len(ahead) == 0 || c.now.Sub(newest) > lately {
-		return false
-	}
-	foretells := ahead[len(ahead)-1].Start.Sub(c.now) > farthestZone
-	// Rows expire by this date. Of a night before the oldest that is kept, a site has only what it foretold far enough.
-	oldest := c.loaded[0].Start
-	expires := slices.ContainsFunc(c.sites, func(site history) bool { return len(site.Empty) > 0 && site.activeIn(time.Time{}, oldest.Add(-1)) })
-	return slices.ContainsFunc(other.loaded, func(p period.Period) bool {
-		lacks := func(site history) bool { return !site.Excused && other.owes(site, p, newest) }
-		whole := !expires || !p.Start.Before(oldest)
-		return other.current(p) && (foretells && whole || c.now.Sub(p.Start) <= lately) && slices.ContainsFunc(other.sites, lacks)
-	})
-}
-
 // LateLabels gives, for each site that has begun the newest period which the job needs, but only
 // with labels that the job rules out, that period.
 func (c *Calendar) LateLabels(filters Filters) map[piece.Site][]string {
@@ -275,10 +255,11 @@ func (c *Calendar) skipsHour(site history, p period.Period) bool {
 	if p.End.Sub(p.Start) >= day || !hasDay(p.Start) {
 		return false
 	}
-	shown := site.daily
+	daily := site.daily && !c.hasOnlyAnExtraRun(site, p)
+	shown := daily
 	for apart := -lately; apart <= lately; apart += day {
 		hasHour := func(h history) bool { return h.activeIn(p.Start.Add(apart), p.End.Add(apart-1)) }
-		if apart != 0 && !site.daily && hasHour(site) {
+		if apart != 0 && !daily && hasHour(site) {
 			return false
 		}
 		// An hour before its first load, or after its last, shows nothing.
@@ -286,6 +267,21 @@ func (c *Calendar) skipsHour(site history, p period.Period) bool {
 		shown = shown || apart != 0 && passedOver && slices.ContainsFunc(c.sites, hasHour)
 	}
 	return shown
+}
+
+// hasOnlyAnExtraRun reports whether a site's one run on a period's day is one that another site has made besides that period,
+// and not on the days next to it. It is then no sign that the site's usual run was merely late.
+func (c *Calendar) hasOnlyAnExtraRun(site history, p period.Period) bool {
+	i, _ := slices.BinarySearchFunc(site.starts, p.Start.Truncate(day), time.Time.Compare)
+	if i == len(site.starts) || !site.starts[i].Truncate(day).Equal(p.Start.Truncate(day)) {
+		return false
+	}
+	run := site.starts[i]
+	return slices.ContainsFunc(c.sites, func(other history) bool {
+		has := func(at time.Time) bool { return other.activeIn(at, at) }
+		nextToIt := func(at time.Time) bool { return has(at.Add(-day)) || has(at.Add(day)) }
+		return has(p.Start) && nextToIt(p.Start) && has(run) && !nextToIt(run)
+	})
 }
 
 // activeIn reports whether the site has loaded or sealed a period that starts between two times.

@@ -18,6 +18,9 @@ If it expires for its loader's silence, it owes only its other partitions. If it
 
 A field in an open load's record. Jobs still wait until the killed load has expired, which takes a minute by default.
 
+That breaks no promise. Promise 38b has a job wait for every load that was open when it began, and for one that failed or was killed until it is repeated. The site cannot tell a killed loader from a paused one,
+which may yet commit files that the repeat did not have, so its load is open until `idle-load` has passed. The job says that it waits for that load, and then runs with no operator. `braid forgo` ends the wait sooner.
+
 ## The test
 
 `TestARepeatMakesGoodAKilledLoadThatIsStillOpen` in `internal/ledger`, seen to fail without the fix. On real processes, the job that had failed at its deadline now finishes.

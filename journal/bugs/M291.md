@@ -14,7 +14,7 @@ and the newest `made`, which alone was looked at. A job without a filter finishe
 
 ## What it cost
 
-On a table whose date looks ahead, a site must seal a night on which it had nothing, as on any daily table. If the date looks only a day ahead, a gap that is over ten days old does not hold a job without a filter on it.
+On a table whose date looks ahead, a site must seal a night on which it had nothing, as on any daily table. A date that looks only a day ahead still hid older gaps, which is [M393](M393.md).
 
 ## The test
 
@@ -23,5 +23,5 @@ On a table whose date looks ahead, a site must seal a night on which it had noth
 ## Attempts to break it
 
 An independent reader tried seven histories in three layouts, in one process, with and without a filter. Tables that load daily, on weekdays or weekly, and a site that began late, did not wait. A table whose rows expire did: [M316](M316.md).
-One more case waits, and is left so, since it looks just like a skipped night. A site once caught up on a night a day late, and the table now has a single partition that is dated weeks ahead.
-That old night then holds every job, even one that names only yesterday by the other date, until it is sealed.
+One more case waited, and was mended with M393. A site once caught up on a night a day late, and the table now has a single partition that is dated weeks ahead.
+That old night then held every job, even one that named only yesterday by the other date, until it was sealed.

@@ -22,4 +22,4 @@ A new line of `TestARareRunThatSitesHaveInCommonIsNotOneByHand` in `internal/awa
 ## Attempts to break it
 
 An independent reader tried five filters on five daily tables in one process. Both sites had run by hand at 14:00: beside the usual run, in its place at one site (sealed or not) or at both, or as one site's first load.
-No job waited. That includes the unsealed one: a site with one run on every day counts as keeping its own hours, so the first run in common still stands in for its usual one. Once it had two runs on some day, jobs waited for the run that it lacked.
+No job waited. That includes the unsealed one: a site with one run on every day counts as keeping its own hours, so the first run in common still stood in for its usual one, which is [M392](M392.md). Once it had two runs on some day, jobs waited for the run that it lacked.

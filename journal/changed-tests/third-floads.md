@@ -11,3 +11,8 @@ Its case "its announcement is open" is the first test, "its announcement has end
 ## `TestASuccessThatWaitsForASlowNodeDoesNotMakeGoodALaterTry` and `TestALoadOfVeryManyFilesCanBeAnnounced`
 
 They now put the command's time into the request, where they passed it to the client. They expect what they did.
+
+## `TestADateThatLooksAheadDoesNotHideASkippedNight`
+
+Its case "an old cohort is not owed for that" expected no wait, but its table had no cohorts. It was a forecast that lacked a night, so the case expected the short answer of [M393](../bugs/M393.md). It now expects the wait, as "that was weeks ago".
+What it meant to guard is in `TestASoundTableWithTwoDatesWaitsByNeither`, as "c has no old cohort, and a is a day ahead", on a table of real cohorts.
