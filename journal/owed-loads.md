@@ -20,7 +20,7 @@ A record that is too large loses columns of its partitions' names, and so holds 
 harder to make good. No bound errs the other way, as the samples of bug F5 did.
 
 A success makes good the failed commands whose search had ended before its own began. The table's versions show that order where they can. Otherwise two times do, which the loader gets from
-its site before and after its search, and which no pause or wrong clock can turn round ([M319](bugs/M319.md), [M390](bugs/M390.md), [M391](bugs/M391.md)).
+its site before and after its search, from a Lamport clock that its nodes share ([M319](bugs/M319.md), [M390](bugs/M390.md), [M391](bugs/M391.md)).
 
 If the ledger does not answer within 3 s, the node syncs the notice on three nodes of its site. They write it to the ledger when they can, in any order and
 any number of times. A seal waits for that. A job does not ask before its pin, which would have put a round trip before every job, and have kept a job from

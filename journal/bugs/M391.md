@@ -18,7 +18,7 @@ While the clocks are right, that is simply the time. A failed load counts from n
 Each load makes four rounds of calls to up to five nodes of its site, and two of those rounds sync a small file. That was not measured. A round waits for most of them, and for a second at the most, so one paused node delays a load only at a site of two.
 After a clock has been ahead, the site's loaders are given that time until the right clocks reach it, and `braid loads` shows it as the beginning of their announcements. A time that is over two days ahead is forgotten.
 
-A node that hears from none that knew the last time goes by its own clock, since a loader that it turned away would leave no sign at all.
+A node that hears from none that knew the last time goes by its own clock, since a loader that it turned away would leave no sign at all. That is [M394](M394.md).
 
 ## The test
 
