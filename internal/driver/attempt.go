@@ -78,6 +78,9 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 // prepare pins the job's input, plans it once to see how large it looks, and queues it.
 func (a *attempt) prepare(recall bool) {
 	pprof.SetGoroutineLabels(a.ctx)
+	if _, ok := persist(a, "check the clock", func(ctx context.Context) (any, error) { return nil, a.term.Ledger.CheckClock(ctx) }); !ok {
+		return
+	}
 	gate := &gate{attempt: a, listed: listings{}}
 	tables, ok := persist(a, "pin its input", gate.pinned)
 	if !ok {
@@ -127,7 +130,7 @@ func (a *attempt) configure(pin string, tables []ledger.Table, recall bool) (*jo
 		Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User},
 	}
 	if !j.Deadline.IsZero() {
-		c.Rank.Deadline, c.Deadline = j.Deadline.Unix(), max(1, j.Deadline.Sub(a.term.began))
+		c.Rank.Deadline, c.Deadline = j.Deadline.Unix(), max(1, j.Deadline.Sub(a.term.Ledger.Now())+time.Since(a.term.began))
 	}
 	for _, table := range tables {
 		c.Versions[table.Name] = table.Version
@@ -202,7 +205,7 @@ const lateChecks = 2
 func (a *attempt) watchDeadline() {
 	outlook := a.driver.Outlook()
 	slog.Debug("outlook", "job", a.record.ID, "left", outlook.Left.Seconds())
-	by := a.record.Late(time.Now(), outlook.Left)
+	by := a.record.Late(a.term.Ledger.Now(), outlook.Left)
 	if by == 0 {
 		if a.late >= lateChecks {
 			slog.Info("job is expected to meet its deadline after all", "job", a.record.ID)
@@ -237,7 +240,7 @@ func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status) {
 	ctx, cancel := context.WithTimeout(a.ctx, publishWithin+time.Duration(len(manifest.Parts))*10*time.Millisecond)
 	defer cancel()
 	if !a.inquiry.await(ctx) {
-		if reason := a.inquiry.giveUp(a.record, time.Now()); reason != nil && a.ctx.Err() == nil {
+		if reason := a.inquiry.giveUp(a.record, a.term.Ledger.Now()); reason != nil && a.ctx.Err() == nil {
 			a.fail(reason.Error())
 		}
 		a.tell((*job.Driver).Unpublished)

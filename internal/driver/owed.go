@@ -236,5 +236,5 @@ func (q *inquiry) giveUp(j ledger.Job, now time.Time) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return w.giveUp(j, q.blocked, now)
+	return w.giveUp(j, now.Add(-time.Since(q.blocked)), now)
 }

@@ -50,6 +50,9 @@ type gate struct {
 func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 	j, book := g.record, g.term.Ledger
 	for from := book.Local(); j.State == ledger.Waiting; {
+		if err := book.CheckClock(ctx); err != nil {
+			return nil, err
+		}
 		tables, without, w, err := g.input(ctx, from)
 		if err == nil && w.why == "" {
 			err = g.warnAtLast(ctx, from)
@@ -67,9 +70,9 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 			j = pinned
 		default:
 			if w.remedy != "" && g.lateAt.IsZero() {
-				g.lateAt = time.Now()
+				g.lateAt = book.Now()
 			}
-			if err := g.giveUp(w, time.Now()); err != nil {
+			if err := g.giveUp(w, book.Now()); err != nil {
 				return nil, err
 			}
 			g.term.with(func() { g.waiting = w })
@@ -176,7 +179,7 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 	first := !g.looked
 	if first {
 		// The later of two clocks, so that one which is behind does not put today in the future.
-		now := slices.MaxFunc([]time.Time{g.record.Now, time.Now().UTC()}, time.Time.Compare)
+		now := slices.MaxFunc([]time.Time{g.record.Now, g.term.Ledger.Latest()}, time.Time.Compare)
 		g.inspection = Inspection{Pool: g.term.Pool, Mesh: g.term.Mesh, Spec: g.record.Spec, Now: now}
 	}
 	if state := g.stateOf(tables); state != g.judged {

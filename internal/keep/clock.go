@@ -39,9 +39,7 @@ func Now(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (Time, error) {
 	if err != nil {
 		return Time{}, err
 	}
-	// A node that has just started may not have heard of the other sites yet.
-	sites := slices.DeleteFunc(slices.Concat(m.Sites(), last.Sites), func(s piece.Site) bool { return m.SiteStanding(s) == mesh.Removed })
-	sites = slices.Compact(slices.Sorted(slices.Values(sites)))
+	sites := sitesWithClocks(m, last)
 	nodes := timekeepers(m, sites)
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -70,6 +68,12 @@ func Now(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (Time, error) {
 		return Time{}, ErrNoTime
 	}
 	return Time{latestFirst[most-1].UTC(), ledger.Clock{At: latestFirst[len(latestFirst)-most].UTC(), Sites: sites}}, nil
+}
+
+// sitesWithClocks goes by the ledger too, since a node that has just started may not have heard of the other sites yet.
+func sitesWithClocks(m *mesh.Mesh, last ledger.Clock) []piece.Site {
+	sites := slices.DeleteFunc(slices.Concat(m.Sites(), last.Sites), func(s piece.Site) bool { return m.SiteStanding(s) == mesh.Removed })
+	return slices.Compact(slices.Sorted(slices.Values(sites)))
 }
 
 // timekeepers has an empty name for a site whose lead is unknown.

@@ -67,6 +67,7 @@ type Keeper struct {
 	Config
 	site  piece.Site
 	clock func() time.Time // the machine's
+	began time.Time
 	term  atomic.Pointer[term]
 }
 
@@ -106,7 +107,7 @@ var errNotLead = errors.New("this node does not lead its site now; ask again")
 
 // New offers the keeper's services on the node's port.
 func New(config Config) *Keeper {
-	k := &Keeper{Config: config, site: config.Mesh.Self().Site(), clock: time.Now}
+	k := &Keeper{Config: config, site: config.Mesh.Self().Site(), clock: time.Now, began: time.Now()}
 	mesh.Serve(k.Mesh, clockMethod, func(context.Context, *struct{}) (*time.Time, error) { return new(k.clock()), nil })
 	mesh.Serve(k.Mesh, reportMethod, k.report)
 	mesh.Serve(k.Mesh, confirmMethod, k.confirm)

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -210,7 +209,7 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 		return Job{}, err
 	}
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
-		finished, err := j.Publish(attempt, epoch, out, time.Now().UTC())
+		finished, err := j.Publish(attempt, epoch, out, l.Now())
 		if j.Creates != nil && j.State == Running && err == nil {
 			if reason, err := j.obstacle(t); err != nil {
 				return j, err
@@ -239,27 +238,27 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 // Fail ends an attempt with a reason, or gives ErrFenced.
 func (l *Ledger) Fail(ctx context.Context, attempt piece.Owner, epoch int64, reason string) (Job, error) {
 	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
-		return j.Fail(attempt, epoch, reason[:min(len(reason), maxReason)], time.Now().UTC())
+		return j.Fail(attempt, epoch, reason[:min(len(reason), maxReason)], l.Now())
 	})
 }
 
 // Crashed records that the driver of an epoch crashed in the attempt's work. It may fail the job.
 func (l *Ledger) Crashed(ctx context.Context, attempt piece.Owner, epoch int64, how string) (Job, error) {
 	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
-		return j.Crashed(attempt, epoch, how[:min(len(how), maxReason)], time.Now().UTC()), nil
+		return j.Crashed(attempt, epoch, how[:min(len(how), maxReason)], l.Now()), nil
 	})
 }
 
 // Cancel ends a job, unless it has gone on to another attempt. For a finished job
 // it gives the record and ErrFinished.
 func (l *Ledger) Cancel(ctx context.Context, attempt piece.Owner, reason string) (Job, error) {
-	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Cancel(reason, time.Now().UTC()) })
+	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Cancel(reason, l.Now()) })
 }
 
 // Retry replaces an attempt by a new one, driven from the given site, unless that
 // has happened already. For a finished job it gives the record and ErrFinished.
 func (l *Ledger) Retry(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
-	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Retry(driver, nonce(), time.Now().UTC()) })
+	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Retry(driver, nonce(), l.Now()) })
 }
 
 // StartOver is a driver's own Retry, with a warning for the user. It gives ErrFenced, so it never revives a job that was cancelled.
@@ -269,14 +268,14 @@ func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64
 			return j, err
 		}
 		j.Warnings = append(slices.Clip(j.Warnings), warning)
-		return j.Retry(j.Driver, nonce(), time.Now().UTC())
+		return j.Retry(j.Driver, nonce(), l.Now())
 	})
 }
 
 // RetryPartial is Retry, but from now on the job does not wait for late sites.
 func (l *Ledger) RetryPartial(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
 	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) {
-		j, err := j.Retry(driver, nonce(), time.Now().UTC())
+		j, err := j.Retry(driver, nonce(), l.Now())
 		j.AllowPartial = j.AllowPartial || err == nil
 		return j, err
 	})

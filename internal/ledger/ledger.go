@@ -94,6 +94,8 @@ type Ledger struct {
 	defined *digest[Definition, Defined]
 	proven  *lru.Cache[pki.Statement, struct{}]
 	told    *atomic.Int64 // the latest revision that FollowFates has told of
+
+	timepiece *timepiece
 }
 
 // New makes a node's handle. Sites counts the cluster's sites, for Manifest.Check.
@@ -104,6 +106,7 @@ func New(voters Voters, self *pki.Identity, files Files, sites func() int) *Ledg
 	return &Ledger{
 		voters: voters, self: self, files: files, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
 		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(), defined: newDefined(), told: new(atomic.Int64),
+		timepiece: new(timepiece),
 	}
 }
 

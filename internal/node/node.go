@@ -90,6 +90,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.LocateOwned, Ship: leading.Ship, Stock: leading.Stock, Links: leading.Links, Room: leading.Room})
+	book.CompareClockBy(keeper.CompareClock)
 	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings})
 	web.Register(m, gate, surveyor)
 	service.Register(service.Config{

@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -17,7 +16,10 @@ import (
 // Explain gives the plan of a query or of a job that has not begun, and
 // otherwise the job's run.
 func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Explanation, error) {
-	explanation, spec := new(api.Explanation), ledger.Spec{SQL: req.GetSql(), Now: time.Now().UTC(), SearchPath: req.SearchPath, TimeZone: req.TimeZone}
+	if err := s.checkClock(ctx); err != nil {
+		return nil, err
+	}
+	explanation, spec := new(api.Explanation), ledger.Spec{SQL: req.GetSql(), Now: s.Ledger.Now(), SearchPath: req.SearchPath, TimeZone: req.TimeZone}
 	if req.GetJob() != "" {
 		j, err := s.find(ctx, req.GetJob())
 		if err != nil {

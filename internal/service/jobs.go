@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +100,7 @@ func (s *Service) Cancel(ctx context.Context, req *api.ChangeRequest) (*api.Chan
 // Retry begins a new attempt, driven from this site.
 func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
 	return s.change(ctx, "retry", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
-		if err := s.checkJobName(ctx, j.Name); err != nil {
+		if err := cmp.Or(s.Ledger.CheckClock(ctx), s.checkJobName(ctx, j.Name)); err != nil {
 			return j, err
 		}
 		if err := s.checkRetry(ctx, j); err != nil {

@@ -38,7 +38,10 @@ var zoneName = regexp.MustCompile(`^[A-Za-z][\w/+-]{0,63}$`)
 func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
 	var program *piece.Program
 	var j ledger.Job
-	spec, err := specOf(req, auth.From(ctx).Name)
+	if err := s.checkClock(ctx); err != nil {
+		return nil, err
+	}
+	spec, err := specOf(req, auth.From(ctx).Name, s.Ledger.Now())
 	if err == nil {
 		program, err = s.programOf(req, &spec)
 	}
@@ -76,6 +79,12 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		return s.describeRepeat(ctx, j, spec)
 	}
 	return jobOf(j), err
+}
+
+func (s *Service) checkClock(ctx context.Context) error {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return s.Ledger.CheckClock(ctx)
 }
 
 // isFinal reports whether a submission was refused, so that the client will not try it again.
@@ -203,7 +212,7 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	var late driver.Verdict
 	judged := query.plan != nil && !slices.ContainsFunc(query.tables, func(t ledger.Table) bool { return len(t.Attachments) > 0 })
 	if judged {
-		if late, err = (driver.Inspection{Pool: s.Pool, Mesh: s.Mesh, Spec: spec, Now: spec.Now}).Judge(ctx, query.tables); err != nil {
+		if late, err = (driver.Inspection{Pool: s.Pool, Mesh: s.Mesh, Spec: spec, Now: s.Ledger.Latest()}).Judge(ctx, query.tables); err != nil {
 			return j, err
 		}
 	}
@@ -263,9 +272,9 @@ func (s *Service) checkLimits(ctx context.Context, own piece.Limits) error {
 	return nil
 }
 
-func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
+func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, error) {
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
-		Priority: int(req.Priority), Placement: req.Placement, Now: time.Now().UTC(), Inputs: map[string]ledger.JobID{}}
+		Priority: int(req.Priority), Placement: req.Placement, Now: now, Inputs: map[string]ledger.JobID{}}
 	spec.AllowPartial, spec.TimeZone, spec.SearchPath = req.AllowPartial, req.TimeZone, req.SearchPath
 	spec.SubmittedWith = each(req.SubmittedWith, syntax.Fold)
 	if req.Deadline != nil {

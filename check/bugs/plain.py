@@ -1,0 +1,97 @@
+"""What reproductions need that set up their cluster by hand, node by node."""
+import contextlib, itertools, os, re, signal, socket, subprocess, tempfile, time
+from pathlib import Path
+from trial import BRAID
+
+
+class Plain:
+    """A cluster on loopback, made with `braid init` and `braid join` as docs/operators.md says."""
+
+    def __init__(self, root):
+        self.root, self.nodes, self.running, self.serial = root, {}, {}, itertools.count()
+
+    def run(self, *words, site=None, limit=60):
+        """The exit code (None if out of time), the output and the errors."""
+        env = {**os.environ, "BRAID_PROFILE": str(self.root / f"{site or 'admin'}.yaml")}
+        try:
+            done = subprocess.run([BRAID, *map(str, words)], env=env, text=True, capture_output=True, timeout=limit, stdin=subprocess.DEVNULL)
+        except subprocess.TimeoutExpired as late:
+            return None, "", (late.stderr or b"").decode()[-400:].strip()
+        return done.returncode, done.stdout.strip(), done.stderr.strip()
+
+    def must(self, *words, site=None, limit=90):
+        code, out, error = self.run(*words, site=site, limit=limit)
+        assert code == 0, (words, code, out, error)
+        return out
+
+    def folder(self, node):
+        return self.root / node.replace("/", "-")
+
+    def add(self, node, slots=2):
+        with socket.socket() as free:
+            free.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{free.getsockname()[1]}"
+        flags = ["--name", node, "--address", address, "--config", self.folder(node) / "node.yaml", "--data", self.folder(node) / "data", "--slots", slots, "--memory", "1GiB"]
+        if self.nodes:
+            self.must("join", next(self.nodes[up] for up in self.running), "--token", self.token, *flags)
+        else:
+            self.token = re.search(r"braid-join-1\S+", self.must("init", *flags, "--profile", self.root / "admin.yaml"))[0]
+        self.nodes[node] = address
+        self.start(node)
+        assert self.until(lambda: re.search(rf"{node}\s+up", self.run("nodes")[1]), 30), (self.folder(node) / "log").read_text()
+        site = node.split("/")[0]
+        (self.root / f"{site}.yaml").unlink(missing_ok=True)
+        self.must("user", "add", f"ops{next(self.serial)}", "--roles", "administer", "--site", site, "--out", self.root / f"{site}.yaml")
+
+    def start(self, node, command=(BRAID,)):
+        with open(self.folder(node) / "log", "a") as log:
+            self.running[node] = subprocess.Popen([*command, "node", "--config", self.folder(node) / "node.yaml"], stdout=log, stderr=log, start_new_session=True)
+
+    def stop(self, *nodes):
+        for node in nodes or list(self.running):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.running[node].pid, signal.SIGKILL)
+            self.running.pop(node).wait()
+
+    def until(self, wanted, limit=60):
+        end = time.time() + limit
+        while not (seen := wanted()) and time.time() < end:
+            time.sleep(0.3)
+        return seen
+
+    def settle(self, site=None):
+        assert self.until(lambda: self.run("doctor", site=site)[0] == 0, 90), self.run("doctor", site=site)
+
+    def load(self, site, table, values, under="", *flags):
+        path = self.root / "files" / str(next(self.serial)) / under / "rows.csv"
+        path.parent.mkdir(parents=True)
+        path.write_text("k\n" + "".join(f"{value}\n" for value in values))
+        return self.must("load", table, path.parents[len(Path(under).parts)], *flags, site=site)
+
+    def sql(self, query, site=None, limit=40):
+        code, out, error = self.run("sql", "--format", "csv", query, site=site, limit=limit)
+        return code, out.splitlines()[1:], error
+
+
+@contextlib.contextmanager
+def plain(*nodes):
+    with tempfile.TemporaryDirectory(prefix="trial") as tmp:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3g", "tmpfs", tmp], check=True)
+        cluster = Plain(Path(tmp))
+        try:
+            for node in nodes:
+                cluster.add(node)
+            cluster.settle()
+            yield cluster
+        finally:
+            cluster.stop()
+            subprocess.run(["umount", "-l", tmp])
+
+
+def with_clock(c, days):
+    """A copy of the binary whose time.Now is so many days ahead. The machine's clock is not touched."""
+    image, epoch = BRAID.read_bytes(), 2682288000  # the seconds from 1885 to 1970, which only time.Now adds
+    assert image.count(epoch.to_bytes(4, "little")) == 1
+    (path := c.root / f"braid{days}").write_bytes(image.replace(epoch.to_bytes(4, "little"), (epoch + int(days * 86400)).to_bytes(4, "little")))
+    path.chmod(0o755)
+    return (path,)

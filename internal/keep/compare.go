@@ -1,0 +1,90 @@
+package keep
+
+// This file finds out whether this machine's clock is wrong, for the time that jobs go by (see ledger/now.go).
+// Unlike expiry, a job cannot wait until most sites answer, so it makes do with the clocks that can be read.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+const (
+	// compareTimeout is what a site that has just gone dark can add to a submission.
+	compareTimeout = 2 * time.Second
+	// meetingTime is how long a node that has started may take to hear of the other sites.
+	meetingTime = 10 * time.Second
+	// mostAhead leaves out a clock that is wrong by more than docs/operators.md allows, so that it cannot make every job wait.
+	mostAhead = 24 * time.Hour
+)
+
+var errJustStarted = errors.New("this node has just started, and has yet to compare its clock with other sites'; try again")
+
+// CompareClock goes by most sites. Where those do not agree, as when there are two, this site's nodes have a say as well.
+func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, error) {
+	last, err := k.Ledger.Local().Clock(ctx)
+	if err != nil {
+		return ledger.ClockComparison{}, err
+	}
+	sites := sitesWithClocks(k.Mesh, last)
+	first := timekeepers(k.Mesh, sites)
+	offsets := k.offsetsOf(ctx, first)
+	if behind, found := agreed(offsets, len(first)); found {
+		return ledger.ClockComparison{Agreed: true, Behind: behind}, nil
+	} else if len(offsets) <= len(first)/2 && len(sites) > 1 && time.Since(k.began) < meetingTime {
+		return ledger.ClockComparison{}, errJustStarted
+	}
+	var neighbours []piece.Node
+	for _, member := range k.Mesh.Roster() {
+		if member.Alive && !slices.Contains(first, member.Node) && len(neighbours) < nodesAsked {
+			neighbours = append(neighbours, member.Node)
+		}
+	}
+	offsets = append(offsets, k.offsetsOf(ctx, neighbours)...)
+	if behind, found := agreed(offsets, len(offsets)); found {
+		return ledger.ClockComparison{Agreed: true, Behind: behind}, nil
+	}
+	offsets = slices.DeleteFunc(offsets, func(offset time.Duration) bool { return offset > mostAhead })
+	return ledger.ClockComparison{Behind: slices.Max(append(offsets, 0))}, ctx.Err()
+}
+
+// offsetsOf says by how much the clocks of some nodes are ahead of this one's. It waits for no more once most of them agree.
+func (k *Keeper) offsetsOf(ctx context.Context, nodes []piece.Node) (offsets []time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	answers := make(chan *time.Time, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			var read *time.Time
+			if node != "" && k.Mesh.Reachable(node.Site()) {
+				read, _ = mesh.Call[struct{}, time.Time](ctx, k.Mesh, node, clockMethod, &struct{}{})
+			}
+			answers <- read
+		}()
+	}
+	for range nodes {
+		if read := <-answers; read != nil {
+			offsets = append(offsets, read.Sub(k.clock()))
+		}
+		if _, found := agreed(offsets, len(nodes)); found {
+			break
+		}
+	}
+	return offsets
+}
+
+// agreed finds an offset that more than half of so many clocks have.
+func agreed(offsets []time.Duration, of int) (time.Duration, bool) {
+	sorted, most := slices.Sorted(slices.Values(offsets)), of/2+1
+	for i := 0; i+most <= len(sorted); i++ {
+		if sorted[i+most-1]-sorted[i] <= ledger.ClockTolerance {
+			return sorted[i+most/2], true
+		}
+	}
+	return 0, false
+}

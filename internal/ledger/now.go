@@ -1,0 +1,86 @@
+package ledger
+
+// This file gives the time that jobs go by: for now() in SQL, for deadlines, and for which partitions are due.
+// It is the machine's, unless most other clocks say that the machine's is wrong.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// ClockTolerance is the difference at which two clocks disagree. It outlasts the delay of an answer on a busy link.
+	ClockTolerance = 30 * time.Second
+	// A clock that was found to be right is trusted for long, since a step of it shows against the monotonic clock.
+	rightFor, doubtedFor = 10 * time.Minute, 5 * time.Second
+)
+
+// A ClockComparison says how far the machine's clock is behind others.
+type ClockComparison struct {
+	// Agreed says that most clocks agree. They are then ahead by Behind, and otherwise that is how far the latest one is ahead.
+	Agreed bool
+	Behind time.Duration
+}
+
+// A timepiece is shared by all of a node's handles.
+type timepiece struct {
+	read func(context.Context) (ClockComparison, error)
+	last atomic.Pointer[timedComparison]
+}
+
+type timedComparison struct {
+	ClockComparison
+	at time.Time
+}
+
+// behind allows for steps of the machine's clock since the reading, by comparing its two clocks.
+func (r *timedComparison) behind(now time.Time) time.Duration {
+	if r == nil {
+		return 0
+	}
+	stepped := now.Round(0).Sub(r.at.Round(0)) - now.Sub(r.at)
+	if behind := r.Behind - stepped; behind.Abs() > ClockTolerance {
+		return behind
+	}
+	return 0
+}
+
+// CompareClockBy says how other clocks are read. It must be called before the handle is used for jobs.
+func (l *Ledger) CompareClockBy(read func(context.Context) (ClockComparison, error)) {
+	l.timepiece.read = read
+}
+
+// CheckClock brings Now and Latest up to date. It seldom has to ask another node.
+func (l *Ledger) CheckClock(ctx context.Context) error {
+	last, lasts := l.timepiece.last.Load(), doubtedFor
+	if last != nil && last.Agreed && last.behind(time.Now()) == 0 {
+		lasts = rightFor
+	}
+	if l.timepiece.read == nil || last != nil && time.Since(last.at) < lasts {
+		return nil
+	}
+	reading, err := l.timepiece.read(ctx)
+	if err == nil {
+		l.timepiece.last.Store(&timedComparison{reading, time.Now()})
+	}
+	return err
+}
+
+// Now is the time that most clocks agree on, or else the machine's.
+func (l *Ledger) Now() time.Time {
+	now, last := time.Now(), l.timepiece.last.Load()
+	if last == nil || !last.Agreed {
+		return now.UTC()
+	}
+	return now.Add(last.behind(now)).UTC()
+}
+
+// Latest is Now, unless clocks disagree and none has most on its side. Then it is the latest of them, by which a job waits for the most.
+func (l *Ledger) Latest() time.Time {
+	now, last := time.Now(), l.timepiece.last.Load()
+	if last == nil || last.Agreed {
+		return l.Now()
+	}
+	return now.Add(max(0, last.behind(now))).UTC()
+}

@@ -1,0 +1,13 @@
+# M320: One node's wrong clock moves a job's deadline
+
+Kind: broken promise
+Status: fixed
+
+## How it showed, and its cause
+
+Seed 9200 of the recorded check showed it, and the tester who ran that repeated it. Through a node that was three hours behind, a waiting job with `--deadline 2h` failed at once. Through one that was ahead, a job waited for hours beyond its deadline.
+The deadline was stamped by one machine's clock, and compared with another's.
+
+## The fix, what it cost, and the test
+
+See [M322](M322.md), whose reproduction has this case.
