@@ -79,12 +79,12 @@ func TestAJobWaitsForASiteThatIsDarkWhileOthersLoad(t *testing.T) {
 	}
 }
 
-// failInTheDark has a load into a day give up at c, while c cannot reach the ledger. It returns what brings the other sites back.
-func failInTheDark(t *testing.T, c *labtest.Cluster, day string) (back func()) {
+// failInTheDark has a load into a day give up at c, while c cannot reach the ledger. It returns what brings the other sites back from their fault.
+func failInTheDark(t *testing.T, c *labtest.Cluster, fault, day string) (back func()) {
 	dir := filepath.Join(t.TempDir(), "t")
 	c.Must(os.MkdirAll(filepath.Join(dir, day), 0o700))
 	c.Must(os.WriteFile(filepath.Join(dir, day, "more.csv.gz"), []byte("not compressed"), 0o600))
-	backA, backB := c.Fault("pause: a"), c.Fault("pause: b")
+	backA, backB := c.Fault(fault+": a"), c.Fault(fault+": b")
 	if _, err := c.Braid(c.Context(), "c", "load", "t", dir, "--patience", "10s"); err == nil || strings.Contains(err.Error(), "could not be recorded") {
 		t.Fatalf("the load said: %v", err)
 	}
@@ -95,7 +95,7 @@ func TestALoadThatFailsWhileItsSiteIsCutOffHoldsJobsAndSealsEvenAfterARestart(t 
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))
 	c.Load("c", "t/"+today, thousandRows("c", today))
-	back := failInTheDark(t, c, today)
+	back := failInTheDark(t, c, "pause", today)
 	restart := c.Fault("kill: c")
 	back()
 	restart()
@@ -115,7 +115,7 @@ func TestAJobThatWasPinnedBeforeASiteCouldTellOfItsFailedLoadStartsAgainAndWaits
 	for _, day := range []string{earlier, yesterday, today} {
 		c.Load("c", "t/"+day, thousandRows("c", day))
 	}
-	back := failInTheDark(t, c, yesterday)
+	back := failInTheDark(t, c, "pause", yesterday)
 	restart := c.Fault("kill: c")
 	back()
 	job, other := c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-03-01'"), c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-02-29'")
@@ -134,7 +134,7 @@ func TestAJobWaitsForADeclaredSiteWhoseFirstLoadFailedInTheDark(t *testing.T) {
 	c := labtest.Start(t, labtest.Sites(3, 1))
 	c.Load("a", "t/"+today, thousandRows("a", today))
 	c.Do("a", "declare", "t", "--sites", "a,c", "--irregular")
-	back := failInTheDark(t, c, today)
+	back := failInTheDark(t, c, "kill", today) // a paused voter may find c's first notice in its socket when it wakes
 	restart := c.Fault("kill: c")
 	back()
 	job := c.Submit("a", ofToday)

@@ -16,3 +16,11 @@ They now put the command's time into the request, where they passed it to the cl
 
 Its case "an old cohort is not owed for that" expected no wait, but its table had no cohorts. It was a forecast that lacked a night, so the case expected the short answer of [M393](../bugs/M393.md). It now expects the wait, as "that was weeks ago".
 What it meant to guard is in `TestASoundTableWithTwoDatesWaitsByNeither`, as "c has no old cohort, and a is a day ahead", on a table of real cohorts.
+
+## `TestAJobWaitsForADeclaredSiteWhoseFirstLoadFailedInTheDark`
+
+Its set-up was wrong, with or without these fixes. It paused two sites and at once loaded at the third, and then expected the ledger to know nothing of that load. Sometimes the ledger did have the load's announcement,
+by reading because the write lay in a paused voter's socket until that woke. The job then rightly waited, but for an open load, and the test waited in vain for other words.
+That happened in 1 of 6 runs before the fix of M319, and in 3 of 7 that ran to a verdict after it.
+
+The two sites are now killed and restarted, so no write can wait for them. Every expectation is as it was, and 10 of 10 runs passed. The two other tests that use `failInTheDark` still pause.
