@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
@@ -155,6 +156,52 @@ func TestALeadOrAGatewayThatLosesItsRouteGoesThroughItsNeighbours(t *testing.T) 
 			meshtest.Eventually(t, "it is open again", func() bool { return !c.Mesh(shut).ShutIn() })
 		})
 	}
+}
+
+// Site a's lead loses its route to b, and all of its neighbours lose theirs to c. So no node has every route of another, and none turns private.
+func TestNodesThatHaveLostDifferentRoutesGoThroughEachOther(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "a/1", "a/2", "a/3", "b/0", "c/0")
+	serveEcho(c.Mesh("b/0"))
+	serveEcho(c.Mesh("c/0"))
+	lead, _ := c.Mesh("a/0").Lead("a")
+	gateway := c.Mesh("a/0").Gateways("a")[0]
+	meshtest.Eventually(t, "a gateway reaches c before the fault", func() bool { return dials(t, c.Mesh(gateway).Dial, "c/0") })
+	c.Block(func(x, y piece.Node) bool {
+		return x.Site() == "a" && (x == lead && y.Site() == "b" || x != lead && y.Site() == "c")
+	})
+	for began := time.Now(); !dials(t, c.Mesh(gateway).Dial, "c/0"); time.Sleep(time.Second) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatalf("%s cannot reach c, though its lead can", gateway)
+		}
+	}
+	meshtest.Eventually(t, "both links carry calls", func() bool {
+		return c.Mesh(lead).LinkUp("b") && dials(t, c.Mesh(lead).DialDirect, "b/0") && dials(t, c.Mesh(gateway).DialDirect, "c/0")
+	})
+	c.Heal()
+	meshtest.Eventually(t, "they go directly again", func() bool { return !c.Mesh(lead).ShutIn() && !c.Mesh(gateway).ShutIn() })
+}
+
+// One dial tries four gateways at most, and here only the lead takes connections from the other site.
+func TestASiteIsEnteredByWhicheverOfItsContactsCanBeReached(t *testing.T) {
+	t.Parallel()
+	var lead piece.Node
+	c, on := startWalled(t, func(from, to piece.Node) bool { return from.Site() == "b" && to.Site() == "a" && to != lead },
+		"a/0", "a/1", "a/2", "a/3", "a/4", "a/5", "b/0")
+	meshtest.Eventually(t, "a has four gateways", func() bool { return len(c.Mesh("b/0").Gateways("a")) == 4 })
+	lead, _ = c.Mesh("a/0").Lead("a")
+	gateway := c.Mesh("b/0").Gateways("a")[0]
+	serveEcho(c.Mesh(gateway))
+	on.Store(true)
+	meshtest.Eventually(t, "b reaches a gateway through the lead", func() bool { return dials(t, c.Mesh("b/0").Dial, gateway) })
+}
+
+func dials(t *testing.T, dial func(context.Context, piece.Node, string) (net.Conn, error), to piece.Node) bool {
+	conn, err := dial(t.Context(), to, "test.echo")
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 func TestASiteChoosesALeadThoughItsNodesDisagreeOnWhoIsFittest(t *testing.T) {

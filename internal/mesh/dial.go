@@ -191,8 +191,12 @@ func (m *Mesh) open(ctx context.Context, p path) (*socket, net.Conn, error) {
 	if addr == "" {
 		return nil, nil, fmt.Errorf("%s knows no address for %s", m.Self(), p[0])
 	}
-	m.view.noteReached(p[0], false)
+	if p[0].Site() == m.Self().Site() {
+		m.view.noteReached(p[0], false)
+	}
+	overdue := time.AfterFunc(knockLimit, func() { m.noteFailedExit(p[0].Site()) })
 	raw, err := m.config.DialTCP(ctx, addr)
+	overdue.Stop()
 	if m.view.noteReached(p[0], err == nil); err != nil {
 		m.noteFailedExit(p[0].Site())
 	}

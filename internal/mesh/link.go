@@ -107,7 +107,7 @@ func (w *linkWatch) probe() {
 	}
 	var p path
 	if len(contacts) > 0 {
-		p = v.pathThrough(exit, w.turn, contacts[w.turn%len(contacts)].Node)
+		p = v.leadOut(v.pathThrough(exit, w.turn, contacts[w.turn%len(contacts)].Node))
 	}
 	v.mu.Unlock()
 	if p == nil {

@@ -92,7 +92,7 @@ func (v *view) paths(target piece.Node, detours bool) []path {
 	}
 	var paths []path
 	add := func(p path) {
-		if p != nil && !slices.ContainsFunc(paths, p.equal) {
+		if p = v.leadOut(p); p != nil && !slices.ContainsFunc(paths, p.equal) {
 			paths = append(paths, p)
 		}
 	}
@@ -132,8 +132,11 @@ func (v *view) noteReached(node piece.Node, reached bool) {
 	defer v.mu.Unlock()
 	if reached {
 		delete(v.unreached, node)
+		delete(v.missed, node)
 	} else if node.Site() == v.site {
 		v.unreached[node] = true
+	} else {
+		v.missed[node] = time.Now()
 	}
 }
 
@@ -145,11 +148,23 @@ func (v *view) shunnedLast(paths []path) []path {
 	return paths
 }
 
+// relays lists a site's contacts. Its gateways and its lead are more than one dial tries, and perhaps only
+// one of them can be reached from here. So among those, the one that was missed last comes last.
+func (v *view) relays(site piece.Site) []contact {
+	relays, n := v.contacts(site), v.notices[site]
+	seeds := slices.IndexFunc(relays, func(c contact) bool { return c != n.Lead && !slices.Contains(n.Gateways, c) })
+	if seeds < 0 {
+		seeds = len(relays)
+	}
+	slices.SortStableFunc(relays[:seeds], func(a, b contact) int { return v.missed[a.Node].Compare(v.missed[b.Node]) })
+	return relays
+}
+
 // pathThrough takes one relay at each site, or returns nil if a site has none.
 func (v *view) pathThrough(sites []piece.Site, choice int, target piece.Node) path {
 	var p path
 	for _, site := range sites {
-		relays := v.contacts(site)
+		relays := v.relays(site)
 		if len(relays) == 0 {
 			return nil
 		}
@@ -174,6 +189,9 @@ func (v *view) prefer(winner path, tried []path) {
 func (v *view) sound(p path) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if len(p) > 1 && v.leadOut(p[1:]).equal(p) {
+		p = p[1:]
+	}
 	from := v.site
 	for _, hop := range p {
 		n := v.notices[hop.Site()]

@@ -91,7 +91,7 @@ func (m *Mesh) connectOnwards(from *conn) (net.Conn, error) {
 	if len(p) == 0 || len(p) > maxHops {
 		return nil, fmt.Errorf("a path of %d hops", len(p))
 	}
-	s, bytes, err := m.open(ctx, p)
+	s, bytes, err := m.open(ctx, m.view.leadOutFor(from.peer, p))
 	if err != nil {
 		return nil, err
 	}

@@ -65,6 +65,9 @@ type view struct {
 	shunned map[piece.Node]time.Time // first hops that lost a race, and until when
 	// unreached has the nodes of this site whose port has not taken the latest connection from here.
 	unreached map[piece.Node]bool
+	// missed has the nodes of other sites whose port did not take the latest connection from here, and when that was.
+	missed map[piece.Node]time.Time
+	way    wayOut
 
 	// rival is the last notice that this node has outbid as its site's lead, if another node issued it.
 	rival notice
@@ -91,6 +94,7 @@ func newView(self Member, peers ...[]Member) *view {
 		learned:   map[piece.Node]string{},
 		shunned:   map[piece.Node]time.Time{},
 		unreached: map[piece.Node]bool{},
+		missed:    map[piece.Node]time.Time{},
 		decrees:   map[string]Decree{},
 		welcomes:  map[piece.Node]welcome{},
 	}

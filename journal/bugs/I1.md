@@ -16,7 +16,7 @@ Evidence: reproduced 2 of 2 times with I1_lead_without_a_route_keeps_its_jobs.py
 
 ## The fix
 
-A node whose dial to another site fails compares the sites that it can reach with those that its neighbours can. While one of them reaches all of those and more, it acts as a private node: it is no gateway, and its calls pass one (`mesh/selfcheck.go`). It keeps its files and its tasks, so a site where most nodes lack a route loses none of them.
+A node whose dial to another site fails compares the sites that it can reach with those that its neighbours can. While one of them reaches all of those and more, it acts as a private node: it is no gateway, and its calls pass one (`mesh/exits.go`). It keeps its files and its tasks, so a site where most nodes lack a route loses none of them.
 
 ## What it cost
 
@@ -29,4 +29,4 @@ While a site is dark, each other site's lead and three of its neighbours knock a
 ## Attempts to break it
 
 An independent reader took routes away in a real site of four nodes. With one gateway or only the lead left with a way out, and with all four cut off from one site, queries took at most 9 s, and all nodes were open again afterwards.
-When every node had lost a route, and not all the same, queries at that site failed. That is [M235](M235.md), which is open. With the fix undone, its test failed.
+When every node had lost a route, and not all the same, queries at that site failed. That is [M235](M235.md), now fixed. With the fix undone, its test failed.

@@ -28,4 +28,4 @@ That of I1. The reproduction printed BUG before, and is right now.
 
 ## Attempts to break it
 
-In the runs of [I1](I1.md), two and then all three gateways of a site lost both of their routes at once, and queries still took at most 9 s. Nodes that all lose different routes are [M235](M235.md), which is open.
+In the runs of [I1](I1.md), two and then all three gateways of a site lost both of their routes at once, and queries still took at most 9 s. Nodes that all lose different routes are [M235](M235.md), now fixed.
