@@ -231,3 +231,50 @@ func TestATaskThatIsPausedAsItsCommandStartsCanBeEnded(t *testing.T) {
 		})
 	}
 }
+
+// Linux kills a command with its parent only once it has asked for that, and again after its change of user. A stopped one asks nothing.
+func TestACommandThatIsPausedAsItStartsDiesWithItsKilledParent(t *testing.T) {
+	strikeAsACommandStarts(t, func(c *child, _ []int) {
+		proctree.Stop(c.cmd.Process.Pid)
+		_ = c.cmd.Process.Kill()
+	})
+}
+
+func TestACommandThatIsStoppedFromOutsideAsItStartsDiesWithItsNode(t *testing.T) {
+	strikeAsACommandStarts(t, func(c *child, commands []int) {
+		for _, command := range commands {
+			proctree.Stop(command)
+		}
+		c.pipes[0].Close() // as the node's death does
+	})
+}
+
+// strikeAsACommandStarts checks that both the task and its command end after the blow.
+func strikeAsACommandStarts(t *testing.T, strike func(c *child, commands []int)) {
+	r := newRig(t, Config{Programs: true})
+	stage := r.withMapper("sleep 1000", time.Hour)
+	for range 50 { // the moment lasts about a millisecond
+		c, err := r.pool.take(false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		task := Task{Op: Map, Stage: stage, Inputs: []string{r.split("SELECT 1 AS x")}, Dir: r.folder()}
+		ended := make(chan error, 1)
+		go func() {
+			_, err := c.call(t.Context(), request{Task: &task}, nil)
+			ended <- err
+		}()
+		var commands []int
+		for len(commands) == 0 && len(ended) == 0 {
+			commands = proctree.Children(c.cmd.Process.Pid)
+		}
+		if len(commands) > 0 {
+			command, _ := os.FindProcess(commands[0])
+			defer command.Kill() // should the test fail
+		}
+		strike(c, commands)
+		eventually(r, "the task ends, and its command", func() bool {
+			return len(ended) > 0 && (len(commands) == 0 || states(commands[0]) == "")
+		})
+	}
+}

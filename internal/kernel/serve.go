@@ -14,6 +14,7 @@ import (
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
+	"braid/internal/kernel/proctree"
 	"braid/internal/sqltext"
 )
 
@@ -116,6 +117,7 @@ func (w *worker) listen(pipe *gob.Decoder, requests chan<- request) {
 }
 
 func (w *worker) exit() {
+	proctree.KillChildren(os.Getpid())
 	_ = os.RemoveAll(w.dir)
 	os.Exit(0)
 }

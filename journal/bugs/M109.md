@@ -12,7 +12,7 @@ and a stopped process never gets as far as looking whether its parent is alive.
 
 The signal is now asked for as the process is born, too (`start` in `internal/kernel/confine`).
 
-Linux clears that request at a change of user, so it is made again straight afterwards. A pause that falls within those few system calls, and lasts until the node is killed, would still leave a stopped process. That has not been seen.
+Linux clears that request at a change of user, so it is made again straight afterwards. A pause just before either request still left a stopped process, which is [M383](M383.md).
 
 ## What it cost
 
@@ -25,4 +25,4 @@ Nothing.
 ## Attempts to break it
 
 An independent tester paused a real node's sandboxes from outside as soon as they appeared, and killed the node, 38 times. Those that had begun their own program were gone.
-Four were caught earlier, between their birth and the first request for the signal, and each stayed behind, stopped (M383).
+Four were caught earlier, between their birth and the first request for the signal, and each stayed behind, stopped: [M383](M383.md), now fixed.

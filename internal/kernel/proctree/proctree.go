@@ -13,17 +13,29 @@ import (
 	"syscall"
 )
 
-// Stop stops the tree. It may miss a process that is being born, so call it again now and then.
+// Stop stops a process and the users' commands that it has started. It misses one that is being born, so call it again now and then.
 //
-// Parents are stopped first. A stopped parent cannot reap its children, so their ids cannot
+// It does so on purpose. A command dies with its parent only once it has asked Linux for that, which it must do
+// again after its change of user. If it were stopped before either, and its parent were killed, it would stay for ever.
+func Stop(pid int) { stop(pid, isBorn) }
+
+// stop takes parents first. A stopped parent cannot reap its children, so their ids cannot
 // pass to strangers between being listed and being signalled.
-func Stop(pid int) {
+func stop(pid int, includes func(child int) bool) {
 	if syscall.Kill(pid, syscall.SIGSTOP) != nil {
 		return
 	}
 	for _, child := range Children(pid) {
-		Stop(child)
+		if includes(child) {
+			stop(child, func(int) bool { return true })
+		}
 	}
+}
+
+// isBorn reports whether a command has confined itself, after which its first process becomes a shell, and stays one (package confine).
+func isBorn(pid int) bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+	return string(name) == "sh\n"
 }
 
 // Continue undoes Stop. Parents go last, for the same reason that they were first.
@@ -34,7 +46,7 @@ func Continue(pid int) {
 	_ = syscall.Kill(pid, syscall.SIGCONT) // it fails only for a process that has ended
 }
 
-// KillChildren kills the children of a process that has been stopped, and so reaps none meanwhile.
+// KillChildren kills the children of a process that has been stopped, and so reaps none meanwhile, or that is about to end.
 // A user's command dies with its parent, but only once it has asked to, and it may have been stopped before that.
 func KillChildren(pid int) {
 	for _, child := range Children(pid) {
