@@ -33,3 +33,7 @@ An independent reader traced `backup`, `get` to a file and to a folder, and `use
 
 The Go test failed once while it was being written, and its output was not kept. A second reader could not make it fail again: it passed 100 runs on three busy cores, and so did 2,900 further traced commands, in none of which `strace` failed.
 The cause is therefore not known. The test now prints the command's error beside the trace.
+
+A third reader looked for a race or a dependence on time, and found none. Each command syncs, renames and syncs one after another. The pattern needs only what `strace` prints as a call begins, so it does not matter if another thread cuts a line in two.
+No goroutine of the test's process ends while it is locked to a thread, which would kill the traced command. The test does fail, as every test of a cluster does, if a node's log has a data race,
+and at the time [M229](M229.md) was such a race as a node stopped, though only under a long `$TMPDIR`. Whether that was the failure cannot be told without its output.
