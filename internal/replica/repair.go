@@ -83,7 +83,8 @@ type backlog struct {
 	order []*file // the same, oldest first
 	// due has the files that were found to have each need, in the last pass.
 	due       [waiting][]*file
-	surplus   bool // some file had too many copies in that pass, though it may not be due
+	surplus   bool          // some file had too many copies in that pass, though it may not be due
+	movedAt   time.Duration // when a copy or a trim last succeeded, or surplus first appeared
 	unsorted  bool
 	sortedAt  time.Duration
 	idleUntil time.Duration // all that is due was blocked, and no task has ended since
@@ -197,6 +198,9 @@ func (b *backlog) wakeBy(at time.Duration) { b.wake = min(cmp.Or(b.wake, at), at
 func (m *Manager) sortBacklog() {
 	b, most := &m.backlog, staying(m.nodes)
 	b.due, b.unsorted, b.sortedAt, b.wake, b.idleUntil = [waiting][]*file{}, false, m.now, 0, 0
+	if !b.surplus {
+		b.movedAt = m.now
+	}
 	b.surplus = false
 	b.order = slices.DeleteFunc(b.order, func(f *file) bool {
 		need := m.needOf(f, most)
@@ -300,7 +304,9 @@ func (m *Manager) occupy(f *file, nodes ...*node) (vacate func()) {
 
 // tried has a file judged again after a copy or a trim.
 func (m *Manager) tried(f *file, ok bool) {
-	if m.backlog.unsorted = true; !ok {
+	if m.backlog.unsorted = true; ok {
+		m.backlog.movedAt = m.now
+	} else {
 		f.notBefore, f.failures = m.now+retryAfter, f.failures+1
 		// Its size may have come from a bad copy, which the try has found out.
 		m.doubt(f.owner)

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // This file deletes surplus copies, as are left when a node returns after its files were copied.
@@ -31,9 +32,14 @@ import (
 // There is no later round, and this one does not name its own survivors. So deletion takes none of their
 // copies. The argument uses no clock and no ledger, and holds however long any node or lead is paused.
 
-// MayHaveSurplus reports whether such copies have yet to be deleted, or a node has come whose files have not all been counted.
+// stuckAfter is how long the backlog may stand still before its surplus is taken to stay. It is the time
+// in which a task on a file of a gigabyte becomes overdue, and a little more.
+const stuckAfter = 10 * time.Minute
+
+// MayHaveSurplus reports whether such copies are being deleted, or a node has come whose files have not all been counted.
+// Jobs wait for that space, and so must not count on copies whose deletion keeps failing.
 func (m *Manager) MayHaveSurplus() bool {
-	return m.backlog.surplus || len(m.nodes) > 1 && slices.ContainsFunc(m.nodes, func(n *node) bool { return n.walk > m.audit.ended })
+	return m.backlog.surplus && m.now < m.backlog.movedAt+stuckAfter || len(m.nodes) > 1 && slices.ContainsFunc(m.nodes, func(n *node) bool { return n.walk > m.audit.ended })
 }
 
 // trim begins a round, if the survivors are free to read the file.

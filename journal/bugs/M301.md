@@ -26,4 +26,5 @@ Copies of outputs that are surplus between sites, which the ledger gives up, sti
 Its author ran all of the simulator's tests with it, and the stories of a dark site and of a job that cannot fit in `TestSmallDisks`. A node's return has not been played on real processes.
 
 An independent reader gave a new lead three scripted nodes that already had surplus copies, and a job at once or 3 s later. A job that fits never failed, and one that cannot was told so within 30 s.
-Meanwhile the status of both went three times from blocked to not blocked; the cause was not looked for. By reading, a surplus copy that can never be deleted keeps a job that is too large waiting until its deadline.
+Meanwhile the status of both went three times from blocked to not blocked. That is a true report: each few deletions make room for another map, the job runs it, and is then blocked again.
+`TestAJobThatWaitsForSurplusCopiesIsUnblockedOnlyToWork` checks that it has mapped something between any two such spells. The reader also saw that a surplus copy which can never be deleted kept a job waiting: [M411](M411.md), now fixed.

@@ -21,7 +21,10 @@ type tightSite struct {
 	combined bool
 	// crashes says whether a map crashes at a node.
 	crashes func(*tightNode) bool
-	told    []order.ShortageState
+	// keepsSurplus says that every deletion of a surplus copy fails.
+	keepsSurplus bool
+	maps         int
+	told         []order.ShortageState
 }
 
 type tightNode struct {
@@ -96,11 +99,11 @@ func (s *tightSite) do(n *tightNode, task lead.Task, news *lead.News) lead.Fault
 		s.combined = true
 	case task.Op == lead.Combine, task.Op == lead.Map && n.free < s.eachMap:
 		return lead.Full
-	case task.Op == lead.Map && s.crashes(n):
+	case task.Op == lead.Map && s.crashes(n), task.Op == lead.Trim && s.keepsSurplus:
 		return lead.Crashed
 	case task.Op == lead.Map:
 		file := piece.File{Hash: piece.Hash{9, byte(task.Outputs[0].Batch)}, Size: s.eachMap}
-		n.free -= file.Size
+		n.free, s.maps = n.free-file.Size, s.maps+1
 		news.Gained = append(news.Gained, lead.Hold{Owner: task.Owner, File: file})
 		news.Products = append(news.Products, lead.Product{Label: task.Outputs[0], File: file, Rows: 1, Sum: 1, Tight: file.Size})
 	case task.Op == lead.Trim:
@@ -144,17 +147,7 @@ func TestAJobThatWaitedForANodeAlsoWaitsForItsSurplusCopiesToGo(t *testing.T) {
 		fails   bool
 	}{{100 * mb, false}, {160 * mb, true}} {
 		s := newTightSite(3, c.eachMap)
-		for i := range 75 {
-			holders := s.nodes[i%2 : i%2+1]
-			if i%3 == 0 || i%3 == 1 && i < 50 {
-				holders = []*tightNode{holders[0], s.nodes[2]}
-			}
-			for _, n := range holders {
-				n.kept.Add("rows", piece.File{Hash: piece.Hash{7, byte(i)}, Size: 20 * mb})
-				n.free -= 20 * mb
-			}
-		}
-		s.Members([]piece.Node{"a/0", "a/1", "a/2"}, nil, nil)
+		s.keepRows()
 		s.join(s.nodes[0])
 		s.join(s.nodes[1])
 		s.submit()
@@ -163,6 +156,62 @@ func TestAJobThatWaitedForANodeAlsoWaitsForItsSurplusCopiesToGo(t *testing.T) {
 		s.run(5 * time.Minute)
 		if failed := slices.Contains(s.told, order.TooLarge) || slices.Contains(s.told, order.Exhausted); failed != c.fails {
 			t.Errorf("with maps of %d MB the driver was told %v", c.eachMap/mb, s.told)
+		}
+	}
+}
+
+// keepRows puts 75 files on the first two nodes, and a second copy of 42 of them on the third.
+func (s *tightSite) keepRows() {
+	for i := range 75 {
+		holders := s.nodes[i%2 : i%2+1]
+		if i%3 == 0 || i%3 == 1 && i < 50 {
+			holders = []*tightNode{holders[0], s.nodes[2]}
+		}
+		for _, n := range holders {
+			n.kept.Add("rows", piece.File{Hash: piece.Hash{7, byte(i)}, Size: 20 * mb})
+			n.free -= 20 * mb
+		}
+	}
+	s.Members([]piece.Node{"a/0", "a/1", "a/2"}, nil, nil)
+}
+
+func TestAJobDoesNotWaitForEverForSurplusCopiesThatCannotBeDeleted(t *testing.T) {
+	s := newTightSite(3, 160*mb)
+	s.keepRows()
+	s.keepsSurplus = true
+	for _, n := range s.nodes {
+		s.join(n)
+	}
+	s.submit()
+	if s.run(5 * time.Minute); slices.Contains(s.told, order.TooLarge) || !slices.Contains(s.told, order.Blocked) {
+		t.Fatalf("while the copies might still have gone, the driver was told %v", s.told)
+	}
+	if s.run(10 * time.Minute); !slices.Contains(s.told, order.TooLarge) {
+		t.Errorf("after a quarter of an hour the driver was told only %v", s.told)
+	}
+}
+
+// Each deletion may make room for one more map, and the job is rightly not blocked while it runs that.
+func TestAJobThatWaitsForSurplusCopiesIsUnblockedOnlyToWork(t *testing.T) {
+	for _, eachMap := range []int64{100 * mb, 160 * mb} {
+		s := newTightSite(3, eachMap)
+		s.keepRows()
+		for _, n := range s.nodes {
+			s.join(n)
+		}
+		s.submit()
+		blocks, mapsThen := 0, -1
+		for s.now < time.Minute && !s.combined {
+			s.told = nil
+			if s.run(lead.Tick); slices.Contains(s.told, order.Blocked) {
+				if s.maps == mapsThen {
+					t.Errorf("at %v, a job with maps of %d MB is blocked anew, and has mapped nothing since it last was", s.now, eachMap/mb)
+				}
+				blocks, mapsThen = blocks+1, s.maps
+			}
+		}
+		if blocks < 2 {
+			t.Errorf("a job with maps of %d MB was blocked %d times, so nothing was tested", eachMap/mb, blocks)
 		}
 	}
 }
