@@ -103,7 +103,7 @@ I thought that smaller reservations would win that back, and they made it worse.
 ## Still wrong
 
 - A stage that goes through one reducer needs room for a site's rows on one node. Other stages are cut finer before they fail ([B13](bugs/B13.md)).
-- Placement does not know about disks. In seed 4000050961, at 1.25 times, a job exhausts one site after another, begins again alone, and still fails.
+- Placement goes by the disks only in a job's last try, and then only by each site's room ([M410](bugs/M410.md)).
 - On disks that by the estimates hold only two of the three largest jobs, the night is 1.4 to 1.6 times as long.
 - A first job that hangs keeps the files that it has until its time limit. Only its reservation lapses.
 - Gateways hold all that arrives, so theirs can be full while the site has room. A job that fills them alone fails, and the reason speaks of the whole site.

@@ -151,6 +151,8 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 		return order.Report{Confirmed: &order.Confirmed{Round: c.round, All: command == "confirms", Witnesses: []piece.Node{"a node"}}}
 	case "exhausted": // its disks, with nobody else in the way
 		return order.Report{Shortage: &order.Shortage{State: order.Exhausted, Least: 5e6, Room: 5e6}, Usage: &order.Usage{Scratch: 5e6}}
+	case "room": // for so many megabytes, as a site says once it has deleted the job's scratch
+		return order.Report{Shortage: &order.Shortage{Room: int64(number(words[0])) * 1e6}}
 	case "evicts":
 		return order.Report{Shortage: &order.Shortage{State: order.Evicted}}
 	case "admits":

@@ -86,6 +86,9 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	}
 	purged := o.Purges > a.purges
 	if purged {
+		// The driver may place its next try by this. Files that are being deleted would count neither as held nor as free.
+		space, _ := l.View().Space()
+		a.report.Shortage, a.shortageTold = &order.Shortage{Room: space.Room}, order.Enough
 		l.discardScratch(a.owner)
 	}
 	a.rank, a.dirty, a.purges = o.Rank, true, o.Purges // a new driver counts from 0

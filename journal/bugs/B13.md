@@ -1,7 +1,7 @@
 # B13: Jobs fail as "does not fit" though their site has room, far more often since the new shuffle
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -27,10 +27,27 @@ On four real nodes with 136 MB free each, an ordered `string_agg` of 64 MB faile
 **Some of the seeds' jobs do not fit alone.** In 4000050097, 4000050160, 4000050539 and 4000050732, a site's own rows of a one-group stage are more than any node there had free before the first job began.
 The test sizes the disks by a site's peak, not a node's. The reproduction now runs a failed job alone on the same disks ([the change](../changed-tests/second-sched.md)).
 
-**Still open, since placement does not know the sites' free space.** A job gives up at most half of the sites, in the order in which it happens to fill them, and the rest may be the small ones.
+**Those left the cause, that placement did not know the sites' free space.** A job gives up at most half of the sites, in the order in which it happens to fill them, and the rest may be the small ones.
 Of about 2,000 seeds from 4000050000 at 1.25 times the peak, 10 have a job that fits in no run alone, one showed [M193](M193.md), and none fails in this way. Of 700 with no margin, two fail though their jobs finish alone: 4000050284, which has a one-group stage, and 4000050683, which has two leads.
 With seven stages in ten made one-group, 4 of 1,900 failed at 1.25 times: two fit alone, one does not, and one was not examined. Letting such a job give up all sites but one mended one of those two, and made the other fail three minutes later.
-It was left out, since each try evicts every other job at a site. What is left to try is a placement that knows each site's free space. The job fails with the bytes that it needs, and nothing is lost.
+It was left out, since each try evicts every other job at a site.
+
+## The fix
+
+A lead now tells a job's driver its room whenever it deletes that job's scratch. A job that would otherwise fail begins once more, and then each site reduces a share of the groups, and maps a share of their parts, in proportion to its room (`job/route/room.go`).
+That start also serves a job that two leads or a returning node had disturbed, which had not counted as a reason to begin again. A stage is also cut finer when a site is wholly full, and not only when its free space is scattered, since smaller bands let pieces leave sooner.
+
+The four seeds of the reproduction that failed with no margin now pass. On disks with a fifth less room than the peak, 16 of 400 seeds had a job that failed though it finishes alone in some run, and 3 still have: [M410](M410.md).
+
+## What it cost
+
+A job that does not fit begins again up to four times before it fails, and each time may evict other jobs. A job that is placed by room ignores the links' speeds when it chooses reducers. Jobs that fit are placed as before.
+The room goes in a field that reports already had, so the protocol is unchanged.
+
+## The test
+
+`TestAJobIsPlacedByRoomBeforeItIsSaidNotToFit` plays those four seeds, which all failed without the fix, and the transcript `job/testdata/full-disks` tells the last try.
+The reproduction is now `TestJobsThatEachFitAloneAllFinish`, which runs with `-fit-ranges` ([the change](../changed-tests/third-fit.md)).
 
 ## Attempts to break the first mend
 

@@ -82,7 +82,9 @@ func (r *Router) rematch(st *stage) {
 	}
 	st.matching.clear()
 	if len(ready) > 0 {
-		r.solve(st, ready, standsFor, r.network())
+		for _, lot := range r.lots(st, ready) {
+			r.solve(st, lot.groups, standsFor, lot.net)
+		}
 	}
 	if len(waiting) > 0 {
 		r.solve(st, waiting, standsFor, r.networkAhead(st, dark))

@@ -20,6 +20,9 @@ type cluster struct {
 	shunned rules.SiteSet
 	// refinements counts the times that the job's files were too large for any one node's free space.
 	refinements int
+	// rooms is, by site, the bytes that jobs can have there, as far as it has said. If byRoom is set, groups go by them (room.go).
+	rooms  []int64
+	byRoom bool
 
 	config Config
 	view   *rules.View

@@ -7,6 +7,7 @@
 //
 //	cut.go      propose groups, once samples show how the keys lie (grain.go says how many)
 //	match.go    offer each group a reducer and a route, again every second
+//	room.go     choose the reducers by disk space instead, for a job that has not fitted otherwise
 //	commit.go   bind to their offers enough groups to fill the links for a few seconds
 //	outline.go  choose the groups whose sites ask before they send a minimum or a maximum
 //	early.go    send what can be sent while a site is dark or far behind
@@ -73,13 +74,19 @@ type exchange struct {
 // New returns a router that has proposed nothing yet.
 func New(c Config, view *rules.View) *Router {
 	sites := view.Sites()
-	return &Router{cluster: cluster{config: c, view: view, sites: sites, rank: c.Rank}, began: view.Now(), owed: newMatrix(len(sites))}
+	return &Router{cluster: cluster{config: c, view: view, sites: sites, rank: c.Rank, rooms: make([]int64, len(sites))}, began: view.Now(), owed: newMatrix(len(sites))}
 }
 
 // Home proposes the site where the next stage maps a final group.
 func (r *Router) Home(final *rules.Group) int {
-	g := r.notes(final.Stage()).groups[final.Number()]
-	others := slices.Collect((r.view.Live() &^ r.shunned &^ r.view.Barred()).All())
+	st := r.notes(final.Stage())
+	g := st.groups[final.Number()]
+	if r.byRoom {
+		if site := st.roomFor(g, r.rooms, r.eligible()); site >= 0 {
+			return site
+		}
+	}
+	others := slices.Collect(r.eligible().All())
 	if !r.shunned.Has(g.home()) || len(others) == 0 {
 		return g.home()
 	}

@@ -30,6 +30,7 @@ type diskWatch struct {
 
 func (w *Watch) setShortage(site int, short order.Shortage) {
 	w.sites[site].shortage = short
+	w.router.NoteRoom(site, short.Room)
 	if w.router.Evicted &^= 1 << site; short.State == order.Evicted {
 		w.router.Evicted, w.disks.displaced = w.router.Evicted|1<<site, true
 	}
@@ -55,9 +56,12 @@ func (w *Watch) ReviewDisks() (relief Relief, tooLarge string) {
 		case s.shortage.State != order.Exhausted || w.isPatient():
 		case w.canShun(i):
 			relief = w.shun(i)
-		case allLive && isScattered(s.shortage) && w.finerMayFit(i) && w.router.Refine():
+		case allLive && w.finerMayFit(i) && w.router.Refine():
 			relief = w.relieve(w.view.Live(), (*rules.Stage).IsFed)
-		case allLive && w.canRestart(s):
+		case allLive && w.disks.displaced && !w.disks.restarted && s.holdsMostlyScratch():
+			w.disks.restarted = true
+			relief = w.restart()
+		case allLive && s.holdsMostlyScratch() && w.router.PlaceByRoom():
 			relief = w.restart()
 		case allLive:
 			return relief, doesNotFit(s)
@@ -104,16 +108,12 @@ func (w *Watch) finerMayFit(site int) bool {
 	})
 }
 
-// canRestart reports whether a job that has exhausted a site might still fit if it ran alone from
-// the start. That is not so if most of what it holds there is output, which would stay (rule 6).
-func (w *Watch) canRestart(full *site) bool {
-	return w.disks.displaced && !w.disks.restarted && full.usage.Scratch > full.usage.Synced
-}
+// holdsMostlyScratch reports whether beginning again would free most of what the job holds at a site. Its output would stay (rule 6).
+func (s *site) holdsMostlyScratch() bool { return s.usage.Scratch > s.usage.Synced }
 
 // restart gives up the job's scratch everywhere, and with it all choices of where to reduce. Only the
 // first job in the order for disk is ever told that it has exhausted a site, so it is not evicted this time.
 func (w *Watch) restart() Relief {
-	w.disks.restarted = true
 	w.router.ShunNone()
 	return w.relieve(w.view.Live(), (*rules.Stage).IsFed)
 }

@@ -43,8 +43,8 @@ import (
 //     not fit. Then the next is first. Others may have lost work any number of times by
 //     then, but nothing bounds their tries.
 //
-// Only the last case fails a job, once a node has been cleared for it (clear.go) and its driver has tried reducing elsewhere, cutting finer, and
-// beginning again if other jobs or faults had a say in its placement (job/watch/disk.go); or else map
+// Only the last case fails a job, once a node has been cleared for it (clear.go) and its driver has tried reducing elsewhere, cutting finer,
+// beginning again if other jobs or faults had a say in its placement, and placing by room (job/watch/disk.go); or else map
 // output that has been measured to be larger than the disks (oversize.go). If nodes are down
 // or something else has filled them, the site is at fault and not the job, which then waits
 // and goes last as in 2.
