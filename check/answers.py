@@ -271,6 +271,11 @@ QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     "lake": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM lake GROUP BY ALL", EXACT),
     "stock": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM stock GROUP BY ALL", EXACT),
     "cargo": Query(DATED["date"].sql.replace("daily", "cargo"), EXACT),
+    "till": Query(
+        """SELECT lot::INT AS lot, tag, count(*) AS n, sum(units) AS units, max(memo) AS memo
+        FROM {till} GROUP BY ALL""",
+        EXACT,
+    ),
     "night": Query("SELECT {salt} AS night, count(*) AS n FROM trips", EXACT),
     # A manifest has the columns' names, so this one is too long for the ledger and becomes a file.
     "long manifest": Query(
@@ -320,7 +325,16 @@ class Oracle:
     def read(self, files):
         if files[0].endswith(".csv"):
             return f"read_csv('{self.folder / 'received' / files[0]}', header = true, all_varchar = true)"
+        if files[0].endswith(".jsonl"):
+            return f"read_json('{self.folder / 'received' / files[0]}', format = 'newline_delimited')"
         return f"read_parquet({[str(self.folder / 'received' / name) for name in files]}, hive_partitioning = false)"
+
+    def types(self, rows):
+        """Parquet has no integer of 128 bits. A decimal of 38 digits holds a sum of integers exactly."""
+        return [str(kind).replace("HUGEINT", "DECIMAL(38,0)") for kind in self.db.sql(f"FROM {rows}").types]
+
+    def count(self, files):
+        return self.db.execute(f"SELECT count(*) FROM {self.read(files)}").fetchall()[0][0]
 
     def lots_in(self, files):
         return {lot for (lot,) in self.db.execute(f"SELECT DISTINCT lot FROM {self.read(files)}").fetchall()}
@@ -337,6 +351,10 @@ class Oracle:
             self.db.execute(f"CREATE OR REPLACE VIEW {table} AS FROM all_{table} WHERE lot IN {sorted(lots)}")
         if "table" in ask:
             self.db.execute(f"CREATE OR REPLACE VIEW {ask['table']} AS {MODEL.format(lot=min(lots, default=0))}")
+        if "till" in ask:
+            lots, memos = [lot for lot, *_ in ask["rows"]], [lot for lot, _, has_memo in ask["rows"] if has_memo]
+            rows = f"SELECT *, if(lot IN {[0, *memos]}, 'm' || units, NULL) AS memo FROM all_till WHERE lot IN {lots}"
+            self.db.execute(f"CREATE OR REPLACE VIEW {ask['till']} AS {rows}")
         if "parent" in ask:
             self.db.execute(f'CREATE OR REPLACE VIEW "{ask["parent"]}" AS {ROLLUP.format(**ask)}')
         if "source" in ask:
@@ -345,6 +363,12 @@ class Oracle:
         columns = self.db.sql(f"FROM {self.read(files)}").columns
         if columns != self.db.sql("FROM want").columns:
             return [f"the columns {columns}"]
+        wanted = self.types("want")
+        for name in files if not files[0].endswith((".csv", ".jsonl")) else []:
+            types = self.types(self.read([name]))
+            is_widened = ask["query"] == "gates" and types == ["BIGINT", *wanted[1:]]  # By an attached CSV file.
+            if types != wanted and not is_widened:
+                return [f"the types {types}, and not {wanted}"]
         self.db.execute(f"CREATE OR REPLACE TABLE got AS FROM want LIMIT 0; INSERT INTO got FROM {self.read(files)}")
         found = {what: self.db.execute(sql).fetchall() for what, sql in QUERIES[ask["query"]].rule.items()}
         return [f"{len(rows)} {what}, such as {rows[0]}" for what, rows in found.items() if rows]

@@ -1,5 +1,6 @@
 """The clients that run during the faults. They judge nothing; the history has all that they saw."""
 
+import contextlib
 import math
 import random
 import re
@@ -7,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from answers import HEAVY, PROGRAMS, STATEMENTS, STEADY, job_of
-from history import FOUND_PARTIAL, OUTDATED, REMOVED
+from history import FOUND_PARTIAL, OUTDATED, PATIENCE, REMOVED
 from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
@@ -22,6 +23,21 @@ class Shift:
 
     def __init__(self, sites):
         self.open, self.give_up, self.sites = True, math.inf, list(sites)
+        self.stopped_at = math.inf  # When the clock of that patience was stopped, if it is.
+
+    def is_over(self, now):
+        return min(now, self.stopped_at) > self.give_up
+
+    @contextlib.contextmanager
+    def own_time(self, lab):
+        """Stops the clock while the check itself keeps braid waiting. No more than the patience is left afterwards."""
+        self.stopped_at = began = lab.now()
+        try:
+            yield
+        finally:
+            spent = lab.record("own time", began)["ended"] - began
+            self.give_up = max(self.give_up, min(self.give_up + spent, lab.now() + PATIENCE))
+            self.stopped_at = math.inf
 
 
 class Client:
@@ -40,7 +56,7 @@ class Client:
         """Repeats a call until its answer is definite, or the shift's patience is over."""
         began = self.lab.now()
         while (reply := call()).get("what") == "no room" or not settled(reply):
-            if self.lab.now() > self.shift.give_up:
+            if self.shift.is_over(self.lab.now()):
                 self.lab.record("gave up", began, error=f"{reply['what']}: {reply.get('error')}")
                 break
             time.sleep(0.3)
@@ -333,6 +349,16 @@ class Client:
 
     def read_feed(self):
         self.collect(self.submit({"query": "feed"}))
+
+    def watch(self):
+        """Asks after every job that lasts. Its own client may be busy with another, and would not see it stand still."""
+        before = set()
+        while self.shift.open:
+            listed = self.lab.call(self.site(), "jobs", "--active", what="active jobs")["got"]
+            for job in before & (now := {job["id"] for job in listed if job["user"] == "admin"}):
+                self.lab.call(self.site(), "status", job, kill_after=3)
+            before = now or before
+            time.sleep(10)
 
     def late_logs(self):
         """Submits a day's jobs before its logs. One of them is due before the last site seals."""

@@ -18,8 +18,19 @@ def outputs_short_of_copies(history, census):
                 yield f"part {part[:12]} of job {job.id} is only at {sorted(sites)}"
 
 
+def outputs_short_of_nodes(history, census):
+    """Two of a part's sites must have it on two nodes, or on their only one."""
+    sizes = Counter(node.split("/")[0] for node in census)
+    for job in history.kept():
+        for part in job.parts or []:
+            sites = Counter(node.split("/")[0] for node in holders(census, part))
+            if len(sites) >= 2 and sum(nodes >= min(2, sizes[site]) for site, nodes in sites.items()) < 2:
+                yield f"part {part[:12]} of job {job.id} is on too few nodes: {dict(sites)}"
+
+
 def short_of_copies(history, census):
     yield from outputs_short_of_copies(history, census)
+    yield from outputs_short_of_nodes(history, census)
     for site in {node.split("/")[0] for node in census}:
         local = {node: files for node, files in census.items() if node.startswith(site + "/")}
         for split in {file for files in local.values() for file in files if file.startswith("load")}:

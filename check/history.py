@@ -6,7 +6,7 @@ A call takes effect between its `began` and `ended`. One without a definite answ
 import functools
 import json
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from answers import STATEMENTS
@@ -16,6 +16,7 @@ OUTDATED = "have been replaced since"  # What braid says of a job whose input wa
 REMOVED = "have been dropped or changed since"  # Of a repeated request whose job read rows that are gone.
 FOUND_PARTIAL = "which is partial"  # Of a repeated request whose job has finished as partial.
 EXPIRED = "have expired"  # And of a job whose filters reach rows that a retention policy has dropped.
+HALF_HANDED = "has handed some of these rows"  # Of a drop by site, during a drain.
 DISK_FULL = "disk is full"
 NO_TABLE = "does not exist"
 OVERTAKEN = "has changed nothing"  # Of a statement whose table a later one has changed.
@@ -31,6 +32,17 @@ def settled(call):
 def night_failed(call):
     """A folder also lists as failed, but without an id, each job that it could not submit."""
     return call["exit"] == 3 or any(job["id"] and job["state"] == "failed" for job in call["got"])
+
+
+def progress(status):
+    """How much work each site has finished in each stage, if the reply is a status."""
+    if "stages" not in status:
+        return {}
+    counts = {
+        (stage["id"], site["site"], work): site[work]
+        for stage in status["stages"] for site in stage["sites"] for work in ("batches_mapped", "groups_reduced")
+    }  # fmt: skip
+    return {"progress": Counter(counts)}
 
 
 def earliest(calls, edge):
@@ -95,7 +107,7 @@ class History:
         for entry in (entry for entry in entries if entry["what"] != "night"):
             for reply in entry.get("got", []):
                 if "attempt" in (job := reply.get("job", reply)) and not job.get("sql", "").startswith(UNFOLLOWED):
-                    self.sight(job, entry)
+                    self.sight(job | progress(reply), entry)
                 if "parts" in reply:
                     self.jobs[job["id"]].parts = [part["file"]["hash"] for part in reply["parts"]]
 
@@ -118,6 +130,8 @@ class History:
     def outdated_tries(self, request):
         """All tries of a request, if one was refused for rows that had gone, or for loaded rows that had been replaced."""
         tries = self.all("submit", request=request)
+        if any(repeat["exit"] != 0 for repeat in self.all("repeat", request=request, stale=True)):
+            return tries
         replaced = any("table" not in call["ask"] and OUTDATED in call["error"] for call in tries)
         return tries if replaced or any(REMOVED in call["error"] for call in tries) else []
 
@@ -126,6 +140,12 @@ class History:
 
     def named(self, name):
         return [job for job in self.jobs.values() if job.name == name]
+
+    def first_pinned_by(self, job):
+        """Braid may start a job again by itself, but must keep what it had pinned. A retry, or a new listing, need not."""
+        if self.calls_on("retry", job) or job.ask["query"] in ("gates", "lake"):
+            return job.pinned_by
+        return earliest(job.seen("running", "finished"), "ended")
 
     def finished(self):
         return [job for job in self.jobs.values() if job.seen("finished")]

@@ -3,19 +3,21 @@
 docs/promises.md says which check covers which promise. `python judge.py FOLDER` judges a kept run again.
 """
 
+import itertools
 import json
 import math
 import re
 import sys
 from collections import Counter, defaultdict
-from datetime import date
+from datetime import date, datetime
 from pathlib import Path
 
 import disks
-from answers import BAD, CHANGING, DATED, NAMINGS, STATEMENTS, TABLE_READS, Oracle
+from answers import BAD, CHANGING, DATED, HEAVY, NAMINGS, STATEMENTS, STEADY, TABLE_READS, Oracle
 from history import (
     EXPIRED,
     FOUND_PARTIAL,
+    HALF_HANDED,
     KEPT_DAYS,
     NO_TABLE,
     OUTDATED,
@@ -30,6 +32,10 @@ from history import (
 
 REPLACED = {"books": "replace", "stock": "restock"}  # The calls that replace each table's rows.
 SET_ASIDE = 15  # Seconds. A node has a file back some ten after its read errors have passed.
+QUIET = 15  # Seconds. Few jobs that need every site run at once, so some time passes between two of them.
+EXITS = {"finished": 0, "failed": 1, "cancelled": 4}
+SKEW = 300  # Seconds by which a job may be misdated. The clocks that the check spoils are hours out.
+LOT = 2000  # Rows.
 
 
 def downloads(history, *more):
@@ -45,10 +51,18 @@ def outputs(history):
     return {(job.id, tuple(get["files"])): (job, get["files"]) for get, job in calls}.values()
 
 
+def asked(history, job, lots):
+    """A job that was started again for a load at its till may have that load too. It may never lose a row."""
+    steps = history.all("till step", job=job.id) if job.pinned_by > history.first_pinned_by(job) else []
+    before = {lot for lot, *_ in job.ask.get("rows", [])}
+    later = [row for step in steps for row in step["rows"] if row[0] in lots - before and step["step"] != "replace"]
+    return job.ask | {"rows": job.ask["rows"] + later} if later else job.ask
+
+
 def right_answers(history, oracle):
     for job, files in outputs(history):
         lots = ()
-        if job.ask["query"] in CHANGING or "table" in job.ask:
+        if job.ask["query"] in CHANGING or "table" in job.ask or "till" in job.ask:
             lots = oracle.lots_in(files)  # Other checks say whether these are the right ones.
         if job.ask["query"] == "day":
             loads = history.all("load", partition=f"day={job.ask['day']}")
@@ -56,8 +70,12 @@ def right_answers(history, oracle):
             unknown = {c["lot"] for c in loads if settled(c) == math.inf}
             unknown &= {c["lot"] for c in loads if c["ended"] > history.leaving_from(c["site"])}
             lots = {load["lot"] for load in loads if load["exit"] == 0} | (lots & unknown)
-        for wrong in oracle.wrongs(job.ask, files, lots):
+        for wrong in oracle.wrongs(asked(history, job, lots), files, lots):
             yield f"job {job.id} ({job.ask}) has {wrong}"
+    for export in (export for export in history.all("export") if export["file"]):
+        job, files = history.jobs[export["job"]], [export["file"]]
+        for wrong in oracle.wrongs(asked(history, job, set(map(int, oracle.lots_in(files)))), files):
+            yield f"{export['sent']} at {export['began']} saved {wrong}"
     for call in history.all("psql", exit=0) + history.all("sql", exit=0) + history.all("show", exit=0):
         for wrong in oracle.wrongs(call["ask"], [call["file"]]):
             yield f"{call['what']} at {call['began']} ({call['ask']}) got {wrong}"
@@ -69,7 +87,7 @@ def pinned_input(history, oracle):
             continue
         seen = oracle.lots_in(files)
         for lot, may_come, came, may_go, went in history.lots(table):
-            if lot not in seen and came < job.submitted and may_go > job.pinned_by:
+            if lot not in seen and came < job.submitted and may_go > history.first_pinned_by(job):
                 yield f"job {job.id} lacks lot {lot} of {table}, which was there at {came}, before it"
             if lot in seen and (went < job.submitted or may_come > job.pinned_by):
                 yield f"job {job.id} has lot {lot} of {table}, which went before it or came after it"
@@ -101,7 +119,8 @@ def replacing_is_atomic(history, oracle):
             versions = history.versions(site, what)
             seen = oracle.lots_in(files) & {version.lot for version in versions}
             ends = [*(version.came for version in versions[1:]), math.inf]
-            possible = {v.lot for v, end in zip(versions, ends) if v.may_come < job.pinned_by and job.submitted < end}
+            pinned = history.first_pinned_by(job)
+            possible = {v.lot for v, end in zip(versions, ends) if v.may_come < pinned and job.submitted < end}
             if len(seen) != 1 or not seen <= possible:
                 yield f"job {job.id} has the lots {sorted(seen)} of {site}, and not one of {sorted(possible)}"
 
@@ -237,7 +256,8 @@ def removal_loses_no_copy(history, _):
     Input that is lost shows in failures_have_cause."""
     for removal in history.all("removal"):
         for job in history.finished():
-            for part in job.parts or [] if history.safe_until(job) > removal["ended"] else []:
+            # The files of a job that is seen running afterwards were no output yet. two_sites_at_success judges those.
+            for part in job.parts or [] if job.unfinished_at < removal["ended"] < history.safe_until(job) else []:
                 file = f"{job.seen('finished')[0]['attempt']}/{part}"
                 before, after = (disks.sites_with(removal[look], file) for look in ("before", "after"))
                 was_wiped = removal.get("wiped") in disks.holders(removal["before"], file)
@@ -416,6 +436,31 @@ def one_full_disk_stops_no_load(history, _):
             yield f"{call['sent']} at {call['began']} was refused at {call['site']}: {call['error']}"
 
 
+def refused_loads_hold_jobs(history, oracle):
+    """A load that found no room has failed like any other, so no later job may do without its rows."""
+    for call in (call for call in history.all("no room") if "lot" in call and "partition" in call):
+        table, partition = call["sent"][1], call["partition"]
+        ends = [forgo for forgo in history.all("forgo") if forgo["sent"][1:3] == [table, partition]]
+        ends += history.all("drop", partition=partition) + history.all("give up", lot=call["lot"])
+        ends += history.seals(call["site"], partition)
+        for job, files in outputs(history):
+            ask = job.ask
+            reads_it = ask["query"] == table in ("feed", "crates") or (
+                CHANGING.get(ask["query"]) == table and partition == f"day={ask.get('date')}" and "source" not in ask
+            )
+            is_owed = call["ended"] < job.submitted and job.pinned_by < earliest(ends, "began")
+            if reads_it and is_owed and not marked(job) and call["lot"] not in oracle.lots_in(files):
+                yield f"job {job.id} finished without lot {call['lot']}, for which {call['site']} had had no room"
+
+
+def no_clock_misdates_a_job(history, _):
+    """A job's time of submission is its now(), and its deadline counts from that."""
+    for job in (job for job in history.jobs.values() if job.submitted < math.inf and "submitted" in job.sightings[0]):
+        stamp = datetime.fromisoformat(job.sightings[0]["submitted"]).timestamp() - history.start["unix_time"]
+        if not job.submitted - SKEW < stamp < job.submitted_by + SKEW:
+            yield f"job {job.id} was submitted at {job.submitted}, and is dated {job.sightings[0]['submitted']}"
+
+
 def finished_is_final(history, _):
     for job in history.finished():
         if len(forms := {(seen["attempt"], seen["rows"], seen["bytes"]) for seen in job.seen("finished")}) > 1:
@@ -448,6 +493,9 @@ def whole_downloads(history, _):
             yield f"the failed download at {get['began']} left {len(get['files'])} files"
         if get["exit"] is None and "arrived" in get and get["files"] not in ([], history.jobs[get["sent"][1]].parts):
             yield f"the download that was killed at {get['ended']} left files that are not the whole output"
+    for export in history.all("export"):
+        if export["exit"] is not None and (export["exit"] == 0) != bool(export["file"]):
+            yield f"{export['sent']} at {export['began']} exited with {export['exit']}, and left {export['file']}"
     for get, job in downloads(history, "fetch"):
         (reply,) = get["got"]
         if reply["job"]["state"] != "finished" or get["sent"][1] not in (job.id, job.name):
@@ -619,6 +667,94 @@ def nothing_starves(history, _):
             yield f"the drain of {name} that began at {since} outlasted {PATIENCE} s without a fault"
 
 
+def standstills(job):
+    """The spans in which a job ran in one attempt, and no status of it had more finished work than an earlier one."""
+    looks = sorted(job.sightings, key=lambda seen: seen["began"])
+    for (state, _), run in itertools.groupby(looks, lambda seen: (seen["state"], seen["attempt"])):
+        most, since, until = Counter(), None, None
+        for seen in run if state == "running" else []:
+            if since is None or seen.get("progress", Counter()) - most:
+                yield from [(since, until)] * (until is not None)
+                most, since, until = most | seen.get("progress", Counter()), seen["ended"], None
+            elif "progress" in seen:
+                until = seen["began"]
+        yield from [(since, until)] * (until is not None)
+
+
+def passed_over(history, job, since, until):
+    """For how much of that time others were served: later jobs that need every site with input, at no higher priority.
+    Each that began and finished within it counts for its own time, and for the QUIET seconds on either side."""
+    spans = sorted(
+        (max(since, other.submitted - QUIET), min(until, other.finished_by + QUIET))
+        for other in history.finished()
+        if other.ask["query"] in STEADY | HEAVY and since < other.submitted and other.finished_by < until
+        and other.sightings[0]["priority"] <= job.sightings[0]["priority"]
+        and other.finished_by - other.submitted < PATIENCE / 2
+    )  # fmt: skip
+    served = 0
+    for start, end in spans:
+        served, since = served + max(0, end - max(start, since)), max(since, end)
+    return served
+
+
+def nothing_stands_still(history, _):
+    """Whatever faults fall meanwhile, no good job goes without progress for all of the patience while others finish."""
+    for job in (job for job in history.jobs.values() if job.ask["query"] not in BAD):
+        for since, until in standstills(job):
+            if until - since > PATIENCE and (served := passed_over(history, job, since, until)) > PATIENCE:
+                yield f"job {job.id} ({job.ask}) stood still from {since} to {until}; others ran for {served:.0f} s"
+
+
+def tills_follow_their_steps(history, _):
+    """right_answers wants exactly the rows from before a step in the job that had pinned them."""
+    for call in history.all("till change", exit=3):
+        tries = history.all("till change", step=call["step"])
+        verb, site = call["sent"][0], call["sent"][-1] if HALF_HANDED in call["error"] else call["site"]
+        if (verb == "load" or HALF_HANDED in call["error"]) and history.may_be_draining(site, -math.inf, call["ended"]):
+            continue
+        if verb != "drop" or HALF_HANDED in call["error"] or all(other["exit"] == 3 for other in tries):
+            yield f"{call['sent']} at {call['began']} was refused: {call['error']}"
+    for call in history.all("doubtful load", exit=0):
+        yield f"{call['sent']} at {call['began']} took a file that was {call['how']}: {call['got']}"
+    for call in history.all("till listing", exit=0) + history.all("till listing", exit=3):
+        listed = {at["site"]: at["rows"] for table in call["got"] for at in table["sites"] if at["rows"]}
+        loaded = {site: LOT * lots for site, lots in Counter(site for _, site, _ in call["rows"]).items()}
+        may_have_moved = any(history.leaving_from(site) < call["ended"] for site in loaded)
+        if listed != loaded and not (may_have_moved and sum(listed.values()) == sum(loaded.values())):
+            yield f"{call['sent']} at {call['began']} lists {listed} for the lots {call['rows']}"
+    for call in history.all("repeat", exit=0):
+        if call["stale"] or call["got"][0]["id"] != call["job"]:
+            yield f"the repeat of {call['request']} at {call['began']} gave job {call['got'][0]['id']} as if fresh"
+    for call in history.all("repeat", stale=False):
+        if call["exit"] == 3 or OUTDATED in call["error"] or REMOVED in call["error"]:
+            yield f"the repeat of {call['request']} at {call['began']} was refused without cause: {call['error']}"
+
+
+def reports_are_true(history, oracle):
+    """The exit code of `wait`, the reason for a wait, and the count of an output's rows."""
+    for call in history.all("wait"):
+        for seen in (seen for seen in call["got"] if seen["state"] in EXITS):
+            if call["exit"] != EXITS[seen["state"]]:
+                yield f"`wait` at {call['began']} exited with {call['exit']} for job {seen['id']}, {seen['state']}"
+        if call["exit"] in (0, 4) and [EXITS.get(seen["state"]) for seen in call["got"]] != [call["exit"]]:
+            yield f"`wait` at {call['began']} exited with {call['exit']} for {call['got']}"
+    silent_since = {}  # A job is between two things for a moment, and then has nothing to say.
+    for call, seen in ((status, got) for status in history.all("status", exit=0) for got in status["got"]):
+        job = seen.get("job", seen)
+        if job["state"] != "waiting" or seen["waiting"] or job["reason"]:
+            silent_since.pop(job["id"], None)
+        elif call["began"] > (since := silent_since.setdefault(job["id"], call["ended"])) + QUIET:
+            yield f"job {job['id']} has waited from {since} to {call['began']}, and nothing says what for"
+    for job, files in outputs(history):
+        if (said := job.seen("finished")[0]["rows"]) != (rows := oracle.count(files)):
+            yield f"job {job.id} is said to have {said} rows, and has {rows}"
+
+
+def nothing_outlives_the_lab(history, _):
+    for down in history.all("down"):
+        yield from (f"a process outlived the lab: {process}" for process in down["left"])
+
+
 def no_site_has_most_votes(history, _):
     """Of three sites or more. One has exactly half while a member of a ledger of three is replaced, but not for long."""
     half_since, formed = {}, earliest(history.all("fault"), "began")
@@ -673,7 +809,7 @@ def only_old_rows_expire(history, oracle):
         if job.ask["query"] != "aging":
             continue
         seen, warned = oracle.lots_in(files), EXPIRED in " ".join(job.seen("finished")[0]["warnings"])
-        newest = max(days[load["lot"]] for load in loads if load["began"] < job.pinned_by)
+        newest = max(days[load["lot"]] for load in loads if load["began"] < history.first_pinned_by(job))
         for lot in {load["lot"] for load in loads if load["exit"] == 0 and load["ended"] < job.submitted} - seen:
             if (newest - days[lot]).days < KEPT_DAYS:
                 yield f"job {job.id} lacks {days[lot]}, though the newest day was at most {newest}"
@@ -688,7 +824,8 @@ CHECKS = [
     no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
     outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire, tables_change_in_one_step, one_snapshot,
     failed_loads_stop_seals, nothing_starves, no_site_has_most_votes, failed_loads_hold_jobs, nights_are_fresh,
-    removal_loses_no_copy, one_full_disk_stops_no_load,
+    removal_loses_no_copy, one_full_disk_stops_no_load, nothing_stands_still, tills_follow_their_steps,
+    reports_are_true, nothing_outlives_the_lab, refused_loads_hold_jobs, no_clock_misdates_a_job,
 ]  # fmt: skip
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from answers import sql_of
 from history import DISK_FULL, UNFOLLOWED, History
-from probe import all_reach, processes
+from probe import all_reach, descendants, outliving, processes
 
 # Short, so that expiry and repair happen within a run. In seconds.
 POLICY = {"replaced": 5, "dark-site": 8, "absent-node": 10, "idle-load": 12, "interrupted-load": 8}
@@ -48,6 +48,7 @@ class Lab:
         return self
 
     def __exit__(self, *_):
+        ours = descendants(self.pids(self.world.nodes()).values())
         try:
             for joiner in self.joiners.values():
                 joiner.close()
@@ -56,6 +57,7 @@ class Lab:
             for mount in self.mounts:
                 subprocess.run(["umount", "-l", mount], check=False)
             self.command("down")
+            self.record("down", self.now(), left=outliving(ours, str(self.scratch)))
             shutil.rmtree(self.scratch, ignore_errors=True)
 
     def command(self, *args):
@@ -196,6 +198,12 @@ class Lab:
             path.rename(self.folder / "received" / after)
         shutil.rmtree(home)
         return self.record("save", began, **reply, files=files, intact=after == before)
+
+    def export(self, site, job, suffix, kill_after):
+        """Downloads an output as one file of text, which the check may kill."""
+        began, path = self.now(), self.folder / "received" / f"{next(self.serial)}.{suffix}"
+        reply = self.client(site, ["get", job, path], kill_after)
+        self.record("export", began, **reply | {"got": []}, job=job, file=path.name if path.exists() else None)
 
     def data(self, node):
         return self.root / "nodes" / node / "data"

@@ -7,6 +7,7 @@ import os
 import shutil
 import time
 
+from clients import Client
 from history import PATIENCE
 
 SEALED, WHOLE = (datetime.date(2022, 1, day) for day in (1, 2))  # Every site has both, and has sealed the first.
@@ -63,9 +64,12 @@ class Haul:
 
     def try_to_slip_past(self):
         """The load has failed. Jobs on its day must wait and a seal must be refused, but a job on a whole day must run."""
-        if self.is_sealed():
-            return None
         client, ask = self.client, {"query": "cargo", "date": str(self.day)}
+        if self.is_sealed():  # The failure must then hold nothing. Another client asks, so this one's draws stay.
+            other = Client(client.lab, client.shift, f"sealed {self.lot}")
+            for day in (self.day, WHOLE):
+                other.collect(other.submit(ask | {"date": str(day)}, "--deadline", f"{PATIENCE}s"))
+            return None
         client.lab.record("owed", client.lab.now(), site=self.site, **self.notes)
         held = client.submit(ask)
         client.collect(client.submit(ask | {"deadline": True}, "--deadline", "2s"))

@@ -19,6 +19,7 @@ import modeller
 import nights
 import pair
 import restarts
+import steward
 from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
 from history import PATIENCE
@@ -108,6 +109,7 @@ class Run:
             self.renew_patience()
             prepare(Client(self.lab, self.shift, len(everyone)))  # It has the name of the client that carries on.
             everyone += [[task]]
+        everyone += steward.crew(self.world) + [[Client.watch]] * ("watch" in self.world.extras)
         with self.under_load(everyone) as pool:
             time.sleep(self.client.draw.uniform(1, 3))
             self.siege(*self.nemesis.siege())
@@ -130,7 +132,7 @@ class Run:
         self.set_policy()
         self.client.load("feed", "batch=0", self.world.holders[0])
         modeller.prepare(Client(self.lab, self.shift, "modeller"))
-        with self.under_load(pair.CREW):
+        with self.under_load(pair.CREW + steward.crew(self.world)):
             self.nemesis.rounds(faults, only, lambda: False)
 
     @contextlib.contextmanager

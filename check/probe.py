@@ -46,6 +46,32 @@ def family(pid):
     return members
 
 
+def descendants(pids):
+    return {member for pid in pids for member in family(pid)}
+
+
+def outliving(pids, folder):
+    """Those of these processes, and any that has the folder in its arguments or mounts, that last 10 s more."""
+
+    def has_folder(pid, args):
+        with contextlib.suppress(OSError):
+            own = Path(f"/proc/{pid}")
+            bound = [line.split()[3] for line in (own / "mountinfo").read_text().splitlines()]  # A sandbox's folders.
+            return any(folder in word for word in (*args, os.readlink(own / "cwd"), *bound))
+        return False
+
+    for _ in range(20):
+        left = [
+            [pid, stat_of(pid)[0], *args[:4]]
+            for pid, args in processes()
+            if stat_of(pid)[0] != "X" and (pid in pids or has_folder(pid, args))
+        ]
+        if not left:
+            break
+        time.sleep(0.5)
+    return left
+
+
 def paused_below(nodes, command):
     """How many processes of that command are stopped, on nodes that are not stopped themselves."""
     stopped = {pid for pid, args in processes() if args[0] == command and stat_of(pid)[0] == "T"}

@@ -23,7 +23,8 @@ GROUPS = {
     "faults": ["unguarded", "rot-before-removal", "stopped-removal", *PASSING],
     "sick": list(LASTING),
 }
-EXTRAS = [*(extra for group in GROUPS.values() for extra in group), "two-sites", "wipe-during-removal"]
+EXTRAS = [extra for group in GROUPS.values() for extra in group]
+EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch"]
 
 
 def extras(text):

@@ -11,7 +11,7 @@ import duckdb
 
 from answers import BAD, HEAVY, MODEL, NAMINGS, STEADY, Oracle, job_of, sql_of
 from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, History
-from judge import judge
+from judge import EXITS, judge, outputs
 from lab import POLICY, sha256
 from reach import reached
 from world import World
@@ -34,6 +34,7 @@ class Doctored(unittest.TestCase):
             cls.world.write_lot("cargo", "day=2024-01-01", lot)
             cls.world.write_lot("stock", "shelf=1", lot)
             cls.world.write_lot("lake", "all", lot)
+            cls.world.write_lot("till", "all", lot)
             cls.world.write_lot("aging", f"day=2024-01-0{lot}", lot)
         for lot in (1, 2):
             cls.world.write_lot("feed", f"batch={lot}", lot)
@@ -44,11 +45,11 @@ class Doctored(unittest.TestCase):
 
     def setUp(self):
         self.entries, self.db = [], duckdb.connect(config={"threads": 1})
-        self.names = {}
+        self.names, self.miscount = {}, 0
         self.add("start", sites={"a": 1, "b": 1, "c": 2}, policy=POLICY)
         for table in ("trips", "trucks", "tolls", "scans"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
-        for table in ("feed", "days", "rates", "gates", "books", "daily", "aging", "lake", "cargo", "stock"):
+        for table in ("feed", "days", "rates", "gates", "books", "daily", "aging", "lake", "cargo", "stock", "till"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/lots/{table}/*/*/*.parquet'")
 
     def add(self, what, *sent, **fields):
@@ -68,7 +69,10 @@ class Doctored(unittest.TestCase):
 
     def get(self, sql=RIGHT, id="j", by=None, attempt=1):
         path = self.folder / "part.parquet"
-        self.db.execute(f"COPY ({sql}) TO '{path}'")
+        rows = self.db.sql(sql)
+        sums = [column for column, kind in zip(rows.columns, rows.types) if str(kind) == "HUGEINT"]
+        casts = ", ".join(f"{column}::DECIMAL(38, 0) AS {column}" for column in sums)
+        self.db.execute(f"COPY (SELECT * {f'REPLACE ({casts})' * bool(sums)} FROM ({sql})) TO '{path}'")
         name = sha256(path)
         path.rename(self.folder / "received" / name)
         parts = [{"file": {"hash": name}, "sites": ["a", "b"]}]
@@ -79,7 +83,12 @@ class Doctored(unittest.TestCase):
         self.add("fault", kind="wipe site", nodes=["a/0"], last=True, spoilt={})
 
     def expect(self, *checks):
-        self.assertEqual({check for check, _ in judge(History(self.entries), self.oracle)}, set(checks))
+        """Each job's count of rows is made that of its download."""
+        history = History(self.entries)
+        for job, files in {job.id: (job, files) for job, files in reversed(outputs(history))}.values():
+            for seen in job.sightings:
+                seen["rows"] += self.oracle.count(files) + self.miscount
+        self.assertEqual({check for check, _ in judge(history, self.oracle)}, set(checks))
 
     def test_sound_history(self):
         self.submit()
@@ -391,7 +400,7 @@ class Doctored(unittest.TestCase):
             ["notes", 0, [], False, "users_files_are_safe"],
             ["rows.parquet", 5, [], False, "users_files_are_safe"],
             ["rows.parquet", 0, [], True, "users_files_are_safe"],
-            ["rows.parquet", None, [short], False, "right_answers"],
+            ["rows.parquet", None, [short], False, "right_answers", "reports_are_true"],
         ]:
             self.call("save", "j", path, exit=exit, files=files, intact=intact)
             self.expect(*checks)
@@ -802,7 +811,7 @@ class Doctored(unittest.TestCase):
         """Submits a statement on the table `m`. Its lot is a thousand times its id."""
         self.names[id] = ""
         self.submit({"query": query, "table": "m", "lot": 1000 * int(id), **ask}, id)
-        self.call("wait", id, got=[self.job(state, id, reason=reason)])
+        self.call("wait", id, exit=EXITS.get(state, 5), got=[self.job(state, id, reason=reason)])
 
     def read_table(self, lot, table="m", meanwhile=lambda: None):
         self.submit({"query": "read table", "table": table})
@@ -872,7 +881,8 @@ class Doctored(unittest.TestCase):
             del self.entries[1:]
             self.state("make table", "1", "running")
             self.state("make table", "2")
-            self.call("wait", "1", got=[self.job(state, "1", reason=OVERTAKEN * (state == "failed"))])
+            got = [self.job(state, "1", reason=OVERTAKEN * (state == "failed"))]
+            self.call("wait", "1", exit=EXITS[state], got=got)
             self.get_table(lot, str(lot // 1000))
             self.expect(*checks)
 
@@ -1057,6 +1067,149 @@ class Doctored(unittest.TestCase):
             self.runs_until(until)
             self.expect(*checks)
 
+    def status(self, instant, mapped=0, state="running", waiting=""):
+        stages = [{"id": "s", "sites": [{"site": "a", "batches_mapped": mapped, "groups_reduced": 0}]}]
+        got = [{"job": self.job(state), "waiting": waiting, "stages": stages if mapped is not None else []}]
+        self.call("status", "j", got=got, began=instant, ended=instant + 1)
+
+    def test_a_job_stands_still_while_others_run_under_the_same_faults(self):
+        for counts, others, priority, *checks in [
+            [[1, 1, 1], range(10, 100, 20), 0, "nothing_stands_still"],
+            [[1, None, 1], range(10, 100, 20), 0, "nothing_stands_still"],  # Its driver was silent in between.
+            [[1, 2, 2], range(10, 100, 20), 0],
+            [[1, 1, 1], range(10, 100, 20), 5],
+            [[1, 1, 1], [90], 0],
+        ]:
+            with self.subTest(counts=counts, others=others, priority=priority):
+                del self.entries[1:]
+                self.submit()
+                self.add("fault", kind="kill node", nodes=["a/0"], seconds=200)
+                for instant, mapped in zip([3, 55, 110], counts):
+                    self.status(instant, mapped)
+                for began in others:
+                    got, ask = [self.job("finished", f"k{began}") | {"priority": priority}], ROLLUP | {"query": "sort"}
+                    self.call("submit", got=got, ask=ask, request=f"k{began}", began=began, ended=began + 9)
+                self.runs_until(111)
+                self.expect(*checks)
+
+    def test_a_wait_without_a_reason(self):
+        for waiting, *checks in [["site a is late"], ["", "reports_are_true"]]:
+            del self.entries[1:]
+            self.submit()
+            for instant in (5, 30):
+                self.status(instant, state="waiting", waiting=waiting)
+            self.runs_until(31)
+            self.expect(*checks)
+
+    def test_wait_exits_as_the_job_did(self):
+        for state, exit, *checks in [["finished", 0], ["finished", 1, "reports_are_true"]]:
+            del self.entries[1:]
+            self.submit()
+            self.call("wait", "j", exit=exit, got=[self.job(state)])
+            self.expect(*checks)
+
+    def test_a_wrong_count_of_rows(self):
+        self.submit()
+        self.get()
+        self.miscount = 1
+        self.expect("reports_are_true")
+
+    def test_a_column_of_another_type(self):
+        self.submit()
+        self.get(f"SELECT * REPLACE (n::INT AS n) FROM ({RIGHT})")
+        self.expect("right_answers")
+
+    def test_a_job_does_without_a_load_that_found_no_room(self):
+        for where, *checks in [["lot <= 2"], ["lot = 1", "refused_loads_hold_jobs"]]:
+            del self.entries[1:]
+            self.load("feed", 1)
+            self.add("fault", kind="fill node", nodes=["c/0"], ended=10)
+            self.call("no room", "feed", exit=3, site="c", lot=2, partition="batch=2")
+            self.call("submit", got=[self.job("waiting")], ask={"query": "feed"}, request="j")
+            self.load("feed", 2, "c")
+            self.get_lots(where, "feed")
+            self.expect(*checks)
+
+    def test_a_job_has_the_time_of_a_wrong_clock(self):
+        self.entries[0]["unix_time"] = 0
+        for hour, *checks in [["00"], ["12", "no_clock_misdates_a_job"]]:
+            del self.entries[1:]
+            job = self.job("finished") | {"submitted": f"1970-01-01T{hour}:00:01.200000001Z"}
+            self.call("submit", got=[job], ask=ROLLUP, request="j")
+            self.expect(*checks)
+
+    def test_a_process_outlives_the_lab(self):
+        self.add("down", left=[[7, "T", "sleep", "9999"]])
+        self.expect("nothing_outlives_the_lab")
+
+    def test_an_output_is_on_one_node_of_a_site_that_has_two(self):
+        for second, *checks in [[True], [False, "repair_and_cleanup"]]:
+            del self.entries[1:]
+            self.submit()
+            files = [f"j/{self.get()}"]
+            self.add("disks", when="healed", disks={"a/0": files, "c/0": files, "c/1": files * second})
+            self.expect(*checks)
+
+    def read_till(self, rows):
+        """The till has two lots, and its column of memos was dropped between them."""
+        self.submit(ask := {"query": "till", "till": "till_1", "rows": [[1, "a", False], [2, "b", True]]})
+        self.db.execute(f"CREATE OR REPLACE VIEW till_1 AS {rows}")
+        self.get(sql_of(ask))
+        return ask
+
+    def test_a_till_has_a_dropped_lot_or_a_dropped_columns_values(self):
+        for memos, lots, *checks in [[2, 2], [1, 2, "right_answers"], [2, 3, "right_answers"]]:
+            del self.entries[1:]
+            self.read_till(f"SELECT *, if(lot >= {memos}, 'm' || units, NULL) AS memo FROM till WHERE lot <= {lots}")
+            self.expect(*checks)
+
+    def test_a_job_that_starts_again_may_gain_rows_but_not_lose_them(self):
+        for attempt, lots, *checks in [[2, (1, 2)], [1, (1, 2), "right_answers"], [2, (2, 2), "right_answers"]]:
+            del self.entries[1:]
+            self.submit(ask := {"query": "till", "till": "till_1", "rows": [[1, "a", True]]})
+            self.add("till step", job="j", step="add", rows=[[1, "a", True], [2, "a", True]])
+            rows = f"SELECT *, 'm' || units AS memo FROM till WHERE lot IN {lots}"
+            self.db.execute(f"CREATE OR REPLACE VIEW till_1 AS {rows}")
+            self.get(sql_of(ask), attempt=attempt)
+            self.expect(*checks)
+
+    def test_a_job_that_starts_again_loses_a_load_that_it_had_pinned(self):
+        for lot in (1, 2):
+            self.load("feed", lot)
+        self.submit({"query": "feed"})
+        self.call("drop", "--table", partition="batch=2")
+        self.get("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM feed WHERE lot = 1 GROUP BY ALL", attempt=2)
+        self.expect("pinned_input")
+
+    def test_a_download_as_text_is_short_or_outlives_its_failure(self):
+        for suffix in ("csv", "jsonl"):
+            for skipped, exit, *checks in [[0, 0], [0, None], [1, None, "right_answers"], [0, 1, "whole_downloads"]]:
+                del self.entries[1:]
+                ask = self.read_till("SELECT *, if(lot = 2, 'm' || units, NULL) AS memo FROM till WHERE lot <= 2")
+                path = self.folder / "received" / f"rows.{suffix}"
+                self.db.execute(f"COPY ({sql_of(ask)} OFFSET {skipped}) TO '{path}'")
+                self.call("export", exit=exit, job="j", file=path.name)
+                self.expect(*checks)
+
+    def test_a_till_misbehaves(self):
+        listed = [{"sites": [{"site": "a", "rows": 2000}]}]
+        for what, fields, *checks in [
+            ["till change", {"exit": 3, "step": 1, "site": "a"}, "tills_follow_their_steps"],
+            ["doubtful load", {"exit": 3, "how": "grown"}],
+            ["doubtful load", {"how": "grown"}, "tills_follow_their_steps"],
+            ["till listing", {"got": listed, "rows": [[1, "a", True]]}],
+            ["till listing", {"got": listed, "rows": [[1, "a", True], [2, "a", True]]}, "tills_follow_their_steps"],
+            ["repeat", {"stale": False}],
+            ["repeat", {"stale": False, "exit": 1, "error": REMOVED}, "tills_follow_their_steps"],
+            ["repeat", {"stale": True}, "tills_follow_their_steps"],
+        ]:
+            with self.subTest(what=what, fields=fields):
+                del self.entries[1:]
+                self.submit()
+                self.get()
+                self.call(what, **{"got": [self.job("finished")], "job": "j", "request": "j"} | fields)
+                self.expect(*checks)
+
     def test_a_drain_starves(self):
         for began, *checks in [[80], [100, "nothing_starves"]]:
             del self.entries[1:]
@@ -1146,6 +1299,16 @@ class Doctored(unittest.TestCase):
             self.add("removal", name="a", before=before, after=after)
             self.expect(*checks)
             self.entries.pop()
+
+    def test_a_removal_takes_a_file_of_a_job_that_has_yet_to_finish(self):
+        self.submit()
+        self.add("removal", name="a")
+        self.call("status", "j", got=[self.job("running")])
+        files = [f"1/{self.get()}"]
+        self.entries[2] |= {"before": {"a/0": files, "b/0": files}, "after": {"b/0": files}}
+        self.expect()
+        del self.entries[3]
+        self.expect("removal_loses_no_copy")
 
     def test_a_disk_that_is_lost_during_a_removal_excuses_one_of_its_own_copies(self):
         self.submit()

@@ -109,21 +109,24 @@ class Operator(Client):
             if trouble == "stop":
                 self.stop_with_a_last_copy(name)
             elif trouble == "rot before the drain":
-                self.nemesis.rot_the_others(nodes)
+                with self.shift.own_time(self.lab):
+                    self.nemesis.rot_the_others(nodes)
         while self.lab.now() < self.shift.give_up:
             self.insist(lambda: self.lab.call(self.site(), "drain", name, *flags, kill_after=10), done)
             with self.nemesis.harm:
-                if trouble == "rot after the drain":
-                    self.nemesis.rot_the_others(nodes)
-                    trouble = None
-                if not extras & {"unguarded", "rot-before-removal"} and self.hold_the_last_sound_copy(nodes):
-                    break
-                wipe = self.nemesis.wipe_beside(nodes) if may_wipe else None
-                may_wipe &= not wipe
-                began, before = self.lab.now(), self.lab.sound_files(self.world.nodes())
+                with self.shift.own_time(self.lab):
+                    if trouble == "rot after the drain":
+                        self.nemesis.rot_the_others(nodes)
+                        trouble = None
+                    if not extras & {"unguarded", "rot-before-removal"} and self.hold_the_last_sound_copy(nodes):
+                        break
+                    wipe = self.nemesis.wipe_beside(nodes) if may_wipe else None
+                    may_wipe &= not wipe
+                    began, before = self.lab.now(), self.lab.sound_files(self.world.nodes())
                 if done(self.remove(name, nodes, wipe)):
                     self.world.change(left=nodes)
-                    looks = {"before": before, "after": self.lab.sound_files(self.world.nodes())}
+                    with self.shift.own_time(self.lab):
+                        looks = {"before": before, "after": self.lab.sound_files(self.world.nodes())}
                     self.lab.record("removal", began, name=name, wiped=wipe and wipe.nodes[0], **looks)
                     self.shift.sites = list(self.world.sites)
                     self.lab.bury(nodes)

@@ -564,3 +564,25 @@ Seed 9207 was the judge's mistake. Seed 9200 was not played again. The last seve
 
 **That is far short of the 40 fresh runs on the final code that were wanted,** and one fresh seed in four found a new bug, so more are likely. Two weaknesses of the check remain: its judge of starvation is blunt, and its own hashing
 counts against a removal's 90 s.
+
+## A third check: clocks and pins
+
+The check gained exact models of small tables, a sharper judge of starvation and six more judges ([each change](changed-tests/third-check.md)). Each run had four cores of a crowded machine and the newest commit at its start.
+Seed 9200 was played once more, since its earlier run had ended in a fault of the check, and every other seed once.
+
+| Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|---|
+| 9200 | `--with requests,faults` | `995a5ec5` | 168 | 43 | 394 | **Failed:** M320. The new judges also find M321 in its record |
+| 9300 | `--with requests,faults,sick` | `995a5ec5` | 133 | 63 | 609 | Passed the old judges |
+| 9301 | `--heal --with faults,wipe-during-removal` | `995a5ec5` | 138 | 58 | 328 | Passed the old judges |
+| 9302 | `--with two-sites,faults,tills` | `60faa83f` | 142 | 30 | 193 | Passed, before the judges of clocks and first pins |
+| 9303 | `--long-cut --with requests,tills` | `ad745934` | 97 | 60 | 328 | **Failed** by two mistakes of the judge. The mended judge finds M323 in its record |
+| 9304 | `--heal --with faults,tills` | `ad745934` | 114 | 57 | 206 | **Failed:** a job was started again for a later load. The mended judge finds M321 and M323 in its record |
+
+- **M320 to M322: one node's clock.** In seed 9200 a node whose clock was 40 days ahead took a job with a deadline of 2 s, and the job never failed. A job's time is that of the node that takes it.
+  With that clock three hours out, a deadline comes hours late or at once (M320), `now()` gives another answer (M321), and a job finishes unmarked without a late site's last hour (M322). Each was repeated three times, and not with a right clock.
+- **M323: a running job loses what it had pinned.** A load that begins later, at a site that cannot reach the ledger, makes the job start again on today's rows. So it lacks rows that were dropped or replaced meanwhile.
+  The old judges went by the pin of the last attempt, and so could not see it. It was repeated three times, and not without that load.
+
+**The judge of starvation.** In a copy of `995a5ec5` that was never committed, six good jobs of seed 9390 got no slot for 120 s. `nothing_starves` named none of them, and `nothing_stands_still` three. Of the others, one was cancelled by its client,
+and one finished two batches after 89 s. Nobody asked for the status of the last, since its client was waiting for another; `--with watch` was added for that.
