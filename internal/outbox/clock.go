@@ -97,7 +97,7 @@ func (o *Outbox) exchangeTime(ctx context.Context, at time.Time) time.Time {
 			answers <- theirs
 		}()
 	}
-	ctx, cancel := context.WithTimeout(ctx, clockPatience)
+	briefly, cancel := context.WithTimeout(ctx, clockPatience)
 	defer cancel()
 	o.clock.note(at)
 	for left, needed := len(nodes), len(nodes)/2+1; left > 0 && needed > 0; left-- {
@@ -107,7 +107,7 @@ func (o *Outbox) exchangeTime(ctx context.Context, at time.Time) time.Time {
 				o.clock.note(*theirs)
 				needed--
 			}
-		case <-ctx.Done():
+		case <-briefly.Done():
 		}
 	}
 	return o.clock.note(at)
