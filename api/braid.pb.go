@@ -271,7 +271,7 @@ type Job struct {
 	// A table that the job read, and that has changed in any way since. Only a repeated Submit says so.
 	ChangedInput string `protobuf:"bytes,21,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
 	// A table of which the finished job read rows that have been dropped since, or attached files that have changed. Or a name that
-	// the job read, and that is gone or means something else now. Only a repeated Submit says so.
+	// the job read, and that is gone or means something else now. Only a repeated Submit says so, and for such a name a Retry.
 	RemovedInput string `protobuf:"bytes,22,opt,name=removed_input,json=removedInput,proto3" json:"removed_input,omitempty"`
 	// Empty for UTC.
 	TimeZone string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +27,9 @@ With --allow-partial, a job that waits for a late site goes on without it.`,
 		change, err := s.retry(ctx, args[0], allowPartial)
 		if err != nil {
 			return err
+		}
+		if name := change.Job.RemovedInput; name != "" {
+			fmt.Fprintf(os.Stderr, "braid: warning: %s reads the output that %s meant when it was submitted, though that name has been taken since; for the new rows, submit it again\n", label(change.Job), name)
 		}
 		return s.sayChange(change)
 	})

@@ -99,7 +99,7 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
-	if q.requestID != "" && job.ReplacedInput+job.RemovedInput != "" {
+	if q.requestID != "" && (job.ReplacedInput+job.RemovedInput != "" || len(job.Partial) > 0 && job.AllowPartial && !req.AllowPartial) {
 		return checkFound(job, req, true)
 	}
 	defer warnIfPartial(job) // last, so that it does not scroll away

@@ -94,9 +94,14 @@ func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry, wai
 	if err == nil && req.RequestId != "" {
 		err = checkFound(job, req, wait)
 	}
+	restart := err == nil && retry && job.State.Ended() && job.State != api.State_FINISHED
+	if err == nil && job.AllowPartial && !req.AllowPartial && (restart || !job.State.Ended()) {
+		return job, fmt.Errorf("the request id %s belongs to %s, which was started with --allow-partial, and so may finish without a late site's rows; "+
+			"give that flag, or use a new request id", req.RequestId, label(job))
+	}
 	// A job of this request id that still waits has to be started again for the flag to count.
 	release := req.AllowPartial && job.GetState() == api.State_WAITING && !job.AllowPartial
-	if err != nil || !release && (!retry || !job.State.Ended() || job.State == api.State_FINISHED) {
+	if err != nil || !release && !restart {
 		return job, err
 	}
 	change, err := s.retry(ctx, job.Id, req.AllowPartial)

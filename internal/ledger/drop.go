@@ -186,7 +186,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 			if p.Until == 0 {
 				p.Until, dropped, lost[load.Origin()] = h.Version+1, dropped.plus(p), append(lost[load.Origin()], p.Name)
 			} else if s.Load == "" { // or else a revert would bring back only some of what was replaced
-				p.Replaced = nil
+				h.head, p.Replaced = h.withReleased(load, p), nil
 			}
 			return p
 		})

@@ -123,7 +123,7 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 	for _, load := range h.loads {
 		if load.Site == old.Site || load.Origin() == old.Site {
 			t.rewrite(load, func(p Partition) Partition {
-				if p.Replaced = nil; load.ID == old.ID && p.Until == 0 {
+				if h.head, p.Replaced = h.withReleased(load, p), nil; load.ID == old.ID && p.Until == 0 {
 					p.Until = h.Version + 1
 				}
 				return p

@@ -149,6 +149,23 @@ func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
 	f.same(f.rows("t"), 2)
 }
 
+func TestAReplacementIsRememberedOnceItsOldRowsAreLetGo(t *testing.T) {
+	f := setUp(t)
+	version := func() int64 { return ok(f.Table(f.ctx, "t")).Version }
+	f.add("a", plainly, at(1, "day=1", "x"), at(3, "day=2", "z"))
+	first := version()
+	f.add("a", replacing, at(1, "day=1", "fixed"))
+	second := version()
+	mistake := f.add("a", ledger.Intent{Replace: []string{"day=2"}}, at(3, "day=2", "wrong"))
+	third := version()
+	ok(f.Revert(f.ctx, "t", mistake.ID, "a/0", false))
+	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
+	for pinned, want := range map[int64][]string{first: {"day=1"}, second: nil, third: {"day=2"}, version(): nil} {
+		removed, all := ok(f.Table(f.ctx, "t")).RemovedSince(pinned)
+		f.same([]any{removed, all}, []any{want, false})
+	}
+}
+
 func TestHealingWhatWasOnlyOutOfReachDoublesNothing(t *testing.T) {
 	f := setUp(t)
 	old := f.add("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "x"), at(3, "day=2", "y"))

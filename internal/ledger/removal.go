@@ -1,13 +1,18 @@
 package ledger
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Removal says that rows left a table because a user dropped them, or changed an attached file.
 // Their loads' records go as soon as no job has pinned them, so only this tells a finished job's
-// submitter that it read rows which are gone. Replaced rows have their own mark, and expiry is no correction.
+// submitter that it read rows which are gone. Replaced rows get one when they lose their own mark. Expiry is no correction.
 type Removal struct {
 	// Version is the table's first without the rows.
 	Version int64
+	// From is the first version that had any of them, if that is known.
+	From int64 `cbor:",omitempty"`
 	// Partitions is empty if there were too many to list.
 	Partitions []string `cbor:",omitempty"`
 }
@@ -15,34 +20,55 @@ type Removal struct {
 // These keep a table's removals to a kilobyte or two of its head.
 const removalsKept, removalPartitions = 8, 8
 
-// withRemoval notes that some partitions lose rows in the next version. The
-// two oldest removals become one, which then stands for more than it should.
+// withRemoval notes that some partitions lose rows in the next version.
 func (h head) withRemoval(partitions []string) head {
 	if len(partitions) == 0 {
 		return h
 	}
-	h.Removals = append(slices.Clone(h.Removals), newRemoval(h.Version+1, partitions))
-	if len(h.Removals) > removalsKept {
-		first, second := h.Removals[0], h.Removals[1]
+	return h.noting(newRemoval(0, h.Version+1, partitions))
+}
+
+// withReleased notes the replacement of a load's partition, whose mark is being taken off.
+func (h head) withReleased(load Load, p Partition) head {
+	if p.Replaced == nil {
+		return h
+	}
+	return h.noting(newRemoval(load.entered(p), p.Until, []string{p.Name}))
+}
+
+// noting makes one removal of two that have the same version. If there are too many, the
+// two oldest become one, which then stands for more than it should.
+func (h head) noting(r Removal) head {
+	i, found := slices.BinarySearchFunc(h.Removals, r.Version, func(r Removal, version int64) int { return cmp.Compare(r.Version, version) })
+	if h.Removals = slices.Clone(h.Removals); found {
+		h.Removals[i] = h.Removals[i].plus(r)
+		return h
+	}
+	if h.Removals = slices.Insert(h.Removals, i, r); len(h.Removals) > removalsKept {
+		h.Removals[1] = h.Removals[0].plus(h.Removals[1])
 		h.Removals = h.Removals[1:]
-		if h.Removals[0].Partitions = nil; first.Partitions != nil && second.Partitions != nil {
-			h.Removals[0] = newRemoval(second.Version, slices.Concat(first.Partitions, second.Partitions))
-		}
 	}
 	return h
 }
 
-func newRemoval(version int64, partitions []string) Removal {
+func (r Removal) plus(later Removal) Removal {
+	if r.Partitions == nil || later.Partitions == nil {
+		return Removal{Version: later.Version, From: min(r.From, later.From)}
+	}
+	return newRemoval(min(r.From, later.From), later.Version, slices.Concat(r.Partitions, later.Partitions))
+}
+
+func newRemoval(from, version int64, partitions []string) Removal {
 	if partitions = slices.Compact(slices.Sorted(slices.Values(partitions))); len(partitions) > removalPartitions {
 		partitions = nil
 	}
-	return Removal{version, partitions}
+	return Removal{Version: version, From: from, Partitions: partitions}
 }
 
 // RemovedSince lists the partitions that have lost rows after a version, or says that any may have.
 func (t Table) RemovedSince(version int64) (partitions []string, all bool) {
 	for _, r := range t.removals {
-		if r.Version > version {
+		if r.From <= version && version < r.Version {
 			partitions, all = append(partitions, r.Partitions...), all || r.Partitions == nil
 		}
 	}

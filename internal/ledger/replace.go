@@ -632,7 +632,7 @@ func (l *Ledger) ReleaseReplaced(ctx context.Context, before time.Time) error {
 			for _, load := range h.loads {
 				t.rewrite(load, func(p Partition) Partition {
 					if due(p) {
-						p.Replaced = nil
+						h.head, p.Replaced = h.withReleased(load, p), nil
 					}
 					return p
 				})

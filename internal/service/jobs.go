@@ -99,11 +99,15 @@ func (s *Service) Cancel(ctx context.Context, req *api.ChangeRequest) (*api.Chan
 
 // Retry begins a new attempt, driven from this site.
 func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
-	return s.change(ctx, "retry", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
+	var taken string
+	change, err := s.change(ctx, "retry", req, func(ctx context.Context, j ledger.Job) (_ ledger.Job, err error) {
 		if err := cmp.Or(s.Ledger.CheckClock(ctx), s.checkJobName(ctx, j.Name)); err != nil {
 			return j, err
 		}
 		if err := s.checkRetry(ctx, j); err != nil {
+			return j, err
+		}
+		if taken, err = s.findTakenName(ctx, j, nil, anyChange); err != nil {
 			return j, err
 		}
 		if req.AllowPartial {
@@ -111,6 +115,10 @@ func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Chang
 		}
 		return s.Ledger.Retry(ctx, j.Attempt, s.driverSite(j.Spec))
 	})
+	if change.GetChanged() && taken != "" {
+		change.Job.RemovedInput = taken
+	}
+	return change, err
 }
 
 func (s *Service) change(ctx context.Context, act string, req *api.ChangeRequest, write func(context.Context, ledger.Job) (ledger.Job, error)) (*api.Change, error) {

@@ -223,9 +223,18 @@ func makes(j ledger.Job, table ddl.Key) bool { return j.Creates != nil && j.Crea
 // findRedefined names something that a job's SQL would not find as it did: a view or macro that has changed, a created
 // table that is gone, or a name that a later job has taken. Changes to the views of the jobs whose outputs it read count too.
 func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[string]ledger.JobID, counts scrutiny) (name string, err error) {
-	if !givesRows(j) || j.Statement != "" && j.Creates == nil {
+	if j.Statement != "" && j.Creates == nil {
 		return "", nil
 	}
+	// A job that has failed may be retried, and would then read the same outputs. The retry itself checks its views.
+	if name, err := s.findTakenName(ctx, j, given, counts); name != "" || err != nil || !givesRows(j) {
+		return name, err
+	}
+	return s.findChangedDefinitions(ctx, s.Ledger, j, counts)
+}
+
+// findTakenName finds a name that no longer means the output which a job reads by it.
+func (s *Service) findTakenName(ctx context.Context, j ledger.Job, given map[string]ledger.JobID, counts scrutiny) (name string, err error) {
 	for _, name := range jobsReadBy(j) {
 		if _, isGiven := given[name]; isGiven || name == syntax.Fold(j.Name) {
 			continue
@@ -246,7 +255,7 @@ func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[str
 			return name, nil
 		}
 	}
-	return s.findChangedDefinitions(ctx, s.Ledger, j, counts)
+	return "", nil
 }
 
 // findChangedDefinitions is findChangedDefinition for a job, and for all whose outputs went into it.
@@ -323,7 +332,7 @@ func hasChanged(_ context.Context, j ledger.Job, pin ledger.Pin, now ledger.Tabl
 
 // wasRemoved is hasLostRows once attached files have been listed, for no other job may have done that.
 func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (_ bool, err error) {
-	if j.State != ledger.Finished {
+	if !givesRows(j) {
 		return false, nil
 	}
 	if len(now.Attachments) > 0 {
@@ -361,7 +370,7 @@ func (s *Service) mayHaveReadAny(ctx context.Context, j ledger.Job, table ledger
 	return len(partitions) > 0 && s.mayHaveRead(ctx, j, table.Name, each(partitions, func(name string) piece.Split { return plan.PartitionAsSplit(name, table.Columns) }))
 }
 
-// wasReplaced knows of replaced rows for as long as they can be brought back.
+// wasReplaced knows of replaced rows for as long as they can be brought back. After that they count as removed.
 func (s *Service) wasReplaced(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
 	if j.State != ledger.Finished && j.State != ledger.Running || now.Name == "" {
 		return false, nil

@@ -1,0 +1,21 @@
+# M336: Once replaced rows are let go, a repeat passes off the old answer
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester of the core found it on real processes. A site corrected a day with `load --replace`, and was then drained. The repeat of a request that had read the old rows exited with 0, and `get` did not warn.
+Only the mark on the replaced rows told of the correction, and it is taken off after a day, or by a drain.
+
+## The fix
+
+Whatever takes such a mark off notes a removal, as a drop does, with the versions that had the rows (`withReleased` in `ledger/removal.go`). So a job that read rows which a revert brought back is not refused.
+
+## What it cost
+
+A field in the table's head. It keeps eight removals of eight partitions, and merges older ones. So after many corrections, the repeat of a job that is older than those may be refused though it read none of their partitions.
+
+## The test
+
+`TestAReplacementIsRememberedOnceItsOldRowsAreLetGo` in `internal/ledger`, which failed without the fix. The tester's script then passed.
