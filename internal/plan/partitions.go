@@ -27,8 +27,8 @@ type PartitionQuestion struct {
 	// Partitions are tried on the filters. One may give only some of the table's
 	// partition columns, and then passes unless its values are ruled out.
 	Partitions []string
-	// Naming, if set, lists the columns of a partition, in order. The partitions
-	// that a filter names by them are tried too.
+	// Naming, if set, lists the columns of a partition, in order. The partitions that a filter names by them
+	// are tried too, wherever in the query it stands. The answer then also has a list of those for each such filter.
 	Naming []string
 	// StandIns are tried too, by their statistics. One that passes is listed by its Partition.
 	StandIns []piece.Split
@@ -76,15 +76,19 @@ func (q PartitionQuestion) answer(d *duck, plan *Plan) PartitionAnswer {
 		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(standIns) > 0 {
 			standIns = passing(standIns, questionOf(scan).judge(d.ask, standIns))
 		}
-		tried := slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions))
-		return append(reach.OfScan(d.ask, n).Passing(d.ask, n.Table.Columns, tried), rel.Each(standIns, partitionOf)...)
+		filter := reach.OfScan(d.ask, n)
+		return slices.Concat(filter.Passing(d.ask, n.Table.Columns, q.Partitions), q.named(d, filter, n.Table.Columns), rel.Each(standIns, partitionOf))
 	})
-	if !q.Asked || len(scans) == 0 {
+	if !q.Asked && len(q.Naming) == 0 || len(scans) == 0 {
 		return read
 	}
-	var asked PartitionAnswer
 	tables := rel.Each(plan.scans, func(n *rel.Node) *rel.Table { return n.Table })
-	for _, filter := range reach.Trace(d.ask, plan.tree, tables, q.Table) {
+	filters := reach.Trace(d.ask, plan.tree, tables, q.Table)
+	if !q.Asked {
+		return append(read, rel.Each(filters, func(filter reach.Filter) []string { return q.named(d, filter, scans[0].Table.Columns) })...)
+	}
+	var asked PartitionAnswer
+	for _, filter := range filters {
 		passed, named := filter.Naming(d.ask, scans[0].Table.Columns, q.Partitions, reach.Focus{Ranked: q.Ranked, Due: q.Due})
 		asked = append(asked, named...)
 		// Of "month = 1 AND day IN (VALUES (4))" only the month reaches the scan, but the query asks for one day.
@@ -125,17 +129,22 @@ func PartitionAsSplit(partition string, columns []piece.Column) piece.Split {
 	return s
 }
 
-// named lists the partitions that a scan's filter names. Where it names only
-// some of their columns, the others take the values that have been begun.
-func named(d *duck, scan *rel.Node, by, begun []string) []string {
+// named lists the partitions that a filter names and passes, and that have not been begun. Where it
+// names only some of their columns, the others take the values that have been begun.
+func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.Column) []string {
 	partitions, names := []string{""}, false
-	for i, column := range by {
-		values := namedValues(d, scan, column)
-		names = names || len(values) > 0
-		parts := rel.Each(values, func(value string) string { return column + "=" + value })
-		for _, partition := range begun {
-			if have := strings.Split(partition, "/"); len(values) == 0 && i < len(have) {
+	for i, column := range q.Naming {
+		var parts []string
+		for _, partition := range q.Partitions {
+			if have := strings.Split(partition, "/"); i < len(have) {
 				parts = append(parts, have[i])
+			}
+		}
+		if at := slices.IndexFunc(columns, func(c piece.Column) bool { return syntax.Fold(c.Name) == syntax.Fold(column) }); at >= 0 {
+			typ := columns[at].Type
+			holdsDays := typ == "DATE" || typ == "VARCHAR" && len(parts) > 0 && len(rel.Keep(parts, isDay)) == len(parts)
+			if own := filter.Named(d.ask, piece.Column{Name: column, Type: typ}, holdsDays); len(own) > 0 {
+				parts, names = own, true
 			}
 		}
 		var longer []string
@@ -150,8 +159,14 @@ func named(d *duck, scan *rel.Node, by, begun []string) []string {
 		return nil
 	}
 	// A folder may spell a value otherwise than DuckDB does, as in month=01.
-	spelled := rel.Each(begun, canonical)
-	return rel.Keep(partitions, func(p string) bool { return !slices.Contains(spelled, canonical(p)) })
+	spelled := rel.Each(q.Partitions, canonical)
+	return filter.Passing(d.ask, columns, rel.Keep(partitions, func(p string) bool { return !slices.Contains(spelled, canonical(p)) }))
+}
+
+func isDay(term string) bool {
+	_, value, _ := strings.Cut(term, "=")
+	_, err := time.Parse(time.DateOnly, value)
+	return err == nil
 }
 
 func canonical(partition string) string {
@@ -161,62 +176,4 @@ func canonical(partition string) string {
 		}
 		return s.Min
 	}))
-}
-
-// namedValues lists the values that a filter gives a column by = or IN, or the
-// days between two bounds. Some may yet be excluded by other conditions.
-func namedValues(d *duck, scan *rel.Node, column string) (values []string) {
-	i := slices.IndexFunc(scan.Out, func(c *rel.Column) bool { return syntax.Fold(c.Label) == syntax.Fold(column) })
-	if i < 0 {
-		return nil
-	}
-	c := scan.Out[i]
-	evaluate := func(constants ...*rel.Expr) (values []string) {
-		rows, _ := d.ask(fmt.Sprintf("SELECT * FROM unnest([%s]) t(v) WHERE v IS NOT NULL",
-			rel.List(rel.Each(constants, func(e *rel.Expr) *rel.Expr { return rel.Call("try", rel.Cast(e, c.Type)) }))))
-		return slices.Concat(rows...) // none if the filter is in error, which the job will report
-	}
-	var from, to []string
-	for _, cond := range slices.Concat(rel.Each(scan.Conds, (*rel.Expr).Bounds)...) {
-		if constants := equalTo(cond, c); len(constants) > 0 {
-			return evaluate(constants...)
-		}
-		if compared, op, constant := cond.Comparison(); compared == c && op[0] == '>' {
-			from = append(from, evaluate(constant)...)
-		} else if compared == c && op != "<>" {
-			to = append(to, evaluate(constant)...)
-		}
-	}
-	if len(from) == 0 || len(to) == 0 {
-		return nil
-	}
-	return days(slices.Max(from), slices.Min(to))
-}
-
-// equalTo lists the constants of which a condition says that c is one.
-func equalTo(cond *rel.Expr, c *rel.Column) (constants []*rel.Expr) {
-	if compared, op, constant := cond.Comparison(); compared == c && op == "=" {
-		return []*rel.Expr{constant}
-	}
-	switch {
-	case cond.Op == rel.InOp && cond.Args[0].Column == c:
-		return rel.Keep(cond.Args[1:], (*rel.Expr).IsConstant)
-	case cond.Op == rel.OrOp, cond.Op == rel.AndOp:
-		for _, part := range cond.Args {
-			constants = append(constants, equalTo(part, c)...)
-		}
-	}
-	return constants
-}
-
-func days(from, to string) (all []string) {
-	first, errFirst := time.Parse(time.DateOnly, from)
-	last, errLast := time.Parse(time.DateOnly, to)
-	if errFirst != nil || errLast != nil || last.After(first.AddDate(0, 0, maxNamed)) {
-		return nil
-	}
-	for day := first; !day.After(last); day = day.AddDate(0, 0, 1) {
-		all = append(all, day.Format(time.DateOnly))
-	}
-	return all
 }

@@ -1,6 +1,8 @@
 package plan_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"braid/internal/piece"
@@ -16,5 +18,60 @@ func TestAPartitionsInstantIsInUTCWhateverTheJobsZone(t *testing.T) {
 	kept, err := plan.Prune(t.Context(), pool, made.Stages[0].Sides[0].Scan, splits)
 	if check(t, err); len(kept) != 1 || kept[0].Partition != splits[1].Partition {
 		t.Errorf("the filter passes %v, want only the second", kept)
+	}
+}
+
+func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *testing.T) {
+	tables := []plan.Table{
+		{Name: "n", Columns: []piece.Column{{Name: "batch", Type: "BIGINT"}, {Name: "x", Type: "BIGINT"}, {Name: "city", Type: "VARCHAR"}, {Name: "day", Type: "DATE"},
+			{Name: "dt", Type: "VARCHAR"}, {Name: "ts", Type: "TIMESTAMP"}, {Name: "tz", Type: "TIMESTAMP WITH TIME ZONE"}, {Name: "flag", Type: "BOOLEAN"}}},
+		{Name: "dim", Columns: []piece.Column{{Name: "batch", Type: "BIGINT"}}},
+	}
+	const running = "FROM (SELECT *, sum(x) OVER (ORDER BY batch) FROM n) WHERE "
+	for _, c := range []struct {
+		begun, named string
+		queries      []string
+	}{
+		{"batch=1", "batch=2", []string{
+			running + "batch = 2", "FROM (SELECT DISTINCT ON (city) * FROM n ORDER BY city, batch DESC) WHERE batch = 2",
+			"FROM (SELECT batch, count(*) FROM n GROUP BY ROLLUP (batch)) WHERE batch = 2", "FROM n FULL JOIN dim USING (batch) WHERE batch = 2",
+			"FROM n JOIN dim USING (batch) WHERE dim.batch = 2", "FROM n QUALIFY row_number() OVER () = 1 AND batch = 2",
+			"FROM n JOIN (VALUES (2), (3)) v(b) ON batch = b WHERE b < 3", "WITH p AS (SELECT 1 AS last) FROM n, p WHERE batch = last + 1",
+			"batch IN [1, 2]", "batch = ANY([1, 2])", "batch IN (VALUES (1), (2))", "batch::INT = 2", "(batch, x) = (2, 7)", "batch IN (SELECT 2)", "batch = (SELECT 1 + 1)",
+			"batch IS NOT DISTINCT FROM 2", "batch BETWEEN 2 AND 2", "batch IN (2, x)", "batch = 2 OR batch > 9", "batch = 2 OR x = 7", "NOT (batch <> 2)",
+			"list_contains(string_split('1,2', ','), batch::VARCHAR)", "batch IN (2, 3) AND batch <> 3", "batch = 2 AND batch <> coalesce(x, 'one'::INT)",
+		}},
+		{"batch=1", "", []string{
+			"batch >= 2", "batch <= 5", "batch <> 2", "batch NOT IN (2, 3)", "batch BETWEEN 0 AND 100", "batch % 7 = 2", "batch > 0 AND x = 2", "batch = x + 2", "batch = 2.5",
+			"batch = (SELECT max(batch) + 2 FROM dim)", "FROM n LEFT JOIN dim ON n.batch = 2", running + "batch = 1", running + "x = 2",
+		}},
+		{"city=rome", "city=a%2Fb", []string{"city = 'a/b'", running + "city IN ('rome', 'a/b')"}},
+		{"city=a%2Fb", "", []string{"city = 'a/b'"}},
+		{"city=1", "city=2", []string{"city::INT = 2"}},
+		{"city=Rome", "", []string{
+			"city LIKE 'R%'", "city LIKE '%e'", "city LIKE 'R_me'", "lower(city) = 'rome'", "substr(city, 1, 2) = 'Ro'", "city BETWEEN 'A' AND 'S'", "length(city) = 4", "city <> ''",
+		}},
+		{"day=2027-01-01", "day=2027-01-02,day=2027-01-03", []string{running + "day BETWEEN '2027-01-01' AND current_date - 1", "day > '1970-01-01' AND day > '2027-01-01' AND day < '2027-01-04'"}},
+		{"day=2027-01-01", "", []string{running + "day >= '2027-01-04'", "day >= '2027-01-04' AND dayofweek(day) = 1", "date_trunc('month', day) = '2027-02-01'"}},
+		{"dt=2027-01-01", "dt=2027-01-02,dt=2027-01-03", []string{"dt BETWEEN '2027-01-01' AND '2027-01-03'"}},
+		{"ts=2027-01-04 04:00:00", "ts=2027-01-04 05:00:00", []string{"ts = '2027-01-04 05:00'"}},
+		{"ts=2027-01-04 04:00:00", "", []string{"ts::DATE = '2027-01-04'", "ts >= '2027-01-04' AND ts < '2027-01-05'"}},
+		{"tz=2027-01-04 04:00:00", "tz=2027-01-04 05:00:00+00", []string{"tz = '2027-01-04 05:00'"}},
+		{"tz=2027-01-04 04:00:00", "", []string{"tz::DATE = '2027-01-04'", "tz >= '2027-01-04'"}},
+		{"flag=false", "flag=true", []string{"flag = true"}},
+	} {
+		for _, sql := range c.queries {
+			if !strings.HasPrefix(sql, "FROM") && !strings.HasPrefix(sql, "WITH") {
+				sql = "FROM n WHERE " + sql
+			}
+			column, _, _ := strings.Cut(c.begun, "=")
+			asked := plan.PartitionQuestion{Table: "n", Partitions: []string{c.begun}, Naming: []string{column}}
+			answers, err := plan.Partitions(t.Context(), pool, plan.Query{SQL: sql, Now: now, Tables: tables}, []plan.PartitionQuestion{asked})
+			check(t, err)
+			named := slices.DeleteFunc(slices.Concat(answers[0]...), func(partition string) bool { return partition == c.begun })
+			if got := strings.Join(slices.Compact(slices.Sorted(slices.Values(named))), ","); got != c.named {
+				t.Errorf("%s names %.200q, want %q", sql, got, c.named)
+			}
+		}
 	}
 }
