@@ -43,6 +43,7 @@ class Refused(Exception):
 class Till:
     def __init__(self, client):
         self.client, self.lab, self.draw = client, client.lab, client.draw
+        self.homes = client.world.homes() or client.world.holders  # Of two sites, neither retires.
         self.name, self.lots = f"till_{next(client.lab.serial)}", []
 
     def folder(self, site):
@@ -90,13 +91,13 @@ class Till:
 
     def at_home(self):
         """The lots whose site can load them again at any time."""
-        return [lot for lot in self.lots if lot.site != self.client.world.retiree]
+        return [lot for lot in self.lots if lot.site in self.homes]
 
     # The steps. Each returns whether it took rows away.
 
     def add(self, partition=None, site=None):
         """The site loads its whole folder again, as a nightly script does."""
-        site = site or self.draw.choice(self.client.world.homes())
+        site = site or self.draw.choice(self.homes)
         self.load(self.write(site, partition or f"shelf={self.draw.randrange(SHELVES)}"), self.folder(site))
 
     def drop(self):
