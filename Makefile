@@ -17,9 +17,10 @@ demo: build
 test: lint
 	go test -race -count=1 -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./internal/sim ./internal/node ./internal/plan ./...
 
-# Plays every known bug's reproduction on real processes, and tests the recorded check's judge. It needs root.
+# Plays every known bug's reproduction on real processes or, for small disks, in the simulator, and tests the recorded check's judge. It needs root.
 reproduce: build
 	.ci/tools
+	go test -count=1 -timeout 30m ./internal/sim -run TestJobsThatEachFitAloneAllFinish -fit-ranges
 	bin/tools/python/bin/python -B -m unittest discover check
 	bin/tools/python/bin/python check/bugs/run --jobs $$(( ($$(nproc) + 2) / 3 ))
 
