@@ -291,7 +291,7 @@ func (a *attempt) relist(lost string) {
 	}
 	slog.Info("job starts again", "job", a.record.ID, "reason", lost)
 	warning := "job " + string(a.record.ID) + " started again, on a new listing of the attached files, since " + lost
-	if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning); err != nil && a.ctx.Err() == nil {
+	if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning, attachedTables(a.inquiry.tables)...); err != nil && a.ctx.Err() == nil {
 		slog.Warn("start a job again", "job", a.record.ID, "err", err)
 	}
 }

@@ -5,7 +5,8 @@ package driver
 // A site that is cut off keeps its loaders' notices on its disks (package outbox), so the pin may not have seen them. To ask every
 // site before the pin would cost each job a round trip, and keep it from starting while a site is dark. So the sites are asked
 // while the job runs, and it publishes only when they have answered. If the ledger then has a load which would have held the job,
-// the job starts again, and waits for that like any other.
+// the job starts again, and waits for that like any other. A load that began after the pin would not have. To tell which came first,
+// each site says what its own time is, and the driver counts back from that, so no two sites' clocks are compared.
 
 import (
 	"cmp"
@@ -138,13 +139,17 @@ func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 				sites = append(sites, <-answered)
 			}
 		}
-		why, ok := persist(a, "look for loads that were recorded late", func(ctx context.Context) (string, error) { return a.overlooked(ctx, q, sites) })
+		v, ok := persist(a, "look for loads that were recorded late", func(ctx context.Context) (Verdict, error) { return a.overlooked(ctx, q, sites) })
 		if !ok {
 			return
-		} else if why != "" {
-			slog.Info("job starts again", "job", a.record.ID, "reason", why)
+		} else if len(v.delays) > 0 {
+			slog.Info("job starts again", "job", a.record.ID, "reason", v.Why())
+			var outdated []string
+			for _, d := range v.delays {
+				outdated = append(outdated, d.table)
+			}
 			warning := fmt.Sprintf("job %s started again, since a site that had been cut off told of a load that it may read", a.record.ID)
-			if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning); err != nil && a.ctx.Err() == nil {
+			if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning, outdated...); err != nil && a.ctx.Err() == nil {
 				slog.Warn("start a job again", "job", a.record.ID, "err", err)
 			}
 			return
@@ -160,22 +165,21 @@ func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 }
 
 // overlooked says which loads of some sites would have held the job, had those been able to record them before its pin.
-func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site) (why string, err error) {
+func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site) (Verdict, error) {
 	late := map[string]ledger.Table{}
 	for _, pinned := range q.tables {
-		now, err := a.term.Ledger.Table(ctx, pinned.Name)
-		if errors.Is(err, ledger.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return "", err
+		now, began, err := a.term.Ledger.DelayedPast(ctx, pinned, sites)
+		if err != nil {
+			return Verdict{}, err
 		}
-		pinned.Setbacks, pinned.Loading = now.Overlooked(pinned.Version, sites)
+		maps.DeleteFunc(began, func(site piece.Site, at time.Time) bool { return q.precedes(ctx, site, at) })
+		pinned.Setbacks, pinned.Loading = now.Overlooked(pinned.Version, slices.Collect(maps.Keys(began)))
 		if len(pinned.Setbacks)+len(pinned.Loading) > 0 {
 			late[pinned.Name] = pinned
 		}
 	}
 	if len(late) == 0 {
-		return "", nil
+		return Verdict{}, nil
 	}
 	tables := slices.Clone(q.all)
 	for i, table := range tables {
@@ -183,7 +187,14 @@ func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site
 	}
 	v, err := Inspection{Pool: a.term.Pool, Mesh: q.mesh, Spec: a.record.Spec, Now: q.began.UTC()}.Judge(ctx, tables)
 	v.delays = slices.DeleteFunc(v.delays, func(d delay) bool { return d.lack != abandoned && d.lack != loading })
-	return v.Why(), err
+	return v, err
+}
+
+// precedes reports whether the inquiry, and so the pin, surely began before a time that a site has given. An answer that is slow, or missing, errs towards no.
+func (q *inquiry) precedes(ctx context.Context, site piece.Site, at time.Time) bool {
+	since := time.Since(q.began)
+	now, err := outbox.TimeAt(ctx, q.mesh, site)
+	return err == nil && now.Add(-since).Before(at)
 }
 
 // await reports whether the job may publish, once it may or the context has ended.

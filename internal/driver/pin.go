@@ -55,6 +55,9 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 		}
 		tables, without, w, err := g.input(ctx, from)
 		if err == nil && w.why == "" {
+			tables, err = g.keeping(ctx, tables)
+		}
+		if err == nil && w.why == "" {
 			err = g.warnAtLast(ctx, from)
 		}
 		var pinned ledger.Job

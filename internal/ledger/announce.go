@@ -13,7 +13,6 @@ package ledger
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -82,30 +81,7 @@ func (l *Ledger) Announce(ctx context.Context, n Notice) error {
 	if err := l.recordNotice(ctx, n); err != nil || !n.Delayed {
 		return err
 	}
-	// This comes second, so that a job which is pinned after it has seen the notice. It is written even if the notice said nothing
-	// new: its command, or a repeat of that, may have overtaken it, and have brought rows that a job should have waited for.
-	return l.update(ctx, func(t *txn) error {
-		h, err := t.history(tableID(n.Table))
-		if err != nil || h.Name == "" {
-			return err
-		}
-		delayed := map[piece.Site]int64{}
-		maps.Copy(delayed, h.Delayed)
-		delayed[n.Loader.Site()], h.Delayed = h.Version+1, delayed
-		t.extend(h.head)
-		return nil
-	})
-}
-
-// Overlooked gives the loads of some sites that a job which pinned an earlier version may have had to wait for, had their notices not
-// been delayed: those that have failed, and those that are open or have been committed since. No two sites' clocks are compared,
-// so it may also give loads that began after the pin.
-func (t Table) Overlooked(pinned int64, sites []piece.Site) (failed []Setback, loads []Load) {
-	inTime := func(site piece.Site) bool { return t.delayed[site] <= pinned || !slices.Contains(sites, site) }
-	failed = slices.DeleteFunc(t.OpenSetbacks(), func(s Setback) bool { return s.Dropped || inTime(s.Site) })
-	return failed, slices.DeleteFunc(slices.Concat(t.Loading, t.Loads), func(l Load) bool {
-		return inTime(l.Site) || l.Healed || l.isAttached() || l.Since != 0 && l.first() <= pinned
-	})
+	return l.noteDelay(ctx, n)
 }
 
 func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {

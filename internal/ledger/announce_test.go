@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -134,7 +135,8 @@ func TestALoadThatOvertakesItsDelayedNoticeIsStillOverlookedByAnEarlierPin(t *te
 	f.load("t", "a", file{"x", "day=1"})
 	pinned := ok(f.Table(f.ctx, "t")).Version
 	overlooked := func(pinned int64, site piece.Site) (partitions []string) {
-		_, loads := ok(f.Table(f.ctx, "t")).Overlooked(pinned, []piece.Site{site})
+		now, began, err := f.DelayedPast(f.ctx, ledger.Table{Name: "t", Version: pinned}, []piece.Site{site})
+		_, loads := ok(now, err).Overlooked(pinned, slices.Collect(maps.Keys(began)))
 		for _, load := range loads {
 			partitions = append(partitions, load.Partitions[0].Name)
 		}
@@ -410,4 +412,34 @@ func TestAFailureDoesNotTakeOverFromOneThatOverlappedIt(t *testing.T) {
 	slow.tell(ledger.GaveUp, "day=2")
 	f.loadNamed("a", "day=2", 1)
 	f.same(f.owed("a"), []string{"day=2"})
+}
+
+func TestManyDelayedNoticesTakeLittleRoomAndNoneSeemsLaterThanItWas(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	var pins []ledger.Table
+	var commands []command
+	for i := range 40 {
+		c := f.command(uint32(1 + i))
+		c.notice.Began, c.notice.Delayed = time.Unix(int64(i+i/20*86400), 0), true // in two outages, a day apart
+		pins, commands = append(pins, ok(f.Table(f.ctx, "t"))), append(commands, c)
+		c.tell(ledger.Searching, "")
+	}
+	for i, c := range commands {
+		_, began, err := f.DelayedPast(f.ctx, pins[i], []piece.Site{"a"})
+		if early := c.notice.Began.Sub(ok(began, err)["a"]); early < 0 || early > time.Minute {
+			t.Errorf("command %d seems to have begun %v sooner than it did", i, early)
+		}
+	}
+}
+
+func TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	c := f.command(1)
+	c.tell(ledger.Loaded, "day=1")
+	before := ok(f.Table(f.ctx, "t")).Version
+	c.notice.Delayed = true
+	c.tell(ledger.Found, "day=1")
+	f.same(ok(f.Table(f.ctx, "t")).Version, before)
 }

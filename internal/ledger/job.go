@@ -120,6 +120,9 @@ type Job struct {
 	Partial []Shortfall `cbor:"62,keyasint,omitempty"`
 	// Heard has sites that have shown a driver that the pin overlooked none of their loads; see driver/owed.go.
 	Heard []piece.Site `cbor:"130,keyasint,omitempty"`
+	// Kept is the last pin of a job that waits since it has started again, and Outdated names the tables for which it did; see driver/kept.go.
+	Kept     []Pin    `cbor:"131,keyasint,omitempty"`
+	Outdated []string `cbor:"132,keyasint,omitempty"`
 	// Output is set once the job has finished.
 	Output Output `cbor:"20,keyasint,omitzero"`
 	// Unsettled marks a job that has finished, but may not be Reported so yet; see second_site.go.
@@ -183,6 +186,7 @@ func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []Pin) (Job, error) {
 		return j, err
 	}
 	j.State, j.Pin, j.Awaited, j.revision = Running, pin, nil, 0
+	j.Kept, j.Outdated = nil, nil
 	return j, nil
 }
 
@@ -270,7 +274,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	}
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}
-	j.Crashes, j.MovedBy = nil, nil
+	j.Crashes, j.MovedBy, j.Kept, j.Outdated = nil, nil, nil, nil
 	j.Awaited, j.Partial, j.Heard = nil, nil, nil
 	return j, nil
 }

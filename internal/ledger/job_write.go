@@ -161,7 +161,7 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 		for _, table := range tables {
 			if table.reading != nil {
 				err = t.beginReading(table.reading)
-			} else {
+			} else if !slices.Contains(j.Kept, Pin{Table: table.Name, Version: table.Version}) { // which it has held all along
 				err = t.checkPin(j, table)
 			}
 			if err != nil {
@@ -259,17 +259,6 @@ func (l *Ledger) Cancel(ctx context.Context, attempt piece.Owner, reason string)
 // has happened already. For a finished job it gives the record and ErrFinished.
 func (l *Ledger) Retry(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
 	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Retry(driver, nonce(), l.Now()) })
-}
-
-// StartOver is a driver's own Retry, with a warning for the user. It gives ErrFenced, so it never revives a job that was cancelled.
-func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64, warning string) (Job, error) {
-	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) {
-		if err := j.drivenBy(attempt, epoch); err != nil {
-			return j, err
-		}
-		j.Warnings = append(slices.Clip(j.Warnings), warning)
-		return j.Retry(j.Driver, nonce(), l.Now())
-	})
 }
 
 // RetryPartial is Retry, but from now on the job does not wait for late sites.

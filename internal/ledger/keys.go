@@ -29,6 +29,7 @@ import (
 //	table/<table>                  a table's head; written by every change but those that commute
 //	turn/<table>/<node>/<ticket>   a writer that waits for its turn; see turn.go
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
+//	delayed/<table>/<site>         the loaders' commands of which a site told late; see overlooked.go
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	gained/<site>                  written as a site opens a load of any table, or gains an output while it drains; see leave.go
 //	gained/<node>                  written as an output is published on the word of a node that drains
@@ -51,6 +52,7 @@ const (
 	versionPrefix = "version/"
 	begunPrefix   = "begun/"
 	sealedPrefix  = "sealed/"
+	delayedPrefix = "delayed/"
 	rivalPrefix   = "rival/"
 	turnPrefix    = "turn/"
 	namePrefix    = "name/"

@@ -84,7 +84,7 @@ func (h history) committedAt(site piece.Site) (loads []Load) {
 // pinnedVersions lists the versions of the table that some jobs have pinned.
 func (h history) pinnedVersions(jobs ...Job) (versions []int64) {
 	for _, j := range jobs {
-		for _, pin := range j.Pin {
+		for _, pin := range slices.Concat(j.Pin, j.Kept) {
 			if pin.Reading == nil && tableID(pin.Table) == h.id && !slices.Contains(versions, pin.Version) {
 				versions = append(versions, pin.Version)
 			}

@@ -38,7 +38,6 @@ type Table struct {
 
 	sums     *statSums
 	removals []Removal
-	delayed  map[piece.Site]int64
 	reading  *Reading // if it is a job's output
 	readAt   int64    // the revision of the ledger, if it was read as the latest version
 }
@@ -276,7 +275,7 @@ type head struct {
 	LastDropped    map[piece.Site]string `cbor:",omitempty"`
 	Setbacks       []Setback             `cbor:"Lacks,omitempty"` // "Setbacks" had one for each site
 	Removals       []Removal             `cbor:",omitempty"`      // the oldest first
-	// Delayed has, for each site that has kept a loader's notice from the ledger for a while, the version after the last such notice.
+	// Delayed is from earlier releases, which kept only the version after each site's last delayed notice; see overlooked.go.
 	Delayed map[piece.Site]int64 `cbor:",omitempty"`
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
 	DroppedLoads []droppedLoad `cbor:",omitempty"`
@@ -320,7 +319,7 @@ func (h history) at(version int64) Table {
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
 	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.Setbacks, h.Removals, h.sums
-	t.Columns, t.delayed = h.columnsAt(version), h.Delayed
+	t.Columns = h.columnsAt(version)
 	return t
 }
 

@@ -49,7 +49,7 @@ func (t *txn) emptyTable(name string) error {
 		return err
 	}
 	for _, j := range open {
-		if slices.ContainsFunc(j.Pin, func(pin Pin) bool { return tableID(pin.Table) == id }) {
+		if slices.ContainsFunc(slices.Concat(j.Pin, j.Kept), func(pin Pin) bool { return tableID(pin.Table) == id }) {
 			return fmt.Errorf("%w: job %s reads table %s; cancel it first", ErrInvalid, j.ID, name)
 		}
 	}

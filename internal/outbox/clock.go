@@ -14,11 +14,13 @@ import (
 	"sync"
 	"time"
 
+	"braid/internal/mesh"
+	"braid/internal/piece"
 	"braid/internal/pki"
 )
 
 const (
-	clockMethod = "outbox.Clock"
+	clockMethod, timeMethod = "outbox.Clock", "outbox.Time"
 	// timekeepers is how many of a site's nodes remember the time. Most of them must answer, so a paused one delays nothing.
 	timekeepers = 5
 	// clockPatience is short, since a loader that is killed before it has the time leaves no sign.
@@ -33,17 +35,46 @@ type clock struct {
 
 	mu     sync.Mutex
 	latest time.Time
+	// fastest is the time that was furthest ahead of this node's monotonic clock, which read fastestAt then.
+	fastest, fastestAt time.Time
 
 	saving sync.Mutex
 	saved  time.Time
 }
 
 func openClock(path string) *clock {
-	c := &clock{path: path}
+	c := &clock{path: path, fastestAt: time.Now()}
 	if text, err := os.ReadFile(path); err == nil && c.saved.UnmarshalText(text) == nil {
-		c.latest = c.saved
+		c.latest, c.fastest = c.saved, c.saved.Add(ageOf(path))
 	}
 	return c
+}
+
+// ageOf says how long ago a file was written, or too long if the machine's clock has been set back since.
+func ageOf(path string) time.Duration {
+	if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) >= 0 {
+		return time.Since(info.ModTime())
+	}
+	return farthestAhead
+}
+
+// bound is no less than any time that the node has lately noted, plus what has passed since. So a time that is
+// less than a minute before the bound was given within the last minute, even if its clock was ahead and has been corrected.
+func (c *clock) bound() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if passed := now.Sub(c.fastestAt); passed < farthestAhead {
+		return laterOf(now.UTC(), c.fastest.Add(passed))
+	}
+	return now.UTC()
+}
+
+func laterOf(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// TimeAt gives the latest bound of a site's nodes, from after the call began.
+func TimeAt(ctx context.Context, m *mesh.Mesh, site piece.Site) (time.Time, error) {
+	return askSite[time.Time](ctx, m, site, timeMethod)
 }
 
 // note remembers a time, and gives the latest that it knows.
@@ -52,6 +83,9 @@ func (c *clock) note(at time.Time) time.Time {
 	defer c.mu.Unlock()
 	if at.After(c.latest) || time.Until(c.latest) > farthestAhead {
 		c.latest = at
+	}
+	if passed := time.Since(c.fastestAt); passed >= farthestAhead || at.After(c.fastest.Add(passed)) {
+		c.fastest, c.fastestAt = at, time.Now()
 	}
 	return c.latest
 }
@@ -77,7 +111,7 @@ func (c *clock) answer(at *time.Time) (*time.Time, error) {
 // Now gives the time by this node's clock or, if the site has already given a later one, a moment after that.
 func (o *Outbox) Now(ctx context.Context) time.Time {
 	latest := o.exchangeTime(ctx, time.Time{})
-	now := slices.MaxFunc([]time.Time{time.Now().UTC(), latest.Add(time.Nanosecond)}, time.Time.Compare)
+	now := laterOf(time.Now().UTC(), latest.Add(time.Nanosecond))
 	o.exchangeTime(ctx, now)
 	return now
 }

@@ -35,3 +35,18 @@ func TestATimeThatIsFarAheadIsForgotten(t *testing.T) {
 		t.Errorf("the site's time stays at %v", latest)
 	}
 }
+
+func TestATimeFromAClockThatWasAheadStillGrowsOld(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "time")
+	c, given := openClock(path), time.Now().Add(time.Hour).UTC()
+	if _, err := c.answer(&given); err != nil {
+		t.Fatal(err)
+	}
+	const passed = 20 * time.Millisecond
+	time.Sleep(2 * passed)
+	for name, c := range map[string]*clock{"the node": c, "the node after a restart": openClock(path)} {
+		if age := c.bound().Sub(given); age < passed {
+			t.Errorf("%s takes the time to be only %v old", name, age)
+		}
+	}
+}

@@ -64,6 +64,8 @@ type backlog struct {
 	Tables []string
 	// Owing are those with a letter that is not of a success.
 	Owing []string
+	// Time is the most that the site's time can have been when the list was asked for; see clock.bound.
+	Time time.Time
 }
 
 // fileName sorts a command's letters by stage.
@@ -139,6 +141,10 @@ func (o *Outbox) Serve(record func(context.Context, Letter) error) {
 		kept, err := o.siteBacklog()
 		return &kept.Tables, err
 	})
+	mesh.Serve(o.mesh, timeMethod, func(context.Context, *bool) (*time.Time, error) {
+		kept, err := o.siteBacklog()
+		return &kept.Time, err
+	})
 }
 
 // Keep syncs a letter on three of the site's nodes, or on as many as can take it.
@@ -203,12 +209,12 @@ func (o *Outbox) backlog() (kept backlog) {
 			kept.Owing = append(kept.Owing, table)
 		}
 	}
-	return kept.plus(backlog{})
+	return kept.plus(backlog{Time: o.clock.bound()})
 }
 
 func (b backlog) plus(other backlog) backlog {
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	return backlog{union(b.Tables, other.Tables), union(b.Owing, other.Owing)}
+	return backlog{union(b.Tables, other.Tables), union(b.Owing, other.Owing), laterOf(b.Time, other.Time)}
 }
 
 // MayOwe reports whether the site may keep a notice of a table that a success would overtake if it were recorded now.
@@ -344,21 +350,30 @@ var ErrKept = errors.New("it has yet to reach the ledger")
 
 // Ask is one try at Flush.
 func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
+	kept, err := askSite[[]string](ctx, m, site, siteMethod)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(tables, func(table string) bool { return slices.Contains(kept, strings.ToLower(table)) }); i >= 0 {
+		return fmt.Errorf("%w with a load of table %s", ErrKept, tables[i])
+	}
+	return nil
+}
+
+// askSite makes a call that one node answers from a survey of its site.
+func askSite[Res any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string) (none Res, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*callLimit) // for the survey that is under way, and then its own
 	defer cancel()
 	node := m.Self()
 	if site != node.Site() {
 		var found bool
 		if node, found = m.Lead(site); !found || !m.Reachable(site) {
-			return mesh.ErrUnreachable
+			return none, mesh.ErrUnreachable
 		}
 	}
-	kept, err := mesh.Call[bool, []string](ctx, m, node, siteMethod, new(true))
+	res, err := mesh.Call[bool, Res](ctx, m, node, method, new(true))
 	if err != nil {
-		return errors.New(err.Error()) // its code is not the caller's
+		return none, errors.New(err.Error()) // its code is not the caller's
 	}
-	if i := slices.IndexFunc(tables, func(table string) bool { return slices.Contains(*kept, strings.ToLower(table)) }); i >= 0 {
-		return fmt.Errorf("%w with a load of table %s", ErrKept, tables[i])
-	}
-	return nil
+	return *res, nil
 }

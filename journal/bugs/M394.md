@@ -7,6 +7,7 @@ Status: open
 
 The author of the fix of [M391](M391.md) found it by attacking that fix, and showed the two times in one process. It takes all of these together. A site is cut off. A patient loader gets its time from a node whose clock is ahead.
 A second loader of that folder then hears only from nodes that the first did not reach, meets a newer file and fails. The first goes on to succeed. The second seems the earlier command, so its file is no longer owed.
+By reading, a job's pin is ordered no better ([M323](M323.md)): if every node that knew a load's time has stayed down, or has restarted with its clock set back by less than it was down, the load may seem to have begun after the pin.
 
 ## What was tried
 
