@@ -6,7 +6,11 @@ import (
 	"strings"
 )
 
-var quotedValue = regexp.MustCompile(`^'(?:[^']|'')*'$`)
+var (
+	quotedValue = regexp.MustCompile(`^'(?:[^']|'')*'$`)
+	// roundable is any text that DuckDB would round if it had to make an integer of it.
+	roundable = regexp.MustCompile(`^[\s\v]*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?[\d_]+)?|\d[\d_]*[eE]-[\d_]+)[\s\v]*$`)
+)
 
 // BindText replaces each $name with a value that a user has typed, and so has no type.
 // A value is text if it is in single quotes or is not written as a number.
@@ -36,6 +40,8 @@ func typed(name string, values map[string]string) (string, error) {
 		return "", fmt.Errorf(`$%s has no value, as from a shell variable that is not set; for empty text, pass --param "%[1]s=''"`, name)
 	case quotedValue.MatchString(value):
 		return value, nil
+	case roundable.MatchString(value) && !number.MatchString(value):
+		return "", fmt.Errorf(`$%s is %q, which may be a number or text; write a number without leading zeros, spaces or underscores, and text as --param "%[1]s='VALUE'"`, name, value)
 	default:
 		return Guess(value), nil
 	}

@@ -25,3 +25,22 @@ func TestTypedValuesTakeTheTypeThatTheirUserMeans(t *testing.T) {
 		}
 	}
 }
+
+// As text, each of these would be rounded to the type of whatever it is compared with.
+func TestAValueWithAFractionIsANumberOrIsRefused(t *testing.T) {
+	for want, values := range map[string][]string{
+		"number":  {"5e-05", "5E-1", ".5", "-.5", "+0.5", "5.", "1.5e3", "1e+16"},
+		"text":    {"007", "+4940", "12e45", "1.2.3", "10.0.0.1", ".", "e-5", "1-5"},
+		"refused": {"02.5", "01.10", "1_000.5", " 0.5", "0.5\r", "05e-1"},
+	} {
+		for _, value := range values {
+			got := "refused"
+			if sql, err := BindText("$x", map[string]string{"x": value}); err == nil {
+				got = map[string]string{"(" + value + ")": "number", "('" + value + "')": "text"}[sql]
+			}
+			if got != want {
+				t.Errorf("%q is %s, want %s", value, got, want)
+			}
+		}
+	}
+}

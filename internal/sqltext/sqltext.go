@@ -165,7 +165,8 @@ func Fold(name string) string {
 	}, name)
 }
 
-var number = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
+// number leaves out what is more often a code, as 007, +4940 and the hash 12e45 are. None of those has a fraction that DuckDB could round.
+var number = regexp.MustCompile(`^(-?(0|[1-9]\d*)|[+-]?((0|[1-9]\d*)\.\d*|\.\d+)([eE][+-]?\d+)?|[+-]?(0|[1-9]\d*)[eE][+-]\d+)$`)
 
 // Guess is the literal for a value of no stated type: a number if it is written
 // as one, and otherwise text, which DuckDB takes for a date where one is needed.
