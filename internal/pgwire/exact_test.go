@@ -25,6 +25,7 @@ func TestClientsGetWhatPostgresWouldGiveOrAnError(t *testing.T) {
 		"a prepared statement never mislabels its columns":       relabelledColumns,
 		"a value without a type is not rounded":                  untypedValues,
 		"nor is it by way of a column or a macro":                indirectValues,
+		"nor by a cast to numeric, nor to microseconds":          castValues,
 		"a result's values are those of its own types":           convertedValues,
 		"a value keeps its spaces":                               unusualSpaces,
 		"a cursor that has lost rows to an error gives no other": interruptedCursors,
@@ -264,6 +265,37 @@ func indirectValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 	}
 	if _, err := send(c, conn, "FROM crates WHERE version = '2.50' AND wieght > 1"); err == nil || !strings.Contains(err.Error(), "wieght") {
 		t.Errorf("a misspelt column gave %v", err)
+	}
+}
+
+func castValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	for value, want := range map[string]string{
+		"0.2514::numeric": "0.2514", "CAST( -0.0003 AS NUMERIC)": "-0.0003", "(1E-7)::decimal": "0.0000001", "CAST(CAST(.25145 AS double precision) AS numeric)": "0.25145",
+		"ARRAY[1, 0.2514, NULL]::numeric[]": "{1.0000,0.2514,NULL}", "coalesce(NULL, '0.2514')::text::numeric": "0.2514", "1 + (0.2514)::double precision::numeric": "1.2514",
+		"[0.2514]::numeric[]::numeric[]": "{0.2514}", "CAST(0.2514::numeric AS numeric)": "0.2514",
+		"0.2514::numeric(9, 2)": "0.25", "0.00001 * 0 + 2::numeric": "2.00000", "(price * 0.0001)::numeric": "0.000", "0.2514 AS numeric": "0.2514",
+	} {
+		if got, err := send(c, conn, "SELECT "+value+" FROM crates"); got != want {
+			t.Errorf("%s: got %s, %v, want %s", value, got, err, want)
+		}
+	}
+	if got, err := send(c, conn, "SELECT 1e-50::numeric"); err == nil {
+		t.Errorf("a value that no decimal holds became %s", got)
+	}
+	const rates = "WITH rates AS (SELECT 0.2514 AS rate, '2027-01-04 12:00:00.123456789'::TIMESTAMP_NS AS seen, seen::TIME_NS AS clock, TIMESTAMP '9999-12-31' AS due) "
+	for _, test := range []struct {
+		condition, value string
+		oid              uint32
+	}{
+		{"rate = ANY($1::numeric[])", "{1,0.2514}", pgtype.NumericArrayOID}, {"rate = ANY($1::numeric[])", "{0.2514}", 0},
+		{"rate IN (SELECT unnest(CAST($1 AS numeric[])))", "{0.2514}", pgtype.Float8ArrayOID},
+		{"seen = $1", "2027-01-04 12:00:00.123456789Z", 0}, {"seen = ANY($1)", `{"2027-01-04 12:00:00.123456789"}`, 0}, {"clock = $1", "12:00:00.123456789+00", 0},
+		{"due < $1", "9999-12-31 23:59:59.999999999Z", 0},
+	} {
+		got := conn.PgConn().ExecParams(c.Context(), rates+"SELECT 1 FROM rates WHERE "+test.condition, [][]byte{[]byte(test.value)}, []uint32{test.oid}, nil, nil).Read()
+		if len(got.Rows) != 1 {
+			t.Errorf("%s with %s: got %d rows, %v", test.condition, test.value, len(got.Rows), got.Err)
+		}
 	}
 }
 

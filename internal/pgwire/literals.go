@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -31,21 +30,15 @@ func withDuckLiterals(sql string) string {
 			p.words = words
 			literal = timeLiteral(p)
 		}
-		width := ""
 		if literal == "" {
-			p.words = words
-			width = numericWidth(p)
-		}
-		if literal+width == "" {
 			p.words = words[1:]
 			continue
 		}
 		last := words[len(words)-len(p.words)-1]
-		end := last.offset + len(last.text)
-		out.WriteString(sql[copied:words[0].offset] + cmp.Or(literal, sql[words[0].offset:end]+width))
-		copied = end
+		out.WriteString(sql[copied:words[0].offset] + literal)
+		copied = last.offset + len(last.text)
 	}
-	return sqltext.KeepSpaces(out.String() + sql[copied:])
+	return sqltext.KeepSpaces(withNumericWidths(out.String() + sql[copied:]))
 }
 
 // blobLiteral reads '\x00ff'::bytea, as psycopg2 writes bytes. DuckDB would take it for one escaped byte and two letters.
@@ -55,30 +48,6 @@ func blobLiteral(p *parser) string {
 		return "from_hex(" + sqltext.Quote(digits) + ")"
 	}
 	return ""
-}
-
-// numericWidth reads a value up to its cast to a numeric of no stated width, as in $1::numeric. That is exact in
-// Postgres, and has three places in DuckDB. If the value has more, it gives the width that the type needs.
-func numericWidth(p *parser) string {
-	const places, wholeDigits, maxDigits = 3, 15, 38 // DuckDB's
-	text, _ := p.text()
-	scale := value.Scale(text)
-	if scale <= places {
-		return ""
-	}
-	if p.take(": : decimal (") { // the type of a parameter
-		for !p.done() && !p.take(")") {
-			p.next()
-		}
-	} else {
-		p.take(": : double", ": : float")
-	}
-	for p.take(")") {
-	}
-	if !p.take(": : numeric", ": : decimal", "as numeric", "as decimal") || !p.done() && p.words[0].text == "(" {
-		return ""
-	}
-	return fmt.Sprintf("(%d,%d)", min(maxDigits, wholeDigits+scale), min(maxDigits, scale))
 }
 
 var (

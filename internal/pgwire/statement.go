@@ -30,6 +30,8 @@ type statement struct {
 	declared []uint32
 	// inferred has the types that the query needs, once it has been described.
 	inferred []uint32
+	// nanoseconds says which of those are times that are finer than Postgres's.
+	nanoseconds []bool
 	// columns are those that the client was first told.
 	columns []value.Column
 	// foretold says that the columns are from a description of the statement, and not from a run.
@@ -183,7 +185,7 @@ func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.
 		}
 	}
 	if err == nil && st.inferred == nil { // the client may go on sending values of the types that it was first told
-		st.inferred = d.Parameters
+		st.inferred, st.nanoseconds = d.Parameters, d.Nanoseconds
 	}
 	return value.Columns(d.Columns), err
 }
@@ -228,6 +230,9 @@ func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
 	return sqltext.Bind(st.sql, func(name string) (literal string, err error) {
 		n, _ := strconv.Atoi(name) // parse has checked it
 		kind, given := st.kind(n-1), m.Parameters[n-1]
+		if n <= len(st.nanoseconds) && st.nanoseconds[n-1] && st.declared[n-1] == 0 {
+			kind = kind.Fine(given)
+		}
 		switch {
 		case given != nil:
 			if literal, err = s.decoder.Literal(kind, given, isBinary(m.ParameterFormatCodes, n-1)); err != nil {

@@ -18,7 +18,9 @@ import (
 // A Description gives the OIDs of the types that a query needs for its parameters, and its columns.
 type Description struct {
 	Parameters []uint32
-	Columns    []piece.Column
+	// Nanoseconds says which parameters are needed as times that are finer than Postgres's.
+	Nanoseconds []bool
+	Columns     []piece.Column
 }
 
 // Describe binds a query of any Source over empty tables. Declared has an entry for each of
@@ -68,10 +70,11 @@ func (p prepared) overEmptyTables(tables []Relation, work func() error) (err err
 }
 
 func (p prepared) description(declared []uint32) (d Description, err error) {
-	kinds, err := p.inferParameters(declared)
+	kinds, nanoseconds, err := p.inferParameters(declared)
 	if err != nil {
 		return d, err
 	}
+	d.Nanoseconds = nanoseconds
 	for _, kind := range kinds {
 		d.Parameters = append(d.Parameters, kind.OID())
 	}
@@ -108,7 +111,7 @@ func fill(sql string, with func(int) string) string {
 
 // inferParameters asks DuckDB for all the unknown types at once. It gives up at the first that it
 // cannot settle, so each that is left is then tried alone, with NULL in the place of the others.
-func (p prepared) inferParameters(declared []uint32) ([]value.Kind, error) {
+func (p prepared) inferParameters(declared []uint32) (kinds []value.Kind, nanoseconds []bool, err error) {
 	types := make([]string, len(declared))
 	for i, oid := range declared {
 		if kind := value.KindOf(oid); !kind.IsText() {
@@ -118,11 +121,11 @@ func (p prepared) inferParameters(declared []uint32) ([]value.Kind, error) {
 	tree := p.tree.Clone()
 	lists, err := p.simplify(tree, types)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	sql, err := syntax.Print(p.Query, tree)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ask := func(open func(int) bool) {
 		found, _ := p.ParameterTypes(fill(sql, func(i int) string { // describing the columns will report an error
@@ -148,7 +151,7 @@ func (p prepared) inferParameters(declared []uint32) ([]value.Kind, error) {
 			ask(func(other int) bool { return other == i })
 		}
 	}
-	kinds := make([]value.Kind, len(types))
+	kinds, nanoseconds = make([]value.Kind, len(types)), make([]bool, len(types))
 	for i, typ := range types {
 		if declared[i] != 0 && !value.KindOf(declared[i]).IsText() {
 			kinds[i] = value.KindOf(declared[i])
@@ -159,9 +162,9 @@ func (p prepared) inferParameters(declared []uint32) ([]value.Kind, error) {
 		} else if p.source == Catalog {
 			typ = catalogType(typ)
 		}
-		kinds[i] = value.Holding(typ)
+		kinds[i], nanoseconds[i] = value.Holding(typ), strings.HasSuffix(strings.TrimSuffix(typ, "[]"), "_NS")
 	}
-	return kinds, nil
+	return kinds, nanoseconds, nil
 }
 
 // arithmetic lists the operators whose operands are usually of one type.

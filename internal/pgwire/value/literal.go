@@ -100,6 +100,18 @@ func (k Kind) SQL() string {
 	return typ
 }
 
+var subMicroseconds = regexp.MustCompile(`:\d\d\.\d{7}`)
+
+// Fine gives, for a kind of time, one whose literals keep nanoseconds, if a value has any. Others need the wider range of years.
+func (k Kind) Fine(value []byte) Kind {
+	if subMicroseconds.Match(value) {
+		fine := *k.Element
+		fine.duck += "_NS"
+		k.Element = &fine
+	}
+	return k
+}
+
 // IsText reports whether the kind's literals are strings, which take whatever type the query needs.
 func (k Kind) IsText() bool { return k.Element == nil || k.SQL() == "VARCHAR" }
 
