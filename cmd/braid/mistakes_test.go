@@ -287,6 +287,25 @@ var mistakes = map[string]func(o operator){
 		o.says("submit t --mapper cat --reducer cat --param day=1", "--param is for SQL")
 		o.says("sql SELECT($day) --param day=1 --param day=2", "--param day is given twice")
 	},
+	"a parameter that is only mentioned": func(o operator) {
+		for i, sql := range []string{"SELECT $days -- of $day", "SELECT $days", "SELECT $days AS a$day /* $day */"} {
+			o.write(fmt.Sprintf("mentions%d/mention.sql", i), sql)
+			o.says(fmt.Sprintf("submit ./mentions%d --param days=1", i), "finished")
+			o.says(fmt.Sprintf("submit ./mentions%d --param days=1 --param day=2", i), `no query in .* uses \$day;`)
+		}
+	},
+	"a named query that the client refuses": func(o operator) {
+		o.write("nightly.sql", "SELECT $day AS day", "urgent.sql", "-- priority: high\nSELECT 2", "plan.sql", "EXPLAIN SELECT $day")
+		for mistake, refusal := range map[string]string{
+			"./nightly.sql --param day=": "has no value", "./gone.sql": "no such file", "./urgent.sql": "is not a priority", "./nightly.sql --param day=2 --format xml": "no format",
+		} {
+			o.says("sql --name by_sql ./nightly.sql --param day=1", "1")
+			o.says("sql --name by_sql ./plan.sql", "pass --param")
+			o.answer("FROM by_sql", "1")
+			o.says("sql --name by_sql "+mistake, refusal)
+			o.says("get by_sql -", "has no output, since it is failed")
+		}
+	},
 	"a seal after a failed load": func(o operator) {
 		o.write("ok/day=2024-02-29/a.csv", numbers(1, 1), "bad/"+firstDay+"/a.csv", "n\n1,2\n", "stray/day=2024-03-02/notes.txt", "")
 		o.says("load failed ./ok", "^loaded 1 row")

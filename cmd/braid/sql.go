@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -38,15 +39,15 @@ With no query it opens a prompt, or in a pipe reads the query from standard inpu
 	cmd.Flags().IntVar(&q.maxRows, "max-rows", 40, "how many rows a table shows")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		q.session = s
-		if err := q.chooseFormat(); err != nil {
-			return err
-		}
 		if len(args) == 0 && isTerminal(os.Stdin) {
+			if err := q.chooseFormat(); err != nil {
+				return err
+			}
 			return q.shell(context.WithoutCancel(ctx)) // an interrupt ends only a query
 		}
 		sql, _, err := readQuery(append(args, "-")[0])
-		if err != nil {
-			return err
+		if err := cmp.Or(q.chooseFormat(), err); err != nil {
+			return q.refuse(ctx, sql, err)
 		}
 		return q.query(ctx, sql)
 	})
@@ -77,14 +78,22 @@ func (q *querier) chooseFormat() error {
 	return nil
 }
 
-func (q *querier) query(ctx context.Context, sql string) error {
-	sql, err := q.bind(sql)
+// refuse tells the cluster of a named query that will not be submitted, so that its name does not go on giving last night's rows.
+func (q *querier) refuse(ctx context.Context, sql string, why error) error {
+	if explained, _ := ddl.Explained(sql); q.name != "" && explained == "" {
+		_, _ = q.Submit(ctx, q.refused("", why)) // it can only repeat the error
+	}
+	return why
+}
+
+func (q *querier) query(ctx context.Context, given string) error {
+	sql, err := q.bind(given)
 	if err != nil {
-		return err
+		return q.refuse(ctx, given, err)
 	}
 	req, err := q.withSettings(sql, "")
 	if err != nil {
-		return err
+		return q.refuse(ctx, given, err)
 	}
 	if explained, err := ddl.Explained(sql); err != nil {
 		return exitError{exitRefused, err}

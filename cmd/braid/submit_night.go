@@ -15,6 +15,7 @@ import (
 
 	"braid/api"
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // jobsShown is how many jobs of a night show their progress at once.
@@ -77,18 +78,18 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 
 // refuseUnusedParams may show that the file which took tonight's date has left the folder, so that its readers would get an earlier night's rows.
 func refuseUnusedParams(dir string, files []os.DirEntry, given params) error {
-	var all []byte
+	used := map[string]bool{}
 	for _, file := range files {
 		if isJobFile(file.Name()) {
 			sql, err := os.ReadFile(filepath.Join(dir, file.Name()))
 			if err != nil { // it may use them all, and fails its own readers
 				return nil
 			}
-			all = append(all, sql...)
+			_, _ = sqltext.Bind(string(sql), func(name string) (string, error) { used[name] = true; return "", nil }) // which has no errors of its own
 		}
 	}
 	for _, pair := range given {
-		if name, _, _ := strings.Cut(pair, "="); !strings.Contains(string(all), "$"+name) {
+		if name, _, _ := strings.Cut(pair, "="); !used[name] {
 			return usageError("no query in %s uses $%s; put back the file that is missing, or leave out that --param", dir, name)
 		}
 	}

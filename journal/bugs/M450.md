@@ -1,0 +1,21 @@
+# M450: `braid sql --name` leaves its name's old rows in place when the client refuses the query
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A reviewer of the code suspected it, and the engineer who fixed it confirmed it. `braid sql --name report` with an empty `--param`, a missing file, a bad line of settings or a bad `--format` failed, and `report` went on giving the run before's rows to `get` and to other jobs.
+`braid submit` tells the cluster of such a refusal, and `braid sql` did not.
+
+## The fix
+
+It now does, unless the query is an EXPLAIN, which would not have run under the name.
+
+## What it cost
+
+As with `submit`, the name has no output after such a mistake until its job is run again.
+
+## The test
+
+`TestOrdinaryMistakesGiveNoWrongAnswer` in `cmd/braid`, case "a named query that the client refuses", seen to fail without the fix.
