@@ -96,8 +96,11 @@ func Stored(key string, content []byte) string {
 }
 
 // Intact reports whether a record has the key and the value that it was written with.
-func Intact(key, value []byte) bool {
-	return whole(value) && binary.BigEndian.Uint32(value[len(content(value)):]) == crc32.ChecksumIEEE(key)
+func Intact(key, value []byte) bool { return whole(value) && HasKey(key, value) }
+
+// HasKey reports whether a record has the key that it was written with, whatever has become of its content.
+func HasKey(key, value []byte) bool {
+	return len(value) > 2*crc32.Size && binary.BigEndian.Uint32(value[len(content(value)):]) == crc32.ChecksumIEEE(key)
 }
 
 func whole(value []byte) bool {

@@ -89,3 +89,20 @@ func TestARemovalWaitsOnlyForAnOutputThatWasPublishedDuringTheDrain(t *testing.T
 		}
 	}
 }
+
+func TestADrainWaitsForTheSuccessorOfTheSecondSitesLearner(t *testing.T) {
+	d, _ := openDesk(t)
+	for phase, waits := range map[voter.Phase]bool{voter.Learning: true, voter.Serving: false} {
+		d.Seats = func(context.Context) []voter.Standing {
+			return []voter.Standing{
+				{Member: voter.Member{Node: "a/0"}, Phase: voter.Serving},
+				{Member: voter.Member{Node: "b/0", Learner: true}, Phase: voter.Serving},
+				{Member: voter.Member{Node: "b/1", Learner: true}, Phase: phase},
+			}
+		}
+		found, _, err := d.obstacles(t.Context(), inquiry{Name: "b/0"})
+		if err != nil || strings.Contains(strings.Join(found, " "), "copy of the ledger") != waits {
+			t.Errorf("while the successor is %v, the drain waits for %q (%v)", phase, found, err)
+		}
+	}
+}

@@ -36,14 +36,33 @@ func (d *Desk) obstacles(ctx context.Context, q inquiry) (found, unread notes, e
 	stays := func(n piece.Node) bool { return !name.covers(n) }
 	found.addIf(len(signers) > 0 && !slices.ContainsFunc(signers, stays),
 		"no other node holds the authority's key: copy %s to one, and restart that", pki.AuthorityKeyFile)
-	found.addIf(slices.ContainsFunc(d.Seats(ctx), func(s voter.Standing) bool { return !s.Learner && !stays(s.Node) }),
+	seats := d.Seats(ctx)
+	found.addIf(slices.ContainsFunc(seats, func(s voter.Standing) bool { return !s.Learner && !stays(s.Node) }),
 		"its vote in the ledger has not moved yet, and waits for any member that `braid doctor` names")
+	found.addIf(d.ledgerNeeds(name, seats), "its copy of the ledger is needed until two sites that stay serve one: see `braid doctor`, and remove a site that is lost for good")
 	ofData := d.nodeObstacles
 	if name.isSite() {
 		ofData = d.siteObstacles
 	}
 	more, unread, err := ofData(ctx, q)
 	return append(found, more...), unread, err
+}
+
+// ledgerNeeds reports whether a node or a site has a member, with a vote or without, and two sites stay of which fewer have one that serves.
+func (d *Desk) ledgerNeeds(name Name, seats []voter.Standing) bool {
+	staying, served := 0, 0
+	for _, site := range d.Mesh.Sites() {
+		if string(site) == string(name) || d.Mesh.SiteStanding(site) != mesh.Serving {
+			continue
+		}
+		staying++
+		if slices.ContainsFunc(seats, func(s voter.Standing) bool {
+			return s.Node.Site() == site && s.Phase == voter.Serving && !name.covers(s.Node)
+		}) {
+			served++
+		}
+	}
+	return staying >= 2 && served < 2 && slices.ContainsFunc(seats, func(s voter.Standing) bool { return name.covers(s.Node) })
 }
 
 func (d *Desk) siteObstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {

@@ -25,4 +25,4 @@ With three sites or more, the room of such a node's old database is freed a mome
 Its author tried first: the five cases in [M282](M282.md) were run again with it, and passed.
 
 An independent tester then used real nodes. The second site was down during the drain, and the first was wiped before it returned, or just as it changed its seat: both times it kept its copy, and a restore there gave a finished output.
-It also did after a pause, and at a site of two nodes that were both down. Two cases beside it lost outputs. What is confirmed while the second site is down has no second copy once the third is drained (M380). And a node keeps no `ledger.last` if its site has another that is drained or down (M381).
+It also did after a pause, and at a site of two nodes that were both down. Two cases beside it lost outputs. What is confirmed while the second site is down has no second copy once the third is drained ([M380](M380.md)). And a node keeps no `ledger.last` if its site has another that is drained or down ([M381](M381.md)).

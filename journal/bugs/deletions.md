@@ -51,7 +51,7 @@ A third reader went through the calls that were added or changed after 82f0afa, 
 | What | On what proof | Found |
 |---|---|---|
 | A member's folder, at a draining site or node | As above, but a site's last copy went before its next had caught up | [M225](M225.md), [M226](M226.md) |
-| `ledger.last` | The node's new member has caught up, or other members serve at two sites and keep their seats | [M280](M280.md), [M282](M282.md), [M310](M310.md) |
+| `ledger.last` | The node's new member has caught up, or members at two sites have every write that the ledger had after the seat was given up ([M381](M381.md)) and keep their seats | [M280](M280.md), [M282](M282.md), [M310](M310.md) |
 | What an interrupted `init` has left (`undoInit`) | Its unfinished configuration, no finished one, and no store in its data folder. The profile must have that try's token | [M227](M227.md) |
 | A restore's working folder | It is inside the locked data folder, and has only copies | Nothing |
 | A member's mark (`forgetMark`) | Most voters agree on another sum. Its database stays | Nothing |

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -32,7 +34,8 @@ const backupHeader = "braid ledger backup 1\n"
 // much was written after the backup.
 const revisionJump = 1 << 32
 
-// Backup writes a copy of the ledger that has every write that ended before the call.
+// Backup writes a copy of the ledger that has every write that ended before the call. The member that it comes from checks
+// every record, and ends if one is corrupt. The error is then ErrUnavailable, and another try will be at another member.
 func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 	client, err := v.current(ctx)
 	if err != nil {
@@ -41,7 +44,7 @@ func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 	defer client.Close()
 	database, err := client.SnapshotWithVersion(ctx)
 	if err != nil {
-		return fmt.Errorf("back up the ledger: %w", err)
+		return fmt.Errorf("back up the ledger: %w: %w", ledger.ErrUnavailable, err)
 	}
 	defer database.Snapshot.Close()
 	if _, err := io.WriteString(to, backupHeader); err != nil {
@@ -52,7 +55,7 @@ func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 		return err
 	}
 	if _, err := io.Copy(packer, database.Snapshot); err != nil {
-		return fmt.Errorf("back up the ledger: %w", err)
+		return fmt.Errorf("back up the ledger: %w: %w", ledger.ErrUnavailable, err)
 	}
 	return packer.Close()
 }
@@ -84,7 +87,7 @@ func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 
 // Restore makes a stopped node the one voter of a ledger with a backup's records,
 // or, if that is nil, with those of its own copy. Other nodes give up their seats
-// when they hear of it, and are given new ones. A backup that is not whole
+// when they hear of it, and are given new ones. A copy that is not whole, or has a corrupt record,
 // changes nothing. The folders are those of its Config.
 func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	_ = os.Rename(dir+replacedSuffix, dir)                // it is there if an earlier try was cut short; this never takes the place of a folder
@@ -93,17 +96,18 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 		return err
 	}
 	defer os.RemoveAll(work)
-	database, restored := filepath.Join(work, "database"), filepath.Join(work, "ledger")
-	if backup == nil {
-		database = ownCopy(dir)
-	} else if err := unpack(backup, database); err != nil {
-		return fmt.Errorf("read the backup: %w", err)
+	database, err := soundCopy(dir, backup, work)
+	if err != nil {
+		return err
 	}
-	member := Member{Seat: newSeat(), Node: self}
-	if err := snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
-		SnapshotPath: database, OutputDataDir: filepath.Join(restored, etcdDir),
-		Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
-		RevisionBump: revisionJump, MarkCompacted: true, SkipHashCheck: backup == nil,
+	member, restored := Member{Seat: newSeat(), Node: self}, filepath.Join(work, "ledger")
+	log := zap.NewNop().WithOptions(zap.WithFatalHook(zapcore.WriteThenPanic)) // or etcd would end the process without a word
+	if err := catchPanic(func() error {
+		return snapshot.NewV3(log).Restore(snapshot.RestoreConfig{
+			SnapshotPath: database, OutputDataDir: filepath.Join(restored, etcdDir),
+			Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
+			RevisionBump: revisionJump, MarkCompacted: true, SkipHashCheck: backup == nil,
+		})
 	}); err != nil {
 		return fmt.Errorf("restore the ledger: %w", err)
 	}
@@ -120,15 +124,54 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	return takePlace(restored, dir)
 }
 
-// membersIn names the nodes that were members by a database's account, as Origin.Former does.
-func membersIn(path string) (string, error) {
-	database, err := bbolt.Open(path, 0o400, &bbolt.Options{ReadOnly: true, Timeout: changeTimeout})
+// soundCopy names the database that a restore takes, once all its records have been checked. A backup's is put in the folder work.
+func soundCopy(dir string, backup io.Reader, work string) (database string, err error) {
+	if backup != nil {
+		database = filepath.Join(work, "database")
+		if err := unpack(backup, database); err != nil {
+			return "", fmt.Errorf("read the backup: %w", err)
+		}
+		if err := scrubFile(database, digest{}); err != nil {
+			return "", fmt.Errorf("the backup is corrupt, or of another release (%w), and nothing was changed: use another, or --own-copy at a node that was a member", err)
+		}
+		return database, nil
+	}
+	database, digestPath, err := ownCopy(dir)
 	if err != nil {
 		return "", err
 	}
-	defer database.Close()
+	if err := scrubFile(database, readDigest(digestPath)); err != nil {
+		return "", fmt.Errorf("this node's copy of the ledger cannot be used (%w), and nothing was changed: restore at another node that was a member, or from a backup", err)
+	}
+	return database, nil
+}
+
+// catchPanic makes an error of what etcd and bbolt do when they meet a damaged file.
+func catchPanic(call func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the file is mapped, and a page may point beyond it
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the database is damaged: %v", cause)
+		}
+	}()
+	return call()
+}
+
+func viewDatabase(path string, read func(*bbolt.Tx) error) error {
+	return catchPanic(func() error {
+		database, err := bbolt.Open(path, 0o400, &bbolt.Options{ReadOnly: true, Timeout: changeTimeout})
+		if err != nil {
+			return err
+		}
+		defer database.Close()
+		return database.View(read)
+	})
+}
+
+// membersIn names the nodes that were members by a database's account, as Origin.Former does.
+func membersIn(path string) (string, error) {
 	var nodes []string
-	err = database.View(func(tx *bbolt.Tx) error {
+	err := viewDatabase(path, func(tx *bbolt.Tx) error {
 		members := tx.Bucket(schema.Members.Name())
 		if members == nil {
 			return nil

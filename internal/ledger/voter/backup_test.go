@@ -1,10 +1,19 @@
 package voter
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"braid/internal/mesh/meshtest"
 	"braid/internal/piece"
@@ -34,4 +43,68 @@ func TestARestoreThatFailsOrIsCutShortLeavesTheLedgersLastCopy(t *testing.T) {
 	}
 	must(os.Rename(dir, dir+replacedSuffix))
 	must(Restore(dir, "", "a/0", nil))
+}
+
+// backupOf is what Backup would make of a database, if nothing were checked.
+func backupOf(database []byte) io.Reader {
+	sum := sha256.Sum256(database)
+	return bytes.NewReader(must(zstd.NewWriter(nil)).EncodeAll(slices.Concat(database, sum[:]), []byte(backupHeader)))
+}
+
+func TestARestoreRefusesACorruptCopyAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	c.check(c.shelf("a/0").Put(c.ctx, "note", "precious"))
+	path, dir := c.awaitDatabase("a/0"), c.data("a/0")
+	c.kill("a/0")
+	sound, page := must(os.ReadFile(path)), os.Getpagesize()
+	seat, _, _ := readSeat(dir, "a/0")
+	empty := filepath.Join(t.TempDir(), "db")
+	c.check(must(bbolt.Open(empty, 0o600, nil)).Close())
+	for damage, database := range map[string][]byte{
+		"a rotten value": bytes.ReplaceAll(sound, []byte("precious"), []byte("qrecious")),
+		"a rotten key":   bytes.ReplaceAll(sound, []byte("note/note"), []byte("note/oote")),
+		"lost pages":     slices.Concat(sound[:2*page], make([]byte, len(sound)-2*page)),
+		"a lost end":     sound[:2*page],
+		"no ledger":      must(os.ReadFile(empty)),
+	} {
+		c.check(os.WriteFile(path, database, 0o600))
+		for _, backup := range []io.Reader{backupOf(database), nil} {
+			err := Restore(dir, "", "a/0", backup)
+			if now, _, _ := readSeat(dir, "a/0"); err == nil || now != seat {
+				t.Fatalf("with %s, the restore gave %v, and the seat %v became %v", damage, err, seat, now)
+			}
+		}
+	}
+	c.check(Restore(dir, "", "a/0", backupOf(sound)))
+}
+
+func TestARestoreGoesOnWithoutARottenValueThatHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	c.check(c.shelf("a/0").Put(c.ctx, "note", "outdated"))
+	c.write("a/0", "note")
+	c.awaitDatabase("a/0")
+	c.kill("a/0")
+	c.rot("a/0", "outdated")
+	c.check(Restore(c.data("a/0"), "", "a/0", nil))
+	c.start("a/0")
+	c.read("a/0", "note")
+}
+
+func TestARestoreMissesNoRecordThatHasVanishedFromALastCopy(t *testing.T) {
+	t.Parallel()
+	d, dir := openDatabase(t), filepath.Join(t.TempDir(), "ledger")
+	must(0, os.MkdirAll(filepath.Dir(databaseIn(dir)), 0o700))
+	d.digestPath = filepath.Join(dir, digestFile)
+	lost, later := d.put("lost"), d.put("later")
+	must(0, d.scrub())
+	must(d.Compact(t.Context(), &pb.CompactionRequest{Revision: later, Physical: true})) // gaps are then normal
+	d.lose(lost)
+	d.Backend().ForceCommit()
+	must(0, os.WriteFile(databaseIn(dir), must(os.ReadFile(d.Cfg.BackendPath())), 0o600))
+	must(0, errors.Join(keepLastCopy(dir), vacate(dir)))
+	if err := Restore(dir, "", "a/0", nil); err == nil || !strings.Contains(err.Error(), "not what they were") {
+		t.Fatalf("the restore gave %v", err)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -77,7 +78,8 @@ func runChild(text string) error {
 	if err := json.Unmarshal([]byte(text), &orders); err != nil {
 		return err
 	}
-	control := &Control{origin: orders.Roll.Origin, started: make(chan struct{})}
+	digestPath := filepath.Join(filepath.Dir(orders.Dir), digestFile)
+	control := &Control{origin: orders.Roll.Origin, started: make(chan struct{}), digestPath: digestPath, failed: make(chan error, 2)}
 	calls := rpc.NewServer()
 	if err := calls.Register(control); err != nil {
 		return err
@@ -100,21 +102,19 @@ func runChild(text string) error {
 	if err != nil {
 		return err
 	}
-	digestPath := filepath.Join(filepath.Dir(orders.Dir), digestFile)
 	control.server = etcd.Server
-	if err := control.scrub(digestPath); err != nil {
+	if err := control.scrub(); err != nil {
 		return err
 	}
 	close(control.started)
-	failed := make(chan error, 2)
-	go func() { failed <- control.keepScrubbing(digestPath) }()
+	go func() { control.failed <- control.keepScrubbing() }()
 	if !orders.Alone {
 		go keepMaintaining(etcd.Server)
 		go keepNotingApplied(etcd.Server, appliedPath)
 	}
-	go func() { failed <- serveClients(etcd.Server, orders.Alone) }()
+	go func() { control.failed <- control.serveClients(orders.Alone) }()
 	select {
-	case err = <-failed:
+	case err = <-control.failed:
 	case err = <-etcd.Err():
 	case <-etcd.Server.StopNotify():
 		err = fmt.Errorf("etcd stopped itself")
@@ -175,7 +175,8 @@ func (o childOrders) config() *embed.Config {
 // serveClients waits until the member has applied a write of its own, and so has
 // caught up. It leaves out etcd's interceptors, which let learners only read.
 // A member that is alone can write nothing, and waits only until it has applied its log.
-func serveClients(s *etcdserver.EtcdServer, alone bool) error {
+func (c *Control) serveClients(alone bool) error {
+	s := c.server
 	intercept := endWithLeader(s)
 	if alone {
 		intercept = onlyLocalReads
@@ -189,7 +190,7 @@ func serveClients(s *etcdserver.EtcdServer, alone bool) error {
 	if err != nil {
 		return err
 	}
-	server := grpc.NewServer(grpc.MaxRecvMsgSize(2*maxRequest), grpc.UnaryInterceptor(intercept))
+	server := grpc.NewServer(grpc.MaxRecvMsgSize(2*maxRequest), grpc.UnaryInterceptor(intercept), grpc.StreamInterceptor(c.scrubAroundSnapshot))
 	pb.RegisterKVServer(server, v3rpc.NewKVServer(s))
 	pb.RegisterWatchServer(server, v3rpc.NewWatchServer(s))
 	pb.RegisterMaintenanceServer(server, v3rpc.NewMaintenanceServer(s, nil))
@@ -219,6 +220,11 @@ type Control struct {
 	server  *etcdserver.EtcdServer
 	started chan struct{}
 	origin  Origin
+	// failed ends the process.
+	failed chan error
+
+	scrubbing  sync.Mutex
+	digestPath string
 	// digests are those of the last scrub.
 	digests atomic.Pointer[digests]
 }

@@ -17,12 +17,13 @@ import (
 
 // In the ledger's folder:
 const (
-	seatFile    = "seat.json" // without it the node holds no seat
-	digestFile  = "digest"    // see scrub
-	appliedFile = "applied"   // see applied.go
-	marksFile   = "marks"
-	etcdDir     = "etcd"
-	socketDir   = "run"
+	seatFile     = "seat.json" // without it the node holds no seat
+	digestFile   = "digest"    // see scrub
+	appliedFile  = "applied"   // see applied.go
+	learningFile = "learning"  // there until a new member has caught up, since its database may lack any number of writes
+	marksFile    = "marks"
+	etcdDir      = "etcd"
+	socketDir    = "run"
 )
 
 // MemoFile, in the folder that outlives the data, repeats the node's own mark.
@@ -112,15 +113,43 @@ func syncPath(dir string) error {
 
 // vacate forgets the seat first, so that a crash leaves no seat with half a log.
 func vacate(dir string) error {
-	if err := os.Remove(filepath.Join(dir, seatFile)); errors.Is(err, os.ErrNotExist) {
-		return os.RemoveAll(dir)
-	} else if err != nil {
+	if err := removeForGood(filepath.Join(dir, seatFile)); err != nil {
 		return err
 	}
-	if err := syncPath(dir); err != nil {
+	if err := removeForGood(databaseIn(dir)); err != nil { // before the files that say how far it can be trusted
 		return err
 	}
 	return os.RemoveAll(dir)
+}
+
+// writeNewSeat records a seat whose member begins from nothing.
+func writeNewSeat(dir string, seat Seat, roll Roll) error {
+	if err := durable.MakeFolder(dir, 0o700); err != nil {
+		return err
+	}
+	if err := replace(filepath.Join(dir, learningFile), nil); err != nil {
+		return err
+	}
+	return writeSeat(dir, seat, roll)
+}
+
+func removeForGood(path string) error {
+	if err := os.Remove(path); err != nil {
+		return unlessAbsent(err)
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // marks hold the highest count known of each seat. A running member raises its

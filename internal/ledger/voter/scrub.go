@@ -3,15 +3,19 @@ package voter
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"time"
 
+	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"braid/internal/ledger"
@@ -60,6 +64,29 @@ func scrub(s *etcdserver.EtcdServer, digestPath string) (digests, error) {
 	return walk.digests, nil
 }
 
+// scrubFile checks every record that a restore would take from a database. It passes one that has gone back
+// since its digest was made, since a restore is the remedy for that.
+func scrubFile(path string, earlier digest) error {
+	return viewDatabase(path, func(tx *bbolt.Tx) error {
+		meta, entries := tx.Bucket(schema.Meta.Name()), tx.Bucket(schema.Key.Name())
+		if meta == nil || entries == nil {
+			return errors.New("it holds no ledger")
+		}
+		walk := newEntryWalk(0, earlier)
+		if place := meta.Get(schema.ScheduledCompactKeyName); place != nil {
+			walk.compacted = mvcc.BytesToRev(place).Main
+		}
+		walk.rotten = map[string]bool{}
+		if err := entries.ForEach(walk.check); err != nil {
+			return err
+		}
+		for key := range walk.rotten {
+			return fmt.Errorf("the record %q fails its checksum", key)
+		}
+		return walk.compare(max(walk.last.Main, walk.compacted))
+	})
+}
+
 // A digest sums up the records that existed at a revision. Compaction up to that revision does not change it.
 type digest struct {
 	revision int64
@@ -90,6 +117,9 @@ type entryWalk struct {
 	// live has a hash of each record that exists as of the last entry, and 0 for one that was deleted. The sum is of those.
 	live map[string]uint64
 	sum  uint64
+	// rotten, unless it is nil, gets the records whose value fails its checksum, until a later entry replaces it. A restore
+	// clears such entries away, so they must not cost the ledger its last copy.
+	rotten map[string]bool
 }
 
 func newEntryWalk(compacted int64, earlier digest) *entryWalk {
@@ -121,6 +151,7 @@ func (w *entryWalk) check(place, entry []byte) error {
 	key := string(kv.Key)
 	old, existed := w.live[key]
 	w.sum -= old
+	delete(w.rotten, key)
 	switch {
 	case mvcc.IsTombstone(place):
 		// A deletion has no checksum. If its key has rotted, the record that it deleted is back.
@@ -128,7 +159,10 @@ func (w *entryWalk) check(place, entry []byte) error {
 			return fmt.Errorf("it deletes %q, which was never written", key)
 		}
 	case !ledger.Intact(kv.Key, kv.Value):
-		return fmt.Errorf("the record %q fails its checksum", key)
+		if w.rotten == nil || !ledger.HasKey(kv.Key, kv.Value) {
+			return fmt.Errorf("the record %q fails its checksum", key)
+		}
+		w.live[key], w.rotten[key] = 0, true
 	case kv.ModRevision != at.Main || kv.CreateRevision > at.Main:
 		return fmt.Errorf("the record %q has the wrong revisions", key)
 	default:
@@ -149,7 +183,7 @@ func (w *entryWalk) compare(upTo int64) error {
 			}
 		}
 	}
-	if r := w.earlier.revision; r >= max(w.compacted, w.last.Main) && r <= upTo && w.sum != w.earlier.sum {
+	if r := w.earlier.revision; r >= max(w.compacted, w.last.Main) && r <= upTo && w.sum != w.earlier.sum && len(w.rotten) == 0 {
 		return fmt.Errorf("the records of revision %d are not what they were", r)
 	}
 	return nil
@@ -163,17 +197,38 @@ func (w *entryWalk) end() (digest, error) {
 	return now, w.compare(now.revision)
 }
 
-func (c *Control) scrub(digestPath string) error {
-	found, err := scrub(c.server, digestPath)
+func (c *Control) scrub() error {
+	c.scrubbing.Lock()
+	defer c.scrubbing.Unlock()
+	found, err := scrub(c.server, c.digestPath)
 	c.digests.Store(&found)
 	return err
 }
 
-func (c *Control) keepScrubbing(digestPath string) error {
+// scrubAroundSnapshot keeps a backup from being made of a corrupt database, since etcd's own hash is only of the bytes that
+// it sends. The first scrub spares a useless transfer, and the second finds what has rotted during a long one.
+func (c *Control) scrubAroundSnapshot(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if call.FullMethod != pb.Maintenance_Snapshot_FullMethodName {
+		return handle(service, stream)
+	}
+	err := c.scrub()
+	if err == nil {
+		if err := handle(service, stream); err != nil {
+			return err
+		}
+		err = c.scrub()
+	}
+	if err != nil {
+		c.failed <- err
+	}
+	return err
+}
+
+func (c *Control) keepScrubbing() error {
 	for rest := scrubEvery; ; {
 		time.Sleep(rest)
 		began := time.Now()
-		if err := c.scrub(digestPath); err != nil {
+		if err := c.scrub(); err != nil {
 			return err
 		}
 		rest = min(max(scrubEvery, scrubShare*time.Since(began)), time.Hour)

@@ -1,9 +1,12 @@
 package voter
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -91,6 +94,34 @@ func TestAScrubPassesEverySoundDatabase(t *testing.T) {
 			default:
 				d.put(key)
 			}
+		}
+	})
+}
+
+// A false alarm would refuse the last resort.
+func TestARestorePassesEverySoundDatabase(t *testing.T) {
+	t.Parallel()
+	d, ctx, path := openDatabase(t), t.Context(), filepath.Join(t.TempDir(), "db")
+	rapid.Check(t, func(t *rapid.T) {
+		for range 5 {
+			key := fmt.Sprint(rapid.IntRange(0, 9).Draw(t, "key"))
+			switch rapid.IntRange(0, 4).Draw(t, "act") {
+			case 0:
+				must(d.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte("8")}))
+			case 1:
+				_, _ = d.Compact(ctx, &pb.CompactionRequest{Revision: max(1, d.KV().Rev()-rapid.Int64Range(0, 3).Draw(t, "kept"))}) // it may have been already
+			case 2:
+				must(0, d.scrub())
+			default:
+				d.put(key)
+			}
+		}
+		var database bytes.Buffer
+		snapshot := d.Backend().Snapshot()
+		must(snapshot.WriteTo(&database))
+		must(0, errors.Join(snapshot.Close(), os.WriteFile(path, database.Bytes(), 0o600)))
+		if err := scrubFile(path, readDigest(d.digestPath)); err != nil {
+			t.Fatal(err)
 		}
 	})
 }

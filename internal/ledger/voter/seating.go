@@ -89,8 +89,9 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 		return []bool{h.Leader, !h.lost(), slices.Contains(firsts, h), !h.Learner, !h.gone()}
 	})
 	voters := chooseVoters(able)
-	if len(sites) >= 3 && !balanced(voters) {
-		// A voter that is leaving keeps its vote until a third site has a member that can take it.
+	needed := neededMembers(len(sites), members)
+	if (len(sites) >= 3 || len(needed) > 0) && !balanced(voters) {
+		// A voter that is leaving keeps its vote until a third site has a member that can take it or, if two stay, until both serve.
 		leaving := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Learner || !h.Leaving })
 		if with := chooseVoters(slices.Concat(able, leaving)); balanced(with) {
 			voters = with
@@ -99,14 +100,29 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 	if short = shortSites(sites, staying); len(voters) == 0 {
 		return step, short
 	}
-	return nextStep(members, kept, voters), short
+	return nextStep(members, kept, voters, needed), short
+}
+
+// neededMembers are those that are leaving and cannot go yet, since the ledger would then be served at one site only.
+// If just one site stays, the witness is the second; see witness.go.
+func neededMembers(sites int, members []health) []health {
+	served := map[piece.Site]bool{}
+	for _, h := range members {
+		if h.Phase == Serving && !h.Leaving {
+			served[h.Node.Site()] = true
+		}
+	}
+	if sites < 2 || len(served) >= 2 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(h health) bool { return !h.Leaving || h.gone() || served[h.Node.Site()] })
 }
 
 // nextStep leads from the present members towards those that should be kept, and those that should vote.
 //
 // Etcd changes one vote at a time, so every change passes through an even number of voters, and one of three sites may then
 // have half. Of the steps that are due, the one is taken that avoids that if any does, and that ends it soonest.
-func nextStep(members, kept, voters []health) Step {
+func nextStep(members, kept, voters, needed []health) Step {
 	calm := !slices.ContainsFunc(members, func(h health) bool { return h.Phase != Serving && !(h.Learner && h.gone()) })
 	present := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Learner })
 	rebalances := func(h health) bool {
@@ -117,7 +133,7 @@ func nextStep(members, kept, voters []health) Step {
 	var steps []Step
 	offer := func(act act, among []health, due func(health) bool) {
 		for _, h := range among {
-			if due(h) {
+			if due(h) && !(act == remove && slices.Contains(needed, h)) {
 				steps = append(steps, Step{act, h.Member})
 			}
 		}

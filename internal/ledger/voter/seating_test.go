@@ -78,6 +78,54 @@ func TestSeating(t *testing.T) {
 	}
 }
 
+// Sites a and b stay, and site c is being drained.
+func TestALeavingSitesMemberStaysUntilTwoOtherSitesServe(t *testing.T) {
+	for text, want := range map[string]string{
+		"a/0* b/0- c/0>":          "",
+		"a/0* b/0! c/0>":          "",
+		"a/0* a/1 b/0! c/0> c/1>": "",
+		"a/0* c/0>":               "",
+		"a/0* b/0?! c/0>":         "",
+		"a/0* b/0?~ c/0?>":        "",
+		"a/0* b/0? c/0?>":         "remove c/0",
+		"a/0* b/0? c/0>":          "remove c/0",
+		"a/0* b/0?! a/1?> c/0?>":  "remove a/1",
+	} {
+		_, members := parse(text)
+		step, _ := seating([]piece.Site{"a", "b"}, members)
+		if got := strings.TrimSpace(fmt.Sprint(step.Act, " ", step.Member.Node)); got != want {
+			t.Errorf("%s: got %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestNoLeavingMemberTakesTheSecondSitesCopyWithIt(t *testing.T) {
+	served := func(members []health) int {
+		sites := map[piece.Site]bool{}
+		for _, h := range members {
+			if h.Phase == Serving {
+				sites[h.Node.Site()] = true
+			}
+		}
+		return len(sites)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		word := rapid.StringMatching(`[ab]/[0-2]\??[-!~]?>?|[cd]/[0-2]\??[-!~]?>`)
+		text := rapid.SampledFrom([]string{"a/3* ", "c/3*> "}).Draw(t, "the leader") + strings.Join(rapid.SliceOfN(word, 0, 7).Draw(t, "members"), " ")
+		_, members := parse(text)
+		for steps := 0; quorate(members); steps++ {
+			step, _ := seating([]piece.Site{"a", "b"}, members)
+			if step.Act == 0 {
+				return
+			}
+			before, leaves := served(members), slices.ContainsFunc(members, func(h health) bool { return h.Member == step.Member && h.Leaving })
+			if members = take(step, members); !quorate(members) || steps > 30 || leaves && served(members) < min(2, before) {
+				t.Fatalf("%s: after %d steps, the last %v: %v", text, steps, step, members)
+			}
+		}
+	})
+}
+
 func TestFounders(t *testing.T) {
 	for nodes, want := range map[string]string{
 		"a/0 a/1":                             "[a/0]",

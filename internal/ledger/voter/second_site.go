@@ -5,6 +5,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -55,7 +56,7 @@ func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
 		asking, round := errgroup.WithContext(round)
 		for _, node := range slices.DeleteFunc(roll.nodes(), func(n piece.Node) bool { return n.Site() == major }) {
 			asking.Go(func() error {
-				if has, err := mesh.Call[milestone, bool](round, v.mesh, node, reachMethod, &milestone{roll.Era, revision}); err == nil && *has {
+				if v.hasReached(round, node, milestone{roll.Era, revision}) {
 					return errReached // which ends the other calls
 				}
 				return nil
@@ -69,10 +70,16 @@ func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
 	return nil
 }
 
+func (v *Voter) hasReached(ctx context.Context, node piece.Node, m milestone) bool {
+	has, err := mesh.Call[milestone, bool](ctx, v.mesh, node, reachMethod, &m)
+	return err == nil && *has
+}
+
 // reach says whether this node's member has a revision in its database, on disk.
 func (v *Voter) reach(ctx context.Context, m *milestone) (*bool, error) {
 	child := v.runningChild()
-	if child == nil || hasLastCopy(v.config.Dir) { // a restore would still take that
+	// A restore would still take the last copy, and would refuse a new member's.
+	if child == nil || hasLastCopy(v.config.Dir) || exists(filepath.Join(v.config.Dir, learningFile)) {
 		return new(false), nil
 	}
 	report, err := child.call(ctx, "Reach", m.Revision)

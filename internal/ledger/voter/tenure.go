@@ -244,6 +244,10 @@ func (t *tenure) run(ctx context.Context) error {
 	if err = group.Wait(); errors.Is(err, errDiffers) {
 		return errors.Join(err, t.forgetMark())
 	}
+	// The seat may be ending, and only the database is kept then, not the log.
+	ctx, cancel := context.WithTimeout(t.ctx, greetTimeout)
+	defer cancel()
+	_, _ = child.call(ctx, "Reach", int64(0)) // the child may have ended
 	return err
 }
 
@@ -282,7 +286,7 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 			continue
 		}
 		if report.Ready && !wasReady {
-			if err := dropLastCopy(t.config.Dir); err != nil {
+			if err := t.caughtUp(ctx, child); err != nil {
 				return err
 			}
 		}

@@ -339,7 +339,7 @@ func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 	if err := v.giveUpSeat(); err != nil {
 		return nil, err
 	}
-	if err := writeSeat(v.config.Dir, in.Seat, in.Roll); err != nil {
+	if err := writeNewSeat(v.config.Dir, in.Seat, in.Roll); err != nil {
 		return nil, err
 	}
 	v.learn(in.Roll)

@@ -1,0 +1,139 @@
+package voter
+
+// This file keeps the database of a node that gives up its seat, for `braid restore --own-copy`.
+//
+// The node cannot tell from the roster who else has a copy. Its seat may have gone because etcd cannot make a voter
+// a learner, or to a restored ledger that will never serve. So it always keeps the database, until its own new member has
+// caught up, or members at two sites have shown that they have every write.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+// These are on the names of files beside the ledger's folder.
+const (
+	lastCopySuffix   = ".last"
+	lastDigestSuffix = ".last-digest" // that of the copy's last scrub
+)
+
+func databaseIn(dir string) string { return filepath.Join(dir, etcdDir, "member", "snap", "db") }
+
+// giveUpSeat empties the ledger's folder.
+func (v *Voter) giveUpSeat() error {
+	if err := keepLastCopy(v.config.Dir); err != nil && !v.superseded() {
+		return fmt.Errorf("set the ledger's database aside, which needs hard links and room in %s: %w", filepath.Dir(v.config.Dir), err)
+	}
+	v.spawn(v.expireLastCopy)
+	return vacate(v.config.Dir)
+}
+
+func keepLastCopy(dir string) error {
+	// If there is one already, the seat after it never served.
+	if hasLastCopy(dir) || exists(filepath.Join(dir, learningFile)) {
+		return nil
+	}
+	err := unlessAbsent(os.Remove(dir + lastDigestSuffix))
+	if err == nil {
+		err = unlessAbsent(os.Link(filepath.Join(dir, digestFile), dir+lastDigestSuffix))
+	}
+	if err == nil {
+		err = os.Link(databaseIn(dir), dir+lastCopySuffix)
+	}
+	if err != nil {
+		return unlessAbsent(err)
+	}
+	return syncPath(filepath.Dir(dir))
+}
+
+// expireLastCopy deletes the old database once it is superseded. Writes are then confirmed without this node,
+// which may never get a seat again, so a restore from that file would undo them and replace the newer copies.
+func (v *Voter) expireLastCopy() {
+	for path := v.config.Dir + lastCopySuffix; v.ctx.Err() == nil; sleep(v.ctx, lookEvery) {
+		before, err := os.Stat(path)
+		if err != nil {
+			return
+		}
+		if !v.superseded() {
+			continue
+		}
+		if now, err := os.Stat(path); err != nil || !now.ModTime().Equal(before.ModTime()) {
+			return // the proof is not for the copy of a later seat
+		}
+		if err := dropLastCopy(v.config.Dir); err != nil {
+			v.config.Log.Warn("ledger: delete this node's old database by hand, and do not restore from it", "err", err)
+		}
+		return
+	}
+}
+
+// superseded reports whether members at two sites, or at the only one, have on disk all that was written before the call.
+// That a member serves does not show it: one that is cut off from the leader goes on serving. Those that are about to go do not count.
+func (v *Voter) superseded() bool {
+	ctx, cancel := context.WithTimeout(v.ctx, changeTimeout)
+	defer cancel()
+	client, err := v.finder.Pick(ctx)
+	if err != nil {
+		return false
+	}
+	latest, err := client.Get(ctx, "any key") // it goes by the leader
+	if err != nil {
+		return false
+	}
+	roll, _ := v.known()
+	answers := make(chan piece.Site, len(roll.Members)) // "" for a member that does not count
+	for _, m := range roll.Members {
+		go func() {
+			var site piece.Site
+			stays := v.mesh.Standing(m.Node) == mesh.Serving || m.Learner && v.mayWitness(m.Node)
+			if stays && v.hasReached(ctx, m.Node, milestone{roll.Era, latest.Header.Revision}) {
+				site = m.Node.Site()
+			}
+			answers <- site
+		}()
+	}
+	wanted := min(2, len(v.sitesThatAre(mesh.Serving))+len(v.sitesThatAre(mesh.Draining)))
+	sites := map[piece.Site]bool{}
+	for range roll.Members {
+		if site := <-answers; site != "" {
+			if sites[site] = true; len(sites) >= wanted {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// caughtUp makes the member's database the node's copy.
+func (t *tenure) caughtUp(ctx context.Context, child *process) error {
+	if _, err := child.call(ctx, "Reach", int64(0)); err != nil { // which brings the file up to date with the log
+		return err
+	}
+	return errors.Join(removeForGood(filepath.Join(t.config.Dir, learningFile)), dropLastCopy(t.config.Dir))
+}
+
+func dropLastCopy(dir string) error {
+	return errors.Join(removeForGood(dir+lastCopySuffix), removeForGood(dir+lastDigestSuffix))
+}
+
+func hasLastCopy(dir string) bool { return exists(dir + lastCopySuffix) }
+
+// ownCopy names the most complete database that a stopped node has, and its digest.
+func ownCopy(dir string) (database, digest string, err error) {
+	const remedy = "restore at a node that was a member and still has its disk, or from a backup"
+	switch {
+	case hasLastCopy(dir):
+		return dir + lastCopySuffix, dir + lastDigestSuffix, nil
+	case exists(filepath.Join(dir, learningFile)):
+		return "", "", errors.New("this node's member of the ledger was new, and had not caught up: " + remedy)
+	case !exists(databaseIn(dir)):
+		return "", "", errors.New("this node has no copy of the ledger: " + remedy)
+	}
+	return databaseIn(dir), filepath.Join(dir, digestFile), nil
+}

@@ -1,0 +1,115 @@
+package voter
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+func TestANodeKeepsItsCopyThoughItsSiteHasAnotherNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "b/1", "c/0")
+	c.write("a/0", "acknowledged")
+	c.awaitDatabase("b/0")
+	c.kill("a/0", "c/0")
+	_, held := c.voters["b/0"].known()
+	held.end()
+	c.check(held.giveUpSeat())
+	c.kill("b/0", "b/1")
+
+	c.check(Restore(c.data("b/0"), "", "b/0", nil))
+	c.start("b/0")
+	c.read("b/0", "acknowledged")
+}
+
+func TestAMemberCountsAsASecondCopyOnlyIfARestoreThereHasEveryWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "a/1", "b/0")
+	c.until("both sites have every write", c.voters["a/1"].superseded)
+	c.check(os.WriteFile(c.data("b/0")+lastCopySuffix, nil, 0o600))
+	c.write("a/0", "note")
+	if c.voters["a/1"].superseded() {
+		t.Error("a member counted because it serves, though a restore there would take an older database")
+	}
+	c.check(dropLastCopy(c.data("b/0")))
+	c.until("both sites have every write again", c.voters["a/1"].superseded)
+}
+
+func TestTheCopiesOfTheOldLedgerOutliveARestoreThatNeverServes(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "a/1", "b/0", "b/1", "c/0"}
+	c := startCluster(t, nodes...)
+	c.write("a/0", "acknowledged")
+	c.awaitDatabase("a/0")
+	c.awaitDatabase("b/0")
+	c.kill(nodes...)
+	c.check(Restore(c.data("a/0"), "", "a/0", nil))
+	c.rot("a/0", "written")
+	c.start("a/0", "b/0", "b/1")
+	c.until("the old member has given up its seat", func() bool {
+		_, err := os.Stat(c.data("b/0"))
+		return errors.Is(err, os.ErrNotExist)
+	})
+	c.kill("a/0", "b/0", "b/1")
+
+	c.check(Restore(c.data("b/0"), "", "b/0", nil))
+	c.start("b/0")
+	c.read("b/0", "acknowledged")
+}
+
+func TestAMemberThatNeverCaughtUpIsNotRestoredFrom(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	database := must(os.ReadFile(c.awaitDatabase("a/0")))
+	dir := c.data("b/0")
+	c.check(writeNewSeat(dir, 1, Roll{Members: []Member{{Seat: 1, Node: "b/0", Learner: true}}}))
+	c.check(os.MkdirAll(filepath.Dir(databaseIn(dir)), 0o700))
+	c.check(os.WriteFile(databaseIn(dir), database, 0o600))
+	if Restore(dir, "", "b/0", nil) == nil {
+		t.Error("the beginning of a ledger was restored")
+	}
+	if c.check(keepLastCopy(dir)); hasLastCopy(dir) {
+		t.Error("the beginning of a ledger was kept for a restore")
+	}
+}
+
+// rot flips a bit of a text wherever a node's database has it. The node may be running.
+func (c *cluster) rot(node piece.Node, text string) {
+	file := must(os.OpenFile(databaseIn(c.data(node)), os.O_WRONLY, 0))
+	defer file.Close()
+	database := must(os.ReadFile(file.Name()))
+	if !bytes.Contains(database, []byte(text)) {
+		c.t.Fatalf("the database of %s lacks %q", node, text)
+	}
+	for at := range database {
+		if bytes.HasPrefix(database[at:], []byte(text)) {
+			must(file.WriteAt([]byte{text[0] ^ 1}, int64(at)))
+		}
+	}
+}
+
+func TestNoBackupIsMadeOfACorruptMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.check(c.shelf("a/0").Put(c.ctx, "note", "precious"))
+	c.awaitDatabase("a/0")
+	c.rot("a/0", "precious")
+	var backup bytes.Buffer
+	c.until("a backup is made", func() bool {
+		backup.Reset()
+		err := c.voters["a/0"].Backup(c.ctx, &backup)
+		if err != nil && !errors.Is(err, ledger.ErrUnavailable) {
+			t.Fatalf("the command would not try again after: %v", err)
+		}
+		return err == nil
+	})
+	c.kill("a/0", "b/0", "c/0")
+	c.check(Restore(c.data("b/0"), "", "b/0", &backup))
+	c.start("b/0")
+	c.read("b/0", "note")
+}

@@ -1,0 +1,20 @@
+# M420: `braid restore --own-copy` fails without a word
+
+Kind: broken promise
+Status: fixed
+
+## How it showed, and its cause
+
+The tester who found [M381](M381.md) saw it at a node whose new member had an empty database: the command exited with 1 and printed nothing. Etcd ends the process through its logger if a database lacks a bucket, and the restore gave it a logger that prints nothing.
+
+## The fix
+
+A restore refuses a database that holds no ledger, or whose member had not caught up, and says where else to restore. Whatever else etcd or bbolt finds fatal in a damaged file becomes an error too (`catchPanic` in `voter/backup.go`).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+The case "no ledger" of `TestARestoreRefusesACorruptCopyAndChangesNothing`. Without the fix, the test's process ended with code 1 and no message.
