@@ -21,8 +21,8 @@ is freed when they end. A drop cannot be undone.
 another's heir. --load takes a load's rows even if they have since been healed or
 handed to an heir, and so have a new id.
 
-A partition's seals go with it. So does its site's seal on each partition that a
-dropped load was in; seal those again once they are complete.
+A partition's seals go with it. So does any other seal of a site that covered
+some of the dropped rows; seal those again once they are complete.
 
 A dropped column's values stay on disk until their rows are dropped, but no job can
 read them again, even if a later load brings a column of that name.`

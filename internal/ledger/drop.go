@@ -95,7 +95,7 @@ func (s Selection) String() (words string) {
 	return words
 }
 
-// DropAsOf removes the selected rows, with their seals. An empty selection removes the
+// DropAsOf removes the selected rows, with every seal that covered any of them. An empty selection removes the
 // whole table. Jobs that have pinned the rows keep them until they end.
 //
 // It drops only what the version had, so that a repeat cannot drop what was
@@ -192,8 +192,9 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		})
 	}
 	current := h.Version == upTo
+	broken := h.coversAny(lost)
 	for _, seal := range h.seals {
-		if s.names(seal) && (current || len(t.writes) > 0) || s.Load != "" && slices.ContainsFunc(lost[seal.Site], sealedBy(h.Declaration, []Seal{seal}, seal.Site)) {
+		if s.names(seal) && (current || len(t.writes) > 0) || broken(seal) {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}

@@ -506,6 +506,7 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		back = back.plus(load.Sum())
 		t.bringBack(h, load.ID, id)
 	}
+	t.unsealAdded(h, id, old)
 	for _, load := range h.loads {
 		if load.isPartOf(id) {
 			t.rewrite(load, func(p Partition) Partition {
@@ -522,6 +523,25 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 	}
 	t.advance(h.head)
 	return back, nil
+}
+
+// unsealAdded deletes the seals over what a replacement had added beside the rows that it replaced, since nothing comes back there.
+func (t *txn) unsealAdded(h history, id piece.Owner, old []Load) {
+	site, going, coming := old[0].Origin(), map[piece.Site][]string{}, map[piece.Site][]string{}
+	for _, load := range old {
+		coming[site] = append(coming[site], partitionNames(load.Partitions)...)
+	}
+	for _, load := range h.latest().Loads {
+		if load.isPartOf(id) {
+			going[site] = append(going[site], partitionNames(load.Partitions)...)
+		}
+	}
+	loses, regains := h.coversAny(going), h.coversAny(coming)
+	for _, seal := range h.seals {
+		if loses(seal) && !regains(seal) {
+			t.delete(sealKey(h.Name, seal))
+		}
+	}
 }
 
 // checkRevert refuses if rows have come into the partitions since. They may be other versions

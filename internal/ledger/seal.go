@@ -191,6 +191,34 @@ func sealedBy(d Declaration, seals []Seal, site piece.Site) func(partition strin
 	}
 }
 
+// coversAny gives the test of whether a seal covers one of the partitions that are listed for its site. It is sealedBy for many
+// seals, and reads each name once for those that are spelled alike.
+func (d Declaration) coversAny(partitions map[piece.Site][]string) func(Seal) bool {
+	if len(d.SealBy) > 0 {
+		covering := map[Seal]bool{}
+		for site, names := range partitions {
+			for _, partition := range names {
+				name, ok := d.sealName(partition)
+				covering[Seal{site, name}] = ok
+			}
+		}
+		return func(seal Seal) bool { return covering[seal] }
+	}
+	var site piece.Site
+	var like period.Period
+	var periods []period.Period
+	return func(seal Seal) bool {
+		sealed, dated := period.Parse(seal.Partition)
+		if dated && (seal.Site != site || !sealed.HasColumnsOf(like)) {
+			site, like, periods = seal.Site, sealed, nil
+			for _, partition := range partitions[site] {
+				periods = append(periods, sealed.ReadAlike(partition))
+			}
+		}
+		return dated && slices.ContainsFunc(periods, func(p period.Period) bool { return p.Name != "" && sealed.Contains(p) })
+	}
+}
+
 // SealedAt gives the test of whether a site has sealed one of the table's partitions.
 func (t Table) SealedAt(site piece.Site) func(partition string) bool {
 	return sealedBy(t.Declaration, t.Seals, site)

@@ -1,0 +1,46 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+func (f fixture) table() ledger.Table { return ok(f.Table(f.ctx, "t")) }
+
+func (f fixture) dropRows(s ledger.Selection) { ok(f.DropAsOf(f.ctx, "t", s, f.table().Version)) }
+
+func (f fixture) seal(site piece.Site, partition string) {
+	ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: site, Partition: partition}))
+}
+
+func TestASealGoesWithAnyOfTheRowsThatItCovered(t *testing.T) {
+	const third, fourth = "day=2027-01-03", "day=2027-01-04"
+	for _, sealBy := range [][]string{nil, {"day"}} {
+		f := setUp(t)
+		ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a", "b"}, SealBy: sealBy}))
+		for _, day := range []string{third, fourth} {
+			f.load("t", "a", file{"a" + day, day + "/region=eu"})
+			f.load("t", "b", file{"b" + day, day + "/region=us"})
+			f.seal("a", day)
+			f.seal("b", day)
+		}
+		f.dropRows(ledger.Selection{Partition: fourth + "/region=us"})
+		f.same(f.table().Seals, []ledger.Seal{{Site: "a", Partition: third}, {Site: "a", Partition: fourth}, {Site: "b", Partition: third}})
+		f.load("t", "b", file{"again", fourth + "/region=us"})
+		f.dropRows(ledger.Selection{Partition: "region=eu"})
+		f.same(f.table().Seals, []ledger.Seal{{Site: "b", Partition: third}})
+	}
+}
+
+func TestARevertTakesTheSealOfADayThatItsLoadHadAdded(t *testing.T) {
+	const third, fourth = "day=2027-01-03", "day=2027-01-04"
+	f := setUp(t)
+	f.add("a", ledger.Intent{}, at(1, third, "old"))
+	replacement := f.add("a", ledger.Intent{Replace: []string{third, fourth}}, at(1, third, "new"), at(2, fourth, "added"))
+	f.seal("a", third)
+	f.seal("a", fourth)
+	ok(f.at("a").Revert(f.ctx, "t", replacement.ID, "a/0", true))
+	f.same(f.table().Seals, []ledger.Seal{{Site: "a", Partition: third}})
+}
