@@ -276,7 +276,7 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 			t.bury(h, n.Announcement)
 		}
 		var left []Setback
-		for _, s := range now.OpenSetbacks() {
+		for _, s := range now.unsettled() {
 			if s.Partitions = done.leaves(s); len(s.Partitions) > 0 && !slices.ContainsFunc(arrived, s.isSame) {
 				left = append(left, s)
 			}
@@ -294,7 +294,7 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 
 // arrived lists the setbacks whose files a site has loaded since, in any number of loads and with any others beside them.
 func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arrived []Setback, err error) {
-	for _, s := range table.OpenSetbacks() {
+	for _, s := range table.unsettled() {
 		if !s.ByContent.isListed() && (s.Site != site || !s.ByName.isListed()) {
 			continue
 		}

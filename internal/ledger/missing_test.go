@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -43,4 +44,21 @@ func TestARevertTakesTheSealOfADayThatItsLoadHadAdded(t *testing.T) {
 	f.seal("a", fourth)
 	ok(f.at("a").Revert(f.ctx, "t", replacement.ID, "a/0", true))
 	f.same(f.table().Seals, []ledger.Seal{{Site: "a", Partition: third}})
+}
+
+func january(day int) string {
+	return time.Date(2027, 1, day, 0, 0, 0, 0, time.UTC).Format("day=2006-01-02")
+}
+
+func TestAFailedLoadIsOwedAgainOnceItsSiteIsDeclaredAgain(t *testing.T) {
+	f := setUp(t)
+	declare := func(sites ...piece.Site) { ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: sites})) }
+	ok(0, f.AbandonLoad(f.ctx, ok(f.begin("t", "b", file{"bad", january(4)})).ID))
+	declare("a")
+	f.same(len(f.owed("b")), 0)
+	f.command(1).tell(ledger.Loaded, january(5))
+	f.command(2).tell(ledger.GaveUp, january(5))
+	ok(0, f.Forgo(f.ctx, "t", "a", nil))
+	declare("a", "b")
+	f.same(f.owed("b"), []string{january(4)})
 }

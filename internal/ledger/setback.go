@@ -385,7 +385,7 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, parti
 		}
 		named := func(own string) bool { return isNamedBy(partitions, own) }
 		var others []string
-		found, open, newest := false, h.latest().OpenSetbacks(), h.headRevision
+		found, open, newest := false, h.latest().unsettled(), h.headRevision
 		for i, s := range open {
 			if s.Site == site && !s.Dropped {
 				found = found || slices.ContainsFunc(s.Partitions, named)
@@ -421,7 +421,7 @@ func (h history) withSetback(s Setback) head {
 	// At may be long after its search began, so only the table's versions show which tries were earlier.
 	again := repeat{Run: s.Run, site: s.Site, searched: indexOf(s.soleRoot())}
 	var own, others []Setback
-	for _, old := range h.latest().OpenSetbacks() {
+	for _, old := range h.latest().unsettled() {
 		old.Partitions = slices.DeleteFunc(old.Partitions, func(name string) bool {
 			return slices.Contains(s.Partitions, name) && (again.covers(old, name) || old.Site == s.Site && old.ByName.equals(s.ByName))
 		})
@@ -481,12 +481,17 @@ func brief(partitions []string) []string {
 	return partitions
 }
 
-// OpenSetbacks gives the setbacks with only the partitions that have not been made good since, and have not expired. Dropped
+// OpenSetbacks gives those that are unsettled, except the failures of a site that the table's declaration leaves out.
+func (t Table) OpenSetbacks() []Setback {
+	return slices.DeleteFunc(t.unsettled(), func(s Setback) bool { return !s.Dropped && len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site) })
+}
+
+// unsettled gives the setbacks with only the partitions that have not been made good since, and have not expired. Dropped
 // rows are made good by any load. A failed load is by a seal, or by its files: the next hour's say nothing of those that failed.
-// A site that the table's declaration leaves out owes nothing.
-func (t Table) OpenSetbacks() (open []Setback) {
+// These are what a write must keep, since a site that is left out may be declared again.
+func (t Table) unsettled() (open []Setback) {
 	for _, s := range t.Setbacks {
-		if !s.Dropped && (len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site) || slices.ContainsFunc(t.Attachments, s.isAttachedBy) || slices.ContainsFunc(t.Loads, s.isMadeGoodBy)) {
+		if !s.Dropped && (slices.ContainsFunc(t.Attachments, s.isAttachedBy) || slices.ContainsFunc(t.Loads, s.isMadeGoodBy)) {
 			continue
 		}
 		sealed := t.SealedAt(s.Site)
