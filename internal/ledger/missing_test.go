@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,4 +63,58 @@ func TestAFailedLoadIsOwedAgainOnceItsSiteIsDeclaredAgain(t *testing.T) {
 	ok(0, f.Forgo(f.ctx, "t", "a", nil))
 	declare("a", "b")
 	f.same(f.owed("b"), []string{january(4)})
+}
+
+// dropped lists the partitions whose rows a site is known to have lost by a drop.
+func (f fixture) dropped(site piece.Site) (partitions []string) {
+	for _, s := range f.table().OpenSetbacks() {
+		if s.Dropped && s.Site == site {
+			partitions = append(partitions, s.Partitions...)
+		}
+	}
+	return slices.Sorted(slices.Values(partitions))
+}
+
+func TestEveryDropOfASitesRowsIsRememberedUntilItLoadsOrSealsThem(t *testing.T) {
+	f := setUp(t)
+	var days []string
+	for day := range 40 {
+		days = append(days, january(day))
+		f.load("t", "b", file{fmt.Sprint(day), january(day)})
+		f.dropRows(ledger.Selection{Site: "b", Partition: january(day)})
+	}
+	f.same([][]string{f.dropped("b"), f.owed("b")}, [][]string{days, nil})
+	f.load("t", "b", file{"again", days[0]})
+	f.seal("b", days[1])
+	f.same(f.dropped("b"), days[2:])
+}
+
+func TestADropOfALoadOrOfAPartOfADayIsRemembered(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"1", january(3) + "/depot=1"}, file{"2", january(3) + "/depot=2"}, file{"3", january(2) + "/depot=1"})
+	f.load("t", "b", file{"4", january(4) + "/depot=1"})
+	f.dropRows(ledger.Selection{Load: f.load("t", "b", file{"5", january(4) + "/depot=1"}).ID})
+	f.dropRows(ledger.Selection{Partition: january(3) + "/depot=2"})
+	f.dropRows(ledger.Selection{Partition: january(2)})
+	f.same([][]string{f.dropped("a"), f.dropped("b")}, [][]string{{january(3) + "/depot=2"}, {january(4) + "/depot=1"}})
+}
+
+func TestADropOfMoreDaysThanCanBeListedIsRememberedByTheNewest(t *testing.T) {
+	f := setUp(t)
+	var files []file
+	for day := range 400 {
+		files = append(files, file{fmt.Sprint(day), january(day)})
+	}
+	f.load("t", "b", files...)
+	f.dropRows(ledger.Selection{Site: "b"})
+	f.same(slices.Contains(f.dropped("b"), january(399)), true)
+}
+
+func TestASitesHistoryStillBeginsWithADayThatWasDroppedEverywhere(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "b", file{"mistyped", "day=2017-01-03"}, file{"3", january(3)}, file{"4", january(4)})
+	for _, day := range []string{"day=2017-01-03", january(3), january(4)} {
+		f.dropRows(ledger.Selection{Partition: day})
+	}
+	f.same(f.table().Retention.Began["b"], january(3))
 }

@@ -42,7 +42,8 @@ type Retention struct {
 	// Expired has a stand-in for the rows of each month that have expired, the oldest first. It has
 	// bounds that hold for all of them, and the newest of their dates as its Partition.
 	Expired []piece.Split `cbor:",omitempty"`
-	// Gone has the days on which rows have expired, the oldest first, and Began the oldest partition that each site has lost.
+	// Gone has the days on which rows have expired, the oldest first, and Began the oldest partition that each site has lost,
+	// by expiry or by a drop at all sites.
 	Gone  []span                `cbor:",omitempty"`
 	Began map[piece.Site]string `cbor:",omitempty"`
 	// Advanced is the table's version when the newest of those dates expired. Reopened says that the policy has been
@@ -314,9 +315,7 @@ func (r Retention) without(load Load, columns []piece.Column, version int64) Ret
 	for _, partition := range load.Partitions {
 		p, _ := r.By.Parse(partition.Name)
 		spans = append(spans, span{p.Start.Truncate(wholeDay), p.End.Add(wholeDay - 1).Truncate(wholeDay)})
-		if began, known := period.Parse(r.Began[load.Site]); !known || p.Start.Before(began.Start) {
-			r.Began[load.Site] = p.Name
-		}
+		r.noteBegan(load.Site, p.Name)
 	}
 	slices.SortFunc(spans, func(a, b span) int { return a.From.Compare(b.From) })
 	r.Gone = nil
@@ -331,6 +330,20 @@ func (r Retention) without(load Load, columns []piece.Column, version int64) Ret
 		r.Gone = slices.Replace(r.Gone, 0, extra+1, span{r.Gone[0].From, r.Gone[extra].To})
 	}
 	return r
+}
+
+// beganBy reports whether a site is known to have lost a partition that is at least as old as one, or that has no date.
+func (r Retention) beganBy(site piece.Site, partition string) bool {
+	p, dated := period.Parse(partition)
+	began, known := period.Parse(r.Began[site])
+	return !dated || known && !p.Start.Before(began.Start)
+}
+
+// noteBegan changes Began, which must be a copy.
+func (r Retention) noteBegan(site piece.Site, partition string) {
+	if !r.beganBy(site, partition) {
+		r.Began[site] = partition
+	}
 }
 
 // withExpired adds a load's partitions to the stand-ins.

@@ -41,7 +41,7 @@ const (
 )
 
 // A Setback says that a site had rows for some partitions which the table lacks: its load
-// failed, or its rows were dropped there alone. A drop may be meant, and only warns jobs.
+// failed, or its rows were dropped while others of the date stayed. A drop may be meant, and only warns jobs.
 type Setback struct {
 	Site    piece.Site
 	At      time.Time
@@ -411,13 +411,13 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, parti
 	})
 }
 
-// withSetback adds a setback to those that are open. It takes over from the site's last drop, from
+// withSetback adds a setback to those that are open. A failure takes over from
 // what its own command left earlier, and, in the partitions that it has too, from earlier tries at its paths.
 func (h history) withSetback(s Setback) head {
-	if len(s.Partitions) == 0 {
+	if s = s.shortened(); len(s.Partitions) == 0 {
 		return h.head
 	}
-	s.Partitions, s.Since = brief(s.Partitions), h.Version+1
+	s.Since = h.Version + 1
 	// At may be long after its search began, so only the table's versions show which tries were earlier.
 	again := repeat{Run: s.Run, site: s.Site, searched: indexOf(s.soleRoot())}
 	var own, others []Setback
@@ -428,7 +428,7 @@ func (h history) withSetback(s Setback) head {
 		switch {
 		case old.Site != s.Site || old.Dropped != s.Dropped:
 			others = append(others, old)
-		case s.Dropped, len(old.Partitions) == 0, old.isOf(s.Run):
+		case len(old.Partitions) == 0, old.isOf(s.Run):
 		default:
 			own = append(own, old)
 		}
@@ -447,14 +447,39 @@ func namesBytes(setbacks []Setback) (size int) {
 	return size
 }
 
-// joined is a failure that only one command for the files of both makes good.
+// joined stands for two of a kind. Only one command for the files of both makes good such a failure.
 func joined(a, b Setback) Setback {
 	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent)}
 	both.Roots = fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
 	if a.Arguments == b.Arguments {
 		both.Arguments = a.Arguments
 	}
-	return Setback{Site: a.Site, At: laterOf(a.At, b.At), Since: max(a.Since, b.Since), Partitions: brief(slices.Concat(a.Partitions, b.Partitions)), Command: both}
+	return Setback{Site: a.Site, At: laterOf(a.At, b.At), Dropped: a.Dropped, Since: max(a.Since, b.Since), Partitions: slices.Concat(a.Partitions, b.Partitions), Command: both}.shortened()
+}
+
+// shortened bounds its partitions. Jobs are warned only of dropped rows that have a date, so of too many a drop keeps the newest.
+func (s Setback) shortened() Setback {
+	if !s.Dropped {
+		s.Partitions = brief(s.Partitions)
+		return s
+	}
+	starts := map[string]time.Time{}
+	names := slices.Compact(slices.Sorted(slices.Values(s.Partitions)))
+	for _, name := range names {
+		if p, dated := period.Parse(name); dated && len(names) > setbackPartitions {
+			starts[p.Name] = p.Start
+		} else if dated {
+			starts[name] = p.Start
+		}
+	}
+	s.Partitions = nil
+	size := 0
+	for _, name := range slices.SortedFunc(maps.Keys(starts), func(a, b string) int { return cmp.Or(starts[b].Compare(starts[a]), cmp.Compare(a, b)) }) {
+		if size += len(name) + 1; size <= setbackBytes {
+			s.Partitions = append(s.Partitions, name)
+		}
+	}
+	return s
 }
 
 // brief bounds a list of partitions by leaving columns out of their names. It forgets no partition.
@@ -486,8 +511,8 @@ func (t Table) OpenSetbacks() []Setback {
 	return slices.DeleteFunc(t.unsettled(), func(s Setback) bool { return !s.Dropped && len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site) })
 }
 
-// unsettled gives the setbacks with only the partitions that have not been made good since, and have not expired. Dropped
-// rows are made good by any load. A failed load is by a seal, or by its files: the next hour's say nothing of those that failed.
+// unsettled gives the setbacks with only the partitions that have not been made good since, and have not expired. A seal
+// makes good either kind. Dropped rows are also by any later rows, but a failed load only by its files: the next hour's say nothing of those that failed.
 // These are what a write must keep, since a site that is left out may be declared again.
 func (t Table) unsettled() (open []Setback) {
 	for _, s := range t.Setbacks {
@@ -498,9 +523,9 @@ func (t Table) unsettled() (open []Setback) {
 		reloads := !s.Dropped && t.Retention.Reopened && s.Since > t.Retention.Advanced // it was bringing expired dates back
 		s.Partitions = slices.DeleteFunc(slices.Clone(s.Partitions), func(partition string) bool {
 			refills := func(l Load) bool {
-				return l.Site == s.Site && l.Committed.After(s.At) && slices.ContainsFunc(l.Partitions, func(p Partition) bool { return selects(partition, p.Name) })
+				return l.Origin() == s.Site && s.isIn(l.first()) && slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && selects(partition, p.Name) })
 			}
-			return !reloads && t.Retention.HasExpired(partition) || !s.Dropped && sealed(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
+			return !reloads && t.Retention.HasExpired(partition) || sealed(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
 		})
 		if len(s.Partitions) > 0 {
 			open = append(open, s)

@@ -251,9 +251,9 @@ func (d Declaration) sealName(partition string) (name string, ok bool) {
 
 // selects reports whether every column=value of the selector is in the partition.
 func selects(selector, partition string) bool {
-	terms := strings.Split(partition, "/")
 	for want := range strings.SplitSeq(selector, "/") {
-		if want != "" && !slices.Contains(terms, want) {
+		// The first test is only quicker, and most names fail it.
+		if want != "" && (!strings.Contains(partition, want) || !slices.Contains(strings.Split(partition, "/"), want)) {
 			return false
 		}
 	}
