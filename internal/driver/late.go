@@ -545,7 +545,7 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 		}
 		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owed))), table.SealedAt(load.Site))}
 		if !table.Retention.Reopened { // or else the load brings them back
-			d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired)
+			d.partitions = slices.DeleteFunc(d.partitions, table.OwedInVain())
 		}
 		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue

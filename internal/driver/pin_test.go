@@ -60,6 +60,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		"the site does without it":      {ledger.Table{Loads: load(2, day)}, ""},
 		"the day has expired since":     {ledger.Table{Retention: ledger.Retention{Expired: []piece.Split{{Partition: day}}}}, ""},
 		"it brings back an expired day": {ledger.Table{Loading: load(1, day), Retention: reopened}, loading},
+		"a second date may keep it":     {ledger.Table{Loading: load(1, day), Loads: load(2, day+"/billed=2027-03-01"), Retention: ledger.Retention{By: []string{"day"}, Expired: reopened.Expired}}, loading},
 		"it has failed to":              {ledger.Table{Setbacks: []ledger.Setback{{Site: "c", Since: 8, Partitions: failed[0].Partitions}}, Retention: reopened}, abandoned},
 		"it failed before that expired": {ledger.Table{Setbacks: []ledger.Setback{{Site: "c", Since: 7, Partitions: failed[0].Partitions}}, Retention: reopened}, ""},
 		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), Setbacks: failed, Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},

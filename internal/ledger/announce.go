@@ -223,7 +223,8 @@ func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Sou
 			owed, byPartition[f.Partition] = append(owed, Source{Partition: f.Partition, Path: f.Folder + "/"}), lacked
 		}
 	}
-	owed, _ = table.passOverExpired(owed, time.Now())
+	old, whole := table.wouldExpire(time.Now()), table.hasAllDates()
+	owed = slices.DeleteFunc(owed, func(s Source) bool { return old(s.Partition) && whole(s.Partition) })
 	for _, s := range owed {
 		names = append(names, byPartition[s.Partition]...)
 	}

@@ -118,3 +118,27 @@ func TestASitesHistoryStillBeginsWithADayThatWasDroppedEverywhere(t *testing.T) 
 	}
 	f.same(f.table().Retention.Began["b"], january(3))
 }
+
+func TestAFailedLoadIsOwedWhileItsSecondDateKeepsIt(t *testing.T) {
+	const kept, old = "day=2024-01-01/billed=2024-03-09", "day=2024-01-01/billed=2024-01-20"
+	var many []string
+	for day := 1; day <= 20; day++ { // so many are listed by their first dates alone
+		many = append(many, fmt.Sprintf("day=2023-12-%02d/billed=2024-03-09", day))
+	}
+	for _, c := range []struct {
+		stage ledger.Stage
+		found []string
+	}{{ledger.Found, []string{kept}}, {ledger.Found, many}, {ledger.Searching, []string{"day=2024-01-01"}}} {
+		f := setUp(t)
+		f.load("t", "a", file{"old", "day=2024-01-02/billed=2024-01-03"}, file{"new", "day=2024-03-10/billed=2024-03-10"})
+		f.command(1).tell(ledger.GaveUp, old)
+		ok(0, f.Retain(f.ctx, "t", 30, true))
+		ok(f.Expire(f.ctx, time.Now()))
+		f.same(len(f.owed("a")), 0)
+
+		killed := f.command(2)
+		killed.tell(c.stage, c.found...)
+		ok(0, f.InterruptLoad(f.ctx, killed.notice.Announcement))
+		f.same(len(f.owed("a")), len(c.found))
+	}
+}

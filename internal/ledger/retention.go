@@ -50,6 +50,8 @@ type Retention struct {
 	// lengthened or ended since, so that they can be loaded again.
 	Advanced int64 `cbor:",omitempty"`
 	Reopened bool  `cbor:",omitempty"`
+	// Horizon is the time by which a partition had to have ended, by all its dates, when rows last expired.
+	Horizon time.Time `cbor:",omitzero"`
 
 	back func() map[time.Time]bool // the days that have been; nil unless Reopened
 }
@@ -66,13 +68,43 @@ func (r Retention) newest() (p period.Period) {
 	return p
 }
 
-// HasExpired reports whether a partition's date is no later than one that has expired, and no site has loaded it since.
+// HasExpired reports whether a partition's date is no later than one that has expired, no other date of it would
+// keep it, and no site has loaded it since.
 func (r Retention) HasExpired(partition string) bool {
 	if len(r.Expired) == 0 {
 		return false
 	}
 	p, dated := r.By.Parse(partition)
-	return dated && !p.End.After(r.newest().End) && (r.back == nil || !r.back()[p.Start.Truncate(wholeDay)])
+	if !dated || p.End.After(r.newest().End) || r.back != nil && r.back()[p.Start.Truncate(wholeDay)] {
+		return false
+	}
+	newestEnd, _ := r.By.LatestEnd(r.newest().Name)
+	return r.endsBy(partition, laterOf(r.Horizon, newestEnd))
+}
+
+// hasAllDates gives the test of whether a name has every date that the table's partitions have. What is owed may be known by
+// its first date alone, and may then be kept by any second one.
+func (t Table) hasAllDates() func(partition string) bool {
+	others := sync.OnceValue(func() (columns period.Columns) {
+		by := t.DateColumns()
+		for _, load := range t.Loads {
+			rest := slices.DeleteFunc(strings.Split(load.Partitions[0].Name, "/"), func(term string) bool { return by.Has(layout(term)) })
+			if p, dated := period.Parse(strings.Join(rest, "/")); dated && !p.MayBeAnID() {
+				columns = append(columns, slices.DeleteFunc(p.Columns(), columns.Has)...)
+			}
+		}
+		return columns
+	})
+	return func(partition string) bool {
+		own := period.Columns(strings.Split(layout(partition), "/"))
+		return !slices.ContainsFunc(others(), func(column string) bool { return !own.Has(column) })
+	}
+}
+
+// OwedInVain gives the test of whether files that are owed to a partition, which may be known only in part, have expired.
+func (t Table) OwedInVain() func(partition string) bool {
+	whole := t.hasAllDates()
+	return func(partition string) bool { return t.Retention.HasExpired(partition) && whole(partition) }
 }
 
 // given tells the policy of the table's loads.
@@ -237,18 +269,24 @@ func (t Table) expiring(horizon time.Time) (loads []Load) {
 	return loads
 }
 
+// wouldExpire gives the test of whether a partition would expire at once.
+func (t Table) wouldExpire(now time.Time) func(partition string) bool {
+	horizon := t.horizon(t.Retention.Days, now)
+	if horizon.IsZero() {
+		return func(string) bool { return false }
+	}
+	t.Retention.By = t.DateColumns()
+	return func(partition string) bool { return t.Retention.endsBy(partition, horizon) }
+}
+
 // passOverExpired leaves out the files that would expire at once. A loader that is given a whole
 // folder every night would otherwise bring back all that has expired, every night.
 func (t Table) passOverExpired(sources []Source, now time.Time) (kept []Source, notes []string) {
-	horizon := t.horizon(t.Retention.Days, now)
-	if horizon.IsZero() {
-		return sources, nil
-	}
-	t.Retention.By = t.DateColumns()
-	kept = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return t.Retention.endsBy(s.Partition, horizon) })
+	isOld := t.wouldExpire(now)
+	kept = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return isOld(s.Partition) })
 	if old := len(sources) - len(kept); old > 0 {
 		notes = append(notes, fmt.Sprintf("%d of the files were passed over, since table %s keeps %d days and they are from before %s; see `braid retain`",
-			old, t.Name, t.Retention.Days, horizon.Format(time.DateOnly)))
+			old, t.Name, t.Retention.Days, t.horizon(t.Retention.Days, now).Format(time.DateOnly)))
 	}
 	return kept, notes
 }
@@ -281,7 +319,7 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 	}
 	loads := h.latest().expiring(horizon)
 	loads = loads[:min(len(loads), expiredAtOnce)]
-	h.Retention.By = h.latest().DateColumns()
+	h.Retention.By, h.Retention.Horizon = h.latest().DateColumns(), horizon
 	h.LastDropped = maps.Collect(maps.All(h.LastDropped)) // a copy, even of none
 	for _, load := range loads {
 		record, _ := h.load(load.ID)

@@ -515,6 +515,7 @@ func (t Table) OpenSetbacks() []Setback {
 // makes good either kind. Dropped rows are also by any later rows, but a failed load only by its files: the next hour's say nothing of those that failed.
 // These are what a write must keep, since a site that is left out may be declared again.
 func (t Table) unsettled() (open []Setback) {
+	expired := t.OwedInVain()
 	for _, s := range t.Setbacks {
 		if !s.Dropped && (slices.ContainsFunc(t.Attachments, s.isAttachedBy) || slices.ContainsFunc(t.Loads, s.isMadeGoodBy)) {
 			continue
@@ -525,7 +526,7 @@ func (t Table) unsettled() (open []Setback) {
 			refills := func(l Load) bool {
 				return l.Origin() == s.Site && s.isIn(l.first()) && slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && selects(partition, p.Name) })
 			}
-			return !reloads && t.Retention.HasExpired(partition) || sealed(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
+			return !reloads && expired(partition) || sealed(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
 		})
 		if len(s.Partitions) > 0 {
 			open = append(open, s)
