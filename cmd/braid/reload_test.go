@@ -186,3 +186,15 @@ func TestAFullSiteMakesRoomByDroppingOnlyItsOwnOldPartition(t *testing.T) {
 		t.Errorf("the answer is %q", got)
 	}
 }
+
+func TestAJobThatNamesADateWhichALoadPassedOverFails(t *testing.T) {
+	t.Parallel()
+	o := operator{labtest.Start(t, labtest.Sites(3, 1)), t, t.TempDir()}
+	o.write("logs/day=2024-03-10/x.csv", "n\n1\n")
+	o.says("load t ./logs", "^loaded 1 row")
+	o.says("retain t --days 30", "30 days")
+	o.write("logs/day=2024-01-05/x.csv", "n\n2\n")
+	o.says("load t ./logs", "1 of the files were passed over")
+	o.says("sql FROM\"t\"WHERE(day='2024-01-05')", "up to day=2024-01-05 have expired, and the job's filter names")
+	o.answer("SELECT sum(n) FROM t WHERE day >= '2024-02-01'", "1")
+}

@@ -223,11 +223,12 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table) 
 	}
 	var bounded lowerBounds
 	gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 })
-	if !table.Irregular || len(gone) > 0 {
+	passedOver := table.Retention.NeverLoaded()
+	if !table.Irregular || len(gone)+len(passedOver) > 0 {
 		in.askAboutDates(q, v, table, &bounded)
 	}
-	if len(gone) > 0 {
-		question := plan.PartitionQuestion{Table: table.Name, StandIns: gone}
+	if len(gone)+len(passedOver) > 0 {
+		question := plan.PartitionQuestion{Table: table.Name, StandIns: gone, Partitions: passedOver}
 		if table.Retention.SomeAreBack() {
 			question = plan.PartitionQuestion{Table: table.Name, Partitions: table.Retention.StillGone()}
 		}

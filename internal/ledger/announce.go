@@ -97,6 +97,15 @@ func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {
 			return err
 		}
 	}
+	var found []string // the command may fail before it offers them
+	for _, f := range n.Found {
+		if !f.Unsure && n.Stage != Searching {
+			found = append(found, f.Partition)
+		}
+	}
+	if err := l.notePassedOver(ctx, h.latest(), n.Loader.Site(), found); err != nil {
+		return err
+	}
 	owed, names, err := l.lacking(ctx, h.latest(), n)
 	if err != nil {
 		return err

@@ -79,6 +79,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	for i, s := range offer.Sources {
 		offer.Sources[i].Fingerprint.Branch = branchOf(s.Path)
 	}
+	if err := l.notePassedOver(ctx, now, site, partitionNames(partitionsOf(offer.Sources, nil))); err != nil {
+		return Loading{}, err
+	}
 	var passedOver []string
 	offered := len(offer.Sources)
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, time.Now()); len(offer.Sources) == 0 && len(passedOver) > 0 {

@@ -142,3 +142,21 @@ func TestAFailedLoadIsOwedWhileItsSecondDateKeepsIt(t *testing.T) {
 		f.same(len(f.owed("a")), len(c.found))
 	}
 }
+
+func TestDatesThatALoadPassesOverCountAsExpired(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"new", "day=2024-03-10"})
+	ok(0, f.Retain(f.ctx, "t", 30, false))
+	f.load("t", "a", file{"old", "day=2024-01-05"}, file{"newer", "day=2024-03-11"})
+	f.is(errOf(f.begin("t", "b", file{"older", "day=2024-01-03"})), ledger.ErrInvalid)
+	f.command(1).tell(ledger.GaveUp, "day=2024-01-01")
+	f.same(f.table().Retention.StillGone(), []string{"day=2024-01-01", "day=2024-01-03", "day=2024-01-05"})
+
+	version := f.table().Version
+	ok(f.begin("t", "a", file{"old", "day=2024-01-05"}, file{"newer", "day=2024-03-11"}))
+	f.same(f.table().Version, version)
+
+	ok(0, f.Retain(f.ctx, "t", 0, false))
+	f.load("t", "a", file{"old", "day=2024-01-05"})
+	f.same(f.table().Retention.StillGone(), []string{"day=2024-01-01", "day=2024-01-03"})
+}

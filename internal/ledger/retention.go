@@ -46,6 +46,8 @@ type Retention struct {
 	// by expiry or by a drop at all sites.
 	Gone  []span                `cbor:",omitempty"`
 	Began map[piece.Site]string `cbor:",omitempty"`
+	// PassedOver has those of the days whose files a load left out. They were never read, so Expired has no bounds on their rows.
+	PassedOver []span `cbor:",omitempty"`
 	// Advanced is the table's version when the newest of those dates expired. Reopened says that the policy has been
 	// lengthened or ended since, so that they can be loaded again.
 	Advanced int64 `cbor:",omitempty"`
@@ -132,9 +134,14 @@ func (r Retention) given(loads []Load) Retention {
 func (r Retention) SomeAreBack() bool { return r.back != nil && len(r.back()) > 0 }
 
 // StillGone names the periods that have expired and have not been loaded since, at most one for each hour.
-func (r Retention) StillGone() (partitions []string) {
+func (r Retention) StillGone() []string { return r.stillGoneOf(r.Gone) }
+
+// NeverLoaded names those of them that were passed over.
+func (r Retention) NeverLoaded() []string { return r.stillGoneOf(r.PassedOver) }
+
+func (r Retention) stillGoneOf(spans []span) (partitions []string) {
 	like := r.newest()
-	for _, gone := range r.Gone {
+	for _, gone := range spans {
 		for at := gone.From.UTC(); at.Before(gone.To); {
 			p := like.At(at)
 			if r.back == nil || !r.back()[at.Truncate(wholeDay)] {
@@ -291,6 +298,49 @@ func (t Table) passOverExpired(sources []Source, now time.Time) (kept []Source, 
 	return kept, notes
 }
 
+// notePassedOver records as expired those of a site's partitions that a load passes over. Otherwise
+// a job that asks for their dates would take them for empty. On most nights it has nothing to write.
+func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Site, partitions []string) error {
+	if _, changed := table.passingOver(site, partitions); !changed {
+		return nil
+	}
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table.Name))
+		if r, changed := h.latest().passingOver(site, partitions); err == nil && changed {
+			h.Retention, h.Retention.back = r, nil
+			t.extend(h.head)
+		}
+		return err
+	})
+}
+
+func (t Table) passingOver(site piece.Site, partitions []string) (r Retention, changed bool) {
+	now := time.Now()
+	isOld := t.wouldExpire(now)
+	if partitions = slices.DeleteFunc(slices.Clone(partitions), func(name string) bool { return !isOld(name) }); len(partitions) == 0 {
+		return r, false
+	}
+	r = t.Retention
+	r.By, r.Horizon = t.DateColumns(), t.horizon(r.Days, now)
+	// A day that is about to expire is left to that, which knows the bounds of its rows.
+	var expiring []Partition
+	for _, load := range t.expiring(r.Horizon) {
+		expiring = append(expiring, load.Partitions...)
+	}
+	known := r.withDays(r.Gone, expiring)
+	var unknown, noted []Partition
+	for _, name := range partitions {
+		p, _ := r.By.Parse(name)
+		if !slices.ContainsFunc(known, func(s span) bool { return !p.Start.Before(s.From) && !p.End.After(s.To) }) {
+			unknown = append(unknown, Partition{Name: name})
+		} else if !r.beganBy(site, p.Name) {
+			noted = append(noted, Partition{Name: name})
+		}
+	}
+	r.PassedOver = r.withDays(r.PassedOver, unknown)
+	return r.without(Load{Site: site, Partitions: slices.Concat(unknown, noted)}, t.Columns, t.Version), len(unknown)+len(noted) > 0
+}
+
 // Expire applies every table's retention policy, and sums up by table what it dropped.
 func (l *Ledger) Expire(ctx context.Context, now time.Time) (map[string]Partition, error) {
 	tables, err := view(ctx, l.Local(), (*txn).histories)
@@ -349,25 +399,33 @@ func (r Retention) without(load Load, columns []piece.Column, version int64) Ret
 		r.Advanced, r.Reopened = version, false
 	}
 	r.Began = maps.Collect(maps.All(r.Began))
-	spans := slices.Clone(r.Gone)
 	for _, partition := range load.Partitions {
 		p, _ := r.By.Parse(partition.Name)
-		spans = append(spans, span{p.Start.Truncate(wholeDay), p.End.Add(wholeDay - 1).Truncate(wholeDay)})
 		r.noteBegan(load.Site, p.Name)
 	}
+	r.Gone = r.withDays(r.Gone, load.Partitions)
+	return r
+}
+
+// withDays adds the days of some partitions to a list of spans.
+func (r Retention) withDays(spans []span, partitions []Partition) (merged []span) {
+	spans = slices.Clone(spans)
+	for _, partition := range partitions {
+		p, _ := r.By.Parse(partition.Name)
+		spans = append(spans, span{p.Start.Truncate(wholeDay), p.End.Add(wholeDay - 1).Truncate(wholeDay)})
+	}
 	slices.SortFunc(spans, func(a, b span) int { return a.From.Compare(b.From) })
-	r.Gone = nil
 	for _, s := range spans {
-		if last := len(r.Gone) - 1; last < 0 || s.From.After(r.Gone[last].To) {
-			r.Gone = append(r.Gone, s)
-		} else if s.To.After(r.Gone[last].To) {
-			r.Gone[last].To = s.To
+		if last := len(merged) - 1; last < 0 || s.From.After(merged[last].To) {
+			merged = append(merged, s)
+		} else if s.To.After(merged[last].To) {
+			merged[last].To = s.To
 		}
 	}
-	if extra := len(r.Gone) - goneSpans; extra > 0 {
-		r.Gone = slices.Replace(r.Gone, 0, extra+1, span{r.Gone[0].From, r.Gone[extra].To})
+	if extra := len(merged) - goneSpans; extra > 0 {
+		merged = slices.Replace(merged, 0, extra+1, span{merged[0].From, merged[extra].To})
 	}
-	return r
+	return merged
 }
 
 // beganBy reports whether a site is known to have lost a partition that is at least as old as one, or that has no date.
