@@ -125,7 +125,7 @@ func (c *Calendar) needOf(filter filter, until time.Time) need {
 func (c *Calendar) Late(filters Filters) map[piece.Site][]string {
 	missing := map[piece.Site][]period.Period{}
 	for _, n := range c.needs(filters) {
-		newest := c.newestOf(slices.Concat(n.loaded, n.unloaded))
+		newest := c.firstNightOf(slices.Concat(n.loaded, n.unloaded))
 		for _, site := range c.sites {
 			if site.Excused || !site.mayHaveRowsFor(n.filter) {
 				continue
@@ -205,6 +205,16 @@ func (c *Calendar) newestOf(periods []period.Period) (newest time.Time) {
 	return newest
 }
 
+// firstNightOf is the start of the one of some periods that a declared site without a history owes: the newest that is current or,
+// if there is none, the first to come. That is today's at a site whose day begins before UTC's.
+func (c *Calendar) firstNightOf(periods []period.Period) time.Time {
+	newest, coming := c.newestOf(periods), keep(periods, func(p period.Period) bool { return !c.stray[p.Start] })
+	if newest.IsZero() && len(coming) > 0 {
+		return slices.MinFunc(coming, byStart).Start
+	}
+	return newest
+}
+
 // nextDue is when the period after the newest begins. The table may have no period for each
 // day, or for each hour of a day, so that is a usual step later, and at least a day. Months may be named by their first days.
 func (c *Calendar) nextDue(newest time.Time) time.Time {
@@ -236,7 +246,7 @@ func (c *Calendar) hasGoneOn(site history, p period.Period) bool {
 }
 
 // owes reports whether a site lacks a period that it should be expected to load: any since its first. No silence,
-// however long, says that it has stopped. Newest is the start of the newest period that the filter needs and that is current.
+// however long, says that it has stopped. Newest is what firstNightOf gives for the periods that the filter needs.
 func (c *Calendar) owes(site history, p period.Period, newest time.Time) bool {
 	if len(site.active) == 0 {
 		return site.Declared && p.Start.Equal(newest) // its first load is late

@@ -285,3 +285,9 @@ func BenchmarkNinetiethNight(b *testing.B) {
 		calendar.Late(await.Filters{Asked: [][]string{calendar.Candidates()[1:]}})
 	}
 }
+
+func TestADeclaredSiteOwesItsFirstNightBeforeThatHasBegunInUTC(t *testing.T) {
+	judge(t, []story{{"a is already in tomorrow", loaded(days(date, 5, 6)), await.Site{Declared: true}, map[string]string{
+		"day = '2027-01-06'": "c: day=2027-01-06", "day >= '2027-01-06'": "c: day=2027-01-06", "day >= '2027-01-05'": "c: day=2027-01-05",
+	}}}, waits)
+}
