@@ -22,9 +22,10 @@ func (c *Calendar) Doubts(filters Filters) (doubts []string) {
 			expected := len(n.loaded) == 0 || c.step <= day && p.End.Sub(p.Start) >= day || c.isUsualHour(p)
 			return n.named && n.filter[p.Name] && expected
 		})
-		for _, site := range c.sites {
-			if site.Excused || !site.mayHaveRowsFor(n.filter) {
-				continue
+		sites, orphaned := c.sitesFor(n.filter)
+		for _, site := range sites {
+			if i := slices.IndexFunc(n.unloaded, func(p period.Period) bool { return orphaned && c.owes(site, p, time.Time{}) && !c.hasGoneOn(site, p) }); i >= 0 {
+				doubts = append(doubts, fmt.Sprintf("no site has loaded %s yet", n.unloaded[i].Name))
 			}
 			if i := slices.IndexFunc(skipped, func(p period.Period) bool { return site.beganBy(p) && !site.has(p) && c.hasGoneOn(site, p) }); i >= 0 {
 				doubts = append(doubts, "no site has loaded "+skipped[i].Name)
@@ -38,6 +39,16 @@ func (c *Calendar) Doubts(filters Filters) (doubts []string) {
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(doubts)))
+}
+
+// sitesFor lists the sites that a filter's rows are expected from. If only excused ones have had such rows, it is orphaned, and they are
+// listed. No job waits for them, but their loaders may be meant to go on at a site that has no history yet.
+func (c *Calendar) sitesFor(filter filter) (sites []history, orphaned bool) {
+	sites = slices.DeleteFunc(slices.Clone(c.sites), func(h history) bool { return !h.mayHaveRowsFor(filter) || len(h.active) == 0 && !h.Declared })
+	if expected := slices.DeleteFunc(slices.Clone(sites), func(h history) bool { return h.Excused }); len(expected) > 0 {
+		return expected, false
+	}
+	return sites, true
 }
 
 // usualAfter is how many periods in a row must have a label, or all that the site has, for it to be expected in the next.

@@ -291,3 +291,16 @@ func TestADeclaredSiteOwesItsFirstNightBeforeThatHasBegunInUTC(t *testing.T) {
 		"day = '2027-01-06'": "c: day=2027-01-06", "day >= '2027-01-06'": "c: day=2027-01-06", "day >= '2027-01-05'": "c: day=2027-01-05",
 	}}}, waits)
 }
+
+func TestADateThatNoSiteIsLeftToLoadIsDoubted(t *testing.T) {
+	const lacks4 = "no site has loaded day=2027-01-04 yet"
+	retired := await.Site{Loaded: days(date+"/region=us", -40, 3), Excused: true}
+	judge(t, []story{
+		{"the only site is retired", await.Site{}, retired, map[string]string{
+			"day = '2027-01-04'": lacks4, "day >= '2027-01-04'": lacks4, "true": lacks4, "day = '2027-01-03'": "",
+		}},
+		{"the only site of a region is retired", loaded(days(date+"/region=eu", -40, 3)), retired, map[string]string{
+			"day = '2027-01-04' AND region = 'us'": lacks4, "day = '2027-01-04'": "",
+		}},
+	}, (*await.Calendar).Doubts)
+}

@@ -338,7 +338,7 @@ func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 	}
 	h.head = h.without(func(a Attachment) bool { return a.Site == site })
 	if h.Sites = slices.DeleteFunc(slices.Clone(h.Sites), func(s piece.Site) bool { return s == site }); len(h.Sites) == 0 {
-		h.Declaration = Declaration{}
+		h.SealBy = nil // nobody is left to seal
 	}
 	t.advance(h.head)
 	return false
