@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,25 +73,36 @@ two). See docs/files.md.`,
 	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although only others of their partition have a new version")
 	cmd.MarkFlagsMutuallyExclusive("replace", "skip-loaded")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		types, err := readTypes()
-		if err != nil {
-			return err
+		types, badTypes := readTypes()
+		text, badText := readText()
+		spec := load.Spec{Table: args[0], Paths: args[1:], Types: types, Append: *appending, SkipLoaded: *skipping, Replace: *replacing, DropUnmatched: *dropping}
+		if misuse := cmp.Or(badTypes, badText, checkLoad(spec)); misuse != nil {
+			return s.refuseLoad(ctx, spec, misuse)
 		}
-		text, err := readText()
-		if err != nil {
-			return err
-		}
-		if *dropping && !*replacing {
-			return usageError("--drop-unmatched is for use with --replace")
-		}
-		if slices.Contains(args[1:], "") { // as from a script's unset variable
-			return usageError("a path is empty; write . for the current folder")
-		}
-		if i := slices.IndexFunc(args, origin.InStore); i >= 0 {
-			return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", args[0], args[i])
-		}
-		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types, Text: text.Options(), Append: *appending, SkipLoaded: *skipping, Replace: *replacing, DropUnmatched: *dropping}, *workers)
+		spec.Text = text.Options()
+		return s.load(ctx, spec, *workers)
 	})
+}
+
+func checkLoad(spec load.Spec) error {
+	if spec.DropUnmatched && !spec.Replace {
+		return usageError("--drop-unmatched is for use with --replace")
+	}
+	if slices.Contains(spec.Paths, "") { // as from a script's unset variable
+		return usageError("a path is empty; write . for the current folder")
+	}
+	if i := slices.IndexFunc(spec.Paths, origin.InStore); i >= 0 {
+		return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", spec.Table, spec.Paths[i])
+	}
+	return nil
+}
+
+// refuseLoad fails a command that is wrongly written. Its files are as missing as those of any other that fails.
+func (s *session) refuseLoad(ctx context.Context, spec load.Spec, misuse error) error {
+	if spec.Paths = slices.DeleteFunc(spec.Paths, func(path string) bool { return path == "" || origin.InStore(path) }); len(spec.Paths) == 0 {
+		return usageError("%v\nthis command names no local file, so its failure holds no job", misuse)
+	}
+	return exitError{exitUsage, load.GiveUp(ctx, s.Client, spec, misuse)}
 }
 
 // typeFlag adds --type to a verb, and returns what reads it.

@@ -198,3 +198,16 @@ func TestAJobThatNamesADateWhichALoadPassedOverFails(t *testing.T) {
 	o.says("sql FROM\"t\"WHERE(day='2024-01-05')", "up to day=2024-01-05 have expired, and the job's filter names")
 	o.answer("SELECT sum(n) FROM t WHERE day >= '2024-02-01'", "1")
 }
+
+func TestALoadWithAWrongFlagHoldsJobsLikeAnyThatFails(t *testing.T) {
+	t.Parallel()
+	o := operator{labtest.Start(t, labtest.Sites(3, 1)), t, t.TempDir()}
+	o.write("logs/day=2024-03-10/x.csv", "n\n1\n")
+	o.says("load t ./logs", "^loaded 1 row")
+	o.write("logs/day=2024-03-10/y.csv", "n\n2\n")
+	o.says("load t ./logs --encoding klingon", "klingon")
+	o.says("seal t day=2024-03-10", "a load into day=2024-03-10 failed at c")
+	o.says("load t ./logs", "^loaded 1 row")
+	o.answer("SELECT sum(n) FROM t", "3")
+	o.says("load t s3://bucket/logs", "holds no job")
+}

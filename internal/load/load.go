@@ -135,6 +135,17 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 	return done, err
 }
 
+// GiveUp records the failure of a command that cannot begin for some reason, and returns that with what it means for jobs.
+func GiveUp(ctx context.Context, c *client.Client, spec Spec, reason error) error {
+	var found finder
+	notice, err := announce(ctx, c, spec, &found)
+	if err != nil {
+		return errors.Join(reason, err)
+	}
+	_, _ = found.find(spec.Paths) // it keeps its troubles for the notice
+	return notice.end(ctx, reason)
+}
+
 // A command is one call of Files, which may take several loads.
 type command struct {
 	Spec
