@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,19 +22,21 @@ func (f fixture) seal(site piece.Site, partition string) {
 func TestASealGoesWithAnyOfTheRowsThatItCovered(t *testing.T) {
 	const third, fourth = "day=2027-01-03", "day=2027-01-04"
 	for _, sealBy := range [][]string{nil, {"day"}} {
-		f := setUp(t)
-		ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a", "b"}, SealBy: sealBy}))
-		for _, day := range []string{third, fourth} {
-			f.load("t", "a", file{"a" + day, day + "/region=eu"})
-			f.load("t", "b", file{"b" + day, day + "/region=us"})
-			f.seal("a", day)
-			f.seal("b", day)
-		}
-		f.dropRows(ledger.Selection{Partition: fourth + "/region=us"})
-		f.same(f.table().Seals, []ledger.Seal{{Site: "a", Partition: third}, {Site: "a", Partition: fourth}, {Site: "b", Partition: third}})
-		f.load("t", "b", file{"again", fourth + "/region=us"})
-		f.dropRows(ledger.Selection{Partition: "region=eu"})
-		f.same(f.table().Seals, []ledger.Seal{{Site: "b", Partition: third}})
+		t.Run("sealed by "+strings.Join(sealBy, ","), func(t *testing.T) {
+			f := setUp(t)
+			ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a", "b"}, SealBy: sealBy}))
+			for _, day := range []string{third, fourth} {
+				f.load("t", "a", file{"a" + day, day + "/region=eu"})
+				f.load("t", "b", file{"b" + day, day + "/region=us"})
+				f.seal("a", day)
+				f.seal("b", day)
+			}
+			f.dropRows(ledger.Selection{Partition: fourth + "/region=us"})
+			f.same(f.table().Seals, []ledger.Seal{{Site: "a", Partition: third}, {Site: "a", Partition: fourth}, {Site: "b", Partition: third}})
+			f.load("t", "b", file{"again", fourth + "/region=us"})
+			f.dropRows(ledger.Selection{Partition: "region=eu"})
+			f.same(f.table().Seals, []ledger.Seal{{Site: "b", Partition: third}})
+		})
 	}
 }
 
@@ -129,17 +132,19 @@ func TestAFailedLoadIsOwedWhileItsSecondDateKeepsIt(t *testing.T) {
 		stage ledger.Stage
 		found []string
 	}{{ledger.Found, []string{kept}}, {ledger.Found, many}, {ledger.Searching, []string{"day=2024-01-01"}}} {
-		f := setUp(t)
-		f.load("t", "a", file{"old", "day=2024-01-02/billed=2024-01-03"}, file{"new", "day=2024-03-10/billed=2024-03-10"})
-		f.command(1).tell(ledger.GaveUp, old)
-		ok(0, f.Retain(f.ctx, "t", 30, true))
-		ok(f.Expire(f.ctx, time.Now()))
-		f.same(len(f.owed("a")), 0)
+		t.Run(c.found[0], func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", file{"old", "day=2024-01-02/billed=2024-01-03"}, file{"new", "day=2024-03-10/billed=2024-03-10"})
+			f.command(1).tell(ledger.GaveUp, old)
+			ok(0, f.Retain(f.ctx, "t", 30, true))
+			ok(f.Expire(f.ctx, time.Now()))
+			f.same(len(f.owed("a")), 0)
 
-		killed := f.command(2)
-		killed.tell(c.stage, c.found...)
-		ok(0, f.InterruptLoad(f.ctx, killed.notice.Announcement))
-		f.same(len(f.owed("a")), len(c.found))
+			killed := f.command(2)
+			killed.tell(c.stage, c.found...)
+			ok(0, f.InterruptLoad(f.ctx, killed.notice.Announcement))
+			f.same(len(f.owed("a")), len(c.found))
+		})
 	}
 }
 

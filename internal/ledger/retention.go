@@ -328,17 +328,17 @@ func (t Table) passingOver(site piece.Site, partitions []string) (r Retention, c
 		expiring = append(expiring, load.Partitions...)
 	}
 	known := r.withDays(r.Gone, expiring)
-	var unknown, noted []Partition
+	var unknown []Partition
+	r.Began = maps.Collect(maps.All(r.Began))
 	for _, name := range partitions {
 		p, _ := r.By.Parse(name)
 		if !slices.ContainsFunc(known, func(s span) bool { return !p.Start.Before(s.From) && !p.End.After(s.To) }) {
 			unknown = append(unknown, Partition{Name: name})
-		} else if !r.beganBy(site, p.Name) {
-			noted = append(noted, Partition{Name: name})
 		}
+		r.noteBegan(site, p.Name)
 	}
 	r.PassedOver = r.withDays(r.PassedOver, unknown)
-	return r.without(Load{Site: site, Partitions: slices.Concat(unknown, noted)}, t.Columns, t.Version), len(unknown)+len(noted) > 0
+	return r.without(Load{Site: site, Partitions: unknown}, t.Columns, t.Version), len(unknown) > 0 || r.Began[site] != t.Retention.Began[site]
 }
 
 // Expire applies every table's retention policy, and sums up by table what it dropped.
@@ -428,16 +428,10 @@ func (r Retention) withDays(spans []span, partitions []Partition) (merged []span
 	return merged
 }
 
-// beganBy reports whether a site is known to have lost a partition that is at least as old as one, or that has no date.
-func (r Retention) beganBy(site piece.Site, partition string) bool {
-	p, dated := period.Parse(partition)
-	began, known := period.Parse(r.Began[site])
-	return !dated || known && !p.Start.Before(began.Start)
-}
-
-// noteBegan changes Began, which must be a copy.
+// noteBegan changes Began, which must be a copy, if a site has lost a partition that is older than any before.
 func (r Retention) noteBegan(site piece.Site, partition string) {
-	if !r.beganBy(site, partition) {
+	p, dated := period.Parse(partition)
+	if began, known := period.Parse(r.Began[site]); dated && (!known || p.Start.Before(began.Start)) {
 		r.Began[site] = partition
 	}
 }
