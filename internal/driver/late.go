@@ -507,7 +507,7 @@ func (v *Verdict) noteSetbacks(table ledger.Table, setbacks []ledger.Setback, re
 		if !s.Dropped && standing(s.Site) != mesh.Removed {
 			failed[s.Site] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(failed[s.Site], dates))))
 		} else if i := slices.IndexFunc(dates, func(name string) bool { _, dated := period.Parse(name); return dated }); s.Dropped && i >= 0 {
-			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", s.Site, dates[i]))
+			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has neither loaded nor sealed that since", s.Site, dates[i]))
 		}
 	}
 	v.add(table, abandoned, failed)
