@@ -3,7 +3,7 @@
 // A site that is cut off can still take a loader's command, and that command can fail. Its files are owed all the same.
 // So the node that is told of it syncs the notice on three nodes, like a split, and each of those writes it to the
 // ledger as soon as it can. The ledger takes a notice any number of times, in any order. But a success makes good only
-// the failures that are recorded before it, so its notice is kept, and written again, until the site has no other kind for its table.
+// the failures that are recorded before it, so its notice is kept, and written again, until the site has no earlier one of another kind for its table.
 //
 // Whoever is about to rely on a site owing nothing, as a job or a seal does, calls Flush first.
 package outbox
@@ -55,15 +55,15 @@ type Letter struct {
 	User          string
 	Administrator bool
 
-	// told says of a success that this run of the node has written it to the ledger once.
-	told bool
+	// told is set on a success that this run of the node has written to the ledger once. It is the site's time after that.
+	told time.Time
 }
 
 // A backlog lists the tables for which letters are kept, in lower case.
 type backlog struct {
 	Tables []string
-	// Owing are those with a letter that is not of a success.
-	Owing []string
+	// Owing has those with letters that are not of a success, and when the earliest of those commands began.
+	Owing map[string]time.Time
 	// Time is the most that the site's time can have been when the list was asked for; see clock.bound.
 	Time time.Time
 }
@@ -82,6 +82,8 @@ type Outbox struct {
 	dir    string
 	record func(context.Context, Letter) error
 	clock  *clock
+	// delivering has a token for each letter that is being written to the ledger.
+	delivering chan struct{}
 
 	mu      sync.Mutex
 	letters map[string]Letter // by fileName
@@ -95,7 +97,7 @@ type Outbox struct {
 
 // Open reads the letters that an earlier run of the node has left in a folder.
 func Open(m *mesh.Mesh, dir string) *Outbox {
-	o := &Outbox{mesh: m, dir: dir, clock: openClock(filepath.Join(dir, "time")), letters: map[string]Letter{}}
+	o := &Outbox{mesh: m, dir: dir, clock: openClock(filepath.Join(dir, "time")), delivering: make(chan struct{}, tablesAtOnce), letters: map[string]Letter{}}
 	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
 	for _, path := range paths {
 		if letter, err := read(path); err != nil {
@@ -202,56 +204,93 @@ func (o *Outbox) waiting() []Letter {
 	})
 }
 
-func (o *Outbox) backlog() (kept backlog) {
-	for _, letter := range o.waiting() {
-		table := strings.ToLower(letter.Table)
-		if kept.Tables = append(kept.Tables, table); letter.Stage != ledger.Loaded {
-			kept.Owing = append(kept.Owing, table)
+func (o *Outbox) backlog() backlog {
+	kept := backlog{Owing: map[string]time.Time{}, Time: o.clock.bound()}
+	for table, letters := range o.byTable() {
+		kept.Tables = append(kept.Tables, table)
+		for _, letter := range letters {
+			if letter.Stage != ledger.Loaded {
+				kept.owe(table, letter.Began)
+			}
 		}
 	}
-	return kept.plus(backlog{Time: o.clock.bound()})
+	return kept
 }
 
-func (b backlog) plus(other backlog) backlog {
-	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	return backlog{union(b.Tables, other.Tables), union(b.Owing, other.Owing), laterOf(b.Time, other.Time)}
+func (o *Outbox) byTable() map[string][]Letter {
+	byTable := map[string][]Letter{}
+	for _, letter := range o.waiting() {
+		table := strings.ToLower(letter.Table)
+		byTable[table] = append(byTable[table], letter)
+	}
+	return byTable
+}
+
+func (b *backlog) owe(table string, began time.Time) {
+	if earliest, owing := b.Owing[table]; !owing || began.Before(earliest) {
+		b.Owing[table] = began
+	}
+}
+
+func (b *backlog) add(other backlog) {
+	b.Tables, b.Time = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Tables, other.Tables)))), laterOf(b.Time, other.Time)
+	for table, began := range other.Owing {
+		b.owe(table, began)
+	}
 }
 
 // MayOwe reports whether the site may keep a notice of a table that a success would overtake if it were recorded now.
 func (o *Outbox) MayOwe(table string) bool {
 	kept, err := o.siteBacklog()
-	return err != nil || slices.Contains(kept.Owing, strings.ToLower(table))
+	_, owing := kept.Owing[strings.ToLower(table)]
+	return err != nil || owing
 }
 
-// Run writes the letters to the ledger whenever it can, until the context ends.
+// Run writes the letters to the ledger whenever it can, until the context ends. Each takes round trips, and jobs wait
+// for it. Only those of one table must keep their order, so no table waits for another's backlog to end.
 func (o *Outbox) Run(ctx context.Context) {
-	for pause(ctx) {
-		byTable := map[string][]Letter{}
-		for _, letter := range o.waiting() {
-			table := strings.ToLower(letter.Table)
-			byTable[table] = append(byTable[table], letter)
+	busy, done := map[string]bool{}, make(chan string)
+	defer func() {
+		for range busy {
+			<-done
 		}
-		// Each letter takes round trips to the ledger, and jobs wait for it. Only those of one table must keep their order.
-		var delivering errgroup.Group
-		delivering.SetLimit(tablesAtOnce)
-		for _, letters := range byTable {
-			delivering.Go(func() error { return o.deliverInOrder(ctx, letters) })
-		}
-		if err := delivering.Wait(); err != nil {
-			slog.Debug("loaders' notices are still kept", "err", err)
+	}()
+	for again := time.Tick(RetryEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case table := <-done:
+			delete(busy, table)
+		case <-again:
+			for table, letters := range o.byTable() {
+				if busy[table] {
+					continue
+				}
+				busy[table] = true
+				go func() {
+					if err := o.deliverInOrder(ctx, letters); err != nil {
+						slog.Debug("loaders' notices are still kept", "table", table, "err", err)
+					}
+					done <- table
+				}()
+			}
 		}
 	}
 }
 
 // deliverInOrder passes over a letter that fails, unless the ledger is out of reach.
 func (o *Outbox) deliverInOrder(ctx context.Context, letters []Letter) (failed error) {
-	owing := sync.OnceValue(func() bool { return o.MayOwe(letters[0].Table) })
+	survey := sync.OnceValues(o.siteBacklog)
 	for _, letter := range letters {
-		if letter.told && owing() {
-			continue
+		if !letter.told.IsZero() {
+			// It makes good no command that began after it was recorded. To wait for those too would keep every success while loads go on.
+			kept, err := survey()
+			if began, owing := kept.Owing[strings.ToLower(letter.Table)]; err != nil || owing && !began.After(letter.told) {
+				continue
+			}
 		}
 		err := o.deliver(ctx, letter)
-		if failed = cmp.Or(err, failed); errors.Is(err, ledger.ErrUnavailable) {
+		if failed = cmp.Or(err, failed); errors.Is(err, ledger.ErrUnavailable) || ctx.Err() != nil {
 			break
 		}
 	}
@@ -267,23 +306,34 @@ func pause(ctx context.Context) bool {
 }
 
 func (o *Outbox) deliver(ctx context.Context, letter Letter) error {
+	select {
+	case o.delivering <- struct{}{}:
+		defer func() { <-o.delivering }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	ctx, cancel := context.WithTimeout(ctx, recordLimit)
 	defer cancel()
 	if err := o.record(ctx, letter); errors.As(err, new(Refusal)) {
 		slog.Warn("a loader's notice is refused", "table", letter.Table, "user", letter.User, "err", err)
 	} else if err != nil {
 		return err
-	} else if letter.Stage == ledger.Loaded && !letter.told {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		letter.told = true
-		o.letters[letter.fileName()] = letter
-		return nil
+	} else if letter.Stage == ledger.Loaded && letter.told.IsZero() {
+		return o.noteTold(letter)
 	}
 	o.mu.Lock()
 	delete(o.letters, letter.fileName())
 	o.mu.Unlock()
 	return os.Remove(filepath.Join(o.dir, letter.fileName())) // or else it is delivered again after a restart, to no effect
+}
+
+func (o *Outbox) noteTold(success Letter) error {
+	kept, err := o.siteBacklog()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	success.told = kept.Time
+	o.letters[success.fileName()] = success
+	return err
 }
 
 // siteBacklog is that of all the site's live nodes.
@@ -312,7 +362,7 @@ func (o *Outbox) askNodes() (backlog, error) {
 				silent++
 				return err
 			}
-			kept = kept.plus(*theirs)
+			kept.add(*theirs)
 			return nil
 		})
 	}

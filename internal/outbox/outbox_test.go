@@ -225,3 +225,46 @@ func TestFlushGivesItsReasonThoughItsLastTryIsCutShort(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// keepAtOne has only c/0 keep a letter, of a command that began at a time.
+func (w *world) keepAtOne(table string, stage ledger.Stage, began time.Time) {
+	notice := ledger.Notice{Run: ledger.Run{Announcement: piece.Owner(fmt.Sprint("load-", began.UnixNano()))}, Table: table, Stage: stage, Began: began}
+	if err := w.boxes["c/0"].store(Letter{Notice: notice}); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog(t *testing.T) {
+	w := start(t)
+	box, stuck := w.boxes["c/0"], make(chan bool, 1)
+	box.record = func(_ context.Context, letter Letter) error {
+		if letter.Table == "busy" {
+			stuck <- true
+			<-t.Context().Done()
+		}
+		return nil
+	}
+	w.keepAtOne("busy", ledger.GaveUp, time.Now())
+	ended := make(chan bool)
+	go func() { box.Run(t.Context()); close(ended) }()
+	t.Cleanup(func() { <-ended })
+	<-stuck
+	w.keepAtOne("quiet", ledger.Loaded, time.Now())
+	meshtest.Eventually(t, "only the busy table's letter is left", func() bool { return len(box.waiting()) == 1 })
+}
+
+func TestASuccessIsNotKeptForCommandsThatBeganAfterIt(t *testing.T) {
+	w := start(t)
+	box := w.boxes["c/0"]
+	box.record = func(_ context.Context, letter Letter) error {
+		if letter.Stage != ledger.Loaded {
+			return ledger.ErrUnavailable
+		}
+		return nil
+	}
+	w.keepAtOne("t", ledger.Loaded, time.Now())
+	w.keepAtOne("t", ledger.Searching, time.Now().Add(time.Hour))
+	meshtest.Eventually(t, "only the later command's letter is left", func() bool {
+		return errors.Is(box.deliverInOrder(t.Context(), box.waiting()), ledger.ErrUnavailable) && len(box.waiting()) == 1
+	})
+}

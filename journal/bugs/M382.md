@@ -1,0 +1,24 @@
+# M382: One table's backlog of notices holds the jobs on every other table of its site
+
+Kind: crash or hang
+Status: fixed
+
+## How it showed, and its cause
+
+A tester who ran [C7](C7.md) at full size found it. After 5,000 loads that all succeeded, a distant site kept 4,042 notices, and jobs on small tables failed at their deadlines.
+The outbox delivered in rounds, and each round waited for every table. The backlog also fed itself in two ways. Each delayed notice rewrote the table's head, which undid the writes of the loads under way, so their notices were late too.
+And a success was kept for as long as the site had any other kind of notice for its table, however new.
+
+## The fix
+
+Each table is delivered by itself, and the 32 places are taken for one notice at a time. A delayed notice that says nothing new no longer writes the table, since [M323](M323.md) gave its mark a key of its own.
+A success waits only for the commands that began before it was recorded. See also [M460](M460.md) and [M461](M461.md).
+
+## What it cost
+
+In wire version 8, a node's list of its notices has times. A node asks its site's other nodes once more for each success that it keeps.
+
+## The test
+
+`TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog` and `TestASuccessIsNotKeptForCommandsThatBeganAfterIt` in `internal/outbox`, which were seen to fail with the old rules put back.
+`TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs` in `internal/ledger` guards the other cause. In the tester's script the job failed at its deadline of 40 s before, and now takes 6 s. The run of 5,000 loads was not repeated.
