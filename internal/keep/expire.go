@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/ledger"
+	"braid/internal/outbox"
 	"braid/internal/piece"
 )
 
@@ -49,6 +50,13 @@ func (t *term) abandon(ctx context.Context, policy Policy) error {
 	t.idle = t.idle.see(now, mine)
 	idle := slices.DeleteFunc(mine, func(load piece.Owner) bool { return t.idle.length(now, load) < policy.IdleLoad })
 	t.mu.Unlock()
+	if len(idle) > 0 {
+		// A loader that has ended renews nothing, and the notice of its success may still be on the site's disks. Jobs wait for that anyway.
+		untold, _ := outbox.Tables(ctx, t.Mesh, t.site) // if the site cannot say, the notice makes the failure good later
+		idle = slices.DeleteFunc(idle, func(load piece.Owner) bool {
+			return slices.ContainsFunc(untold, func(table string) bool { return ledger.IsRunOf(load, table) })
+		})
+	}
 	for _, load := range idle {
 		slog.Info("giving up a load whose loader has gone", "load", load)
 		// The loader may be back long before the ledger is.

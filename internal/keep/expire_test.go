@@ -7,6 +7,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/mesh/meshtest"
+	"braid/internal/outbox"
 	"braid/internal/piece"
 )
 
@@ -42,5 +43,26 @@ func TestAProgramGoesOnlyOnceItHasLongHadNoJob(t *testing.T) {
 	}
 	if _, err := book.Program(ctx, j); err != nil {
 		t.Errorf("a job that was slow to be recorded has lost its program: %v", err)
+	}
+}
+
+func TestALoadIsNotGivenUpWhileItsSiteKeepsTheNoticeOfItsSuccess(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	box := outbox.Open(r.meshes.Mesh("a/0"), t.TempDir())
+	box.Serve(nil)
+	announce := func(table string) ledger.Notice {
+		n := ledger.Notice{Run: ledger.Run{Announcement: r.book.NewRun(ctx, table)}, Table: table, Loader: "a/0", Found: []ledger.Finding{{Files: []uint32{1}}}}
+		r.must(r.book.Announce(ctx, n))
+		return n
+	}
+	announce("killed")
+	success := announce("Done")
+	success.Stage = ledger.Loaded
+	r.must(box.Keep(ctx, outbox.Letter{Notice: success}))
+
+	r.must(r.terms["a"].abandon(ctx, Policy{}))
+	open, err := r.book.OpenLoads(ctx)
+	if r.must(err); len(open) != 1 || open[0].ID != success.Announcement {
+		t.Errorf("%d loads are still open, and it should be just the one that has succeeded", len(open))
 	}
 }

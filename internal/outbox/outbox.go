@@ -400,7 +400,7 @@ var ErrKept = errors.New("it has yet to reach the ledger")
 
 // Ask is one try at Flush.
 func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
-	kept, err := askSite[[]string](ctx, m, site, siteMethod)
+	kept, err := Tables(ctx, m, site)
 	if err != nil {
 		return err
 	}
@@ -408,6 +408,11 @@ func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) e
 		return fmt.Errorf("%w with a load of table %s", ErrKept, tables[i])
 	}
 	return nil
+}
+
+// Tables lists, in lower case, those for which a site keeps letters.
+func Tables(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]string, error) {
+	return askSite[[]string](ctx, m, site, siteMethod)
 }
 
 // askSite makes a call that one node answers from a survey of its site.
