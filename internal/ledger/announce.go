@@ -287,11 +287,14 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 		}
 		var left []Setback
 		for _, s := range now.unsettled() {
+			if s.Site == done.site {
+				s = s.withoutRun(n.Run)
+			}
 			if s.Partitions = done.leaves(s); len(s.Partitions) > 0 && !slices.ContainsFunc(arrived, s.isSame) {
 				left = append(left, s)
 			}
 		}
-		if !slices.EqualFunc(left, h.Setbacks, func(a, b Setback) bool { return len(a.Partitions) == len(b.Partitions) }) {
+		if !slices.EqualFunc(left, h.Setbacks, func(a, b Setback) bool { return len(a.Partitions) == len(b.Partitions) && len(a.Runs) == len(b.Runs) }) {
 			h.Setbacks = left
 			t.guard(versionPrefix+h.id, h.Version)
 			t.extend(h.head)

@@ -443,3 +443,19 @@ func TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs(t *testing.T) {
 	c.tell(ledger.Found, "day=1")
 	f.same(ok(f.Table(f.ctx, "t")).Version, before)
 }
+
+func TestManyLoadersThatWereGivenUpOweNothingOnceAllHaveSucceeded(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=0"})
+	var slow []command
+	for i := range 40 {
+		slow = append(slow, f.command(uint32(1+i)))
+		slow[i].tell(ledger.Found, fmt.Sprint("day=", i))
+		ok(0, f.ExpireLoad(f.ctx, slow[i].notice.Announcement))
+	}
+	for i, c := range slices.Backward(slow) {
+		f.same(slices.Contains(f.owed("a"), "day=0"), true)
+		c.tell(ledger.Loaded, fmt.Sprint("day=", i))
+	}
+	f.same(len(f.owed("a")), 0)
+}

@@ -38,6 +38,8 @@ const (
 	// setbacksKept is more than a day of hourly loads that all fail. Beyond it, or beyond
 	// setbacksBytes of partitions' names, a site's oldest failures become one.
 	setbacksKept, setbacksBytes = 32, 4 * setbackBytes
+	// setbackRuns is more loaders than a site runs on one table at once.
+	setbackRuns = 512
 )
 
 // A Setback says that a site had rows for some partitions which the table lacks: its load
@@ -50,6 +52,8 @@ type Setback struct {
 	Partitions []string
 	// Since is the table's first version with it. It is 0 for what an open load would leave.
 	Since int64 `cbor:",omitempty"`
+	// Runs has a hash of each command's id if it stands for several, and those are all known. Each may yet tell of its success.
+	Runs []uint64 `cbor:",omitempty"`
 	// Command is that of the failed load. At is when that began or, if it got so far, no earlier than the end of its search.
 	Command
 }
@@ -447,14 +451,37 @@ func namesBytes(setbacks []Setback) (size int) {
 	return size
 }
 
-// joined stands for two of a kind. Only one command for the files of both makes good such a failure.
+// joined stands for two of a kind. Only one command for the files of both makes good such a failure, or the late success of both commands.
 func joined(a, b Setback) Setback {
 	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent)}
 	both.Roots = fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
 	if a.Arguments == b.Arguments {
 		both.Arguments = a.Arguments
 	}
-	return Setback{Site: a.Site, At: laterOf(a.At, b.At), Dropped: a.Dropped, Since: max(a.Since, b.Since), Partitions: slices.Concat(a.Partitions, b.Partitions), Command: both}.shortened()
+	s := Setback{Site: a.Site, At: laterOf(a.At, b.At), Dropped: a.Dropped, Since: max(a.Since, b.Since), Partitions: slices.Concat(a.Partitions, b.Partitions), Command: both}.shortened()
+	if first, second := a.runs(), b.runs(); first != nil && second != nil && len(first)+len(second) <= setbackRuns {
+		s.Runs = slices.Concat(first, second)
+	}
+	return s
+}
+
+func (s Setback) runs() []uint64 {
+	if s.Announcement != "" {
+		return []uint64{s.Run.hash()}
+	}
+	return s.Runs
+}
+
+func (r Run) hash() uint64 { return xxh3.HashString(string(r.Announcement)) }
+
+// withoutRun takes a command that has succeeded after all out of a joined setback. Nothing is owed once the last has.
+func (s Setback) withoutRun(r Run) Setback {
+	if own := r.hash(); slices.Contains(s.Runs, own) {
+		if s.Runs = slices.DeleteFunc(slices.Clone(s.Runs), func(hash uint64) bool { return hash == own }); len(s.Runs) == 0 {
+			s.Partitions = nil
+		}
+	}
+	return s
 }
 
 // shortened bounds its partitions. Jobs are warned only of dropped rows that have a date, so of too many a drop keeps the newest.
