@@ -20,8 +20,8 @@ func drainVerb() *cobra.Command {
 		Long: `Give a node or a site no new work, and move its copies, its vote in the ledger
 and its other duties elsewhere. Jobs go on meanwhile. This waits until it could
 be removed without losing a copy, and says what it waits for. The drain goes on
-if you interrupt. --undo ends it, and any command that waits for it then fails.
-A restart needs no drain.
+if you interrupt. --undo ends it, and any command that waits for it then fails,
+as it does after a removal by force. A restart needs no drain.
 
 Input never leaves its site unless you say so: --to sends a site's rows of every
 table to another site.`,

@@ -37,6 +37,8 @@ type decree struct {
 	Warrant pki.Warrant `cbor:",omitempty"`
 	// Forgets says that the site has been removed, and that the tables are to forget it.
 	Forgets bool `cbor:",omitempty"`
+	// Forced says that it was removed whether or not it had been drained.
+	Forced bool `cbor:",omitempty"`
 }
 
 // Drain starts to move everything off a node or a site. A site's input moves
@@ -44,7 +46,7 @@ type decree struct {
 // removal, so call Obstacles until that is nothing.
 func (d *Desk) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles []string, err error) {
 	if d.Mesh.Standing(piece.Node(name)) == mesh.Removed {
-		return nil, nil
+		return nil, d.checkNotForced(ctx, name)
 	}
 	last, err := d.decrees.Get(ctx, string(name))
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
@@ -71,12 +73,31 @@ func (d *Desk) Obstacles(ctx context.Context, name Name) ([]string, error) {
 	case err != nil && !errors.Is(err, ledger.ErrNotFound):
 		return nil, err
 	case drained.Standing == mesh.Removed, d.Mesh.Standing(piece.Node(name)) == mesh.Removed:
-		return nil, nil
+		return nil, d.checkNotForced(ctx, name)
 	case drained.Standing == mesh.Serving:
 		return nil, refuse("the drain of %s was undone, and it is back in service; to begin another, run `braid drain %[1]s` again", name)
 	}
 	found, unread, err := d.obstacles(ctx, inquiry{Name: name, Decree: drained.Count})
+	if len(found)+len(unread) == 0 && err == nil { // as it also seems after a removal by force meanwhile
+		err = d.checkNotForced(ctx, name)
+	}
 	return append(found, unread...), err
+}
+
+// checkNotForced keeps a node or a site that was given up from passing for drained.
+func (d *Desk) checkNotForced(ctx context.Context, name Name) error {
+	for _, name := range slices.Compact([]string{string(name), string(name.site())}) {
+		last, err := d.decrees.Get(ctx, name)
+		switch {
+		case err != nil && !errors.Is(err, ledger.ErrNotFound):
+			return err
+		case last.Forced:
+			return refuse("%s has been removed with --force, so whatever had not been moved off it is lost; see `braid tables` and `braid doctor`", name)
+		case last.Standing == mesh.Removed:
+			return nil
+		}
+	}
+	return nil
 }
 
 // otherSites lists the sites in service, but for one.
@@ -103,6 +124,9 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 		return err
 	}
 	standing, since := d.Mesh.Standing(piece.Node(name)), anyDecree
+	if force {
+		since = byForce
+	}
 	switch {
 	case drained.Standing == mesh.Removed:
 	case standing == mesh.Removed: // and the ledger does not know, as after a restore
@@ -218,17 +242,19 @@ func (d *Desk) checkForce(ctx context.Context, name Name) error {
 
 // A basis is what the ledger had before a removal was checked: the Count of the drain's decree, and the name's LastGain.
 type basis struct {
+	forced bool
 	decree uint64
 	gain   int64
 }
 
-// anyDecree stands for whichever was the last.
-var anyDecree basis
+// anyDecree stands for whichever was the last, and so does byForce, for a removal.
+var anyDecree, byForce = basis{}, basis{forced: true}
 
 // decree records a standing, and then spreads it. It is refused unless it follows the given decree.
 // One that must follow another is a removal. It is also refused if the name has gained an output, or is that of a site with anything in a table.
 func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site, follows basis) (err error) {
 	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Began: time.Now().UTC(), Heir: heir, Forgets: name.isSite() && standing == mesh.Removed}
+	next.Forced = follows == byForce
 	if heir != "" {
 		if next.Warrant, err = d.Warrant(ctx, isHeir(name.site(), heir)); err != nil {
 			return err
@@ -245,7 +271,7 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		now.Count = known + 1
 		if old != nil && old.Standing == mesh.Removed {
 			now = *old
-		} else if old != nil && follows != anyDecree && old.Count != follows.decree {
+		} else if old != nil && follows.decree != 0 && old.Count != follows.decree {
 			return nil, refuse("the drain of %s was changed meanwhile: run `braid drain %[1]s` again", name)
 		} else if old != nil {
 			now.Count = max(known, old.Count) + 1
@@ -253,7 +279,7 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		return &now, nil
 	}
 	switch {
-	case follows == anyDecree:
+	case follows == anyDecree, follows == byForce:
 		err = d.decrees.Update(ctx, string(name), change)
 	case name.isSite():
 		err = d.decrees.UpdateIfEmpty(ctx, name.site(), follows.gain, change)

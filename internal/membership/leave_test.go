@@ -489,3 +489,25 @@ func TestALoadIsNotConfirmedWhileOnlyADrainingNodeHasIt(t *testing.T) {
 		t.Error("the load is confirmed, and b/0 lacks its files")
 	}
 }
+
+func TestASiteThatIsRemovedByForceDoesNotPassForDrained(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("c", "t", rows)
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Braid(c.Context(), "a", "drain", "c") // without an heir, its rows stay
+		ended <- err
+	}()
+	labtest.Eventually(t, func() error {
+		_, err := c.At("a").DrainObstacles(c.Context(), "c")
+		return err
+	})
+	labtest.Eventually(t, func() error { return c.At("b").Remove(c.Context(), "c", true) }) // its vote may be moving
+	_, again := c.Braid(c.Context(), "b", "drain", "c")
+	for _, err := range []error{<-ended, again} {
+		if err == nil || !strings.Contains(err.Error(), "removed with --force") {
+			t.Errorf("the drain gave %v", err)
+		}
+	}
+}

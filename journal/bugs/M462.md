@@ -1,0 +1,21 @@
+# M462: `braid drain` reports success for a site that was removed by force
+
+Kind: broken promise
+Status: fixed
+
+## How it showed, and its cause
+
+A tester who ran [C7](C7.md) at full size saw it once. A waiting `braid drain` printed "is drained" and exited 0 when someone else removed the site with `--force`, although its rows had not been moved.
+Any removed name counted as drained, so that `braid drain X && braid remove X` can be repeated.
+
+## The fix
+
+The record of a removal says whether it was forced. A drain of such a node or site, or of a node of such a site, is refused, and says that what had not been moved is lost. It looks again after it has found no obstacle, since a forced removal also clears those.
+
+## What it cost
+
+The record has a new field, and a removal by an earlier release counts as not forced. A drain of a name that has been removed now needs the ledger.
+
+## The test
+
+`TestASiteThatIsRemovedByForceDoesNotPassForDrained` in `internal/membership`, which was seen to fail without the fix.
