@@ -37,7 +37,7 @@ func (h history) withSnapshot(at Attachment, stats []piece.Stats) (head, error) 
 	if err != nil {
 		return agreed, err
 	}
-	return agreed, refuseRounding(at, agreed.Shapes[len(agreed.Shapes)-1].Columns)
+	return agreed, refuseLoss(at, agreed.Shapes[len(agreed.Shapes)-1].Columns)
 }
 
 func (h history) hasOnlySnapshots(all []Attachment) bool {
@@ -66,22 +66,22 @@ func columnsOfSnapshots(all []Attachment) (columns []piece.Column, err error) {
 		columns, _ = Agree(columns, a.Snapshot.Columns)
 	}
 	for _, a := range all {
-		if err := refuseRounding(a, columns); err != nil {
+		if err := refuseLoss(a, columns); err != nil {
 			return nil, err
 		}
 	}
 	return columns, nil
 }
 
-// refuseRounding is CheckWidening for a snapshot, whose statistics may be missing.
-func refuseRounding(at Attachment, table []piece.Column) error {
+// refuseLoss is CheckWidening for a snapshot, whose statistics may be missing.
+func refuseLoss(at Attachment, table []piece.Column) error {
 	if at.Snapshot == nil {
 		return nil
 	}
 	for own, wide := range pairs(at.Snapshot.Columns, table) {
 		for part, widePart := range parts(own, wide) {
-			if mayRound(part.Type, widePart.Type) {
-				return fmt.Errorf("%w: column %q is %s at %s and %s elsewhere, which would round it; give it one type", ErrInvalid, own.Name, own.Type, at.Site, wide.Type)
+			if mayLose(part.Type, widePart.Type) {
+				return fmt.Errorf("%w: column %q is %s at %s and %s elsewhere, which may not hold all its values; give it one type", ErrInvalid, own.Name, own.Type, at.Site, wide.Type)
 			}
 		}
 	}

@@ -64,7 +64,7 @@ func (h history) widened(columns []piece.Column, stats []piece.Stats, attached [
 		}
 	}
 	for _, at := range attached {
-		if err := refuseRounding(at, agreed); err != nil {
+		if err := refuseLoss(at, agreed); err != nil {
 			return h.head, err
 		}
 	}
@@ -121,10 +121,11 @@ const (
 	doubleDigits = 15
 	// maxFields stops a STRUCT whose keys are really data from growing with every night's load.
 	maxFields = 1000
+	// unknown is the type of a column that has held no value yet.
+	unknown = `"NULL"`
 )
 
 func widen(a, b string) (string, bool) {
-	const unknown = `"NULL"` // a column that has held no value yet
 	switch {
 	case a == b, b == unknown:
 		return a, true
@@ -157,11 +158,12 @@ func widen(a, b string) (string, bool) {
 
 // widenNested widens two lists, maps or structs, part by part.
 func widenNested(a, b string) (string, bool) {
-	// No statistics are kept of what is nested, so nothing could show that a DOUBLE holds the exact numbers stored so far.
+	// No statistics are kept of what is nested, so nothing could show that a DOUBLE holds the exact numbers stored so far,
+	// or a TIMESTAMP_NS the dates.
 	part := func(a, b string) (string, bool) {
 		wide, ok := widen(a, b)
 		_, _, wasExact := digitsOf(a)
-		return wide, ok && !(wasExact && wide == "DOUBLE")
+		return wide, ok && !(wasExact && wide == "DOUBLE") && !mayLose(a, wide)
 	}
 	if strings.HasSuffix(a, "[]") && strings.HasSuffix(b, "[]") {
 		wide, ok := part(strings.TrimSuffix(a, "[]"), strings.TrimSuffix(b, "[]"))
@@ -197,8 +199,8 @@ func widenNested(a, b string) (string, bool) {
 func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
 	for own, wide := range pairs(before, after) {
 		for part, widePart := range parts(own, wide) {
-			if part != own && mayRound(part.Type, widePart.Type) { // no statistics are kept of what is nested
-				return fmt.Errorf("%w: column %q would change from %s to %s, which may round its values; give it one type", ErrInvalid, own.Name, own.Type, wide.Type)
+			if part != own && mayLose(part.Type, widePart.Type) { // no statistics are kept of what is nested
+				return fmt.Errorf("%w: column %q would change from %s to %s, which may not hold all its values; give it one type", ErrInvalid, own.Name, own.Type, wide.Type)
 			}
 		}
 	}
@@ -271,21 +273,23 @@ func parts(a, b piece.Column) iter.Seq2[piece.Column, piece.Column] {
 	}
 }
 
-// mayRound reports whether some value of one type would change in a wider one.
-func mayRound(narrow, wide string) bool {
+// mayLose reports whether some value of one type would change in a wider one, or lie outside its range.
+func mayLose(narrow, wide string) bool {
 	whole, scale, exact := digitsOf(narrow)
-	return exact && whole+scale > doubleDigits && wide == "DOUBLE"
+	return exact && whole+scale > doubleDigits && wide == "DOUBLE" || wide == "TIMESTAMP_NS" && narrow != wide && narrow != unknown
 }
 
 // keeps reports whether every value of one type, up to the bound, is the same in a wider type.
 func keeps(narrow, wide, bound string) bool {
 	const doubleBits = 53
-	const firstNanoYear, endNanoYear = "1678", "2262"
+	const firstNanoYear, endNanoYear = 1678, 2262
 	_, scale, exact := digitsOf(narrow)
 	value, _ := strconv.ParseFloat(bound, 64)
 	switch {
-	case wide == "TIMESTAMP_NS":
-		return firstNanoYear <= bound && bound < endNanoYear || strings.HasSuffix(bound, "infinity")
+	case wide == "TIMESTAMP_NS": // a bound of infinity has no year, and shows nothing of the dates within it
+		digits, _, _ := strings.Cut(bound, "-")
+		year, _ := strconv.Atoi(digits)
+		return firstNanoYear <= year && year < endNanoYear && !strings.Contains(bound, "(BC)")
 	case wide != "DOUBLE" || !exact:
 		return true
 	case scale > 0:

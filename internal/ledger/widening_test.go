@@ -13,6 +13,10 @@ func TestNestedTypesWidenPartByPart(t *testing.T) {
 			`STRUCT(a BIGINT, "b, ""c"" (" STRUCT(x DATE, y DECIMAL(4,1))[], d JSON)`},
 		{"MAP(VARCHAR, DOUBLE)", "MAP(VARCHAR, BIGINT)", "MAP(VARCHAR, DOUBLE)"},
 		{"STRUCT(a BIGINT)", "STRUCT(a DOUBLE)", ""},
+		{"STRUCT(a DATE)", "STRUCT(a TIMESTAMP_NS)", ""},
+		{"TIMESTAMP[]", "TIMESTAMP_NS[]", ""},
+		{`"NULL"[]`, "TIMESTAMP_NS[]", "TIMESTAMP_NS[]"},
+		{"TIMESTAMP_NS[]", "DATE[]", "TIMESTAMP_NS[]"},
 		{"STRUCT(a BIGINT)", "STRUCT(a BIGINT)[]", ""},
 		{"STRUCT(a BIGINT)[2]", "STRUCT(b BIGINT)[2]", ""},
 		{"MAP(VARCHAR, DATE)", "MAP(DATE, DATE)", ""},
@@ -36,10 +40,25 @@ func TestWideningChangesNoStoredValue(t *testing.T) {
 		{"DATE", "TIMESTAMP_NS", "1970-01-01", "2027-01-04", true},
 		{"DATE", "TIMESTAMP_NS", "1970-01-01", "9999-12-31", false},
 		{"DATE", "TIMESTAMP_NS", "", "", true},
+		{"DATE", "TIMESTAMP_NS", "1970-01-01", "infinity", false},
+		{"DATE", "TIMESTAMP_NS", "1970-01-01", "20270-01-04", false},
+		{"DATE", "TIMESTAMP_NS", "2000-01-01 (BC)", "2027-01-04", false},
+		{"MAP(VARCHAR, DATE)", "MAP(VARCHAR, TIMESTAMP_NS)", "", "", false},
 	} {
 		err := CheckWidening([]piece.Column{{Name: "a", Type: c.from}}, []piece.Column{{Name: "a", Type: c.to}}, []piece.Stats{{Column: "A", Min: c.min, Max: c.max}})
 		if (err == nil) != c.ok {
 			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}
+
+func TestASnapshotsTimesDoNotBecomeNanoseconds(t *testing.T) {
+	at := func(site piece.Site, typ string) Attachment {
+		return Attachment{Site: site, Snapshot: &Snapshot{Columns: []piece.Column{{Name: "expires", Type: typ}}}}
+	}
+	for other, ok := range map[string]bool{"TIMESTAMP": true, "TIMESTAMP_NS": false} {
+		if _, err := columnsOfSnapshots([]Attachment{at("a", "DATE"), at("b", other)}); (err == nil) != ok {
+			t.Errorf("DATE and %s give %v", other, err)
 		}
 	}
 }
