@@ -100,19 +100,29 @@ func refuseTwice(table string, at Attachment, all []Attachment) error {
 	return nil
 }
 
-// ColumnGaps describes each site whose Iceberg or Delta table lacks columns that the table has. That is
+// ColumnGaps describes each site whose Iceberg or Delta table lacks columns or nested fields that the table has. That is
 // how it looks when a column has been renamed at some sites only, so that a sum of it misses the others.
 func (t Table) ColumnGaps() (gaps []string) {
 	for _, at := range t.Attachments {
-		var lacked []string
-		for _, c := range t.Columns {
-			if at.Snapshot != nil && !slices.ContainsFunc(at.Snapshot.Columns, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) }) {
-				lacked = append(lacked, c.Name)
-			}
+		if at.Snapshot == nil {
+			continue
 		}
-		if len(lacked) > 0 {
+		if lacked := lacking("", t.Columns, at.Snapshot.Columns); len(lacked) > 0 {
 			gaps = append(gaps, fmt.Sprintf("the %s table of site %s has no column %s, so its rows have NULL there", at.Format, at.Site, strings.Join(lacked, " or ")))
 		}
 	}
 	return gaps
+}
+
+// lacking names those of some columns, and of the fields at any depth within them, that others do not have.
+func lacking(within string, all, others []piece.Column) (names []string) {
+	for _, c := range all {
+		name := strings.Trim(within+"."+c.Name, ".")
+		if i := slices.IndexFunc(others, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) }); i < 0 {
+			names = append(names, name)
+		} else if others[i].Type != c.Type {
+			names = append(names, lacking(name, inner(c.Type), inner(others[i].Type))...)
+		}
+	}
+	return names
 }

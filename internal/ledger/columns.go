@@ -248,17 +248,6 @@ func pairs(some, others []piece.Column) iter.Seq2[piece.Column, piece.Column] {
 
 // parts gives two columns, and then each element, value or field within the first with its place in the second.
 func parts(a, b piece.Column) iter.Seq2[piece.Column, piece.Column] {
-	inner := func(typ string) (columns []piece.Column) {
-		if element, ok := sqltext.Element(typ); ok {
-			return []piece.Column{{Type: element}}
-		} else if _, value, ok := sqltext.MapOf(typ); ok {
-			return []piece.Column{{Type: value}}
-		}
-		for _, field := range sqltext.Fields(typ) {
-			columns = append(columns, piece.Column{Name: field.Name, Type: field.Type})
-		}
-		return columns
-	}
 	return func(yield func(a, b piece.Column) bool) {
 		if !yield(a, b) || a.Type == b.Type {
 			return
@@ -271,6 +260,19 @@ func parts(a, b piece.Column) iter.Seq2[piece.Column, piece.Column] {
 			}
 		}
 	}
+}
+
+// inner gives a STRUCT's fields, or a list's element or a map's value as one without a name.
+func inner(typ string) (columns []piece.Column) {
+	if element, ok := sqltext.Element(typ); ok {
+		return []piece.Column{{Type: element}}
+	} else if _, value, ok := sqltext.MapOf(typ); ok {
+		return []piece.Column{{Type: value}}
+	}
+	for _, field := range sqltext.Fields(typ) {
+		columns = append(columns, piece.Column{Name: field.Name, Type: field.Type})
+	}
+	return columns
 }
 
 // mayLose reports whether some value of one type would change in a wider one, or lie outside its range.

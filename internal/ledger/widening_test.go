@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"braid/internal/piece"
@@ -60,5 +61,15 @@ func TestASnapshotsTimesDoNotBecomeNanoseconds(t *testing.T) {
 		if _, err := columnsOfSnapshots([]Attachment{at("a", "DATE"), at("b", other)}); (err == nil) != ok {
 			t.Errorf("DATE and %s give %v", other, err)
 		}
+	}
+}
+
+func TestAFieldThatOneSitesSnapshotLacksIsNamed(t *testing.T) {
+	own := []piece.Column{{Name: "parcel", Type: "STRUCT(weight INTEGER, ID INTEGER)"}, {Name: "legs", Type: "MAP(VARCHAR, STRUCT(km INTEGER)[])"}}
+	all := []piece.Column{{Name: "parcel", Type: "STRUCT(kg INTEGER, id BIGINT, weight INTEGER)"}, {Name: "legs", Type: "MAP(VARCHAR, STRUCT(km INTEGER, via VARCHAR)[])"}}
+	var table Table
+	table.Columns, table.Attachments = all, []Attachment{{Site: "a", Snapshot: &Snapshot{Columns: own}}, {Site: "b", Snapshot: &Snapshot{Columns: all}}, {Site: "c"}}
+	if gaps := table.ColumnGaps(); len(gaps) != 1 || !strings.Contains(gaps[0], "site a has no column parcel.kg or legs.via,") {
+		t.Errorf("the gaps are %q", gaps)
 	}
 }
