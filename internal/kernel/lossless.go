@@ -14,11 +14,16 @@ import (
 
 var integerType = regexp.MustCompile(`^U?((TINY|SMALL|BIG|HUGE)INT|INTEGER)$`)
 
-// checkParquet refuses a file with a value that would change: by the cast to its column's type, or because its folder
-// gives the column another. It reads only columns that are in doubt, and so mostly nothing.
+// checkParquet refuses a file with a damaged page, or with a value that would change: by the cast to its column's type, or
+// because its folder gives the column another. It decodes only columns that are in doubt, and so mostly nothing.
 func (v converter) checkParquet(path string) error {
 	own, err := v.describe(ownRows(path))
 	if err != nil {
+		return err
+	}
+	if err := checkPages(v.db, path, Input); ClassOf(err) == Input {
+		return errorf(Input, "%s: %v", path, err)
+	} else if err != nil {
 		return err
 	}
 	stored, err := v.checkStoredTypes(path)

@@ -1,7 +1,7 @@
 package kernel
 
 // This file checks the CRCs that some writers, such as Spark, give each page of a Parquet file. DuckDB ignores them. For a
-// file of an Iceberg or Delta table they are all that can show a byte which changed before braid first read it.
+// user's file they are all that can show a byte which changed before braid first read it.
 
 import (
 	"bufio"
@@ -10,12 +10,14 @@ import (
 	"io"
 	"os"
 
+	"braid/internal/kernel/duck"
 	"braid/internal/sqltext"
 )
 
-func (e *engine) checkPages(path string) error {
-	chunks, err := e.db.Texts("SELECT if(dictionary_page_offset BETWEEN 1 AND data_page_offset, dictionary_page_offset, data_page_offset), total_compressed_size, path_in_schema " +
-		"FROM parquet_metadata(" + sqltext.List([]string{path}) + ") WHERE num_values > 0")
+// checkPages gives an error of the class that the caller names.
+func checkPages(db *duck.DB, path string, class Class) error {
+	chunks, err := db.Texts("SELECT if(dictionary_page_offset BETWEEN 1 AND data_page_offset, dictionary_page_offset, data_page_offset), total_compressed_size, path_in_schema " +
+		"FROM parquet_metadata(" + sqltext.List(literally([]string{path})) + ") WHERE num_values > 0")
 	if err != nil {
 		return err
 	}
@@ -27,7 +29,7 @@ func (e *engine) checkPages(path string) error {
 	pages := bufio.NewReaderSize(nil, 64<<10)
 	for _, chunk := range chunks {
 		if pages.Reset(io.NewSectionReader(file, number(chunk[0]), number(chunk[1]))); hasBadPage(pages) {
-			return errorf(Query, "a page of its column %q does not match its checksum; restore the file that was committed", chunk[2])
+			return errorf(class, "a page of its column %q does not match its checksum; restore the file as it was written", chunk[2])
 		}
 	}
 	return nil

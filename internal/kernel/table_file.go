@@ -6,6 +6,7 @@ package kernel
 // top, and not in a table that also has files without them.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -65,7 +66,7 @@ func (p *Pool) Transcribe(ctx context.Context, from, to string, columns []string
 
 func (c clerk) transcribe(t *transcription) error {
 	own, err := c.describe(ownRows(t.From))
-	if err != nil {
+	if err := cmp.Or(err, checkPages(c.db, t.From, Query)); err != nil {
 		return err
 	}
 	selected, present := []string{"NULL AS nothing"}, []string{"false"}
@@ -126,7 +127,7 @@ func (e *engine) readingOf(file *TableFile, cell string, deleted []string, colum
 	if rows := number(counted[0][0]); file.Rows >= 0 && rows != file.Rows {
 		return r, errorf(Query, "it has %d rows, and its table's log says %d; restore the file that was committed", rows, file.Rows)
 	}
-	if err := e.checkPages(cell); err != nil {
+	if err := checkPages(e.db, cell, Query); err != nil {
 		return r, err
 	}
 	root, _ := parseStored(footer)
@@ -140,7 +141,7 @@ func (e *engine) readingOf(file *TableFile, cell string, deleted []string, colum
 	for i, deletes := range file.Deletes {
 		query := fmt.Sprintf("SELECT pos FROM read_csv(%s, columns = {pos: 'BIGINT'}, header = false, auto_detect = false, hive_partitioning = false)", sqltext.Quote(deleted[i]))
 		if deletes.Path != "" {
-			if err := e.checkPages(deleted[i]); err != nil {
+			if err := checkPages(e.db, deleted[i], Query); err != nil {
 				return r, fmt.Errorf("its deletes in %s: %w", deletes.Name, err)
 			}
 			query = fmt.Sprintf("SELECT pos %s WHERE file_path = %s", ownRows(deleted[i]), sqltext.Quote(deletes.Path))

@@ -424,3 +424,13 @@ func TestALoadSaysThatAFileMayHaveBeenCutInsideItsLastValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAParquetPageThatDoesNotMatchItsCRCIsRefused(t *testing.T) {
+	t.Parallel()
+	sound, err := os.ReadFile("testdata/crc.parquet") // pyarrow wrote it, with no compression and no statistics
+	must(t, err)
+	newBench(t).check(t, map[string]reading{
+		"sound":   {files: []string{"[a].parquet", string(sound)}, want: "city VARCHAR / Lyon / Kiel"},
+		"damaged": {files: []string{"[a].parquet", strings.Replace(string(sound), "Kiel", "Kiem", 1)}, want: `[a].parquet: a page of its column "city" does not match its checksum`},
+	})
+}
