@@ -68,7 +68,7 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 		t.Errorf("the fields' sums are %q", got)
 	}
 
-	for format, log := range map[string]string{"Delta": "_delta_log/0.json", "Iceberg": "metadata/v1.metadata.json", "Hudi": ".hoodie/hoodie.properties"} {
+	for format, log := range map[string]string{"Delta": "_delta_log/0.json", "Iceberg": "metadata/v1.metadata.json", "Hudi": ".hoodie/hoodie.properties", "Spark": "_spark_metadata/0"} {
 		root := "lake-" + format + "/t"
 		w.write(root+"/data/day=1/a.csv", "kg\n1\n")
 		w.Do("a", "attach", format+"_a", "s3://logs/"+root+"/data")
@@ -79,7 +79,7 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 		w.refused("c", refusal, "sql", "FROM "+format+"_b")
 		for _, location := range []string{filepath.Dir(root), root, root + "/data/day=1"} {
 			refusal := refusal
-			if location == root && format != "Hudi" { // then it is read by its log, and these are no true ones
+			if location == root && format != "Hudi" && format != "Spark" { // then it is read by its log, and these are no true ones
 				refusal = "has no commit|format version 0"
 			}
 			w.refused("a", refusal, "attach", "lake", "s3://logs/"+location)

@@ -370,13 +370,15 @@ func TestUTF8IsRefusedUnderAnyOtherEncoding(t *testing.T) {
 
 func TestFilesOfATableWithALogAreRefused(t *testing.T) {
 	folder(t, "delta/day=1/a.csv", "delta/_delta_log/0.json", "lake/hudi/a.csv", "lake/hudi/.hoodie/hoodie.properties",
-		"ice/data/day=1/a.csv", "ice/metadata/v1.metadata.json", "links/ok.csv", "plain/metadata/a.csv", "plain/_old/_delta_log/0.json")
+		"ice/data/day=1/a.csv", "ice/metadata/v1.metadata.json", "links/ok.csv", "plain/metadata/a.csv", "plain/_old/_delta_log/0.json",
+		"stream/day=1/a.csv", "stream/_spark_metadata/0")
 	must(t, os.Symlink("../delta/day=1/a.csv", "links/a.csv"))
 	must(t, os.Symlink("ice/data", "data"))
 	must(t, os.Symlink("../plain", "delta/out"))
 	for path, want := range map[string]string{
 		"delta": "delta is a Delta", "delta/day=1/a.csv": "delta is a Delta", "delta/_delta_log": "delta is a Delta", "links": "delta is a Delta", "delta/out": "delta is a Delta",
 		"lake": "hudi is a Hudi", "ice": "ice is an Iceberg", "data/day=1": "ice is an Iceberg", "plain": "<nil>",
+		"stream": "stream is a Spark Structured Streaming", "stream/day=1/a.csv": "stream is a Spark Structured Streaming",
 	} {
 		if _, err := new(finder).find([]string{path}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v, want %q", path, err, want)

@@ -40,7 +40,7 @@ func (p *Places) FormatAt(ctx context.Context, location string) (Format, error) 
 		switch found, err := place.hasLog(ctx, location, format); {
 		case err != nil:
 			return "", fmt.Errorf("list %s: %w", location, err)
-		case found && format.kind == Hudi:
+		case found && !format.isReadable():
 			return "", tableError{location, format}
 		case found:
 			return format.kind, nil

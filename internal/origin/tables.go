@@ -15,6 +15,7 @@ import (
 // A Delta, Iceberg or Hudi table is a folder of Parquet files, and a log that says which of them count. Read without the
 // log, the files give deleted rows, and updated ones twice. So braid takes no file for a plain one that has such a log
 // in any folder above it, and it looks each time that it lists. Package lake reads the logs of the first two.
+// The folder of a Spark stream is like them: a batch that crashed and ran again leaves files that its log does not name.
 
 // A Format is a kind of table.
 type Format string
@@ -23,6 +24,7 @@ const (
 	Delta   Format = "Delta"
 	Hudi    Format = "Hudi"
 	Iceberg Format = "Iceberg"
+	stream  Format = "Spark stream"
 )
 
 // A tableFormat is known by a folder in the table's root.
@@ -39,7 +41,10 @@ var tableFormats = []tableFormat{
 	{Hudi, "a Hudi", ".hoodie", nil},
 	{Delta, "a Delta Lake", "_delta_log", nil},
 	{Iceberg, "an Iceberg", "metadata", regexp.MustCompile(`^(v?\d+[^/]*\.metadata\.json(\.gz)?|version-hint\.text|snap-[^/]*\.avro|[^/]*-m\d+\.avro)$`)},
+	{stream, "a Spark Structured Streaming", "_spark_metadata", nil},
 }
+
+func (f tableFormat) isReadable() bool { return f.kind == Delta || f.kind == Iceberg }
 
 // namesTried bounds the look into a folder that only happens to be called metadata. Nearly all of Iceberg's names match.
 const namesTried = 1000
@@ -52,10 +57,10 @@ type tableError struct {
 
 func (e tableError) Error() string {
 	remedy := fmt.Sprintf("read it by its log with `braid attach TABLE %s`, after `braid detach TABLE` if its files were attached as plain ones", e.root)
-	if e.format.kind == Hudi {
+	if !e.format.isReadable() {
 		remedy = "braid cannot read its log, so export its rows to plain Parquet in another folder"
 	}
-	return fmt.Sprintf("%s is %s table (it has %s/), whose files also hold deleted and outdated rows; %s", e.root, e.format.name, e.format.folder, remedy)
+	return fmt.Sprintf("%s is %s table (it has %s/), whose files may also hold deleted, outdated or uncommitted rows; %s", e.root, e.format.name, e.format.folder, remedy)
 }
 
 func (e tableError) Unwrap() error { return ErrRefused }
