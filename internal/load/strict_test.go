@@ -161,6 +161,8 @@ func TestEveryLineOfACSVFileIsARowOrTheFileIsRefused(t *testing.T) {
 		"named columns":       {files: csvFile("1,x\n2,y\n"), text: o{Columns: []string{"a", "b"}}, want: two},
 		"years as names":      {files: csvFile("a,2027\n1,2\n"), text: o{Header: true}, want: "a BIGINT, 2027 BIGINT / 1|2"},
 		"two files joined":    {files: csvFile("a,b\nw,x\nB,A\ny,z\n"), want: "a.csv: line 3: it repeats the header"},
+		"joined with quotes":  {files: csvFile("a,b\nw,x\n\"a\",\"b\"\ny,z\n"), want: "a.csv: line 3: it repeats the header"},
+		"joined with spaces":  {files: csvFile("a,b\nw,x\na, b\ny,z\n"), want: "a.csv: line 3: it repeats the header"},
 		"header among rows":   {files: csvFile("a,b\nw,x\n"), text: o{Columns: []string{"a", "b"}}, want: "a.csv: line 1: it is a header"},
 		"joined with marks":   {files: csvFile("\ufeffa,b\nw,x\n\ufeffc,d\n"), want: "a.csv: line 3: it begins with a byte order mark"},
 		"blank line":          {files: csvFile("a,b\n1,x\n\n2,y\n"), want: "a.csv: line 3: it is blank"},

@@ -20,10 +20,9 @@ type csvFile struct {
 	nulls         []string
 	// unsure says that the first line showed no delimiter, as a title above the header would not.
 	unsure bool
-	// header has the header's fields in the form of sorted, and headerBytes is its length.
-	header      []string
-	headerBytes int
-	pending     []byte // the first line, if it is a row
+	// header has the header's fields in the form of sorted.
+	header  []string
+	pending []byte // the first line, if it is a row
 
 	// These are of the row last read.
 	began  int64    // its first line
@@ -52,7 +51,7 @@ func openCSV(l *lines, o Options) (*csvFile, error) {
 		}
 	}
 	if o.Headerless() {
-		f.pending, f.headerBytes = line, len(withoutEnd(line))
+		f.pending = line
 		for _, name := range f.names { // the file may have a header after all
 			f.fields = append(f.fields, []byte(name))
 		}
@@ -87,7 +86,7 @@ func (f *csvFile) findDelimiter(line []byte) error {
 
 func (f *csvFile) readHeader(line []byte, o Options) error {
 	const rename = "correct the header, or replace it with --header --columns NAME,NAME,..."
-	f.headerBytes, f.nulls = len(withoutEnd(line)), []string{"\x00"} // no name is NULL
+	f.nulls = []string{"\x00"} // no name is NULL
 	if err := f.split(line); err != nil {
 		return err
 	}
@@ -134,14 +133,13 @@ func (f *csvFile) read() (err error) {
 			return err
 		}
 	}
-	length := len(withoutEnd(line))
-	if length == 0 && len(f.names) > 1 { // with one column, that is how a NULL is written
+	if len(withoutEnd(line)) == 0 && len(f.names) > 1 { // with one column, that is how a NULL is written
 		return f.afterBlank()
 	}
 	if err := f.split(line); err != nil {
 		return err
 	}
-	if length == f.headerBytes && f.repeatsHeader() {
+	if f.repeatsHeader() {
 		if f.began == 1 {
 			return f.errorAt(1, "it is a header, which --columns says that the file lacks; leave out that flag, or add --header")
 		}
@@ -168,7 +166,7 @@ func (f *csvFile) ownName() (name string) {
 }
 
 func (f *csvFile) repeatsHeader() bool {
-	// Every row may be as long as the header, so most must be told from it without making garbage.
+	// Every row comes here, so most must be told from the header without making garbage.
 	first := trim(f.fields[0])
 	return slices.ContainsFunc(f.header, func(name string) bool { return len(name) == len(first) && strings.EqualFold(name, string(first)) }) &&
 		slices.Equal(sorted(f.fields), f.header)
