@@ -104,7 +104,7 @@ var plainInteger = regexp.MustCompile(`^-?\d+$`)
 // checkPartitionValue refuses a value that its column would change. It also refuses a second way to write a date, since
 // seals, drops and replacements go by a partition's name, and would miss one of the two.
 func checkPartitionValue(value string, column piece.Column, declared bool) error {
-	if err := (textfile.Column{Name: column.Name, Type: column.Type, Declared: declared}).Check(value); err != nil {
+	if err := (textfile.Column{Name: column.Name, Type: column.Type, Declared: declared}).Checker()([]byte(value)); err != nil {
 		return err
 	}
 	if integerType.MatchString(column.Type) && !declared && !plainInteger.MatchString(value) {

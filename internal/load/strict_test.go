@@ -438,3 +438,15 @@ func TestAParquetPageThatDoesNotMatchItsCRCIsRefused(t *testing.T) {
 		"damaged": {files: []string{"[a].parquet", strings.Replace(string(sound), "Kiel", "Kiem", 1)}, want: `[a].parquet: a page of its column "city" does not match its checksum`},
 	})
 }
+
+func TestAnExponentCostsAnExactNumberNoDigits(t *testing.T) {
+	t.Parallel()
+	newBench(t).check(t, map[string]reading{
+		"zeros after the point": {files: csvFile("a\n0.02283e3\n-0.00000000001517e12\n"), has: "a DECIMAL(4,2)", want: "a DECIMAL(4,2) / 22.83 / -15.17"},
+		"usual spellings":       {files: csvFile("a\n1.2E+1\n5e-2\n0E-2\n.5e1\n5.e0\n"), has: "a DECIMAL(4,2)", want: "a DECIMAL(4,2) / 12.00 / 0.05 / 0.00 / 5.00 / 5.00"},
+		"an integer":            {files: csvFile("a\n0.00000000000000000000123e23\n"), types: map[string]string{"a": "BIGINT"}, want: "a BIGINT / 123"},
+		"in a list":             {files: jsonFile(`{"a":[0.02283e3]}`), has: "a DECIMAL(4,2)[]", want: "a DECIMAL(4,2)[] / [22.83]"},
+		"too large":             {files: csvFile("a\n1e30000\n"), has: "a DECIMAL(4,2)", want: `a.csv: line 2: "1e30000" in column "a" does not fit`},
+		"in a folder":           {files: []string{"d=0.02283e3/a.csv", "a\n1\n"}, has: "a BIGINT; d DECIMAL(4,2)", want: "d=0.02283e3/a.csv: in the folder"},
+	})
+}

@@ -16,6 +16,8 @@ type Column struct {
 	// Declared says that the user named the type for this load. Then 007 may become 7, a DOUBLE may round, and a time
 	// may lose digits after the second. Nothing lets 1.5 into an integer, or a time of day into a DATE.
 	Declared bool
+	// asWritten says that DuckDB will cast the text itself, so that a value which needs rewriting must be refused.
+	asWritten bool
 }
 
 // A family is types whose values are checked alike.
@@ -93,10 +95,14 @@ func IsNested(spelled string) bool { return newTarget(Column{}, "", spelled, nil
 
 func (t *target) isNested() bool { return t.family >= structFamily }
 
-// Check says why text cannot be cast to the column's type without loss, if it cannot.
-func (c Column) Check(value string) error {
-	_, err := newTarget(c, c.Name, c.Type, nil).check([]byte(value))
-	return err
+// Checker is for text that DuckDB casts as it is written. It says why that would change a value, if it would.
+func (c Column) Checker() func(value []byte) error {
+	c.asWritten = true
+	t := newTarget(c, c.Name, c.Type, nil)
+	return func(value []byte) error {
+		_, err := t.check(value)
+		return err
+	}
 }
 
 // check gives a value as DuckDB should cast it. DuckDB refuses what is out of range, but would round or cut the rest.
@@ -107,8 +113,7 @@ func (t *target) check(value []byte) (_ []byte, err error) {
 	case noFamily:
 		return nil, t.misfit(value, "the file has changed since its types were found; load it once it is complete")
 	case exactFamily, floatFamily:
-		value = trim(value)
-		return value, t.checkNumber(value)
+		return t.checkNumber(trim(value))
 	case dateFamily, timestampFamily, zonedFamily:
 		value, _ = t.formats.toISO(trim(value))
 		return value, t.checkMoment(value)
@@ -121,20 +126,26 @@ func (t *target) check(value []byte) (_ []byte, err error) {
 	return trim(value), nil
 }
 
-func (t *target) checkNumber(value []byte) error {
+func (t *target) checkNumber(value []byte) ([]byte, error) {
 	n, ok := parseNumber(value)
 	switch {
 	case !ok && (t.family == exactFamily || !isNotFinite(value)):
-		return t.misfit(value, t.orText("correct the file, or name the text for a missing value with --null"))
+		return nil, t.misfit(value, t.orText("correct the file, or name the text for a missing value with --null"))
 	case !ok:
 	case n.isCode && !t.column.Declared:
-		return t.misfit(value, t.orText("its leading zero or plus sign would be lost; allow that with "+t.declare()))
+		return nil, t.misfit(value, t.orText("its leading zero or plus sign would be lost; allow that with "+t.declare()))
 	case t.family == exactFamily && n.scale() > t.scale:
-		return t.misfit(value, "it would be rounded; correct the file, or give the column a wider type with --type")
+		return nil, t.misfit(value, "it would be rounded; correct the file, or give the column a wider type with --type")
 	case t.family == floatFamily && !t.column.Declared && !t.holds(&n):
-		return t.misfit(value, t.orText("it would be rounded; allow that with "+t.declare()))
+		return nil, t.misfit(value, t.orText("it would be rounded; allow that with "+t.declare()))
+	case t.family != exactFamily || n.exponent == 0:
+	// DuckDB cuts the digits to fit the type before it applies the exponent, and so only the usual spelling is safe.
+	case !t.column.asWritten && n.exponent <= maxExactDigits+len(n.fraction):
+		return n.withoutExponent(), nil
+	case !n.isScientific():
+		return nil, t.misfit(value, "write it without an exponent")
 	}
-	return nil
+	return value, nil
 }
 
 func (t *target) holds(n *number) bool {

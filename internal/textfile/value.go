@@ -3,6 +3,7 @@ package textfile
 import (
 	"bytes"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -162,6 +163,16 @@ func (n *number) kind() kind {
 
 // scale counts the digits after the point that are needed to write the number.
 func (n *number) scale() int { return len(bytes.TrimRight(n.fraction, "0")) - n.exponent }
+
+// isScientific reports whether the number has one digit before its point, which is 0 only if all are.
+func (n *number) isScientific() bool {
+	return len(n.whole) == 1 && (n.whole[0] != '0' || !hasNonZero(n.fraction))
+}
+
+func (n *number) withoutExponent() []byte {
+	exact, _ := new(big.Rat).SetString(string(n.text)) // it has been parsed
+	return []byte(exact.FloatString(max(0, n.scale())))
+}
 
 // fitsDouble reports whether a DOUBLE keeps the number's digits.
 //
