@@ -137,7 +137,7 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 			return nil, err
 		}
 		defer text.close()
-		queries, scans = append(queries, v.castText(b.format, kept, duck.Scan(len(scans)))), append(scans, text.source)
+		queries, scans = append(queries, v.castText(kept, duck.Scan(len(scans)))), append(scans, text.source)
 	}
 	query := strings.Join(queries, " UNION ALL ")
 	err = exactly(kept, func(stored []piece.Column) error {

@@ -106,7 +106,7 @@ func (s *textScan) row() (values [][]byte, line int64, err error) {
 }
 
 // castText is a query for the kept columns of a textScan. It fails with the line of a value that DuckDB cannot cast.
-func (v converter) castText(format textfile.Format, kept []piece.Column, scan string) string {
+func (v converter) castText(kept []piece.Column, scan string) string {
 	return "SELECT " + join(kept, func(_ int, c piece.Column) string {
 		value := fmt.Sprint("c", find(v.Columns, c.Name))
 		refuse := func(why string) string {
@@ -119,13 +119,15 @@ func (v converter) castText(format textfile.Format, kept []piece.Column, scan st
 			return value
 		case !textfile.IsNested(c.Type):
 			return fmt.Sprintf("coalesce(TRY_CAST(%s AS %s), CASE WHEN %[1]s IS NOT NULL THEN %[3]s END)", value, c.Type, refuse("does not fit "+c.Type+", for which --type can name another"))
-		case format == textfile.JSON:
-			value = cast(value, "JSON")
-		default: // a CSV field has DuckDB's own notation, which textfile does not look into
-			if changes := parseChanges(value, c.Type, v.declares(c.Name)); changes != "" {
-				value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", changes, refuse("does not fit "+c.Type), value)
-			}
 		}
-		return cast(value, c.Type) // TRY_CAST would put NULL for an element, and go on
+		return cast(cast(cast(value, "JSON"), withBlobsAsText(c.Type)), c.Type) // TRY_CAST would put NULL for an element, and go on
 	}) + " FROM " + scan
+}
+
+// withBlobsAsText is a step on the way from JSON, whose own cast to a BLOB does not undo the escapes with which one is printed.
+func withBlobsAsText(typ string) string {
+	if typ == "BLOB" {
+		return "VARCHAR"
+	}
+	return sqltext.WithInner(typ, withBlobsAsText)
 }

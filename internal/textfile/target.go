@@ -59,11 +59,13 @@ type target struct {
 	scale   int
 	formats dateFormats
 
+	keys   *target // of a map
 	inner  *target // a list's elements, or a map's values
 	fields []*target
 	byName map[string]int // in lower case
 	// present marks the fields that the object in hand has had, with the key as it was written.
 	present []string
+	reader  *jsonReader // of checkNested
 }
 
 func newTarget(column Column, name, spelled string, formats dateFormats) *target {
@@ -71,8 +73,8 @@ func newTarget(column Column, name, spelled string, formats dateFormats) *target
 	var width int
 	if element, ok := sqltext.Element(spelled); ok {
 		t.family, t.inner = listFamily, newTarget(column, name, element, formats)
-	} else if _, value, ok := sqltext.MapOf(spelled); ok {
-		t.family, t.inner = mapFamily, newTarget(column, name, value, formats)
+	} else if key, value, ok := sqltext.MapOf(spelled); ok {
+		t.family, t.keys, t.inner = mapFamily, newTarget(column, name, key, formats), newTarget(column, name, value, formats)
 	} else if _, err := fmt.Sscanf(spelled, "DECIMAL(%d,%d)", &width, &t.scale); err == nil || strings.HasSuffix(spelled, "INT") || strings.HasSuffix(spelled, "INTEGER") {
 		t.family = exactFamily
 	}
@@ -90,7 +92,7 @@ func (t *target) addField(field *target) {
 	t.fields, t.present = append(t.fields, field), append(t.present, "")
 }
 
-// IsNested reports whether Rows gives the values that a JSON file has for a type as JSON.
+// IsNested reports whether Rows gives a type's values as JSON.
 func IsNested(spelled string) bool { return newTarget(Column{}, "", spelled, nil).isNested() }
 
 func (t *target) isNested() bool { return t.family >= structFamily }
@@ -110,6 +112,8 @@ func (t *target) check(value []byte) (_ []byte, err error) {
 	switch t.family {
 	case textFamily, jsonFamily:
 		return value, nil
+	case structFamily, mapFamily, listFamily:
+		return t.checkNested(value)
 	case noFamily:
 		return nil, t.misfit(value, "the file has changed since its types were found; load it once it is complete")
 	case exactFamily, floatFamily:
@@ -215,9 +219,9 @@ func (r *jsonReader) fields(t *target, each func(i int) error) error {
 func (r *jsonReader) value(t *target, within bool) error {
 	switch next := r.decoder.PeekKind(); {
 	case within && t.family == jsonFamily && next == '{':
-		return r.collection(t, '{', '}')
+		return r.collection(nil, t, '{', '}')
 	case within && t.family == jsonFamily && next == '[':
-		return r.collection(t, '[', ']')
+		return r.collection(nil, t, '[', ']')
 	case next == 'n', t.family == jsonFamily:
 		raw, err := r.decoder.ReadValue()
 		r.out = append(r.out, raw...)
@@ -229,9 +233,9 @@ func (r *jsonReader) value(t *target, within bool) error {
 	case next == '{' && t.family == structFamily:
 		return r.structure(t)
 	case next == '{' && t.family == mapFamily:
-		return r.collection(t.inner, '{', '}')
+		return r.collection(t.keys, t.inner, '{', '}')
 	case next == '[' && t.family == listFamily:
-		return r.collection(t.inner, '[', ']')
+		return r.collection(nil, t.inner, '[', ']')
 	}
 	value, err := r.scalar()
 	if err != nil {
@@ -265,9 +269,17 @@ func (r *jsonReader) structure(t *target) error {
 	return err
 }
 
-func (r *jsonReader) collection(inner *target, opening, closing byte) error {
+// collection checks the keys only if they have a type.
+func (r *jsonReader) collection(keys, inner *target, opening, closing byte) error {
 	r.out = append(r.out, opening)
-	err := r.members(func(key []byte) error {
+	err := r.members(func(key []byte) (err error) {
+		if keys != nil && keys.isNested() {
+			return keys.misfit(key, "a MAP with such keys is read only from Parquet")
+		} else if keys != nil {
+			if key, err = keys.check(key); err != nil {
+				return err
+			}
+		}
 		if opening == '{' {
 			r.key(key)
 		} else {
