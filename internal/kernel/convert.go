@@ -75,7 +75,7 @@ type converter struct {
 	clerk
 	*Conversion
 	fixed map[string]string // SQL for each of the partition's columns, by its name in lower case
-	// respelled has the own columns of those Parquet files that checkParquet has found not to be readable by name.
+	// respelled has the own columns of those Parquet files that checkParquet has found not to be readable by name, or to need recoding.
 	respelled map[string][]piece.Column
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
 	"braid/internal/textfile"
@@ -34,111 +36,103 @@ func (v converter) checkParquet(path string) error {
 		v.respelled[path] = own
 	}
 	for _, from := range own {
-		i := find(v.Columns, from.Name)
-		if i < 0 {
-			continue
-		}
-		to := v.Columns[i]
-		folder, inFolder := v.fixed[strings.ToLower(to.Name)]
-		changes := castChanges("value", from.Type, to, inFolder && v.forgives(to) || v.declares(to.Name))
-		why := fmt.Sprintf("would change as %s; give the column a type that holds it, or allow rounding with --type %s", to.Type, sqltext.Quote(to.Name+"=DOUBLE"))
-		if inFolder {
-			if changes != "" {
-				changes = " OR " + changes
+		if i := find(v.Columns, from.Name); i >= 0 {
+			if err := v.checkColumn(path, from, v.Columns[i]); err != nil {
+				return err
 			}
-			changes, why = differsFromFolder("value", folder, to.Type)+changes, "differs from the folder's "+folder+"; move the file, or correct it"
-		}
-		if changes == "" {
-			continue
-		}
-		rows, err := v.db.Texts(fmt.Sprintf("FROM (SELECT row_number() OVER () AS place, %s AS value %s) WHERE %s LIMIT 1", sqltext.Name(from.Name), ownRows(path), changes))
-		if err != nil {
-			return err
-		}
-		if len(rows) > 0 {
-			return errorf(Input, "%s: row %s: %.60q in column %q %s", path, rows[0][0], rows[0][1], from.Name, why)
+			if recoding(from.Type, v.Columns[i].Type) != "" {
+				v.respelled[path] = own
+			}
 		}
 	}
 	return nil
 }
 
-// castChanges is SQL that is true where a cast would alter a value. It is empty if no value can be altered without an
-// error, or if the user has asked for a type that rounds by its nature.
-func castChanges(value, from string, to piece.Column, declared bool) string {
-	has := func(typ, prefix string) bool { return strings.HasPrefix(typ, prefix) && !textfile.IsNested(typ) }
-	rounds := to.Type == "DOUBLE" || to.Type == "FLOAT" || has(from, "TIMESTAMP") && has(to.Type, "TIMESTAMP")
+// recoding names the function that takes the place of a cast between text and bytes, which would add or undo escapes.
+func recoding(from, to string) string {
+	return map[string]string{"BLOB>VARCHAR": "decode", "VARCHAR>BLOB": "encode"}[from+">"+to]
+}
+
+func (v converter) checkColumn(path string, from, to piece.Column) error {
+	folder, inFolder := v.fixed[strings.ToLower(to.Name)]
+	declared := inFolder && v.forgives(to) || v.declares(to.Name)
+	values := fmt.Sprintf("FROM (SELECT row_number() OVER () AS place, %s AS value %s)", sqltext.Name(from.Name), ownRows(path))
+	var changes []string
+	why := fmt.Sprintf("would change as %s; correct the file, or give the column a type that holds it", to.Type)
+	if from.Type != "VARCHAR" {
+		why += ", or allow rounding with --type " + sqltext.Quote(to.Name+"=DOUBLE")
+	}
+	if inFolder {
+		changes, why = append(changes, differsFromFolder("value", folder, to.Type)), "differs from the folder's "+folder+"; move the file, or correct it"
+	}
+	refuse := func(place, value string) error {
+		return errorf(Input, "%s: row %s: %.60q in column %q %s", path, place, value, from.Name, why)
+	}
 	switch {
-	case from == to.Type, from == textfile.NoType, to.Type == "VARCHAR", to.Type == "JSON", declared && rounds:
-		return ""
-	case integerType.MatchString(from) && integerType.MatchString(to.Type):
-		return ""
-	}
-	if from == "VARCHAR" {
-		return parseChanges(value, to.Type, declared)
-	}
-	return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) IS DISTINCT FROM %[1]s", value, to.Type, from)
-}
-
-// cutting finds, outside quotes, the types that round or cut the text that is cast to them.
-var cutting = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(?:(U?(?:TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL\([\d,]+\))|(DATE|TIMESTAMP))($|[,)\[])`)
-
-// parseChanges is castChanges for text. That has many ways to write one value, so it cannot be compared with what comes
-// back from the cast. The two are compared in a type that keeps what the cast could lose. And since even a DOUBLE keeps only
-// some digits, those are counted in the text.
-func parseChanges(value, to string, declared bool) string {
-	return anyOf(widerDiffers(value, to), partChanges(fmt.Sprintf("TRY_CAST(%s AS %s)", value, withTextParts(to)), to, declared, 0))
-}
-
-func anyOf(conditions ...string) string {
-	return strings.Join(slices.DeleteFunc(conditions, func(c string) bool { return c == "" }), " OR ")
-}
-
-func widerDiffers(value, to string) string {
-	keeping := cutting.ReplaceAllStringFunc(to, func(found string) string {
-		switch parts := cutting.FindStringSubmatch(found); {
-		case parts[1] != "":
-			return "DOUBLE" + parts[3]
-		case parts[2] != "":
-			return "TIMESTAMPTZ" + parts[3]
+	case from.Type == to.Type, from.Type == textfile.NoType, recoding(from.Type, to.Type) != "":
+	case escapesBytes(from.Type, to.Type):
+		return errorf(Input, "%s: column %q is %s, and its bytes would change as %s; write it with the table's type, or load it into another table", path, from.Name, from.Type, to.Type)
+	case from.Type == "VARCHAR":
+		if err := v.checkText(values, textfile.Column{Name: to.Name, Type: to.Type, Declared: declared}, refuse); err != nil {
+			return err
 		}
-		return found
+	case mayChange(from.Type, to.Type, declared):
+		changes = append(changes, fmt.Sprintf("TRY_CAST(TRY_CAST(value AS %s) AS %s) IS DISTINCT FROM value", to.Type, from.Type))
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	rows, err := v.db.Texts(values + " WHERE " + strings.Join(changes, " OR ") + " LIMIT 1")
+	if len(rows) > 0 {
+		return refuse(rows[0][0], rows[0][1])
+	}
+	return err
+}
+
+// mayChange is false if a cast can alter no value without an error, or if the user has asked for a type that rounds by its nature.
+func mayChange(from, to string, declared bool) bool {
+	isTimestamp := func(typ string) bool { return strings.HasPrefix(typ, "TIMESTAMP") && !textfile.IsNested(typ) }
+	rounds := to == "DOUBLE" || to == "FLOAT" || isTimestamp(from) && isTimestamp(to)
+	return to != "VARCHAR" && !(declared && rounds) && !(integerType.MatchString(from) && integerType.MatchString(to))
+}
+
+// escapesBytes reports whether a cast would turn a BLOB into text or text into a BLOB, at any depth. Casting back would not show that.
+func escapesBytes(from, to string) bool {
+	if a, ok := sqltext.Element(from); ok {
+		if b, ok := sqltext.Element(to); ok {
+			return escapesBytes(a, b)
+		}
+	} else if keyA, a, ok := sqltext.MapOf(from); ok {
+		if keyB, b, ok := sqltext.MapOf(to); ok {
+			return escapesBytes(keyA, keyB) || escapesBytes(a, b)
+		}
+	} else if own, its := sqltext.Fields(from), sqltext.Fields(to); len(own) > 0 && len(its) > 0 {
+		return slices.ContainsFunc(own, func(a sqltext.Field) bool {
+			i := slices.IndexFunc(its, func(b sqltext.Field) bool { return strings.EqualFold(a.Name, b.Name) })
+			return i >= 0 && escapesBytes(a.Type, its[i].Type)
+		})
+	}
+	isBlob := func(typ string) bool { return typ == "BLOB" }
+	hasBlob := func(typ string) bool { return isBlob(typ) || sqltext.AnyInner(typ, isBlob) }
+	return from != to && from != textfile.NoType && from != "UUID" && to != "UUID" && (hasBlob(from) || hasBlob(to))
+}
+
+// checkText holds a Parquet file's text to the rules of a CSV file's. Text has many ways to write one value, so it cannot be
+// compared with what comes back from the cast.
+func (v converter) checkText(values string, to textfile.Column, refuse func(place, value string) error) error {
+	types, err := v.db.Types([]string{"BIGINT", "VARCHAR"})
+	if err != nil {
+		return err
+	}
+	block, check := lane.NewBlock(duck.Kinds(types...)), to.Checker()
+	return v.db.Stream(values+" WHERE value IS NOT NULL", nil, types, block, func() error {
+		defer block.Reset()
+		places, texts := &block.Lanes[1], &block.Lanes[3] // each comes after its lane for NULL
+		for i := range block.Rows {
+			if check(texts.At(i)) != nil {
+				return refuse(fmt.Sprint(places.Ints[i]), string(texts.At(i)))
+			}
+		}
+		return nil
 	})
-	if keeping == to {
-		return ""
-	}
-	return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) IS DISTINCT FROM TRY_CAST(%[1]s AS %[3]s)", value, to, keeping)
-}
-
-// withTextParts is a type of the same nesting, in which every part is text.
-func withTextParts(typ string) string {
-	if element, ok := sqltext.Element(typ); ok {
-		return withTextParts(element) + "[]"
-	} else if key, value, ok := sqltext.MapOf(typ); ok {
-		return "MAP(" + withTextParts(key) + ", " + withTextParts(value) + ")"
-	} else if fields := sqltext.Fields(typ); len(fields) > 0 {
-		return "STRUCT(" + join(fields, func(_ int, f sqltext.Field) string { return f.Spelled + " " + withTextParts(f.Type) }) + ")"
-	}
-	return "VARCHAR"
-}
-
-// partChanges is SQL that is true where some part of a value of withTextParts(typ) has digits that typ would lose. Depth
-// keeps the names of nested lambdas apart.
-func partChanges(value, typ string, declared bool, depth int) string {
-	inList := func(list, element string) string {
-		part := fmt.Sprint("part", depth)
-		if changes := partChanges(part, element, declared, depth+1); changes != "" {
-			return fmt.Sprintf("list_contains(list_transform(%s, lambda %s: %s), true)", list, part, changes)
-		}
-		return ""
-	}
-	if element, ok := sqltext.Element(typ); ok {
-		return inList(value, element)
-	} else if key, inner, ok := sqltext.MapOf(typ); ok {
-		return anyOf(inList("map_keys("+value+")", key), inList("map_values("+value+")", inner))
-	}
-	conditions := []string{textfile.Column{Type: typ, Declared: declared}.LosesDigits(value)}
-	for _, field := range sqltext.Fields(typ) {
-		conditions = append(conditions, partChanges(fmt.Sprintf("struct_extract(%s, %s)", value, sqltext.Quote(field.Name)), field.Type, declared, depth))
-	}
-	return anyOf(conditions...)
 }

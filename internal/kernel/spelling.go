@@ -51,7 +51,7 @@ func (v converter) readParquetFiles(paths []string, kept []piece.Column) (querie
 	return queries
 }
 
-// readRespelled reads a file by the names that DuckDB gives its columns.
+// readRespelled reads a file by the names that DuckDB gives its columns, and in its own types.
 func (v converter) readRespelled(path string, kept []piece.Column) string {
 	own := v.respelled[path]
 	return "SELECT " + join(kept, func(_ int, c piece.Column) string {
@@ -59,7 +59,7 @@ func (v converter) readRespelled(path string, kept []piece.Column) string {
 		if folder, inFolder := v.fixed[strings.ToLower(c.Name)]; inFolder {
 			value = folder
 		} else if i := find(own, c.Name); i >= 0 {
-			value = sqltext.Name(own[i].Name)
+			value = recoding(own[i].Type, c.Type) + "(" + sqltext.Name(own[i].Name) + ")"
 		}
 		return cast(value, c.Type)
 	}) + " " + ownRows(path)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"braid/internal/piece"
+	"braid/internal/sqltext"
+	"braid/internal/textfile"
 )
 
 // oneField is a CSV file whose one column has one value.
@@ -53,5 +55,66 @@ func TestNestedValuesThatDuckDBWritesToCSVLoadAgain(t *testing.T) {
 	must(t, err)
 	if want, _ := b.db.Texts(rows); fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf(" got: %q\nwant: %q", got, want)
+	}
+}
+
+func TestTextIsKeptOrRefusedInParquetAsInCSV(t *testing.T) {
+	t.Parallel()
+	cases := map[string]reading{}
+	for i, c := range []struct{ typ, text, want string }{
+		{"TIMESTAMP_NS", "2027-01-04 03:00:00+02:00", ""},
+		{"TIMESTAMP_MS", "2027-01-04T03:00:00.5Z", "2027-01-04 03:00:00.5"},
+		{"TIME", "03:00:00 PM", ""},
+		{"TIME", "2027-01-04 03:00:00", ""},
+		{"TIME_NS", "03:00:00 PM", ""},
+		{"TIME WITH TIME ZONE", "2027-01-04 03:00:00+02", ""},
+		{"TIME WITH TIME ZONE", "03:00:00+02", "03:00:00+02"},
+		{"DATE", "04-01-27", ""},
+		{"DATE", "2027-01-04", "2027-01-04"},
+		{"DATE[]", "[04-01-27]", ""},
+		{"DATE[]", `["2027-01-04", null]`, "[2027-01-04, NULL]"},
+		{"STRUCT(x INTEGER)", `{"x": 1, "x": 2}`, ""},
+		{"INTERVAL", "00:00:00.0000005", ""},
+		{"INTERVAL", "2 days 03:04:05.6", "2 days 03:04:05.6"},
+		{"DECIMAL(4,2)", "2.283E+1", "22.83"},
+	} {
+		for name, file := range map[string]struct{ content, refusal string }{
+			"a.csv":     {oneField(c.text)[1], "a.csv: line 2: "},
+			"a.parquet": {"SELECT " + sqltext.Quote(c.text) + " AS a", "a.parquet: row 1: "},
+		} {
+			want := "a " + c.typ + " / " + c.want
+			if c.want == "" {
+				want = file.refusal
+			}
+			cases[fmt.Sprint(i, name)] = reading{files: []string{name, file.content}, types: map[string]string{"a": c.typ}, want: want}
+		}
+	}
+	newBench(t).check(t, cases)
+}
+
+func TestNoCastAddsOrUndoesEscapes(t *testing.T) {
+	t.Parallel()
+	as := func(spelled string) map[string]string { return map[string]string{"a": spelled} }
+	parquet := func(value string) []string { return []string{"a.parquet", "SELECT " + value + " AS a"} }
+	newBench(t).check(t, map[string]reading{
+		"text as bytes":      {files: parquet("encode('München')"), types: as("VARCHAR"), want: "a VARCHAR / München"},
+		"bytes, and no text": {files: parquet(`'\xFC'::BLOB`), types: as("VARCHAR"), want: "a.parquet: Conversion Error: Failure in decode"},
+		"bytes in a list":    {files: parquet("[encode('München')]"), types: as("VARCHAR[]"), want: `a.parquet: column "a" is BLOB[], and its bytes would change`},
+		"bytes that stay":    {files: parquet("{b: 'x'::BLOB, n: 1}"), has: "a STRUCT(b BLOB, n BIGINT)", want: "a STRUCT(b BLOB, n BIGINT) / {'b': x, 'n': 1}"},
+		"text into bytes":    {files: parquet(`'C:\x41'`), types: as("BLOB"), want: `a BLOB / C:\x5Cx41`},
+		"the same, CSV":      {files: oneField(`C:\x41`), has: "a BLOB", want: "a.csv: line 2: "},
+		"Postgres's bytes":   {files: oneField(`\x0012ab`), has: "a BLOB", want: "a.csv: line 2: "},
+		"printed bytes":      {files: oneField(` \xC3\x00a `), has: "a BLOB", want: `a BLOB /  \xC3\x00a `},
+		"JSON's escapes":     {files: parquet(`'["a\tb"]'`), types: as("VARCHAR[]"), want: "a.parquet: row 1: "},
+		"an odd exponent":    {files: parquet("'0.02283e3'"), types: as("DECIMAL(4,2)"), want: "a.parquet: row 1: "},
+		"far down":           {files: parquet("unnest(list_resize([NULL::VARCHAR], 70000, '2027-01-04') || ['04-01-27'])"), types: as("DATE"), want: "a.parquet: row 70001: "},
+	})
+}
+
+func TestADateFormatMayNotDropTheNameOfAZone(t *testing.T) {
+	for format, ok := range map[string]bool{"%+": false, "%F %T %Z": false, "%F %T %z": true} {
+		if err := (textfile.Options{DateFormats: []string{format}}).Check(); (err == nil) != ok {
+			t.Errorf("%s gives %v", format, err)
+		}
 	}
 }

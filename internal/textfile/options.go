@@ -95,7 +95,7 @@ func (o Options) Check() error {
 	for _, format := range o.DateFormats {
 		// Go takes a zone's name that it does not know for UTC, and a date that is left out for the year 0.
 		day := time.Date(2027, 11, 23, 0, 0, 0, 0, time.UTC)
-		if read, err := strftime.Parse(format, strftime.Format(format, day)); err != nil || read.Year() != day.Year() || strings.Contains(format, "%Z") {
+		if read, err := strftime.Parse(format, strftime.Format(format, day)); err != nil || read.Year() != day.Year() || namesZone(format) {
 			return fmt.Errorf("--date-format %q cannot be read: write it like '%%d/%%m/%%Y %%H:%%M:%%S', with a year, and with %%z for a zone", format)
 		}
 		early := strftime.Format(format, time.Date(2027, 3, 4, 0, 0, 0, 0, time.UTC)) // its day could be a month
@@ -108,6 +108,12 @@ func (o Options) Check() error {
 	}
 	_, _, err := o.charset()
 	return err
+}
+
+// namesZone reports whether a format has %Z, or something that stands for it, such as %+.
+func namesZone(format string) bool {
+	in := func(zone string) string { return strftime.Format(format, time.Unix(0, 0).In(time.FixedZone(zone, 0))) }
+	return in("UTC") != in("CET")
 }
 
 // charset gives the encoding's usual name, and nil for UTF-8.

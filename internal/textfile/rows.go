@@ -66,7 +66,7 @@ func (r *Rows) Next() (values [][]byte, line int64, err error) {
 		switch column := r.row.fields[i]; {
 		case field == nil, column.family == textFamily:
 			r.values[i] = field
-		case len(trim(field)) == 0: // only text can be empty
+		case len(trim(field)) == 0 && column.family != blobFamily: // only text and bytes can be empty
 			r.values[i] = nil
 		default:
 			if r.values[i], err = column.check(field); err != nil {

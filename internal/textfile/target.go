@@ -2,6 +2,7 @@ package textfile
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -34,6 +35,9 @@ const (
 	timestampFamily
 	zonedFamily
 	timeFamily
+	zonedTimeFamily
+	intervalFamily
+	blobFamily
 	structFamily
 	mapFamily
 	listFamily
@@ -45,7 +49,8 @@ var scalars = map[string]struct {
 	scale  int
 }{
 	"VARCHAR": {textFamily, 0}, "JSON": {jsonFamily, 0}, NoType: {noFamily, 0}, "FLOAT": {floatFamily, 0}, "DOUBLE": {floatFamily, 0},
-	"DATE": {dateFamily, 0}, "TIME": {timeFamily, microDigits},
+	"DATE": {dateFamily, 0}, "TIME": {timeFamily, microDigits}, "TIME_NS": {timeFamily, nanoDigits}, "TIME WITH TIME ZONE": {zonedTimeFamily, microDigits},
+	"BIGNUM": {exactFamily, 0}, "INTERVAL": {intervalFamily, 0}, "BLOB": {blobFamily, 0},
 	"TIMESTAMP_S": {timestampFamily, 0}, "TIMESTAMP_MS": {timestampFamily, 3}, "TIMESTAMP": {timestampFamily, microDigits}, "TIMESTAMP_NS": {timestampFamily, nanoDigits},
 	"TIMESTAMP WITH TIME ZONE": {zonedFamily, microDigits}, "TIMESTAMPTZ_NS": {zonedFamily, nanoDigits},
 }
@@ -107,6 +112,14 @@ func (c Column) Checker() func(value []byte) error {
 	}
 }
 
+var (
+	// wholeInterval has no fraction that could be rounded.
+	wholeInterval = regexp.MustCompile(`(?i)^(-?\d+ *[a-z]+ *)*(-?\d+:\d\d(:\d\d(\.\d{1,6}0*)?)?|-?\d+(\.\d{1,6})? *seconds?)?$`)
+	// printedBlob is how DuckDB prints bytes. Any other backslash, as in C:\x41, was not meant as an escape.
+	printedBlob  = regexp.MustCompile(`^([ -\[\]-~]|\\x([0189A-F][0-9A-F]|22|27|5C|7F))*$`)
+	postgresBlob = regexp.MustCompile(`^\\x([0-9a-f]{2}){2,}$`)
+)
+
 // check gives a value as DuckDB should cast it. DuckDB refuses what is out of range, but would round or cut the rest.
 func (t *target) check(value []byte) (_ []byte, err error) {
 	switch t.family {
@@ -121,11 +134,20 @@ func (t *target) check(value []byte) (_ []byte, err error) {
 	case dateFamily, timestampFamily, zonedFamily:
 		value, _ = t.formats.toISO(trim(value))
 		return value, t.checkMoment(value)
-	case timeFamily:
-		value = trim(value)
-		if needed, rest, ok := parseClock(value); !ok || len(rest) > 0 || needed > t.scale && !t.column.Declared {
+	case timeFamily, zonedTimeFamily:
+		needed, rest, ok := parseClock(trim(value))
+		if !ok || len(rest) > 0 && (t.family == timeFamily || !isOffset(rest)) || needed > t.scale && !t.column.Declared {
 			return nil, t.misfit(value, t.orText("correct the file"))
 		}
+	case intervalFamily:
+		if !wholeInterval.Match(trim(value)) {
+			return nil, t.misfit(value, t.orText("write it in whole units, like 1 month 2 days 03:04:05.678"))
+		}
+	case blobFamily:
+		if !printedBlob.Match(value) || postgresBlob.Match(value) {
+			return nil, t.misfit(value, t.orText(`write each byte that is printable ASCII as itself, and quotes, backslashes and all others like \xC3`))
+		}
+		return value, nil
 	}
 	return trim(value), nil
 }
