@@ -30,7 +30,8 @@ type Conversion struct {
 	// Declared names the columns whose types the user gave, which allows what textfile.Column says.
 	Declared []string
 	Text     textfile.Options
-	Dir      string // an empty folder for the splits
+	Extent   textfile.Extent // of each text file, from which the columns' types were inferred
+	Dir      string          // an empty folder for the splits
 	// SplitBytes, if set, is the size at which a split is cut, in place of half a million rows.
 	SplitBytes int64
 	// InTurn keeps it from the slot that is set aside for short tasks, however long it must then wait.

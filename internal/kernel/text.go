@@ -21,6 +21,7 @@ const textBlockBytes = 4 << 20
 type textScan struct {
 	source  *duck.Source
 	options textfile.Options
+	extent  textfile.Extent
 	columns []textfile.Column
 	block   *lane.Block
 
@@ -33,7 +34,7 @@ func (v converter) scanText(b batch) (*textScan, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &textScan{options: v.Text, block: lane.NewBlock(duck.Kinds(types...))}
+	s := &textScan{options: v.Text, extent: v.Extent, block: lane.NewBlock(duck.Kinds(types...))}
 	for _, c := range v.Columns {
 		_, inFolder := v.fixed[strings.ToLower(c.Name)] // then the file's value is only compared
 		s.columns = append(s.columns, textfile.Column{Name: c.Name, Type: c.Type, Declared: inFolder && v.forgives(c) || v.declares(c.Name)})
@@ -98,7 +99,7 @@ func (s *textScan) row() (values [][]byte, line int64, err error) {
 		if len(s.unread) == 0 {
 			return nil, 0, io.EOF
 		}
-		if s.open, err = textfile.Open(s.unread[0], s.options, s.columns); err != nil {
+		if s.open, err = textfile.Open(s.unread[0], s.options, s.columns, s.extent); err != nil {
 			return nil, 0, err
 		}
 		s.unread = s.unread[1:]

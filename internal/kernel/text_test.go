@@ -29,7 +29,7 @@ func BenchmarkText(b *testing.B) {
 			b.Run(name+"/"+way, func(b *testing.B) {
 				before := cpuTime()
 				for b.Loop() {
-					_, err := c.convert(&Conversion{Sources: []Source{source}, Columns: infer(extent), Dir: r.folder()})
+					_, err := c.convert(&Conversion{Sources: []Source{source}, Columns: infer(extent), Extent: extent, Dir: r.folder()})
 					check(b, err)
 				}
 				b.ReportMetric(float64(info.Size())*float64(b.N)/1e6/(cpuTime()-before).Seconds(), "MB/cpu-s")

@@ -34,7 +34,7 @@ type Target struct {
 
 // Conversion says how to turn some of the files into splits with the chosen columns.
 func (t Target) Conversion(sources []kernel.Source, chosen Choice, dir string) kernel.Conversion {
-	return kernel.Conversion{Sources: sources, Columns: chosen.Columns, Declared: chosen.Declared, Text: t.Text, Dir: dir}
+	return kernel.Conversion{Sources: sources, Columns: chosen.Columns, Declared: chosen.Declared, Text: t.Text, Extent: t.Extent, Dir: dir}
 }
 
 func (l *loader) target() Target {

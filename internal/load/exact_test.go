@@ -2,10 +2,12 @@ package load
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"braid/internal/kernel"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
 	"braid/internal/textfile"
@@ -115,6 +117,38 @@ func TestADateFormatMayNotDropTheNameOfAZone(t *testing.T) {
 	for format, ok := range map[string]bool{"%+": false, "%F %T %Z": false, "%F %T %z": true} {
 		if err := (textfile.Options{DateFormats: []string{format}}).Check(); (err == nil) != ok {
 			t.Errorf("%s gives %v", format, err)
+		}
+	}
+}
+
+// A load that is refused after a sample begins again with every row seen.
+func TestASampleGivesTheTypesOfTheWholeFileOrIsRefused(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	far := func(first, gap, last string) string {
+		return first + "\n" + strings.Repeat(gap+"\n", 21_000) + last + "\n"
+	}
+	for _, c := range []struct {
+		name, content, want string
+		foreseen            bool
+	}{
+		{"a.csv", far("a\ntrue", "", "T"), "a VARCHAR", false},
+		{"a.csv", far("a\ntrue", "false", "T"), "a VARCHAR", false},
+		{"a.csv", far("a\n2027-01-04", "", "2027-01-04T00:00:00Z"), "a TIMESTAMP WITH TIME ZONE", false},
+		{"a.jsonl", far(`{"a":[1]}`, "{}", `{"a":["12"]}`), "a JSON[]", false},
+		{"a.jsonl", far(`{"a":"x"}`, "{}", `{"a":12}`), "a JSON", false},
+		{"a.csv", far("a\n1.5", "", "2"), "a DOUBLE", true},
+		{"a.jsonl", far(`{"a":"x"}`, "{}", `{"a":"2027-01-04"}`), "a VARCHAR", true},
+	} {
+		dir := t.TempDir()
+		must(t, os.WriteFile(filepath.Join(dir, c.name), []byte(c.content), 0o600))
+		columns, _, err := b.read(t, dir, Target{Extent: textfile.Sample})
+		foreseen := kernel.ClassOf(err) != kernel.Input
+		if !foreseen {
+			columns, _, err = b.read(t, dir, Target{Extent: textfile.Whole})
+		}
+		if got := listed(columns, true); err != nil || got != c.want || foreseen != c.foreseen {
+			t.Errorf("%.20q gives %s and %v, want %s; the sample was enough: %v", c.content, got, err, c.want, foreseen)
 		}
 	}
 }

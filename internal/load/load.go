@@ -364,7 +364,7 @@ func (l *loader) store(ctx context.Context, b *batch) error {
 	nodeFiles := 0
 	if err := l.crew.do(ctx, task{
 		sources: b.sources,
-		request: &api.ReadFilesRequest{Text: api.TextOptionsOf(l.Text), Conversion: conversion},
+		request: &api.ReadFilesRequest{Text: api.TextOptionsOf(l.Text), Whole: l.extent == textfile.Whole, Conversion: conversion},
 		accept: func(res *api.ReadFilesResponse) error {
 			b.splits, nodeFiles = res.Splits, len(b.sources)
 			return nil

@@ -115,12 +115,16 @@ func formatSuffix(path string) string {
 	return filepath.Ext(plain) + path[len(plain):]
 }
 
+func extentOf(req *api.ReadFilesRequest) textfile.Extent {
+	if req.Whole {
+		return textfile.Whole
+	}
+	return textfile.Sample
+}
+
 // describe infers each file's columns by itself, since only the site's answer will show which files are new.
 func (r *Reader) describe(ctx context.Context, req *api.ReadFilesRequest, copies []kernel.Source, fetched []piece.File) (all []*api.FileDescription, err error) {
-	extent, text := textfile.Sample, req.Text.Options()
-	if req.Whole {
-		extent = textfile.Whole
-	}
+	extent, text := extentOf(req), req.Text.Options()
 	for i, local := range copies {
 		d := &api.FileDescription{Hash: fetched[i].Hash[:]}
 		if _, d.Fingerprint, err = fingerprint(ctx, r.pool, local.Path, !text.Headerless()); err != nil {
@@ -140,7 +144,7 @@ func (r *Reader) describe(ctx context.Context, req *api.ReadFilesRequest, copies
 func (r *Reader) convert(ctx context.Context, req *api.ReadFilesRequest, copies []kernel.Source, dir string) (splits []*api.Split, err error) {
 	c := req.Conversion
 	converted, err := r.pool.Convert(ctx, kernel.Conversion{
-		Sources: copies, Columns: api.Columns(c.Columns), Declared: c.Declared, Text: req.Text.Options(), Dir: dir, SplitBytes: c.SplitBytes, InTurn: true,
+		Sources: copies, Columns: api.Columns(c.Columns), Declared: c.Declared, Text: req.Text.Options(), Extent: extentOf(req), Dir: dir, SplitBytes: c.SplitBytes, InTurn: true,
 	})
 	if err != nil {
 		return nil, err

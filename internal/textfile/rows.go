@@ -1,6 +1,9 @@
 package textfile
 
-import "strings"
+import (
+	"io"
+	"strings"
+)
 
 // Rows are a file's rows, as text that can be cast to the columns' types without loss.
 type Rows struct {
@@ -11,10 +14,29 @@ type Rows struct {
 	csv    *csvFile
 	places []int // of the CSV file's fields among the columns
 	json   *jsonReader
+	sample *sample // nil if the whole file counted for the types
 }
 
-// Open begins to read a file. The columns must include the file's own. The caller must call Close.
-func Open(path string, options Options, columns []Column) (*Rows, error) {
+// A sample watches for a value that the first rows did not foresee. Its column's type may well take it, as a BOOLEAN takes T,
+// but had it come sooner the column could have had another.
+type sample struct {
+	format Format
+	rows   int64  // that have been read
+	missed string // the name of such a column
+}
+
+func (s *sample) note(t *target, k kind) {
+	before := t.kinds
+	if t.kinds |= k; t.kinds == before || Sample.covers(s.rows) || t.column.Declared {
+		return
+	}
+	if now := t.kinds.scalarType(s.format); now != before.scalarType(s.format) && now != t.spelled {
+		s.missed = t.column.Name
+	}
+}
+
+// Open begins to read a file. The columns must include the file's own, and their types are from that extent of it. The caller must call Close.
+func Open(path string, options Options, columns []Column, extent Extent) (*Rows, error) {
 	l, err := openLines(path, options)
 	if err != nil {
 		return nil, err
@@ -23,8 +45,11 @@ func Open(path string, options Options, columns []Column) (*Rows, error) {
 	for _, column := range columns {
 		r.row.addField(newTarget(column, column.Name, column.Type, options.DateFormats))
 	}
+	if extent == Sample {
+		r.sample = &sample{format: FormatOf(path)}
+	}
 	if FormatOf(path) == JSON {
-		r.json = &jsonReader{jsonFile: &jsonFile{lines: l}, out: []byte{}}
+		r.json = &jsonReader{jsonFile: &jsonFile{lines: l}, out: []byte{}, sample: r.sample}
 	} else if err := r.placeFields(options); err != nil {
 		l.close()
 		return nil, err
@@ -52,6 +77,16 @@ func (r *Rows) Close() { r.lines.close() }
 // Next gives a row, with a value for each column and nil for NULL, and the line on which it begins. The values are good
 // until the next call. After the last row it gives io.EOF.
 func (r *Rows) Next() (values [][]byte, line int64, err error) {
+	values, line, err = r.read()
+	if r.sample != nil {
+		if r.sample.rows++; err == io.EOF && r.sample.missed != "" {
+			err = r.lines.errorAt(r.lines.number, "the first rows did not show the type of column %q; load it again", r.sample.missed)
+		}
+	}
+	return values, line, err
+}
+
+func (r *Rows) read() (values [][]byte, line int64, err error) {
 	if r.json != nil {
 		clear(r.values)
 		r.json.out = r.json.out[:0]
@@ -63,7 +98,11 @@ func (r *Rows) Next() (values [][]byte, line int64, err error) {
 	}
 	for n, field := range r.csv.fields {
 		i := r.places[n]
-		switch column := r.row.fields[i]; {
+		column := r.row.fields[i]
+		if r.sample != nil && field != nil && column.kinds&text == 0 {
+			r.sample.note(column, column.formats.refine(kindOf(field), field))
+		}
+		switch {
 		case field == nil, column.family == textFamily:
 			r.values[i] = field
 		case len(trim(field)) == 0 && column.family != blobFamily: // only text and bytes can be empty

@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"braid/internal/piece"
 	"braid/internal/sqltext"
 )
@@ -38,7 +40,7 @@ type Shape struct {
 // An Extent is how many of a file's rows are read to find its shape.
 type Extent int64
 
-// A Sample may give types that later rows do not fit, or miss a key. Rows then refuses the file, so it is safe to try first.
+// A Sample may give other types than all the rows would, or miss a key. Rows then refuses the file, so it is safe to try first.
 const (
 	Whole  Extent = 0
 	Sample Extent = settledAfter
@@ -162,27 +164,36 @@ func (f jsonShaper) value(s *Shape, depth int) error {
 		return f.members(func([]byte) error { return f.value(s.Items, depth+1) })
 	}
 	b, err := f.scalar()
-	switch {
-	case err != nil, next == 'n':
-	case next == '"' && s.Kinds&text == 0:
-		s.add(f.formats.refine(kindOfString(b), b), JSON)
-	case next == '0':
-		k := realNumber // if it is too long for any type, it is refused later, unless the user names one
-		if n, ok := parseNumber(b); ok && n.kind() != text {
-			k = n.kind()
-		}
-		s.add(k, JSON)
-	case next != '"':
-		s.add(boolean, JSON)
+	if err == nil && next != 'n' && (next != '"' || s.Kinds&text == 0) {
+		s.add(f.formats.kindOfJSON(next, b), JSON)
 	}
 	return err
+}
+
+// kindOfJSON is for a value that is not null, as scalar gives it.
+func (formats dateFormats) kindOfJSON(token jsontext.Kind, b []byte) kind {
+	switch token {
+	case '{':
+		return object
+	case '[':
+		return list
+	case '"':
+		return formats.refine(kindOfString(b), b)
+	case '0':
+		if n, ok := parseNumber(b); ok && n.kind() != text {
+			return n.kind()
+		}
+		return realNumber // if it is too long for any type, it is refused later, unless the user names one
+	}
+	return boolean
 }
 
 func (s *Shape) add(k kind, format Format) {
 	if s.seen++; s.Kinds|k == s.Kinds {
 		return
 	}
-	if with := (s.Kinds | k).scalarType(format); s.seen <= settledAfter || with != "VARCHAR" && with != "JSON" {
+	isSettled := s.seen > settledAfter && s.Kinds&(numbers|moments|clock) != 0
+	if with := (s.Kinds | k).scalarType(format); !isSettled || with != "VARCHAR" && with != "JSON" {
 		s.Kinds |= k
 	}
 }

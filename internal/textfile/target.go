@@ -63,6 +63,7 @@ type target struct {
 	family  family
 	scale   int
 	formats dateFormats
+	kinds   kind // of the file's values so far, if a sample watches them
 
 	keys   *target // of a map
 	inner  *target // a list's elements, or a map's values
@@ -211,7 +212,8 @@ func (t *target) misfit(value []byte, remedy string) error {
 // A jsonReader reads a JSON file's values into targets.
 type jsonReader struct {
 	*jsonFile
-	out []byte // the row's values, end to end
+	out    []byte // the row's values, end to end
+	sample *sample
 }
 
 // fields consumes an object, and calls each for the field that each key names.
@@ -259,9 +261,13 @@ func (r *jsonReader) value(t *target, within bool) error {
 	case next == '[' && t.family == listFamily:
 		return r.collection(nil, t.inner, '[', ']')
 	}
+	next := r.decoder.PeekKind()
 	value, err := r.scalar()
 	if err != nil {
 		return err
+	}
+	if r.sample != nil {
+		r.sample.note(t, t.formats.kindOfJSON(next, value))
 	}
 	if t.isNested() {
 		return t.misfit(value, "correct the file; a new table can keep any value, with --type "+sqltext.Quote(t.column.Name+"=JSON"))
