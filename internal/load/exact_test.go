@@ -79,6 +79,7 @@ func TestTextIsKeptOrRefusedInParquetAsInCSV(t *testing.T) {
 		{"INTERVAL", "00:00:00.0000005", ""},
 		{"INTERVAL", "2 days 03:04:05.6", "2 days 03:04:05.6"},
 		{"DECIMAL(4,2)", "2.283E+1", "22.83"},
+		{"DECIMAL(4,2)", "3.1623e2", ""},
 	} {
 		for name, file := range map[string]struct{ content, refusal string }{
 			"a.csv":     {oneField(c.text)[1], "a.csv: line 2: "},

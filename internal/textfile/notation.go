@@ -14,7 +14,7 @@ import (
 	"braid/internal/sqltext"
 )
 
-const spaces = " \t\r\n"
+const spaces = " \t\r\n\v\f"
 
 // checkNested gives a nested value as JSON.
 func (t *target) checkNested(value []byte) ([]byte, error) {

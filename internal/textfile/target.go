@@ -62,6 +62,7 @@ type target struct {
 	spelled string
 	family  family
 	scale   int
+	width   int // of a DECIMAL
 	formats dateFormats
 	kinds   kind // of the file's values so far, if a sample watches them
 
@@ -76,12 +77,11 @@ type target struct {
 
 func newTarget(column Column, name, spelled string, formats dateFormats) *target {
 	t := &target{column: column, name: name, spelled: spelled, family: scalars[spelled].family, scale: scalars[spelled].scale, formats: formats}
-	var width int
 	if element, ok := sqltext.Element(spelled); ok {
 		t.family, t.inner = listFamily, newTarget(column, name, element, formats)
 	} else if key, value, ok := sqltext.MapOf(spelled); ok {
 		t.family, t.keys, t.inner = mapFamily, newTarget(column, name, key, formats), newTarget(column, name, value, formats)
-	} else if _, err := fmt.Sscanf(spelled, "DECIMAL(%d,%d)", &width, &t.scale); err == nil || strings.HasSuffix(spelled, "INT") || strings.HasSuffix(spelled, "INTEGER") {
+	} else if _, err := fmt.Sscanf(spelled, "DECIMAL(%d,%d)", &t.width, &t.scale); err == nil || strings.HasSuffix(spelled, "INT") || strings.HasSuffix(spelled, "INTEGER") {
 		t.family = exactFamily
 	}
 	for _, field := range sqltext.Fields(spelled) {
@@ -166,11 +166,13 @@ func (t *target) checkNumber(value []byte) ([]byte, error) {
 	case t.family == floatFamily && !t.column.Declared && !t.holds(&n):
 		return nil, t.misfit(value, t.orText("it would be rounded; allow that with "+t.declare()))
 	case t.family != exactFamily || n.exponent == 0:
-	// DuckDB cuts the digits to fit the type before it applies the exponent, and so only the usual spelling is safe.
+	// DuckDB cuts the digits to fit the type before it applies the exponent, and so only the usual spelling of a number in range is safe.
 	case !t.column.asWritten && n.exponent <= maxExactDigits+len(n.fraction):
 		return n.withoutExponent(), nil
 	case !n.isScientific():
 		return nil, t.misfit(value, "write it without an exponent")
+	case t.width > 0 && n.whole[0] != '0' && n.exponent >= t.width-t.scale:
+		return nil, t.misfit(value, "it is too large; correct the file, or give the column a wider type with --type")
 	}
 	return value, nil
 }
