@@ -142,6 +142,7 @@ func TestIcebergAndDeltaTables(t *testing.T) {
 			"at two sites":                lakeWorld.joinsSites,
 			"odd files":                   lakeWorld.failsOnOddFiles,
 			"beside loaded rows":          lakeWorld.joinsLoadedRows,
+			"a NUL in a partition": lakeWorld.keepsNUL,
 			"NaN in plain files":          lakeWorld.keepsNaN,
 			"a cut list of manifests":     lakeWorld.waitsForACutList,
 			"touched files":               lakeWorld.knowsFilesByTheirBytes,
@@ -385,6 +386,15 @@ func (w lakeWorld) failsOnOddFiles() {
 	} {
 		w.py("[(t.table.delete(), %s) for t in [tables['imports']]]", c.change)
 		w.refused("c", "/imports/.*parquet: "+c.refusal, "sql", "FROM imports")
+	}
+}
+
+func (w lakeWorld) keepsNUL() {
+	w.py(`tables.update(nul=Delta(%q, pa.table({'k': [0], 'p': ['a']}), ['p']))`, w.shared+"/nul")
+	w.py(`tables['nul'].append(pa.table({'k': [1, 2], 'p': ['a\0b', 'a']}))`)
+	w.Do("b", "attach", "nul", w.shared+"/nul")
+	if got := w.Do("c", "sql", "SELECT k, hex(p) AS p FROM nul WHERE p > 'a'"); got != "k,p\n1,610062\n" {
+		w.t.Errorf("got %q, want the row with a NUL", got)
 	}
 }
 

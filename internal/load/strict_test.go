@@ -338,6 +338,7 @@ func TestAFoldersValueIsKeptOrRefused(t *testing.T) {
 		"an exponent allowed": {files: in("code=1e3"), has: "a BIGINT; code BIGINT", types: map[string]string{"code": "BIGINT"}, want: "a BIGINT, code BIGINT / 1|1000"},
 		"an hour":             {files: []string{"scan_hour=07/a.csv", "a,scan_hour\n1,07\n"}, has: "a BIGINT; scan_hour BIGINT", want: "a BIGINT, scan_hour BIGINT / 1|7"},
 		"nanoseconds":         {files: in("t=2027-01-04 03:00:00.123456789"), has: "a BIGINT; t TIMESTAMP", want: "t=2027-01-04 03:00:00.123456789/a.csv: in the folder"},
+		"a NUL":               {files: in("c=a%00b"), want: "a BIGINT, c VARCHAR / 1|a\x00b"},
 		"a backslash":         {files: in(`c=a\b`), want: `a BIGINT, c VARCHAR / 1|a\b`},
 	})
 }

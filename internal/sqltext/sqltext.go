@@ -140,8 +140,14 @@ func Bind(sql string, literal func(name string) (string, error)) (string, error)
 	return bound.String(), nil
 }
 
-// Quote is a string literal.
-func Quote(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
+// Quote is a string literal. Since none can have a NUL, a value that has one becomes an expression.
+func Quote(value string) string {
+	literal := "'" + strings.ReplaceAll(value, "'", "''") + "'"
+	if strings.Contains(value, "\x00") {
+		return "(" + strings.ReplaceAll(literal, "\x00", "' || chr(0) || '") + ")"
+	}
+	return literal
+}
 
 // List is a list of string literals.
 func List(values []string) string {
