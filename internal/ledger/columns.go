@@ -284,14 +284,16 @@ func mayLose(narrow, wide string) bool {
 // keeps reports whether every value of one type, up to the bound, is the same in a wider type.
 func keeps(narrow, wide, bound string) bool {
 	const doubleBits = 53
-	const firstNanoYear, endNanoYear = 1678, 2262
+	const firstNanoYear, endNanoYear, endMicroYear = 1678, 2262, 290_000
 	_, scale, exact := digitsOf(narrow)
 	value, _ := strconv.ParseFloat(bound, 64)
+	digits, _, _ := strings.Cut(bound, "-")
+	year, _ := strconv.Atoi(digits)
 	switch {
 	case wide == "TIMESTAMP_NS": // a bound of infinity has no year, and shows nothing of the dates within it
-		digits, _, _ := strings.Cut(bound, "-")
-		year, _ := strconv.Atoi(digits)
 		return firstNanoYear <= year && year < endNanoYear && !strings.Contains(bound, "(BC)")
+	case strings.HasPrefix(wide, "TIMESTAMP"): // a DATE reaches further, either way
+		return year < endMicroYear
 	case wide != "DOUBLE" || !exact:
 		return true
 	case scale > 0:

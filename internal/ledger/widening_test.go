@@ -40,6 +40,8 @@ func TestWideningChangesNoStoredValue(t *testing.T) {
 		{"DECIMAL(18,2)", "DOUBLE", "0.01", "1234567890123456.78", false},
 		{"DATE", "TIMESTAMP_NS", "1970-01-01", "2027-01-04", true},
 		{"DATE", "TIMESTAMP_NS", "1970-01-01", "9999-12-31", false},
+		{"DATE", "TIMESTAMP", "0001-01-01", "9999-12-31", true},
+		{"DATE", "TIMESTAMP", "1970-01-01", "5881580-07-10", false},
 		{"DATE", "TIMESTAMP_NS", "", "", true},
 		{"DATE", "TIMESTAMP_NS", "1970-01-01", "infinity", false},
 		{"DATE", "TIMESTAMP_NS", "1970-01-01", "20270-01-04", false},

@@ -108,6 +108,7 @@ func TestNoCastAddsOrUndoesEscapes(t *testing.T) {
 		"the same, CSV":      {files: oneField(`C:\x41`), has: "a BLOB", want: "a.csv: line 2: "},
 		"Postgres's bytes":   {files: oneField(`\x0012ab`), has: "a BLOB", want: "a.csv: line 2: "},
 		"printed bytes":      {files: oneField(` \xC3\x00a `), has: "a BLOB", want: `a BLOB /  \xC3\x00a `},
+		"bytes within JSON":  {files: jsonFile(`{"a":{"b":"\\xC3a"}}`), has: "a STRUCT(b BLOB)", want: `a STRUCT(b BLOB) / {'b': '\\xC3a'}`},
 		"JSON's escapes":     {files: parquet(`'["a\tb"]'`), types: as("VARCHAR[]"), want: "a.parquet: row 1: "},
 		"an odd exponent":    {files: parquet("'0.02283e3'"), types: as("DECIMAL(4,2)"), want: "a.parquet: row 1: "},
 		"far down":           {files: parquet("unnest(list_resize([NULL::VARCHAR], 70000, '2027-01-04') || ['04-01-27'])"), types: as("DATE"), want: "a.parquet: row 70001: "},
