@@ -16,7 +16,7 @@ Reproduced 3 of 3 times with F15_values_rounded_on_the_way_in.py.
 ## The fix
 
 Text is checked against a `FLOAT` at that type's precision, and a column that is `FLOAT` in only some files of a load becomes `DOUBLE`. For text that only DuckDB reads, in Parquet or inside a CSV field's
-list, the digits of each part are counted in SQL by the same rules (`textfile.Column.LosesDigits`).
+list, the digits of each part were counted in SQL by the same rules, until [M350](M350.md) and [M352](M352.md) gave that text to `textfile` itself.
 
 ## What it cost
 

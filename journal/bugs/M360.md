@@ -1,0 +1,20 @@
+# M360: A Parquet page with a wrong CRC is loaded, or attached as a plain file, with changed values
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester of the clients and connectors found it. One flipped bit changed a value for good. DuckDB ignores the CRCs, and braid checked them only in the data and delete files of Iceberg and Delta tables.
+
+## The fix
+
+They are checked for every Parquet file that is loaded or attached, and for Delta's checkpoints.
+
+## What it cost
+
+A file that has CRCs is read once more, without being decoded. That was not timed.
+
+## The test
+
+`TestAParquetPageThatDoesNotMatchItsCRCIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed. No test damages a checkpoint's page.

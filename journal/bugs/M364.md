@@ -1,0 +1,20 @@
+# M364: A repeated header becomes a row if it is quoted otherwise than the first
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester of the clients and connectors found it. `"depot","kg"` below `depot,kg` was loaded as a row. Only lines of the header's very length were compared with it.
+
+## The fix
+
+Every row is compared.
+
+## What it cost
+
+A row that has just the columns' names as its values is refused however it is written.
+
+## The test
+
+`TestEveryLineOfACSVFileIsARowOrTheFileIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed.

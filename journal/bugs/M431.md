@@ -1,0 +1,20 @@
+# M431: A BLOB within a STRUCT in JSON lines keeps its escapes as bytes
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+The engineer who fixed [M350](M350.md) found it, with a test of that fix. The text `\xC3` became four bytes inside a STRUCT, where it is one in a column of its own. DuckDB's cast from JSON does not undo the escapes there.
+
+## The fix
+
+The value is cast to text first, and then to a BLOB (`withBlobsAsText` in `kernel/text.go`).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestNoCastAddsOrUndoesEscapes` in `internal/load` has a case that failed without the fix.
