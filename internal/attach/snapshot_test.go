@@ -142,7 +142,7 @@ func TestIcebergAndDeltaTables(t *testing.T) {
 			"at two sites":                lakeWorld.joinsSites,
 			"odd files":                   lakeWorld.failsOnOddFiles,
 			"beside loaded rows":          lakeWorld.joinsLoadedRows,
-			"a NUL in a partition": lakeWorld.keepsNUL,
+			"a NUL in a partition":        lakeWorld.keepsNUL,
 			"NaN in plain files":          lakeWorld.keepsNaN,
 			"a cut list of manifests":     lakeWorld.waitsForACutList,
 			"touched files":               lakeWorld.knowsFilesByTheirBytes,
