@@ -1,0 +1,5 @@
+# A changed test of late sites
+
+`cmd/braid/testdata/late.txtar`, under "Seals only add to the waiting", shows that a table with seals still awaits a date that no seal is asked for. Its filter was `day::VARCHAR = '2024-01-22'`.
+Since [M342](../bugs/M342.md) that filter names its partition, so the job waits for the same site and day, but with the words "has not sealed". That query now expects those words.
+The old expectation, "has not loaded", is kept for a second query, `day > '2024-01-21'`, which names no partition.
