@@ -25,3 +25,8 @@ A query on a finished job's name reads the records of that job's tables, and may
 ## The test
 
 New parts of `cmd/braid/testdata/repeats.txtar`, which failed without the fix. The first reproduction failed before it and passed after it. One older part was [changed](../changed-tests/third-fsql.md).
+
+## Attempts to break it
+
+An independent tester repeated requests on real nodes after a dozen orders of replacements, reverts and drops. Every refusal for such rows took the name's output away, and no sound repeat lost it.
+After a revert, the same request was accepted again, and the name had its rows back.

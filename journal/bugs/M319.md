@@ -28,3 +28,8 @@ The protocol changes, and the wire version is 8. `took` is gone from `AnnounceLo
 
 `TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand` in `internal/service`. All three cases were seen to fail when the node takes the time at which it reads the request. The old reproduction gave the ledger two beginnings for one command,
 which no request can do now, so this test [replaces it](../changed-tests/third-floads.md). No real process was paused.
+
+## Attempts to break it
+
+An independent tester put a proxy before a real node, and held up a loader at each of nine points in its exchange, while a second command on that folder met a bad file and failed. The held bytes were delivered after both had ended.
+A job waited each time, and one repeat then released it with the right sum. No node was paused.

@@ -11,3 +11,8 @@ The deadline was stamped by one machine's clock, and compared with another's.
 ## The fix, what it cost, and the test
 
 See [M322](M322.md), whose reproduction has this case.
+
+## Attempts to break it
+
+An independent tester gave a waiting job a deadline of five seconds through a real node that was three hours behind, and it failed on time, with its reason. A deadline through a node that is ahead was not tried.
+The time itself can still be wrong after such a node has been alone: see [M322](M322.md).

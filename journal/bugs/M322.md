@@ -21,3 +21,8 @@ For its first ten seconds, a node takes no job until it has heard from most site
 ## The test
 
 `check/bugs/M322_wrong_clock_changes_answers.py` runs a real node with a wrong clock, and failed without the fix. `TestJobsGoByTheTimeOfMostClocks` in `internal/keep` has seven layouts. The tester's three scripts then passed.
+
+## Attempts to break it
+
+An independent tester saw a job wait for the late site through a real node that was three hours behind. But that node trusts its own clock for ten minutes if a client tries it while it is the only one up, as after a power cut.
+With all nodes back, a job then finished without the late site's hour (M480).

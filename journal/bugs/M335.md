@@ -22,3 +22,8 @@ A refused submission writes to the ledger. A statement or a named job takes one 
 ## The test
 
 `TestALateCopyOfASubmissionOrADropUndoesNoLaterCommand` in `internal/node`, which failed without the fix, both for a refused client and for one that gave up. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester held up the first try of five kinds of statement on real nodes, both for a refused client and for one that was killed, and no late copy changed anything. Some 2,800 statements and named jobs, sent at once while one node was killed and another paused, all got their answers.
+But the fix starves a statement on a schema: from a client 150 ms away, `CREATE SCHEMA` had no answer in 30 s while others kept replacing views (M485).

@@ -19,3 +19,8 @@ A field in the table's head. It keeps eight removals of eight partitions, and me
 ## The test
 
 `TestAReplacementIsRememberedOnceItsOldRowsAreLetGo` in `internal/ledger`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester played a dozen orders of a job, replacements, reverts and drops on real nodes, and repeated each request before and after a drain. One was wrong: after a replacement, its revert and a second replacement, the drain made the repeat pass with no warning (M482).
+The cost comes sooner than is said above: one replacement of nine other days, once let go, had a sound repeat refused, and one of eight did not.

@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 The case of the job `slow` in `cmd/braid/testdata/repeats.txtar`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester ran the first script again on real nodes, and the running job's repeat was refused. So was that of a waiting job whose input's name, view or SQL table had changed.
+But a waiting job's repeat exits with 0 if rows behind an output that it reads were replaced or dropped; only `get` warns (M484).

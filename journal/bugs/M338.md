@@ -18,3 +18,8 @@ A retry reads the newest job of each name that it reads.
 ## The test
 
 The cases `revived` and `retried` in `cmd/braid/testdata/repeats.txtar`; the first failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester cancelled a reader on real nodes, gave its input's name to a later job, and repeated it with `--retry`, which was refused.
+If the input kept its name, but the rows, view or SQL table behind it had changed, the repeat exited with 0; only `get` warned (M484).

@@ -18,3 +18,8 @@ Such a repeat is refused even if the job would have turned out whole. Once it ha
 ## The test
 
 The case of the job `slow` in `cmd/braid/testdata/repeats.txtar`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester ran the first script again on real nodes, and it passed. Repeats without the flag were also refused for `sql`, a `CREATE TABLE`, a folder of two jobs, and a job that had the flag from `braid retry`.
+The folder's repeat with the flag still succeeded.

@@ -22,3 +22,8 @@ Such a refusal writes to the ledger. The drop of a column, and the retry of a ca
 ## The test
 
 `TestADropWhoseClientSawNoTableSparesOneThatWasLoadedSince` and `TestARetryThatWasSentBeforeACancelDoesNotUndoIt` in `internal/ledger` failed without the fix. M335's test has the case of a column. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester delivered, on real nodes, the late copies of a refused drop of a table that was then declared and loaded, and of a partition that was then loaded. Neither took anything, and a column was dropped in under a second from a client 150 ms away while three loaders ran.
+Late copies of a retry or a removal were not tried; that code was only read.

@@ -18,3 +18,8 @@ A script that sends fields which braid does not have is refused.
 ## The test
 
 `TestARequestInJSONWithAnUnknownFieldIsRefused` in `internal/service`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester sent a real node the misspelt drop under seven content types, and with a wrong case, a list, a doubled field and a stray brace. None dropped anything.
+But a selection that is empty or null still drops the whole table, though the command line refuses that slip (M483).

@@ -27,3 +27,8 @@ Tries that fail with different files while their site is cut off stay separate f
 
 `TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded` and `TestAFailureDoesNotTakeOverFromOneThatOverlappedIt` in `internal/ledger`, both seen to fail with the fix undone.
 `TestTheLateNoticesOfACommandThatWasMadeGoodOweNothing` guards the other direction.
+
+## Attempts to break it
+
+An independent tester stalled a real loader in its search while a second loaded the folder, and then added a bad file, which the first met. A job waited until the command was repeated, also with one node's clock three hours ahead.
+In four rounds of ten overlapping loaders, about half of them killed, one last repeat released the job with the right sum.

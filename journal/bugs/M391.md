@@ -24,3 +24,8 @@ A node that hears from none that knew the last time goes by its own clock, since
 
 `TestALoaderGoesByTheSitesTimeAndNotByOneNodesClock` in `internal/service` and `TestALoadThatANodeWithASlowClockBeganIsNotMadeGoodByAnEarlierCommand` in `internal/ledger`, both seen to fail with the fix undone,
 and `TestTheSitesTimeOnlyMovesForward` in `internal/outbox`. No real clock was wrong: the tests give the site a time that is an hour ahead.
+
+## Attempts to break it
+
+An independent tester paused the other two sites, began a patient load through a real node whose clock was three hours ahead, and let a later one fail through a right node. A job waited for the later one's file, though the first succeeded.
+Failed loads were also made good by a repeat through a node with another clock, in both directions, and from another folder.
