@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"braid/api"
@@ -54,11 +55,24 @@ func (s *session) define(ctx context.Context, tag, sql, query string) (*result, 
 		return nil, err
 	}
 	s.caughtUp = false
-	job, err := s.finishJob(ctx, sql)
+	job, err := s.finishJob(ctx, sql, s.requestID())
 	if err != nil {
 		return nil, err
 	}
 	return &result{tag: job.Statement}, nil
+}
+
+// requestID is that of the next statement, or empty for one that is to be drawn. A statement outlives its connection, so a client that has
+// lost one cannot tell whether it took effect. If it sends the same statements again after the same resendSetting, each gives its first job.
+func (s *session) requestID() string {
+	if id := s.settings[resendSetting]; id != s.resendID {
+		s.resendID, s.definitions = id, 0
+	}
+	if s.resendID == "" {
+		return ""
+	}
+	s.definitions++
+	return fmt.Sprint(api.DrawnRequestID, s.resendID, "/", s.definitions)
 }
 
 func explainCommand(sql string) command {

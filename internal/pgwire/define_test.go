@@ -1,8 +1,12 @@
 package pgwire_test
 
 import (
+	"bytes"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"braid/api"
 	"braid/internal/lab/labtest"
 )
 
@@ -65,4 +70,49 @@ func testDefinitionsInPgx(t *testing.T, c *labtest.Cluster) {
 	define("DROP TABLE px.t")
 	_, err := conn.Exec(ctx, "FROM px.v")
 	wantError(t, err, "42P01", "in view px.v")
+}
+
+// A CREATE TABLE outlives its connection, so a model that failed with its node would replace its table all the same, and without its hooks.
+func TestADbtModelFollowsItsJobWhenItsNodeDies(t *testing.T) {
+	dbt := labtest.Tool(t, "dbt")
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Do("a", "declare", "scans", "--sites", "a", "--seal-by", "batch")
+	project := t.TempDir()
+	for name, text := range map[string]string{
+		"batch=1/0.csv":   "kg\n5\n",
+		"dbt_project.yml": "name: p\nprofile: p\nflags: {send_anonymous_usage_stats: false}\n",
+		"profiles.yml":    "p:\n  target: night\n  outputs:\n    night: {type: braid}\n",
+		"models/total.sql": `{{ config(materialized='table', pre_hook="set time zone 'Asia/Tokyo'",
+			post_hook="create table checked as select kg, hour(timestamptz '2027-01-04 00:00+00') from {{ this }}") }} select sum(kg) as kg from scans`,
+	} {
+		c.Must(os.MkdirAll(filepath.Dir(filepath.Join(project, name)), 0o700))
+		c.Must(os.WriteFile(filepath.Join(project, name), []byte(text), 0o600))
+	}
+	c.Do("a", "load", "scans", filepath.Join(project, "batch=1"))
+	adapter, err := filepath.Abs("../../adapters/dbt-braid")
+	c.Must(err)
+	cmd := exec.CommandContext(t.Context(), labtest.Program(t), "env", "--", dbt, "run")
+	var printed bytes.Buffer
+	cmd.Dir, cmd.Stdout, cmd.Stderr = project, &printed, &printed
+	cmd.Env = slices.Concat(os.Environ(), environment(t, c), []string{"HOME=" + project, "PYTHONPATH=" + adapter, "PYTHONDONTWRITEBYTECODE=1"})
+	c.Must(cmd.Start())
+	labtest.Eventually(t, func() error {
+		if jobs := c.Do("a", "jobs"); !strings.Contains(jobs, " waiting ") {
+			return fmt.Errorf("the jobs are:\n%s", jobs)
+		}
+		return nil
+	})
+	c.Fault("kill: c")()
+	c.Do("a", "seal", "scans", "batch=1")
+	if err := cmd.Wait(); err != nil {
+		t.Fatalf("%v\n%s", err, &printed)
+	}
+	jobs, err := c.At("a").Jobs(c.Context(), &api.JobsRequest{})
+	c.Must(err)
+	if runs := slices.DeleteFunc(jobs, func(job *api.Job) bool { return job.Table != "total" }); len(runs) != 1 {
+		t.Errorf("the model was run as %v, want once", runs)
+	}
+	if got := c.Do("a", "sql", "FROM checked"); !strings.HasSuffix(got, "\n5,9\n") {
+		t.Errorf("the post-hook saw %q, want the new rows in the pre-hook's time zone", got)
+	}
 }

@@ -135,8 +135,8 @@ func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error
 }
 
 // finishJob runs a job, and passes on its warnings.
-func (s *session) finishJob(ctx context.Context, sql string) (*api.Job, error) {
-	req := &api.SubmitRequest{Sql: sql, AllowPartial: s.settings[partialSetting] == "on", TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
+func (s *session) finishJob(ctx context.Context, sql, requestID string) (*api.Job, error) {
+	req := &api.SubmitRequest{Sql: sql, RequestId: requestID, AllowPartial: s.settings[partialSetting] == "on", TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
 	job, err := s.client.Run(ctx, req, nil)
 	if err != nil {
 		return nil, err
@@ -155,7 +155,7 @@ func (s *session) finishJob(ctx context.Context, sql string) (*api.Job, error) {
 
 func (s *session) runJob(ctx context.Context, sql string) (*rows, error) {
 	connected, stop := s.wire.whileConnected(ctx) // nobody else can have these rows, and the job might wait for ever
-	job, err := s.finishJob(connected, sql)
+	job, err := s.finishJob(connected, sql, "")
 	if stop(); err != nil {
 		return nil, err
 	}

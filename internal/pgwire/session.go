@@ -34,6 +34,8 @@ type session struct {
 	skipping       bool         // after an error, until the next Sync
 	caughtUp       bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
 	accounted      int          // the bytes that it has of its user's budget
+	resendID       string       // the value of that setting at the last CREATE, DROP or ALTER
+	definitions    int          // how many of those have had that value
 	stop           atomic.Pointer[context.CancelFunc]
 }
 

@@ -32,7 +32,9 @@ const (
 	// partialSetting is --allow-partial for a session: an answer now, which may lack a late site's rows. It is off for
 	// that reason, so turn it on only where a marked estimate is better than a delay. The gain was not measured. See
 	// journal/late-sites.md.
-	partialSetting  = "braid.allow_partial"
+	partialSetting = "braid.allow_partial"
+	// resendSetting lets a client that has lost its connection send its statements again; see session.requestID.
+	resendSetting   = "braid.resend_id"
 	zoneSetting     = "TimeZone"
 	timeoutSetting  = "statement_timeout"
 	readOnlySetting = "default_transaction_read_only"
@@ -43,6 +45,7 @@ const (
 
 var definitions = []definition{
 	{partialSetting, "off", false, onOrOff},
+	{resendSetting, "", false, anything},
 	{zoneSetting, "UTC", true, zoneName},
 	{timeoutSetting, "0", false, duration},
 	{"application_name", "", true, anything},

@@ -1,4 +1,6 @@
 import os
+import threading
+import uuid
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Optional
@@ -10,6 +12,11 @@ from dbt.adapters.sql import SQLConnectionManager
 from dbt_common.exceptions import DbtDatabaseError
 
 logger = AdapterLogger("braid")
+
+# These make at least five minutes, in which a node can restart.
+MOST_RESENDS, RESEND_PAUSE_S = 150, 2
+# A node gives this code if it cannot reach the rest of the cluster.
+UNAVAILABLE = "58000"
 
 
 @dataclass
@@ -43,24 +50,39 @@ class BraidCredentials(Credentials):
 class BraidConnectionManager(SQLConnectionManager):
     TYPE = "braid"
 
+    def __init__(self, *args, **kwargs):
+        super().__init__(*args, **kwargs)
+        self.cancelled = threading.Event()
+
     @classmethod
     def open(cls, connection):
         if connection.state == ConnectionState.OPEN:
             return connection
-        c = connection.credentials
-
-        def connect():
-            handle = psycopg2.connect(
-                dbname=c.database, user="dbt", host=c.host, port=c.port, password=c.password, sslmode=c.sslmode, sslrootcert=c.sslrootcert,
-                options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}",
-            )
-            handle.autocommit = True
-            handle.notices = Warnings()
-            return handle
-
         return cls.retry_connection(
-            connection, connect=connect, logger=logger, retry_limit=3, retryable_exceptions=[psycopg2.OperationalError]
+            connection, connect=lambda: connect(connection.credentials), logger=logger, retry_limit=3, retryable_exceptions=[psycopg2.OperationalError]
         )
+
+    def add_query(self, sql, *args, **kwargs):
+        """Sends the SQL again if its answer is lost. A statement outlives its connection, so a model that gave up would
+        replace its table later all the same, and without its hooks. With the id, a repeat waits for the first try's job."""
+        connection = self.get_thread_connection()
+        with self.exception_handler(sql):
+            settings = settings_of(connection.handle, f"set braid.resend_id = '{uuid.uuid4()}';")
+        for attempt in range(MOST_RESENDS + 1):
+            try:
+                if attempt:
+                    with self.exception_handler(sql):
+                        reconnect(connection, settings)
+                return super().add_query(sql, *args, **kwargs)
+            except DbtDatabaseError as error:
+                if not connection.handle.closed and getattr(error.__cause__, "pgcode", None) != UNAVAILABLE:
+                    raise
+                if not attempt:
+                    logger.warning(f"{connection.name} has lost its node, and is trying again: {error.msg}")
+                if attempt == MOST_RESENDS or self.cancelled.wait(RESEND_PAUSE_S):
+                    raise DbtDatabaseError(
+                        f"{error.msg}\nIt is not known whether the statement has taken effect, or will; look for it in `braid jobs`, and run the model again"
+                    ) from error
 
     @contextmanager
     def exception_handler(self, sql):
@@ -70,7 +92,12 @@ class BraidConnectionManager(SQLConnectionManager):
             raise DbtDatabaseError(str(error).strip()) from error
 
     def cancel(self, connection):
-        connection.handle.cancel()
+        if not connection.handle.closed:
+            connection.handle.cancel()
+
+    def cancel_open(self):
+        self.cancelled.set()
+        return super().cancel_open()
 
     @classmethod
     def get_response(cls, cursor):
@@ -88,6 +115,31 @@ class BraidConnectionManager(SQLConnectionManager):
 
     def commit(self):
         pass
+
+
+def connect(c):
+    handle = psycopg2.connect(
+        dbname=c.database, user="dbt", host=c.host, port=c.port, password=c.password, sslmode=c.sslmode, sslrootcert=c.sslrootcert,
+        options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}",
+    )
+    handle.autocommit = True
+    handle.notices = Warnings()
+    return handle
+
+
+def reconnect(connection, settings):
+    """Gives a connection a new session with the old one's settings, which a hook may have changed."""
+    connection.handle.close()
+    connection.handle = connect(connection.credentials)
+    with connection.handle.cursor() as cursor:
+        for name, value in settings - settings_of(connection.handle):
+            cursor.execute(f"set {name} = %s", [value])
+
+
+def settings_of(handle, after=""):
+    with handle.cursor() as cursor:
+        cursor.execute(after + "show all")
+        return set(cursor.fetchall())
 
 
 class Warnings:
