@@ -1,3 +1,6 @@
+import re
+from decimal import Decimal
+
 from dbt.adapters.base import available
 from dbt.adapters.braid.connections import BraidConnectionManager, logger
 from dbt.adapters.sql import SQLAdapter
@@ -39,10 +42,46 @@ class BraidAdapter(SQLAdapter):
     def seed_query(self, seed, column_types):
         """Gives a query for a seed's rows, since braid has no INSERT."""
         names = [self.quote(name.replace('"', '""')) for name in seed.column_names]
-        types = [column_types.get(name) or self.convert_type(seed, i) for i, name in enumerate(seed.column_names)]
+        types, values = zip(*(
+            exact_column(name, column_types.get(name) or self.convert_type(seed, i), [row[i] for row in seed.rows])
+            for i, name in enumerate(seed.column_names)
+        ))
         columns = ", ".join(f"cast({name} as {type_}) as {name}" for name, type_ in zip(names, types))
-        rows = ",\n".join("(" + ", ".join(map(literal, row)) + ")" for row in seed.rows or [[None] * len(names)])
+        rows = ",\n".join("(" + ", ".join(map(literal, row)) + ")" for row in list(zip(*values)) or [[None] * len(names)])
         return f"select {columns} from (values\n{rows}\n) as seed({', '.join(names)})" + ("" if seed.rows else " where false")
+
+
+NUMBER = re.compile(r"(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:[eE][+-]?\d{1,3})?")
+EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.])")
+INTEGER = re.compile(r"u?(tiny|small|big|huge)?int(eger|\d+)?|long|short|signed|bignum|varint")
+DECIMAL = re.compile(r"(?:numeric|decimal|dec)(\(\d+(?:,(\d+))?\))?")
+
+
+def exact_column(column, type_, values):
+    """Gives a type and values with which a seed's numbers stay as they are, or refuses them. DuckDB's cast would round them, its
+    numeric has three places where Postgres's has any number, and its float has four bytes where Postgres's has eight."""
+    element, bracket, rest = "".join(type_.lower().split()).partition("[")
+    if element == "float":
+        return "double" + bracket + rest, values
+    decimal = DECIMAL.fullmatch(element)
+    if not decimal and not INTEGER.fullmatch(element):
+        return type_, values
+    if decimal:  # DuckDB cuts a number's digits to the type's width before it applies an exponent
+        values = [None if value is None else EXPONENTIAL.sub(lambda number: format(Decimal(number[0]), "f"), str(value)) for value in values]
+    numbers = [number.replace("_", "") for value in values if value is not None for number in NUMBER.findall(str(value))]
+    finest = max(numbers, key=places, default="0")
+    if decimal and not decimal[1]:
+        whole, scale = max([15, *(Decimal(number).adjusted() + 1 for number in numbers)]), max(3, places(finest))  # at least DuckDB's own
+        return f"decimal({min(38, whole + scale)}, {scale}){bracket}{rest}", values
+    if places(finest) > int(decimal and decimal[2] or 0):
+        raise DbtRuntimeError(f"{finest} in the column {column} would be rounded by its type, {type_}; correct the value, or give the column a wider type in column_types")
+    return type_, values
+
+
+def places(number):
+    _, digits, exponent = Decimal(number).as_tuple()
+    significant = "".join(map(str, digits)).rstrip("0")
+    return max(0, len(significant) - len(digits) - exponent) if significant else 0
 
 
 def literal(value):

@@ -11,3 +11,8 @@
 {% macro braid__datediff(first_date, second_date, datepart) -%}
   date_diff('{{ datepart }}', ({{ first_date }})::timestamp, ({{ second_date }})::timestamp)
 {%- endmacro %}
+
+{# DuckDB's float has only four bytes. #}
+{% macro braid__type_float() -%}
+  double
+{%- endmacro %}
