@@ -159,7 +159,11 @@ func (v View) Gateways() List[piece.Node] { return List[piece.Node]{v.l.links.ga
 func (v View) Carrier(to piece.Site) *Node { return v.l.links.carriers[to] }
 
 // Links has the latest measurement of each outgoing link.
-func (v View) Links() map[piece.Site]order.Link { return maps.Clone(v.l.links.measured) }
+func (v View) Links() map[piece.Site]order.Link {
+	links := maps.Clone(v.l.links.measured)
+	maps.DeleteFunc(links, func(to piece.Site, _ order.Link) bool { return !slices.Contains(v.l.links.sites, to) }) // it has been removed
+	return links
+}
 
 func (n *Node) Name() piece.Node { return n.name }
 func (n *Node) Slots() int       { return n.slots }

@@ -26,7 +26,8 @@ func staleAfter(rate, fast float64) time.Duration {
 type links struct {
 	carrier *wan.Carrier
 	mu      sync.Mutex
-	told    map[piece.Site]order.Link
+	// told has what the lead last heard of each from this node, or nil.
+	told map[piece.Site]*order.Link
 }
 
 func (k *links) obey(d lead.Directive) {
@@ -34,9 +35,9 @@ func (k *links) obey(d lead.Directive) {
 	defer k.mu.Unlock()
 	for to, known := range d.Carry {
 		if k.told == nil {
-			k.told = map[piece.Site]order.Link{}
+			k.told = map[piece.Site]*order.Link{}
 		}
-		k.told[to] = known
+		k.told[to] = nil
 		k.carrier.Open(to)
 		if known.Rate > 0 {
 			k.carrier.Seed(to, wan.LinkStats{Rate: float64(known.Rate), RTT: known.RTT})
@@ -55,7 +56,8 @@ func (k *links) obey(d lead.Directive) {
 	}
 }
 
-// changes returns the links that are not as the lead was last told.
+// changes returns the links that are not as the lead was last told. Each is told once even if nothing
+// has been measured, since drivers take a site whose known links are all down to have no way out.
 func (k *links) changes() map[piece.Site]order.Link {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -65,8 +67,8 @@ func (k *links) changes() map[piece.Site]order.Link {
 	changes := map[piece.Site]order.Link{}
 	for to, s := range k.carrier.Stats() {
 		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down, Flow: int64(s.Flow), Begun: s.Begun}
-		if was, carried := k.told[to]; carried && link.Differs(was, 0.02) {
-			k.told[to], changes[to] = link, link
+		if was, carried := k.told[to]; carried && (was == nil || link.Differs(*was, 0.02)) {
+			k.told[to], changes[to] = &link, link
 		}
 	}
 	return changes
