@@ -235,10 +235,8 @@ func (m *Manager) Changed(name piece.Node, owner piece.Owner, hash piece.Hash, h
 	if m.backlog.apply(c) || m.site.Running(owner) {
 		return
 	}
+	// A look is enough for a draining node too. It may gain a copy with every load, and a walk for each would never end.
 	m.doubtAfterChange(owner, held)
-	if held && n.draining {
-		n.drainWalk = m.wantWalk()
-	}
 }
 
 // Decide asks questions and starts tasks. It returns what has been found of owners since the last call.

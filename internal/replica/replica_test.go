@@ -640,3 +640,28 @@ func TestACopyOfTheWrongSizeDoesNotStopTheRepair(t *testing.T) {
 		s.expect(fmt.Sprintf("after a copy of %d bytes", size), split, 3)
 	}
 }
+
+// At a small site every load leaves a copy on the draining node too.
+func TestADrainEndsWhileItsNodeGoesOnGainingFiles(t *testing.T) {
+	s := newFakeSite(t, 3)
+	s.start()
+	s.SetDraining([]piece.Node{name(0)})
+	s.wait(soon)
+	gain := func(id int, nodes ...int) {
+		k := s.store(piece.Owner(fmt.Sprint("load", id)), id, nodes...)
+		for _, n := range nodes {
+			s.Changed(name(n), k.owner, k.hash, true)
+		}
+	}
+	for id := range 20 {
+		gain(id, 0, 1, 2)
+		s.wait(time.Second / 2)
+		if stranded, counted := s.Health().Stranded[name(0)]; !counted || stranded > 0 {
+			t.Fatalf("after load %d the lead says %+v", id, s.Health())
+		}
+	}
+	gain(20, 0)
+	if s.wait(settle + time.Second); s.Health().Stranded[name(0)] != 1 {
+		t.Errorf("it alone has gained a file, and the lead says %+v", s.Health())
+	}
+}
