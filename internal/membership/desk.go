@@ -90,6 +90,7 @@ func Open(config Config) (*Desk, error) {
 	if authority != nil {
 		grant(d, inviteMethod, d.signInvitation)
 		grant(d, warrantMethod, func(s pki.Statement) (pki.Warrant, error) { return authority.Warrant(s), nil })
+		mesh.Serve(d.Mesh, showKeyMethod, d.showKey)
 		mesh.Serve(d.Mesh, admitMethod, d.admit)
 		mesh.Serve(d.Mesh, renewMethod, d.signRenewal)
 		mesh.Serve(d.Mesh, reviveMethod, d.signRevival)

@@ -12,7 +12,6 @@ import (
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/piece"
-	"braid/internal/pki"
 	"braid/internal/site"
 )
 
@@ -29,15 +28,11 @@ func (n *notes) addIf(due bool, format string, args ...any) {
 // from that, it says what has yet to be read back, which passes by itself.
 func (d *Desk) obstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
 	name := q.Name
-	signers, err := d.listSigners(ctx)
-	if err != nil {
+	if found, err = d.signerObstacles(ctx, name); err != nil {
 		return nil, nil, err
 	}
-	stays := func(n piece.Node) bool { return !name.covers(n) }
-	found.addIf(len(signers) > 0 && !slices.ContainsFunc(signers, stays),
-		"no other node holds the authority's key: copy %s to one, and restart that", pki.AuthorityKeyFile)
 	seats := d.Seats(ctx)
-	found.addIf(slices.ContainsFunc(seats, func(s voter.Standing) bool { return !s.Learner && !stays(s.Node) }),
+	found.addIf(slices.ContainsFunc(seats, func(s voter.Standing) bool { return !s.Learner && name.covers(s.Node) }),
 		"its vote in the ledger has not moved yet, and waits for any member that `braid doctor` names")
 	found.addIf(d.ledgerNeeds(name, seats), "its copy of the ledger is needed until two sites that stay serve one: see `braid doctor`, and remove a site that is lost for good")
 	ofData := d.nodeObstacles

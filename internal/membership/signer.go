@@ -16,7 +16,10 @@ import (
 	"braid/internal/pki"
 )
 
-const warrantMethod = "membership.Warrant"
+const (
+	warrantMethod = "membership.Warrant"
+	showKeyMethod = "membership.ShowKey"
+)
 
 // A petition asks a signer for what only an administrator may have. The signer
 // checks the token itself, so a node's own key gets it nothing.
@@ -60,15 +63,68 @@ func (d *Desk) Warrant(ctx context.Context, s pki.Statement) (pki.Warrant, error
 // Signers are shown tokens, so each proves that it is one.
 func isSigner(node piece.Node) pki.Statement { return pki.State("signer", string(node)) }
 
-// announce tells the ledger that this node is a signer.
+// announce tells the ledger whether this node is a signer. It may have been one before it was restarted.
 func (d *Desk) announce(ctx context.Context) {
-	if d.authority == nil {
-		return
+	var err error
+	if self := d.Mesh.Self(); d.authority != nil {
+		err = d.signers.Put(ctx, string(self), d.authority.Warrant(isSigner(self)))
+	} else if d.isListedSigner(ctx) {
+		err = d.signers.Delete(ctx, string(self))
 	}
-	self := d.Mesh.Self()
-	if err := d.signers.Put(ctx, string(self), d.authority.Warrant(isSigner(self))); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot record that this node holds the authority's key", "err", err)
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("cannot record whether this node holds the authority's key", "err", err)
 	}
+}
+
+// isListedSigner reads by following, since every node asks as it starts, and that must not send them all to another site's voter.
+func (d *Desk) isListedSigner(ctx context.Context) (listed bool) {
+	ctx, read := context.WithCancel(ctx)
+	defer read()
+	d.signers.Follow(ctx, func(all map[string]pki.Warrant) {
+		_, listed = all[string(d.Mesh.Self())]
+		read()
+	})
+	return listed
+}
+
+// showKey reads the key from the disk again, since one that is only in memory is gone at the next restart.
+func (d *Desk) showKey(context.Context, *struct{}) (*struct{}, error) {
+	_, err := pki.LoadAuthority(d.Dir)
+	return &struct{}{}, err
+}
+
+// signerObstacles lets a signer go only if another, which is not leaving too, can read the authority's key now.
+func (d *Desk) signerObstacles(ctx context.Context, name Name) (notes, error) {
+	signers, err := d.listSigners(ctx)
+	if err != nil || !slices.ContainsFunc(signers, name.covers) {
+		return nil, err
+	}
+	// The mesh may not have heard of another drain. Each is in the ledger before it asks, so of two at once one sees the other.
+	decrees, err := d.decrees.All(ctx)
+	if err != nil {
+		return nil, err
+	}
+	staying := slices.DeleteFunc(signers, func(n piece.Node) bool {
+		return decrees[string(n)].Standing != mesh.Serving || decrees[string(n.Site())].Standing != mesh.Serving
+	})
+	if len(staying) == 0 {
+		return notes{fmt.Sprintf("no other node holds the authority's key, unless it is draining too: copy %s to one that stays, and restart that", pki.AuthorityKeyFile)}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askLimit/2)
+	defer cancel()
+	answers := make(chan error, len(staying))
+	for _, signer := range staying {
+		go func() {
+			_, err := mesh.Call[struct{}, struct{}](ctx, d.Mesh, signer, showKeyMethod, &struct{}{})
+			answers <- err
+		}()
+	}
+	for range staying {
+		if err = <-answers; err == nil {
+			return nil, nil
+		}
+	}
+	return notes{fmt.Sprintf("none of %v could read the authority's key (%v): start one of them, or copy %s to a node that stays and restart that", staying, err, pki.AuthorityKeyFile)}, nil
 }
 
 // listSigners puts those of this site first.
