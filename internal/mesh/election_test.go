@@ -186,3 +186,18 @@ func TestTheLatestWordOnAnAddressSurvivesARestart(t *testing.T) {
 		t.Errorf("with a new configuration it dials %s", got)
 	}
 }
+
+func TestNeighboursThatHaveBothMovedFindEachOtherThroughAnotherSite(t *testing.T) {
+	c := meshtest.New(t, "a/0", "a/1", "b/0")
+	c.Restart("b/0")
+	for _, node := range []piece.Node{"a/0", "a/1"} {
+		c.Restart(node, func(config *mesh.Config) {
+			for i, peer := range config.Peers {
+				if peer.Node != node && peer.Node.Site() == "a" {
+					config.Peers[i].Addr, config.Peers[i].WideAddr = "127.0.0.1:1", "127.0.0.1:1"
+				}
+			}
+		})
+	}
+	c.Settle()
+}

@@ -75,7 +75,7 @@ func (m *Mesh) rememberPeers() {
 		}
 	}
 	defer save()
-	for sleep(m.ctx, saveGap) {
+	for m.awaitSaving() {
 		changed := m.Changed()
 		save()
 		select {
@@ -83,6 +83,17 @@ func (m *Mesh) rememberPeers() {
 		case <-m.ctx.Done():
 		}
 	}
+}
+
+// awaitSaving does not wait once a neighbour has moved. If this node were killed and moved too before
+// it had saved that, neither would know where the other is. It reports whether the mesh still runs.
+func (m *Mesh) awaitSaving() bool {
+	select {
+	case <-time.After(saveGap):
+	case <-m.view.moved:
+	case <-m.ctx.Done():
+	}
+	return m.ctx.Err() == nil
 }
 
 // Peers is what a node of this site needs to find the cluster: the roster, and

@@ -152,7 +152,9 @@ func (m *Mesh) checkRival() {
 		}
 		why := ""
 		if _, err := m.askHealth(m.ctx, path{rival.Lead.Node}, healthQuestion{}); err != nil {
-			if c := m.askAround(rival); c.leads() && (aside || c.beats(m.claim())) {
+			if c := m.askAround(rival); c.leads() && c.Lead.Addr != m.view.address(c.From) && c.From == rival.Lead.Node {
+				m.view.meet(c.Lead) // it has moved, and perhaps this node has too, so that neither could tell the other
+			} else if c.leads() && (aside || c.beats(m.claim())) {
 				why = fmt.Sprintf("it cannot reach %s, which leads its site; check its routes and its firewall", c.From)
 			}
 		}

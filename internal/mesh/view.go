@@ -55,6 +55,7 @@ type view struct {
 
 	mu      sync.Mutex
 	changed chan struct{}
+	moved   chan struct{} // has a value once a node of this site has changed its address
 	lead    piece.Node
 	term    uint64 // counts the site's leads
 	roster  map[piece.Node]rosterEntry
@@ -87,7 +88,7 @@ type rosterEntry struct {
 // newView starts from lists of peers. Where they differ, the later list is right.
 func newView(self Member, peers ...[]Member) *view {
 	v := &view{
-		self: self, site: self.Node.Site(), changed: make(chan struct{}),
+		self: self, site: self.Node.Site(), changed: make(chan struct{}), moved: make(chan struct{}, 1),
 		roster:    map[piece.Node]rosterEntry{},
 		notices:   map[piece.Site]notice{},
 		seeds:     map[piece.Site][]contact{},
@@ -128,6 +129,12 @@ func (v *view) putMember(member Member) {
 		entry := rosterEntry{Member: member, edit: v.edits}
 		if !member.Alive {
 			entry.awaySince = cmp.Or(v.roster[member.Node].awaySince, time.Now())
+		}
+		if old, known := v.roster[member.Node]; known && old.Addr != member.Addr {
+			select {
+			case v.moved <- struct{}{}:
+			default:
+			}
 		}
 		v.roster[member.Node] = entry
 		v.signal()
