@@ -1206,7 +1206,7 @@ type JobStatus struct {
 	Remedy string `protobuf:"bytes,30,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	// For the job's tables that are not all sealed, and so may be incomplete. Only Status gives them.
 	Unsealed []*LastLoad `protobuf:"bytes,31,rep,name=unsealed,proto3" json:"unsealed,omitempty"`
-	// Set while dark sites leave a finished job's output short of copies: how, and what happens next. Only Status gives it.
+	// Set while a finished job's output is short of copies: how, and what happens next. Only Status gives it.
 	Exposure      string `protobuf:"bytes,40,opt,name=exposure,proto3" json:"exposure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,7 +18,7 @@ state; "braid wait" exits as the job did.
 Only a seal shows that a site has loaded all it has. So unless the job's input is
 sealed, this also gives the time of each site's last load.
 
-If dark sites leave a finished job's output at only one site, this says so, and
+If a finished job's output can be reached at only one site, this says so, and
 when it will be copied again.`,
 		Args: cobra.ExactArgs(1),
 	}

@@ -1,6 +1,6 @@
 package keep
 
-// This file tells people which outputs are short of copies while sites are dark, and what will be done about it.
+// This file tells people which outputs are short of copies while sites are dark or new, and what will be done about it.
 
 import (
 	"context"
@@ -36,7 +36,7 @@ func ReadOutage(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger, dark []piec
 type Exposure struct {
 	// Single counts the files that only one live site is named for, and Unreachable those that none is.
 	Single, Unreachable int
-	// Sites are the dark or removed ones that hold the other copies.
+	// Sites are the dark or removed ones that hold the other copies. An output that is older than the second site has none.
 	Sites []piece.Site
 	// Due is when the last of the Single files will begin to be copied. Stuck says that some have nowhere to go.
 	Due   time.Time
@@ -49,16 +49,17 @@ func (e Exposure) Exposed() bool { return e.Single+e.Unreachable > 0 }
 // Add counts in a job's output, and reports whether that is exposed. It goes by the job's record alone.
 func (o Outage) Add(e *Exposure, j ledger.Job, now time.Time) (exposed bool) {
 	live := func(site piece.Site) bool { return slices.Contains(o.members, site) && !slices.Contains(o.dark, site) }
+	open := o.rules.Sites(j.Data(), o.members, permit.Output)
 	for _, s := range j.Output.Spread {
 		out := slices.DeleteFunc(slices.Clone(s.Sites), live)
 		switch left := len(s.Sites) - len(out); {
-		case left >= min(2, len(o.members)) || len(out) == 0:
+		case left >= min(2, len(o.members)), len(out) == 0 && len(open) < 2:
 			continue
 		case left == 0:
 			e.Unreachable += s.Files
 		default:
 			e.Single += s.Files
-			e.Stuck = e.Stuck || !slices.ContainsFunc(o.rules.Sites(j.Data(), o.members, permit.Output), func(site piece.Site) bool {
+			e.Stuck = e.Stuck || !slices.ContainsFunc(open, func(site piece.Site) bool {
 				return live(site) && !slices.Contains(s.Sites, site)
 			})
 			for _, site := range o.rules.Sites(j.Data(), out, permit.Output) { // a copy at any other counts for nothing already
@@ -88,7 +89,9 @@ func (e Exposure) Describe(now time.Time) (state, next string) {
 	if e.Unreachable > 0 {
 		states = append(states, fmt.Sprintf("%s can be reached at no site", files(e.Unreachable)))
 	}
-	state = fmt.Sprintf("without %s, %s", strings.Join(names, " and "), strings.Join(states, ", and "))
+	if state = strings.Join(states, ", and "); len(names) > 0 {
+		state = fmt.Sprintf("without %s, %s", strings.Join(names, " and "), state)
+	}
 	switch {
 	case e.Single == 0:
 		return state, "there is no copy to make another from: bring a site back, or run the job again"

@@ -123,6 +123,9 @@ func TestWhatPeopleAreToldOfAnOutage(t *testing.T) {
 		want                 string
 	}{
 		{"abc", "c", "ab", Absence{}, ""},
+		{"a", "", "a", Absence{}, ""},
+		{"abc", "", "a", Absence{}, "2 files can be reached at only one site; braid is making new copies"},
+		{"ab", "b", "a", Absence{}, "2 files can be reached at only one site; no other site is up"},
 		{"abc", "a", "abc", Absence{}, ""},
 		{"abc", "a", "ab", Absence{Since: now.Add(-time.Hour)}, "without a, 2 files can be reached at only one site; braid waits for a return until 2027-01-05 06:00:00 UTC (in 3h0m0s)"},
 		{"abc", "a", "ab", Absence{Since: now.Add(-5 * time.Hour)}, "only one site; braid is making new copies"},

@@ -237,3 +237,17 @@ func TestTheDoctorFindsANodeThatShouldBePrivate(t *testing.T) {
 	})
 	o.refused("b", strings.Replace(join, ":7401", ":7", 1)+o.flags("b/3", false), "add --private")
 }
+
+func TestTheDoctorPassesAGrownClusterOnlyOnceItsOldOutputsAreAtTwoSites(t *testing.T) {
+	o := newOperator(t, 2)
+	join := o.init("a/1")
+	o.load("a", "x,1\n")
+	o.do("a", "sql", "CREATE TABLE made AS SELECT * FROM t")
+	o.await("a", "doctor", "no split or part")
+	o.join(join, "b/1", false)
+	o.await("a", "nodes", "b/1 +up")
+	o.await("a", "doctor", "no split or part")
+	if copies, err := filepath.Glob(filepath.Join(o.dir, "b/1/data/store/kept/job-*/*")); len(copies) == 0 {
+		t.Errorf("the doctor finds nothing, and b has no file of the table (%v)", err)
+	}
+}

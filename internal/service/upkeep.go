@@ -68,13 +68,14 @@ func (s *Service) DeclareLost(ctx context.Context, req *api.DeclareLostRequest) 
 	return new(api.Done), err
 }
 
-// exposure says how dark sites leave a job's output short of copies, or is empty.
+// exposure says how a job's output is short of copies, or is empty.
 func (s *Service) exposure(ctx context.Context, j ledger.Job) (string, error) {
 	dark := slices.DeleteFunc(s.Mesh.Sites(), s.Mesh.Reachable)
 	whole := !slices.ContainsFunc(j.Output.Sites, func(site piece.Site) bool {
 		return slices.Contains(dark, site) || s.Mesh.SiteStanding(site) == mesh.Removed
 	})
-	if j.Life(j.Attempt) != ledger.Kept || whole {
+	single := slices.ContainsFunc(j.Output.Spread, func(at ledger.Spread) bool { return len(at.Sites) < min(2, len(s.Mesh.Sites())) })
+	if j.Life(j.Attempt) != ledger.Kept || whole && !single {
 		return "", nil
 	}
 	ctx, cancel := patiently(ctx)

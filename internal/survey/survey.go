@@ -94,7 +94,7 @@ type Picture struct {
 	Stranded Stranded `json:"-"`
 }
 
-// Thin is the outputs that dark or removed sites leave with one live site or none.
+// Thin is the outputs that are at one live site or none, and should be at two.
 type Thin struct {
 	keep.Exposure
 	// Outputs counts them, and Newest names the last few.
@@ -199,8 +199,9 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 	removed := func(d mesh.Decree) bool {
 		return d.Standing == mesh.Removed && string(piece.Node(d.Name).Site()) == d.Name
 	}
-	if dark := p.dark(); len(dark) > 0 || slices.ContainsFunc(s.Mesh.Decrees(), removed) {
-		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ Thin) (Thin, error) { return s.findThin(ctx, dark) })
+	dark := p.dark()
+	if p.Thin, err = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ Thin) (Thin, error) { return s.findThin(ctx, dark) }); err != nil {
+		p.Unread = cmp.Or(p.Unread, err.Error())
 	}
 	if slices.ContainsFunc(s.Mesh.Decrees(), removed) {
 		p.Stranded, _ = s.stranded.get(ctx, oldest.checkup, s.findStranded) // Unread tells of a failure

@@ -87,7 +87,7 @@ func clusterMetrics(source Source) http.HandlerFunc {
 			s.add("ledger_file_bytes", "The size of the nearest member's database, with its free pages.", float64(p.Ledger.File))
 			s.add("ledger_quota_bytes", "The size of the records above which the ledger takes no new job or load.", float64(p.Ledger.Quota))
 		}
-		s.add("thin_parts", "Parts of outputs that dark sites leave at fewer than two live sites.", float64(p.Thin.Single+p.Thin.Unreachable))
+		s.add("thin_parts", "Parts of outputs that should be at two live sites, and are at fewer.", float64(p.Thin.Single+p.Thin.Unreachable))
 		for _, site := range p.Sites {
 			s.addSite(site)
 		}
