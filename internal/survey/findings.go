@@ -137,8 +137,25 @@ func (p Picture) Quorum() (voters, serving int) {
 	return voters, serving
 }
 
+// decisiveSite names one that has half of the ledger's votes or more, if any has.
+func (p Picture) decisiveSite() piece.Site {
+	voters, _ := p.Quorum()
+	votes := map[piece.Site]int{}
+	for _, seat := range p.Seats {
+		if seat.Votes {
+			if votes[seat.Node.Site()]++; 2*votes[seat.Node.Site()] >= voters {
+				return seat.Node.Site()
+			}
+		}
+	}
+	return ""
+}
+
 func (p Picture) checkQuorum(tell tell) string {
+	const seatingAdvice = "braid gives the other sites their members, as after a restore or when a site has joined: ask again in a minute, and restart no voter until then; " +
+		"if this lasts, read the voters' logs"
 	voters, serving := p.Quorum()
+	decisive, inService := p.decisiveSite(), len(slices.DeleteFunc(slices.Clone(p.Sites), func(s Site) bool { return s.Leaving }))
 	spare := serving - (voters/2 + 1)
 	var ailing []string
 	due := 0 // the learners that could be given a vote
@@ -157,6 +174,10 @@ func (p Picture) checkQuorum(tell tell) string {
 		tell(Warning, "bring those nodes back, and restart no other voter meanwhile; a site with a live node replaces its own", "the ledger can lose %s: %s", some(spare, "more voter", "more voters"), few(ailing))
 	case voters%2 == 0 && due > 0, voters == 1 && due >= 2:
 		tell(Warning, "ask again in a few seconds, and restart no voter until then", "the ledger is changing its voters: it has %d, and a learner is due to vote", voters)
+	case inService >= 3 && decisive != "":
+		tell(Warning, seatingAdvice, "the ledger would stop without site %s, which has at least half of the votes", decisive)
+	case inService >= 2 && len(p.Seats) == 1:
+		tell(Warning, seatingAdvice, "the ledger has only one member, %s, and the other sites have no copy of it yet", p.Seats[0].Node)
 	case p.Unread != "":
 		tell(Failure, "read this node's log, and try another node", "%s cannot read the ledger: %s", p.Node, p.Unread)
 	}

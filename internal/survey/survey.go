@@ -106,6 +106,8 @@ type Thin struct {
 type Site struct {
 	Name piece.Site `json:"name"`
 	Dark bool       `json:"dark"`
+	// Leaving says that it is being drained.
+	Leaving bool `json:"-"`
 	Census
 	Checkup Checkup `json:"-"`
 }
@@ -181,7 +183,7 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 			var err error
 			reports[i], err = s.reports.of(name).get(ctx, oldest.live, askLead[report](s, name, reportMethod))
 			p.Sites[i].Name, p.Sites[i].Dark, p.Sites[i].Census = name, err != nil, reports[i].Census
-			if err == nil {
+			if p.Sites[i].Leaving = s.Mesh.SiteStanding(name) != mesh.Serving; err == nil {
 				p.Sites[i].Checkup = s.checkupOf(ctx, name, oldest.checkup)
 			}
 		})

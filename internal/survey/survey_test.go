@@ -38,7 +38,7 @@ func sound() Picture {
 // The draining one of two sites keeps a learner until it is removed.
 func TestALearnerThatIsLeavingIsNotDueToVote(t *testing.T) {
 	p := sound()
-	p.Seats[1].Votes, p.Seats[2].Votes, p.Seats[2].Leaving = false, false, true
+	p.Seats[1].Votes, p.Seats[2].Votes, p.Seats[2].Leaving, p.Sites[2].Leaving = false, false, true, true
 	p.checkQuorum(func(_ Level, _, format string, args ...any) { t.Errorf(format, args...) })
 }
 
@@ -62,6 +62,9 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"quorum failure: the ledger has no quorum":                    func(p *Picture, _ *Site) { p.Seats[1].Serving, p.Seats[2].Votes = false, false },
 		"quorum warning: the ledger is changing its voters: it has 1": func(p *Picture, _ *Site) { p.Seats[1].Votes, p.Seats[2].Votes = false, false },
 		"quorum warning: the ledger is changing":                      func(p *Picture, _ *Site) { p.Seats[1].Votes = false },
+		"quorum warning: the ledger would stop without site a,":       func(p *Picture, _ *Site) { p.Seats = p.Seats[:1] },
+		"quorum warning: the ledger would stop without site c,":       func(p *Picture, _ *Site) { p.Seats[1].Node = "c/1" },
+		"quorum warning: the ledger has only one member":              func(p *Picture, b *Site) { p.Seats, b.Leaving = p.Seats[:1], true },
 		"quorum failure: a/0 cannot read":                             func(p *Picture, _ *Site) { p.Unread = "timeout" },
 		"ledger warning: the ledger is nearly full":                   func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
 		"ledger failure: the ledger is full":                          func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
