@@ -21,4 +21,4 @@ One more write of `peers.json` at each node of a site when one of them moves.
 
 ## The test
 
-`TestANeighboursNewAddressIsSavedAtOnce` and `TestNeighboursThatHaveBothMovedFindEachOtherThroughAnotherSite` in `internal/mesh`, which both failed without the fix.
+`TestANeighboursNewAddressIsSavedAtOnce` and `TestNeighboursThatHaveBothMovedFindEachOtherThroughAnotherSite` in `internal/mesh`, which both failed without the fix. On real processes, with both nodes of one of three sites moved at once, one node was still down after 40 s without the fix, and the doctor passed after 5 s with it.
