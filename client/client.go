@@ -176,6 +176,9 @@ func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.
 	}
 }
 
+// mostTurnedBack is how often a call is sent again at once because others have overtaken it. After that it counts against the client's patience.
+const mostTurnedBack = 8
+
 // ask makes a call that has one answer, given as a method of api.BraidClient.
 func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func(api.BraidClient, context.Context, Req) (Res, error), req Req) (res Res, err error) {
 	if _, err := proto.Marshal(req); err != nil { // as for text that is not UTF-8; no node would do better
@@ -183,7 +186,7 @@ func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func
 	}
 	call := callHeaders{id: fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()), since: "0"}
 	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
-		for {
+		for range mostTurnedBack {
 			res, err = method(node, context.WithValue(ctx, callKey{}, call), req)
 			turnedBack, ok := errors.AsType[*connect.Error](err)
 			if !ok || turnedBack.Meta().Get(api.SinceHeader) == "" {
@@ -191,6 +194,7 @@ func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func
 			}
 			call.since = turnedBack.Meta().Get(api.SinceHeader)
 		}
+		return err
 	})
 	return res, err
 }

@@ -1,10 +1,10 @@
-"""Jobs go by the time of most clocks, also through a node whose own is three hours behind (M320, M321 and M322).
+"""Jobs go by the time of most clocks, also through a node whose own is three hours behind (M320, M321, M322 and M481).
 
 Site b has loaded the hours that have ended, and site c lacks the last.
 """
-import datetime
+import datetime, subprocess
 from plain import plain, with_clock
-from trial import verdict
+from trial import BRAID, verdict
 
 with plain("a/1", "b/1", "c/1") as c:
     now = datetime.datetime.now(datetime.UTC)
@@ -20,6 +20,9 @@ with plain("a/1", "b/1", "c/1") as c:
     wrongs = []
     if (got := c.sql(f"SELECT epoch(now()) > {now.timestamp()}", site="a"))[1] != ["true"]:
         wrongs.append(f"now() is in the past: {got}")
+    script = f'eval "$({BRAID} env --profile {c.root / "a.yaml"})" && psql -Atc "SELECT epoch(now()) > {now.timestamp()}"'
+    if (got := subprocess.run(script, shell=True, text=True, capture_output=True, timeout=90)).stdout != "t\n":
+        wrongs.append(f"now() is in the past for a Postgres client: {got.stdout} {got.stderr}")
     code, _, error = c.run("submit", "--wait", "--deadline", "8s", "SELECT count(*) FROM t", site="a")
     if code != 1 or "site c has not loaded" not in error:
         wrongs.append(f"a job did not wait for c until its deadline: {code}, {error}")

@@ -27,15 +27,14 @@ var errJustStarted = errors.New("this node has just started, and has yet to comp
 
 // CompareClock goes by most sites. Where those do not agree, as when there are two, this site's nodes have a say as well.
 func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, error) {
-	last, err := k.Ledger.Local().Clock(ctx)
-	if err != nil {
-		return ledger.ClockComparison{}, err
-	}
+	reading, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	last, _ := k.Ledger.Local().Clock(reading) // a node that reaches no voter does without
 	sites := sitesWithClocks(k.Mesh, last)
 	first := timekeepers(k.Mesh, sites)
 	offsets := k.offsetsOf(ctx, first)
 	if behind, found := agreed(offsets, len(first)); found {
-		return ledger.ClockComparison{Agreed: true, Behind: behind}, nil
+		return ledger.ClockComparison{Agreed: true, Sure: true, Behind: behind}, nil
 	} else if len(offsets) <= len(first)/2 && len(sites) > 1 && time.Since(k.began) < meetingTime {
 		return ledger.ClockComparison{}, errJustStarted
 	}
@@ -46,6 +45,10 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 		}
 	}
 	offsets = append(offsets, k.offsetsOf(ctx, neighbours)...)
+	// The ledger's time has been reached, unless it came from a clock that was ahead. So it only keeps a lone clock from agreeing with itself.
+	if behind := last.At.Sub(k.clock()); behind > ledger.ClockTolerance {
+		offsets = append(offsets, behind)
+	}
 	if behind, found := agreed(offsets, len(offsets)); found {
 		return ledger.ClockComparison{Agreed: true, Behind: behind}, nil
 	}

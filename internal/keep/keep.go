@@ -21,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,7 @@ type Keeper struct {
 // A term is one unbroken spell as the lead.
 type term struct {
 	*Keeper
+	id uint64
 	// These count changes to jobs' records and to loads', so that duties can rest while there are none.
 	changes, loadChanges atomic.Int64
 	// noOpenLoad is when the site was last seen to have none.
@@ -131,8 +133,13 @@ func Renew(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner)
 	return err
 }
 
-// silence says for how long the lead has had no word of an open load.
-func (k *Keeper) silence(_ context.Context, load *piece.Owner) (*time.Duration, error) {
+// A lull is for how long a lead has had no word of an open load. Each term counts from its own beginning.
+type lull struct {
+	Term   uint64
+	Length time.Duration
+}
+
+func (k *Keeper) silence(_ context.Context, load *piece.Owner) (*lull, error) {
 	t := k.term.Load()
 	if t == nil {
 		return nil, errNotLead
@@ -142,22 +149,22 @@ func (k *Keeper) silence(_ context.Context, load *piece.Owner) (*time.Duration, 
 	if _, known := t.idle[*load]; !known {
 		t.idle[*load] = time.Now()
 	}
-	return new(t.idle.length(time.Now(), *load)), nil
+	return &lull{t.id, t.idle.length(time.Now(), *load)}, nil
 }
 
 // Silent gives those of a site's open loads that nobody renews. It waits until each has been renewed, has ended,
 // or has been silent for SilentAfter.
 func Silent(ctx context.Context, m *mesh.Mesh, site piece.Site, loads []piece.Owner) (silent []piece.Owner, err error) {
-	for last := map[piece.Owner]time.Duration{}; len(loads) > 0; time.Sleep(silenceEvery) {
+	for last := map[piece.Owner]lull{}; len(loads) > 0; time.Sleep(silenceEvery) {
 		var undecided []piece.Owner
 		for _, load := range loads {
-			switch length, err := ask[piece.Owner, time.Duration](ctx, m, site, silenceMethod, load); {
+			switch now, err := ask[piece.Owner, lull](ctx, m, site, silenceMethod, load); {
 			case err != nil:
 				return nil, err
-			case length >= SilentAfter:
+			case now.Length >= SilentAfter:
 				silent = append(silent, load)
-			case length >= last[load]:
-				last[load], undecided = length, append(undecided, load)
+			case now.Length >= last[load].Length || now.Term != last[load].Term:
+				last[load], undecided = now, append(undecided, load)
 			}
 		}
 		loads = undecided
@@ -184,7 +191,7 @@ func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method st
 }
 
 func (k *Keeper) newTerm() *term {
-	t := &term{Keeper: k, idle: spells[piece.Owner]{}}
+	t := &term{Keeper: k, id: rand.Uint64(), idle: spells[piece.Owner]{}}
 	t.auditor = auditor{counts: map[ledger.JobID]int{}, suspects: map[ledger.JobID]bool{}, missing: map[ledger.JobID]gap{}}
 	t.adopter.seen = map[piece.Owner]int{}
 	t.watcher.heard = map[piece.Site]holdings{}

@@ -20,6 +20,8 @@ const (
 type ClockComparison struct {
 	// Agreed says that most clocks agree. They are then ahead by Behind, and otherwise that is how far the latest one is ahead.
 	Agreed bool
+	// Sure says that those are the clocks of most sites, and not just most of those that answered.
+	Sure   bool
 	Behind time.Duration
 }
 
@@ -27,6 +29,8 @@ type ClockComparison struct {
 type timepiece struct {
 	read func(context.Context) (ClockComparison, error)
 	last atomic.Pointer[timedComparison]
+	// asked is when the clocks were last read, whether or not that changed last.
+	asked atomic.Pointer[time.Time]
 }
 
 type timedComparison struct {
@@ -53,18 +57,26 @@ func (l *Ledger) CompareClockBy(read func(context.Context) (ClockComparison, err
 
 // CheckClock brings Now and Latest up to date. It seldom has to ask another node.
 func (l *Ledger) CheckClock(ctx context.Context) error {
-	last, lasts := l.timepiece.last.Load(), doubtedFor
-	if last != nil && last.Agreed && last.behind(time.Now()) == 0 {
-		lasts = rightFor
-	}
-	if l.timepiece.read == nil || last != nil && time.Since(last.at) < lasts {
+	p := l.timepiece
+	last, asked := p.last.Load(), p.asked.Load()
+	switch {
+	case p.read == nil:
+		return nil
+	case last != nil && last.Sure && last.behind(time.Now()) == 0 && time.Since(last.at) < rightFor:
+		return nil
+	case asked != nil && time.Since(*asked) < doubtedFor:
 		return nil
 	}
-	reading, err := l.timepiece.read(ctx)
-	if err == nil {
-		l.timepiece.last.Store(&timedComparison{reading, time.Now()})
+	found, err := p.read(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	// What most sites have once said still holds, since it is carried on by the monotonic clock.
+	if found.Sure || last == nil || !last.Sure {
+		p.last.Store(&timedComparison{found, time.Now()})
+	}
+	p.asked.Store(new(time.Now()))
+	return nil
 }
 
 // Now is the time that most clocks agree on, or else the machine's.

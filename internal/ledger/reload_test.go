@@ -164,6 +164,11 @@ func TestAReplacementIsRememberedOnceItsOldRowsAreLetGo(t *testing.T) {
 		removed, all := ok(f.Table(f.ctx, "t")).RemovedSince(pinned)
 		f.same([]any{removed, all}, []any{want, false})
 	}
+
+	f.add("a", ledger.Intent{Replace: []string{"day=2"}}, at(3, "day=2", "right")) // of the rows that the revert brought back
+	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
+	removed, _ := ok(f.Table(f.ctx, "t")).RemovedSince(second)
+	f.same(removed, []string{"day=2"})
 }
 
 func TestHealingWhatWasOnlyOutOfReachDoublesNothing(t *testing.T) {

@@ -33,7 +33,7 @@ func (h head) withReleased(load Load, p Partition) head {
 	if p.Replaced == nil {
 		return h
 	}
-	return h.noting(newRemoval(load.entered(p), p.Until, []string{p.Name}))
+	return h.noting(newRemoval(load.first(), p.Until, []string{p.Name})) // and not p.Since, as a job may have read them before a revert
 }
 
 // noting makes one removal of two that have the same version. If there are too many, the

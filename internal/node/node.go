@@ -98,7 +98,7 @@ func Run(ctx context.Context, c Config) error {
 		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Outbox: notices, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
 	})
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})
-	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}
+	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Ledger: book, Dir: c.TempDir()}
 
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
 	running, ctx := errgroup.WithContext(ctx)

@@ -52,6 +52,8 @@ type Config struct {
 	Listener net.Listener
 	Identity *pki.Identity
 	Gate     *auth.Gate
+	// Ledger gives the time.
+	Ledger *ledger.Ledger
 	// Address is where this node serves the public API.
 	Address string
 	// Dir is for parts on their way to a client.

@@ -13,6 +13,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/pgwire/catalog"
 	"braid/internal/pgwire/value"
+	"braid/internal/plan/syntax"
 )
 
 // query runs a SELECT wherever it belongs.
@@ -28,7 +29,9 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	if err != nil {
 		return nil, err
 	}
-	q.Now = time.Now()
+	if q.Now, err = s.timeFor(ctx, q.SQL); err != nil {
+		return nil, err
+	}
 	if reads.Source == catalog.Catalog {
 		return s.askCatalog(ctx, q)
 	}
@@ -54,6 +57,18 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 		return s.query(ctx, expanded.SQL)
 	}
 	return nil, err
+}
+
+// timeFor gives the time that a job would go by. A node that has just started must wait for it, but not if the query cannot read the clock.
+func (s *session) timeFor(ctx context.Context, sql string) (time.Time, error) {
+	for syntax.MayReadClock(sql) && s.Ledger.CheckClock(ctx) != nil {
+		select {
+		case <-ctx.Done():
+			return time.Time{}, context.Cause(ctx)
+		case <-time.After(time.Second):
+		}
+	}
+	return s.Ledger.Now(), nil
 }
 
 // mayCallMacro reports whether the node could not answer a query because of a function

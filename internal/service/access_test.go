@@ -59,19 +59,22 @@ func TestEveryProcedureNeedsItsRole(t *testing.T) {
 	}
 }
 
-// Without its misspelt field, a drop would take the whole table.
-func TestARequestInJSONWithAnUnknownFieldIsRefused(t *testing.T) {
+// Without its misspelt or empty field, a drop would take the whole table.
+func TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused(t *testing.T) {
 	c := start(t, "a/0")
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: pki.UserTLS(c.Authority.Certificate()), ForceAttemptHTTP2: true}}
 	defer web.CloseIdleConnections()
-	for field, want := range map[string]int{"partition": http.StatusNotFound, "partitions": http.StatusBadRequest} {
-		body := strings.NewReader(`{"table": "scans", "` + field + `": "depot=north"}`)
+	for field, want := range map[string]int{
+		`"partition": "depot=north"`: http.StatusNotFound, `"partitions": "depot=north"`: http.StatusBadRequest,
+		`"partition": ""`: http.StatusBadRequest, `"site": null`: http.StatusBadRequest,
+	} {
+		body := strings.NewReader(`{"table": "scans", ` + field + `}`)
 		req := must(http.NewRequest(http.MethodPost, "https://"+c.Member("a/0").Addr+api.BraidDropProcedure, body))
 		req.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + c.token}}
 		res := must(web.Do(req))
 		res.Body.Close()
 		if res.StatusCode != want {
-			t.Errorf("a drop with the field %q is answered with %s, want %d", field, res.Status, want)
+			t.Errorf("a drop with the field %s is answered with %s, want %d", field, res.Status, want)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -8,6 +9,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"braid/api"
 )
 
 // An empty message takes two bytes in a request, and some hundred once it is decoded. So
@@ -67,5 +70,24 @@ func (smallJSON) Unmarshal(data []byte, into any) error {
 	if len(data) > maxRequest+maxProgram {
 		return fmt.Errorf("a request in JSON may have %d bytes; send it as protocol buffers", maxRequest+maxProgram)
 	}
+	if _, isDrop := into.(*api.DropRequest); isDrop {
+		if err := refuseEmptyFields(data); err != nil {
+			return err
+		}
+	}
 	return protojson.Unmarshal(data, into.(proto.Message))
+}
+
+// refuseEmptyFields catches a script's unset variable, which cannot be told from an absent field once it is decoded.
+func refuseEmptyFields(data []byte) error {
+	var fields map[string]any
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return err
+	}
+	for name, value := range fields {
+		if value == nil || value == "" {
+			return fmt.Errorf("the field %q is empty; leave it out to drop more", name)
+		}
+	}
+	return nil
 }

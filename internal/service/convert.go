@@ -54,14 +54,14 @@ func shortfallOf(s ledger.Shortfall) *api.Shortfall {
 	return &api.Shortfall{Table: s.Table, Site: string(s.Site), Why: legible(s.Why)}
 }
 
-func statusOf(j ledger.Job, status job.Status, withGroups bool) *api.JobStatus {
+func statusOf(j ledger.Job, status job.Status, withGroups bool, now time.Time) *api.JobStatus {
 	out := &api.JobStatus{Job: jobOf(j)}
 	if j.Unsettled {
 		out.Waiting = j.Reported().Reason
 	} else if !j.State.Ended() {
 		out.Waiting, out.Left = legible(status.Waiting), durationpb.New(status.Left)
 		out.Pace, out.Remedy = legible(status.Pace), legible(status.Remedy)
-		if late := j.Late(time.Now(), status.Left); late > 0 {
+		if late := j.Late(now, status.Left); late > 0 {
 			out.Late = durationpb.New(late)
 		}
 	}

@@ -30,7 +30,7 @@ func (s *Service) reportLateSites(ctx context.Context, j ledger.Job, stream *con
 			return
 		}
 		if status, _ := s.live(ctx, j, false); status.Remedy != "" && status.Waiting != told && ctx.Err() == nil {
-			if told = status.Waiting; stream.Send(statusOf(j, status, false)) != nil {
+			if told = status.Waiting; stream.Send(statusOf(j, status, false, s.Ledger.Now())) != nil {
 				return
 			}
 		}

@@ -78,31 +78,34 @@ func needsAnswer(call ledger.Call, err error) bool {
 }
 
 // submissionOf says which later jobs a submission could undo. A statement goes by its names in every schema, since
-// which schema it means depends on what exists when it arrives.
+// which schema it means depends on what exists when it arrives. Only a cascade follows all that is in its schema,
+// because it is turned back for as long as others keep changing that.
 func submissionOf(call ledger.Call, req *api.SubmitRequest) ledger.Submission {
-	const schemas, contents = "all schemas", "all that is in schemas"
-	submission := ledger.Submission{Call: call}
+	var names, changes, follows []string
 	var statement *ddl.Statement
-	if checkLength(req.Sql) == nil {
+	if checkLength(req.Sql) == nil && checkSearchPath(req.SearchPath) == nil {
 		statement, _ = ddl.Parse(req.Sql) // one that is malformed changes nothing
-	}
-	names := []string{req.Name}
-	if statement != nil {
-		names = append(names, statement.Name, statement.NewName)
-	}
-	for _, name := range names {
-		if subject := "name " + syntax.Fold(name); name != "" && !slices.Contains(submission.Changes, subject) {
-			submission.Changes, submission.Follows = append(submission.Changes, subject), append(submission.Follows, subject)
-		}
 	}
 	switch {
 	case statement == nil:
 	case statement.Kind == ddl.Schema:
-		submission.Changes, submission.Follows = append(submission.Changes, schemas), append(submission.Follows, schemas, contents)
+		schema := syntax.Fold(statement.Schema)
+		if changes, follows = []string{"schema " + schema}, []string{"schema " + schema}; statement.Cascade {
+			follows = append(follows, "contents of "+schema)
+		}
 	default:
-		submission.Changes, submission.Follows = append(submission.Changes, contents), append(submission.Follows, schemas)
+		names = []string{statement.Name, statement.NewName}
+		for _, schema := range (&definer{Statement: statement}).schemas(ddl.SearchPath(req.SearchPath)) {
+			changes, follows = append(changes, "contents of "+syntax.Fold(schema)), append(follows, "schema "+syntax.Fold(schema))
+		}
 	}
-	return submission
+	for _, name := range append(names, req.Name) {
+		if name != "" {
+			changes, follows = append(changes, "name "+syntax.Fold(name)), append(follows, "name "+syntax.Fold(name))
+		}
+	}
+	slices.Sort(changes)
+	return ledger.Submission{Call: call, Changes: slices.Compact(changes), Follows: follows}
 }
 
 func (s *Service) admitSubmission(ctx context.Context, submission ledger.Submission) error {

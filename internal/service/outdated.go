@@ -174,7 +174,7 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 func findInputBy(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest, counts scrutiny) (name string, err error) {
 	jobs, through := []ledger.Job{j}, [][]ledger.JobID{{j.ID}}
 	for i := 0; i < len(jobs); i++ {
-		for _, pin := range jobs[i].Pin {
+		for _, pin := range inputsOf(jobs[i]) {
 			id, isOutput := jobs[i].Inputs[syntax.Fold(pin.Table)]
 			var passes bool
 			if !isOutput {
@@ -205,6 +205,14 @@ func findInputBy(ctx context.Context, from *ledger.Ledger, j ledger.Job, test in
 	return "", nil
 }
 
+// inputsOf is a job's pin. One that has none yet is still bound to the outputs that it will read.
+func inputsOf(j ledger.Job) []ledger.Pin {
+	if len(j.Pin) > 0 {
+		return j.Pin
+	}
+	return each(slices.Sorted(maps.Keys(j.Inputs)), func(name string) ledger.Pin { return ledger.Pin{Table: name} })
+}
+
 // givesRows reports whether a job has an output, or is on its way to one.
 func givesRows(j ledger.Job) bool { return j.State == ledger.Finished || !j.State.Ended() }
 
@@ -226,8 +234,8 @@ func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[str
 	if j.Statement != "" && j.Creates == nil {
 		return "", nil
 	}
-	// A job that has failed may be retried, and would then read the same outputs. The retry itself checks its views.
-	if name, err := s.findTakenName(ctx, j, given, counts); name != "" || err != nil || !givesRows(j) {
+	// That goes for a job that has failed too, since it may be retried, and would then read the same outputs.
+	if name, err := s.findTakenName(ctx, j, given, counts); name != "" || err != nil {
 		return name, err
 	}
 	return s.findChangedDefinitions(ctx, s.Ledger, j, counts)

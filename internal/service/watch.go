@@ -44,7 +44,7 @@ func (s *Service) status(ctx context.Context, j ledger.Job, withGroups bool) (_ 
 	} else if !j.State.Ended() {
 		status, _ = s.live(ctx, j, withGroups)
 	}
-	return statusOf(j, status, withGroups), err
+	return statusOf(j, status, withGroups, s.Ledger.Now()), err
 }
 
 // story is a finished job's last status.
@@ -127,7 +127,7 @@ func (s *Service) report(ctx context.Context, j ledger.Job, stream *connect.Serv
 				j = now // it has another driver, or has begun
 			}
 		}
-		if ctx.Err() != nil || stream.Send(statusOf(j, status, false)) != nil {
+		if ctx.Err() != nil || stream.Send(statusOf(j, status, false, s.Ledger.Now())) != nil {
 			return
 		}
 	}

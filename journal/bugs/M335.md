@@ -13,7 +13,7 @@ In the same way a refused query took its name from a later job, and a late refus
 ## The fix
 
 A refusal is recorded as the call's answer before it is given, and the write that makes a job is guarded by that record's absence. That write also marks the job's name, or the names in its statement, and is turned back if the copy was sent without
-knowledge of the last such mark. A statement on a schema is ordered against all other statements (`ledger/call_submission.go`).
+knowledge of the last such mark. A statement is also ordered against those on its schema (`ledger/call_submission.go`, [M485](M485.md)).
 
 ## What it cost
 

@@ -14,7 +14,7 @@ Whatever takes such a mark off notes a removal, as a drop does, with the version
 
 ## What it cost
 
-A field in the table's head. It keeps eight removals of eight partitions, and merges older ones. So after many corrections, the repeat of a job that is older than those may be refused though it read none of their partitions.
+A field in the table's head. It keeps eight removals of eight partitions, and merges older ones. So after many corrections, or one of more than eight partitions, the repeat of a job that is older than those may be refused though it read none of their partitions.
 
 ## The test
 

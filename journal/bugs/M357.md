@@ -17,7 +17,7 @@ A script that sends fields which braid does not have is refused.
 
 ## The test
 
-`TestARequestInJSONWithAnUnknownFieldIsRefused` in `internal/service`, which failed without the fix. The tester's script then passed.
+`TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused` in `internal/service`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 
