@@ -568,21 +568,32 @@ counts against a removal's 90 s.
 ## A third check: clocks and pins
 
 The check gained exact models of small tables, a sharper judge of starvation and six more judges ([each change](changed-tests/third-check.md)). Each run had four cores of a crowded machine and the newest commit at its start.
-Seed 9200 was played once more, since its earlier run had ended in a fault of the check, and every other seed once.
+Seed 9200 was played once more, since its earlier run had ended in a fault of the check, and any other only after a fix for its failure.
 
 | Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
 |---|---|---|---|---|---|---|
 | 9200 | `--with requests,faults` | `995a5ec5` | 168 | 43 | 394 | **Failed:** M320. The new judges also find M321 in its record |
-| 9300 | `--with requests,faults,sick` | `995a5ec5` | 133 | 63 | 609 | Passed the old judges |
-| 9301 | `--heal --with faults,wipe-during-removal` | `995a5ec5` | 138 | 58 | 328 | Passed the old judges |
 | 9302 | `--with two-sites,faults,tills` | `60faa83f` | 142 | 30 | 193 | Passed, before the judges of clocks and first pins |
-| 9303 | `--long-cut --with requests,tills` | `ad745934` | 97 | 60 | 328 | **Failed** by two mistakes of the judge. The mended judge finds M323 in its record |
+| 9301 | `--heal --with faults,wipe-during-removal` | `995a5ec5` | 138 | 58 | 328 | Passed the old judges |
+| 9300 | `--with requests,faults,sick` | `995a5ec5` | 133 | 63 | 609 | Passed the old judges |
 | 9304 | `--heal --with faults,tills` | `ad745934` | 114 | 57 | 206 | **Failed:** a job was started again for a later load. The mended judge finds M321 and M323 in its record |
+| 9303 | `--long-cut --with requests,tills` | `ad745934` | 97 | 60 | 328 | **Failed** by two mistakes of the judge. The mended judge finds M323 in its record |
+| 9315 | `--heal --with requests,faults,sick,heir-tills,watch` | `54adbe5f` | 109 | 49 | 528 | **Failed:** M324, whose waiting jobs ended the run early; M321; and M323, in the mended judge |
+| 9305 | `--with faults,sick,heir-tills,watch` | `857093fc` | 87 | 60 | 570 | **Failed:** M321; and M323, in the mended judge |
+| 9306 | `--heal --with requests,faults,heir-tills,watch` | `857093fc` | 78 | 57 | 466 | **Failed:** M321 |
+| 9309 | `--with two-sites,faults,tills` | `d5d3131b` | 89 | | | **Not judged:** the new client found no site to load at, and raised an exception |
+| 9307 | `--long-cut` | `26c42de0` | 93 | 56 | 201 | Passed the old judges |
+| 9310 | `--heal --with heir-tills,watch` | `ee5b071a` | 74 | 56 | 271 | Passed |
+| 9308 | `--with requests,faults,sick,wipe-during-removal,heir-tills,watch` | `3ac7e2e8` | 72 | 67 | 588 | Passed |
+| 9311 | `--long-cut --with faults,heir-tills,watch` | `ee5b071a` | 86 | 59 | 343 | **Failed:** M323 twice, for a dropped column and a revert |
+| 9309 | `--with two-sites,faults,tills` | `2a2fb89c` | 87 | 32 | 175 | Passed |
 
 - **M320 to M322: one node's clock.** In seed 9200 a node whose clock was 40 days ahead took a job with a deadline of 2 s, and the job never failed. A job's time is that of the node that takes it.
   With that clock three hours out, a deadline comes hours late or at once (M320), `now()` gives another answer (M321), and a job finishes unmarked without a late site's last hour (M322). Each was repeated three times, and not with a right clock.
 - **M323: a running job loses what it had pinned.** A load that begins later, at a site that cannot reach the ledger, makes the job start again on today's rows. So it lacks rows that were dropped or replaced meanwhile.
   The old judges went by the pin of the last attempt, and so could not see it. It was repeated three times, and not without that load.
+- **M324: `forgo` takes a new lead for a live loader.** It then succeeds, and the killed load goes on holding jobs. It was repeated three times by killing the lead, and not without.
+  In seed 9315 the lead changed under a `forgo` too, but the loader had failed on a bad row, and why its load was still open is not known.
 
 **The judge of starvation.** In a copy of `995a5ec5` that was never committed, six good jobs of seed 9390 got no slot for 120 s. `nothing_starves` named none of them, and `nothing_stands_still` three. Of the others, one was cancelled by its client,
 and one finished two batches after 89 s. Nobody asked for the status of the last, since its client was waiting for another; `--with watch` was added for that.
