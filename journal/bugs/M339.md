@@ -25,3 +25,8 @@ After a drop that was meant, such as that of a doubled load, jobs on its dates a
 
 In `internal/ledger`: `TestEveryDropOfASitesRowsIsRememberedUntilItLoadsOrSealsThem`, `TestADropOfALoadOrOfAPartOfADayIsRemembered`, `TestADropOfMoreDaysThanCanBeListedIsRememberedByTheNewest` and
 `TestASitesHistoryStillBeginsWithADayThatWasDroppedEverywhere`. All were seen to fail without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent tester was warned after a drop by `--load`, after 14 drops in a row and after a part of a day was dropped by its full name, and reloads or seals ended the warnings that were followed up.
+A drop of `region=us` or of a second date at all sites left no sign (M500). The warning for a retired site's rows did not end when its heir loaded and sealed them (M505).

@@ -19,3 +19,8 @@ After a drop of one hour or one region, the sites that lost rows must seal those
 ## The test
 
 `TestASealGoesWithAnyOfTheRowsThatItCovered` and `TestARevertTakesTheSealOfADayThatItsLoadHadAdded` in `internal/ledger`. Both were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester reran the first reproduction on real nodes, and it passed. A day's seal went with the drop of one hour or of a load, and with the revert of a load that had added the day; a dropped column held no job.
+It stayed when a revert took one region of the day and brought another back, so jobs were short and the reload was refused (M503).

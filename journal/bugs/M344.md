@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 `TestADeclaredSiteOwesItsFirstNightBeforeThatHasBegunInUTC` in `internal/await`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent tester gave one of two declared sites only tomorrow. Jobs with `=`, `>=`, `> current_date` and no filter all waited for the other, and the two that were tried again ran once it had loaded.
+With today and earlier days at the first site too, jobs on tomorrow still waited, and those on today and yesterday ran once the other had today.

@@ -19,3 +19,8 @@ Loads that were refused while the site was left out also hold jobs once it is de
 ## The test
 
 `TestAFailedLoadIsOwedAgainOnceItsSiteIsDeclaredAgain` in `internal/ledger`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent tester left the site out of the declaration, and then made a load, a failed load, a `forgo` and a drop at the other site, and set a retention policy. Once the declaration was ended, the failure held the job again.
+A `forgo` at the site while it was left out released the job for good.

@@ -20,3 +20,8 @@ Each job's filter is tried on those dates, which was not timed. A job that filte
 ## The test
 
 `TestDatesThatALoadPassesOverCountAsExpired` in `internal/ledger`, which was seen to fail without the fix. `TestAJobThatNamesADateWhichALoadPassedOverFails` in `cmd/braid` has the jobs.
+
+## Attempts to break it
+
+On real nodes, an independent tester's jobs on a passed-over date failed in three spellings, and also after `retain --forever`, until the date was loaded. Jobs on recent dates ran without a warning.
+A passed-over `day=1970-01-01` made a site that had begun two days before owe the table's earlier days, so sound jobs waited (M501).

@@ -20,3 +20,8 @@ The table's head has one more time; folders without it are read as before. On a 
 ## The test
 
 `TestAFailedLoadIsOwedWhileItsSecondDateKeepsIt` in `internal/ledger`, which was seen to fail without the fix, and one more case of `TestWhatBecomesOfAnAwaitedLoad` in `internal/driver`.
+
+## Attempts to break it
+
+An independent tester reran the first reproduction on real nodes, and it passed. Failed loads of one and of 400 partitions, whose first dates had expired and whose second had not, both held a job on the second date.
+A `forgo` released the job, and a failure whose two dates had both expired held none.

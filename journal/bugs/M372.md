@@ -20,3 +20,8 @@ Jobs on a table that nobody loads any more are warned as if its sites were still
 ## The test
 
 `TestADateThatNoSiteIsLeftToLoadIsDoubted` in `internal/await`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester drained and removed a real site. Jobs on the day that was due were warned, also on a table that had been declared with `--seal-by`, and the heir's load ended the warning; an `--irregular` table gave none.
+If another site had that day with other labels, a filter on the retired site's label gave no rows and no warning. The rule in docs/sql.md covers only a date that no site has.

@@ -20,3 +20,8 @@ What M292 already says: a site that runs in common with others in place of its u
 ## The test
 
 `TestARunInCommonDoesNotStandInForTheUsualOneOfASiteThatLoadsOnceADay` in `internal/await`. Its first two stories were seen to fail without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent tester gave two sites 25 midnights and a run in common at 14:00, 14:07 or 00:30, and left out that day's midnight at one. Jobs on that day and without a filter waited each time, and the latter ran once it was loaded.
+Sound tables with such a run, and one with a site that ran three hours late, held no job.

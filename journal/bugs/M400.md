@@ -25,3 +25,8 @@ Each listing of a folder reads its directories twice, or up to 30 times while th
 
 `TestAFileThatMovesBehindAListingIsListed` and `TestAFileThatNeverStopsMovingIsNotTakenForGoneOrForTwo` in `internal/origin`, and `TestAnObjectThatMovesBetweenAStoresPagesIsListed` in `internal/attach`, all seen to fail without the fix.
 On a real node, a file was moved back and forth every 2 ms for the first second of each of 15 jobs. Two were short without the fix, and none with it.
+
+## Attempts to break it
+
+On a real node, an independent tester moved a new file, or its directory, among two or four places every 1 to 50 ms as each of 60 jobs began. None was short or doubled: 20 were right, and 40 failed and said that the file had vanished since it was listed.
+Six jobs beside a steady stream of new files had every file from before they began. No store was tried.

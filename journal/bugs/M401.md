@@ -20,3 +20,8 @@ One more listing when a file grows now and then beside one that always does.
 ## The test
 
 The case "larger files beside a growing one" of `TestAListingThatMetASwapIsNotTaken` in `internal/attach`, which failed without the fix. One older case was [changed](../changed-tests/third-fsql.md).
+
+## Attempts to break it
+
+On a real node, an independent tester replaced two files with larger ones as each job began, beside a log that grew 1, 5 or 30 times a second. Of 24 jobs, 23 read both files in the same version, and one still waited at its deadline of 8 s.
+At 200 rows a second none of 12 jobs got that far, since the log changed before it was read, as [M200](M200.md) notes.

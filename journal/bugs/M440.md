@@ -18,3 +18,8 @@ A mistyped flag now holds jobs until the command is repeated rightly or forgone,
 ## The test
 
 `TestALoadWithAWrongFlagHoldsJobsLikeAnyThatFails` in `cmd/braid`. It was seen to fail without the fix.
+
+## Attempts to break it
+
+On real nodes, an independent tester ran eight wrongly written loads, such as a bad encoding, type, quote or date format, or an empty path beside a good one. Each held the job until it was repeated rightly, and a wrong flag on files that the table had held none.
+`--replace` with `--skip-loaded`, `--patience 5` and `--workers x` still held no job (M502).
