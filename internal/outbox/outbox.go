@@ -9,7 +9,6 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,8 +44,8 @@ const (
 	restartWithin = 30 * time.Second
 	// mostLetters is a week of hourly loads of ten tables. It keeps a loader in a loop from filling the node's disk.
 	mostLetters = 5000
-	// tablesAtOnce clears a thousand tables' letters in about half a minute at 240 ms.
-	tablesAtOnce = 32
+	// lettersAtOnce clears a thousand tables' letters in about half a minute at 240 ms. One table may have half of them.
+	lettersAtOnce = 32
 )
 
 // A Letter is a notice, with the user who sent it.
@@ -97,7 +96,7 @@ type Outbox struct {
 
 // Open reads the letters that an earlier run of the node has left in a folder.
 func Open(m *mesh.Mesh, dir string) *Outbox {
-	o := &Outbox{mesh: m, dir: dir, clock: openClock(filepath.Join(dir, "time")), delivering: make(chan struct{}, tablesAtOnce), letters: map[string]Letter{}}
+	o := &Outbox{mesh: m, dir: dir, clock: openClock(filepath.Join(dir, "time")), delivering: make(chan struct{}, lettersAtOnce), letters: map[string]Letter{}}
 	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
 	for _, path := range paths {
 		if letter, err := read(path); err != nil {
@@ -278,21 +277,31 @@ func (o *Outbox) Run(ctx context.Context) {
 	}
 }
 
-// deliverInOrder passes over a letter that fails, unless the ledger is out of reach.
+// deliverInOrder passes over a letter that fails, unless the ledger is out of reach. Neighbours of one stage go side by side, as their loaders
+// would have sent them, or a few seconds' outage at a busy site would hold jobs for many minutes. Failures all write one record, so they gain nothing by that.
 func (o *Outbox) deliverInOrder(ctx context.Context, letters []Letter) (failed error) {
 	survey := sync.OnceValues(o.siteBacklog)
-	for _, letter := range letters {
-		if !letter.told.IsZero() {
-			// It makes good no command that began after it was recorded. To wait for those too would keep every success while loads go on.
-			kept, err := survey()
-			if began, owing := kept.Owing[strings.ToLower(letter.Table)]; err != nil || owing && !began.After(letter.told) {
-				continue
-			}
+	letters = slices.DeleteFunc(letters, func(letter Letter) bool {
+		if letter.told.IsZero() {
+			return false
 		}
-		err := o.deliver(ctx, letter)
-		if failed = cmp.Or(err, failed); errors.Is(err, ledger.ErrUnavailable) || ctx.Err() != nil {
-			break
+		// A success makes good no command that began after it was recorded. To wait for those too would keep it while loads go on.
+		kept, err := survey()
+		began, owing := kept.Owing[strings.ToLower(letter.Table)]
+		return err != nil || owing && !began.After(letter.told)
+	})
+	for len(letters) > 0 && ctx.Err() == nil && !errors.Is(failed, ledger.ErrUnavailable) {
+		n, stage := 1, letters[0].Stage
+		for n < min(len(letters), lettersAtOnce/2) && letters[n].Stage == stage && stage != ledger.GaveUp {
+			n++
 		}
+		errs := make([]error, n)
+		var delivering sync.WaitGroup
+		for i, letter := range letters[:n] {
+			delivering.Go(func() { errs[i] = o.deliver(ctx, letter) })
+		}
+		delivering.Wait()
+		letters, failed = letters[n:], errors.Join(append(errs, failed)...)
 	}
 	return failed
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -267,4 +268,26 @@ func TestASuccessIsNotKeptForCommandsThatBeganAfterIt(t *testing.T) {
 	meshtest.Eventually(t, "only the later command's letter is left", func() bool {
 		return errors.Is(box.deliverInOrder(t.Context(), box.waiting()), ledger.ErrUnavailable) && len(box.waiting()) == 1
 	})
+}
+
+func TestOneTablesSuccessesDoNotWaitForEachOther(t *testing.T) {
+	w := start(t)
+	const successes = 8
+	var begun atomic.Int64
+	all := make(chan bool)
+	w.boxes["c/0"].record = func(ctx context.Context, _ Letter) error {
+		if begun.Add(1) == successes {
+			close(all)
+		}
+		select {
+		case <-all:
+			return nil
+		case <-ctx.Done():
+			return ledger.ErrUnavailable
+		}
+	}
+	for i := range successes {
+		w.keepAtOne("t", ledger.Loaded, time.Unix(int64(i), 0))
+	}
+	w.deliverAll(nil, "c/0")
 }

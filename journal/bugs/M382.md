@@ -8,11 +8,12 @@ Status: fixed
 A tester who ran [C7](C7.md) at full size found it. After 5,000 loads that all succeeded, a distant site kept 4,042 notices, and jobs on small tables failed at their deadlines.
 The outbox delivered in rounds, and each round waited for every table. The backlog also fed itself in two ways. Each delayed notice rewrote the table's head, which undid the writes of the loads under way, so their notices were late too.
 And a success was kept for as long as the site had any other kind of notice for its table, however new.
+One table's notices also went one at a time, at several round trips each.
 
 ## The fix
 
 Each table is delivered by itself, and the 32 places are taken for one notice at a time. A delayed notice that says nothing new no longer writes the table, since [M323](M323.md) gave its mark a key of its own.
-A success waits only for the commands that began before it was recorded. See also [M460](M460.md) and [M461](M461.md).
+A success waits only for the commands that began before it was recorded. Up to 16 of one table's notices go side by side, if they are of one stage and not failures. See also [M460](M460.md) and [M461](M461.md).
 
 ## What it cost
 
@@ -20,5 +21,5 @@ In wire version 8, a node's list of its notices has times. A node asks its site'
 
 ## The test
 
-`TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog` and `TestASuccessIsNotKeptForCommandsThatBeganAfterIt` in `internal/outbox`, which were seen to fail with the old rules put back.
-`TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs` in `internal/ledger` guards the other cause. In the tester's script the job failed at its deadline of 40 s before, and now takes 6 s. The run of 5,000 loads was not repeated.
+`TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog`, `TestOneTablesSuccessesDoNotWaitForEachOther` and `TestASuccessIsNotKeptForCommandsThatBeganAfterIt` in `internal/outbox`, which were seen to fail with the old rules put back.
+`TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs` in `internal/ledger` guards the other cause. In the tester's script the job failed at its deadline of 40 s before, and now takes 6 s. After 200 loads of one table, 24 at a time at 240 ms with a cut of 8 s, a job on that table failed at its deadline of 120 s before, and now takes 29 s (one run each, on a busy machine). The run of 5,000 loads was not repeated.
