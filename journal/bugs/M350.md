@@ -20,3 +20,7 @@ Some fields that DuckDB would take are refused: a STRUCT written as `(1, a)`, an
 ## The test
 
 `TestANestedValueInACSVFieldIsKeptOrRefused` in `internal/load`, which failed without the fix. The tester's script then passed. `TestNestedValuesThatDuckDBWritesToCSVLoadAgain` guards the sound files.
+
+## Attempts to break it
+
+An independent tester loaded about 60 hand-written nested CSV fields on real processes, with escapes, repeated keys and mixed quotes, and 3,000 rows of random lists, MAPs and STRUCTs as DuckDB writes them. No value changed. Of the sound fields that the previous release took, `[a,,b]`, `{a=}` and `[f(x), y]` are now refused.

@@ -20,3 +20,7 @@ Jobs on a table that already mixes such an attachment with nanoseconds can fail 
 ## The test
 
 `TestNestedTypesWidenPartByPart`, `TestWideningChangesNoStoredValue` and `TestASnapshotsTimesDoNotBecomeNanoseconds` in `internal/ledger`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester loaded nanoseconds after 9999-12-31 on real processes: in a list, a MAP, a STRUCT, a folder's name and beside infinity, and into an attached Delta table with a later date still. Each load was refused and the dates stayed readable, but the year 300000 still became unreadable when a TIMESTAMP followed, if it lay in a STRUCT, in a Delta table or below infinity (M510). The cost also reaches plain attached files: a sound JSON lines file with nested nanoseconds, after one with microseconds, now fails jobs on that table, where the previous release read both.

@@ -20,3 +20,7 @@ Spellings that only DuckDB knew are refused in Parquet, as they were in CSV. So 
 ## The test
 
 `TestTextIsKeptOrRefusedInParquetAsInCSV`, `TestNoCastAddsOrUndoesEscapes` and `TestADateFormatMayNotDropTheNameOfAZone` in `internal/load`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester loaded about 70 texts into named types on real processes, each from CSV and from Parquet, and tried bytes, JSON and columns of NULLs besides. No value changed, and `--date-format %+` was refused. Of the sound values that the previous release took, `1 day ago` and Parquet text for a `BLOB[]` are now refused.

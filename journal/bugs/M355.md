@@ -18,3 +18,7 @@ Nothing but the warning, which a job also gets if only some sites have added a f
 ## The test
 
 `TestAFieldThatOneSitesSnapshotLacksIsNamed` in `internal/ledger`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester ran two sites and renamed a field of one site's Iceberg table: in a STRUCT, a list, a MAP and a list of lists, with either Iceberg or loaded rows at the other site. All eight jobs warned, and none did before the renaming. A change of case alone kept the values and gave no warning.

@@ -18,3 +18,7 @@ A file that has CRCs is read once more, without being decoded. That was not time
 ## The test
 
 `TestAParquetPageThatDoesNotMatchItsCRCIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed. No test damages a checkpoint's page.
+
+## Attempts to break it
+
+An independent tester loaded and attached eight kinds of sound file with CRCs from pyarrow, which were all read rightly. A flipped bit was refused in each of the four uncompressed kinds, and so was a changed byte in a Delta checkpoint. In a file that was edited by hand so that a column's first page had no CRC, a flipped bit in a later page was taken (M511).

@@ -18,3 +18,7 @@ A stream's folder is refused even if no batch has crashed, and jobs fail on one 
 ## The test
 
 `TestFilesOfATableWithALogAreRefused` in `internal/load`, which failed without the fix. The tester's script then passed. `TestAttachedFilesAreReadAsStrictlyAsLoadedOnes` in `internal/attach` covers attached folders and stores.
+
+## Attempts to break it
+
+An independent tester named a hand-made stream's folder, its parent, a folder and a file within it, and a link to it. Each load and attachment was refused, a job failed once the log appeared in an attached folder, and a folder beside it still loaded. Hand-made folders with the `_started_` and `_committed_` markers of Databricks were still read with their uncommitted files (M512).

@@ -20,3 +20,7 @@ More loads begin again, such as one whose sparse column has its first value far 
 ## The test
 
 `TestASampleGivesTheTypesOfTheWholeFileOrIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester loaded and attached 19 CSV and JSON lines files whose odd value came after 21,000 rows, also within lists and STRUCTs. Eight more cases, with an existing table, two files or a MAP, gave the same types whether that value came early or late. Nothing that the previous release took was refused; loads from an object store were not tried.

@@ -18,3 +18,7 @@ A row that has just the columns' names as its values is refused however it is wr
 ## The test
 
 `TestEveryLineOfACSVFileIsARowOrTheFileIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester loaded and attached files whose header came again in quotes, with spaces, in another order and case, or after a byte order mark. Each was refused. A row with only one column's name, and a row of NULLs, were still taken.

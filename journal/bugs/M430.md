@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestIcebergAndDeltaTables` in `internal/attach` and `TestAFoldersValueIsKeptOrRefused` in `internal/load` have a case each, which failed without the fix. On real processes, a Delta table and a folder, attached and loaded, then gave the right rows under four filters.
+
+## Attempts to break it
+
+An independent tester loaded and attached folders with four values that had NULs, some beside quotes and brackets. The bytes came back as written, and three filters gave the right rows. Delta and Iceberg tables were not tried.

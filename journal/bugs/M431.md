@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestNoCastAddsOrUndoesEscapes` in `internal/load` has a case that failed without the fix.
+
+## Attempts to break it
+
+An independent tester loaded 3,000 rows of JSON lines with random bytes in a list within a STRUCT. All came back as they were, where 1,451 rows differed with the previous release. Escaped bytes in a MAP's keys and values and in an array, from CSV fields, were kept too.
