@@ -23,4 +23,4 @@ Other spellings with an exponent, such as `228.3e-1`, are refused there.
 
 ## Attempts to break it
 
-An independent tester loaded 26 numbers with exponents into DECIMAL and integer types on real processes, from CSV and from Parquet text, and others in lists and in folders' names. Each was kept exactly or refused. The only sound one that the previous release kept and that is now refused was `.5e1` in Parquet text.
+An independent tester loaded 27 numbers with exponents into DECIMAL and integer types on real processes, from CSV and from Parquet text, and others in lists and in folders' names. Each was kept exactly or refused. The only sound one that the previous release kept and that is now refused was `.5e1` in Parquet text.
