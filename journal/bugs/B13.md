@@ -60,3 +60,8 @@ and a node that restarted, died or filled up within a second of the clearing. In
 
 The rest was only read. It deletes through the same call as an eviction, which takes only the job's own unsynced files, so no last copy of a table or an output. It happens once for a job under one lead,
 and only while no other job has scratch or a task at the site. A task beside the slots may still put a small job's map on the cleared node, which can waste the clearing.
+
+## Attempts to break it
+
+An independent tester ran three aggregations at once on four real nodes at three sites, with 45 to 150 MB free on each, evenly and unevenly. All 15 jobs finished with the right answer, and on a single node one that was too large failed as such within 40 s.
+With 30 MB free on each of the four, one job alone neither finished nor failed in three and a half minutes, and at times said that the disks were full; the previous release did the same.

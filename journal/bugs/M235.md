@@ -33,3 +33,8 @@ and a `braid doctor` that this node answers may call the site dark. Traffic that
 `TestNodesThatHaveLostDifferentRoutesGoThroughEachOther`, which was the reproduction, and `TestASiteIsEnteredByWhicheverOfItsContactsCanBeReached`. Both failed without the fix.
 Both of the first cases were played again on real processes, one with routes that refuse and one with `blackhole` routes. The first query at that site took 5 to 13 s, later ones took a second at most, and the doctor found all links up once the routes were back.
 Without the fix, the first query of the first case took 46 s in one such run.
+
+## Attempts to break it
+
+An independent tester gave a real site of four nodes four patterns of lost routes to two other sites, refusing or dropping, with up to two nodes that had no route at all, and once killed a node as well.
+All 24 counts, asked at each of the three sites, were right. The first after a change took 5 to 22 s, and the last of each round a second at most.

@@ -19,3 +19,8 @@ Two scrubs for each backup.
 ## The test
 
 `TestNoBackupIsMadeOfACorruptMember`, which failed without the fix. The tester's run on real nodes was repeated: the backup was saved, and the table had its rows after the restore.
+
+## Attempts to break it
+
+An independent tester made 19 backups of three real sites under loads and drops, killing one node during or just after each. The 15 that were saved all passed the restore's check, and one that was then started had all 30 loads confirmed before it.
+The other four gave no file within 20 s, and their cause was not looked into. No bit was flipped during a backup, and no large ledger was tried.

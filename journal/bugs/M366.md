@@ -22,3 +22,8 @@ A restore reads the database once more.
 `TestARestoreRefusesACorruptCopyAndChangesNothing`, `TestARestoreMissesNoRecordThatHasVanishedFromALastCopy` and `TestTheCopiesOfTheOldLedgerOutliveARestoreThatNeverServes`, which failed without the fix.
 `TestARestorePassesEverySoundDatabase` and `TestARestoreGoesOnWithoutARottenValueThatHasBeenReplaced` guard against a needless refusal.
 The tester's run on real nodes was repeated: the first restore was refused, and one at a sound member gave the table back. The older release's backup was not tried again.
+
+## Attempts to break it
+
+An independent tester damaged a real node's database in 151 ways (a flipped bit, a zeroed page, a cut file) and ran `restore --own-copy`. It refused 90 and left the file as it was, 60 restores served the right rows and output, and one crashed ([M420](M420.md)).
+No sound copy was refused: neither those of a member killed 19 times under load, nor the data folders and a backup of the previous release, which both served after the restore.

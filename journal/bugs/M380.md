@@ -20,3 +20,8 @@ Such a drain does not end until the dark site is back or has been removed. It sa
 ## The test
 
 `TestALeavingSitesMemberStaysUntilTwoOtherSitesServe`, `TestNoLeavingMemberTakesTheSecondSitesCopyWithIt` and `TestADrainWaitsForTheSuccessorOfTheSecondSitesLearner`, which failed without the fix. The tester's run on real nodes was repeated, and the output was fetched.
+
+## Attempts to break it
+
+An independent tester drained one of three real sites while another was dead. The drain waited and said why, and `remove` was refused; it ended within seconds once the dead site came back, came back with an empty disk, or was removed by force.
+In the first two cases the site with the vote then lost its disk, and a restore at the other gave both outputs back. In some runs of the third, later jobs hung as in [M373](M373.md); with that fix, none did on six clusters.

@@ -24,3 +24,8 @@ Two new files, `ledger.last-digest` and `ledger/learning`. A folder without them
 
 `TestANodeKeepsItsCopyThoughItsSiteHasAnotherNode`, `TestAMemberCountsAsASecondCopyOnlyIfARestoreThereHasEveryWrite` and `TestAMemberThatNeverCaughtUpIsNotRestoredFrom`, which failed without the fix.
 The tester's runs on real nodes were repeated, with the neighbour drained and with it down, and the output was fetched in both.
+
+## Attempts to break it
+
+An independent tester found that the fix strands a node whose ledger folder is a symbolic link to another file system (M490): the hard link fails, the proof needs the very seat that is refused, and so a drain did not end, or no job finished after a forced removal.
+With plain folders on real nodes, no `ledger.last` was left over after two drains and two restores, and the restores after the drains had every output. The case with a drained or dead neighbour was not run again.

@@ -22,3 +22,8 @@ A command that starts just as its task is paused runs until the pause is next re
 ## The test
 
 `TestACommandThatIsPausedAsItStartsDiesWithItsKilledParent` and `TestACommandThatIsStoppedFromOutsideAsItStartsDiesWithItsNode`. Each was seen to fail without its part of the fix.
+
+## Attempts to break it
+
+An independent tester ran the finder's script again on a real node: ten sandboxes were stopped from outside as they appeared, and the node was killed each time. None was left.
+Braid's own pause of a starting task was only read.
