@@ -19,3 +19,7 @@ A field in that answer. `forgo` waits its ten seconds again after a change of le
 ## The test
 
 `TestALoadIsStillSilentAfterAChangeOfLead` in `internal/keep`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester ran the first tester's script on real processes for two rounds, each with three killed loads and a kill of the site's lead during `forgo`. No job was held afterwards. Nothing else was tried.

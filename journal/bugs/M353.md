@@ -20,3 +20,7 @@ A code such as `01.10` or `5e-1` must now be passed in single quotes.
 ## The test
 
 `TestAValueWithAFractionIsANumberOrIsRefused` in `internal/sqltext`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester passed 25 values with signs, points, exponents, spaces and underscores to a real node. Single values were compared as numbers or refused, though one with a signed exponent is a double, so `1e+16` also matched 10000000000000001. A list such as `[0.5,2.5]` in `list_contains($x, kg)` is still text, and is rounded (reported with M522).

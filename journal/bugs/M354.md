@@ -21,3 +21,7 @@ Nothing.
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "nor by a cast to numeric, nor to microseconds", seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester sent about 50 casts and parameters through psycopg to a real node. Arrays, in text and in binary, and nanoseconds with `Z` or an offset found the right row. `($1 / 100)::numeric`, `($1 * 0.01)::numeric`, `numeric '0.2514'`, `$1::dec` and a cast of a `CASE` were still rounded to three places (reported as M522).

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestOrdinaryMistakesGiveNoWrongAnswer` in `cmd/braid`, case "a parameter that is only mentioned", seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester submitted twelve folders to a real node. Those with `$day` only in a comment, a nested comment, a string, a quoted name, a longer name or in capitals did not run. The five that really used it did, also after an apostrophe in a comment or a byte order mark.

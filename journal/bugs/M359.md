@@ -21,3 +21,7 @@ One more round trip to the node for each of dbt's statements, and a new setting.
 ## The test
 
 `TestADbtModelFollowsItsJobWhenItsNodeDies` in `internal/pgwire`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester killed a real node under a waiting dbt model whose pre-hook had set the search path and the time zone; the model followed its job and gave the right row. Two gaps showed. A node that dies between two statements is not waited for, so after 15 s without it the table kept a row that its hook rejects (reported as M520), and SIGTERM cancels the job, so that the model fails (M521).

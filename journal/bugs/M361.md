@@ -18,3 +18,7 @@ A seed whose `decimal(9, 2)` column has a value with three places now fails, whe
 ## The test
 
 `TestDefinitions/dbt` in `internal/pgwire`, its last paragraph, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester ran 34 seeds through dbt against a real node, with exponents, underscores, over 38 digits and many spellings of the types. With the usual names of types each kept its values or failed, but `int array`, `struct(a int)`, `oid` and `integral` still turned 2.5 into 3 (reported with M522). A column of no stated type that has a fraction is a double, and so changed 9007199254740993.

@@ -23,3 +23,7 @@ In wire version 8, a node's list of its notices has times. A node asks its site'
 
 `TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog`, `TestOneTablesSuccessesDoNotWaitForEachOther` and `TestASuccessIsNotKeptForCommandsThatBeganAfterIt` in `internal/outbox`, which were seen to fail with the old rules put back.
 `TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs` in `internal/ledger` guards the other cause. In the tester's script the job failed at its deadline of 40 s before, and now takes 6 s. After 200 loads of one table, 24 at a time at 240 ms with a cut of 8 s, a job on that table failed at its deadline of 120 s before, and now takes 29 s (one run each, on a busy machine). The run of 5,000 loads was not repeated.
+
+## Attempts to break it
+
+An independent tester cut off a real site of three nodes during 53 loads of four tables and killed one of its nodes; a job on a fifth table finished 2 s after the site was back. But a table's own backlog is now slower. After 36 loads that all succeeded, a job on their table was held for over 150 s in three runs of three, and for over 240 s in the longest, against 108 to 121 s in a build from before this fix and M323's (reported as M523).

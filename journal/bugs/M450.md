@@ -19,3 +19,7 @@ As with `submit`, the name has no output after such a mistake until its job is r
 ## The test
 
 `TestOrdinaryMistakesGiveNoWrongAnswer` in `cmd/braid`, case "a named query that the client refuses", seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester tried sixteen command lines of `braid sql --name` on a real node. Bad parameters, SQL, formats, zones and files left the name without an output, an EXPLAIN left it alone, and a table of that name was unharmed. A command line that cannot be parsed at all, with an unknown flag, a bad `--deadline` or two queries, exits 2 and still leaves the old rows.

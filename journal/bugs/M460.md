@@ -19,3 +19,7 @@ A load that really was killed is given up only once its table's notices have bee
 ## The test
 
 `TestALoadIsNotGivenUpWhileItsSiteKeepsTheNoticeOfItsSuccess` in `internal/keep`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester read the change, and did not bring about an open load whose success was still kept. On real processes, a load that was killed at a cut-off site held its table's jobs until `forgo`, and 72 paused loaders were still given up.

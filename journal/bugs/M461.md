@@ -19,3 +19,7 @@ A table's head grows by up to 4.5 KB for each site with so many failures. Beyond
 ## The test
 
 `TestManyLoadersThatWereGivenUpOweNothingOnceAllHaveSucceeded` in `internal/ledger`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester paused 36 real loaders of one table until all were given up, and let them go on: all succeeded, and a job then had every row with no `forgo`. With the oldest of another 36 killed, jobs rightly stayed held. They stayed so after that one command had been repeated with success, since the joined failure names five partitions; the status offers `forgo`.

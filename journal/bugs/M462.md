@@ -19,3 +19,7 @@ The record has a new field, and a removal by an earlier release counts as not fo
 ## The test
 
 `TestASiteThatIsRemovedByForceDoesNotPassForDrained` in `internal/membership`, which was seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester removed a dead site by force under a waiting drain on a real cluster of six sites. That drain, and later ones of the site and of its node, exited 3; with only the node removed by force, the site's drain went on waiting for its rows. A sound drain and removal could be repeated, also after a needless `--force`.
