@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	sureTimeMethod = "keep.SureTime"
 	// compareTimeout is what a site that has just gone dark can add to a submission.
 	compareTimeout = 2 * time.Second
 	// meetingTime is how long a node that has started may take to hear of the other sites.
@@ -32,9 +33,14 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 	last, _ := k.Ledger.Local().Clock(reading) // a node that reaches no voter does without
 	sites := sitesWithClocks(k.Mesh, last)
 	first := timekeepers(k.Mesh, sites)
-	offsets := k.offsetsOf(ctx, first)
+	offsets := k.offsetsOf(ctx, first, clockMethod)
 	if behind, found := agreed(offsets, len(first)); found {
 		return ledger.ClockComparison{Agreed: true, Sure: true, Behind: behind}, nil
+	}
+	// A lead that has once heard from most sites has kept their time since.
+	kept := k.offsetsOf(ctx, first, sureTimeMethod)
+	if behind, found := agreed(kept, len(kept)); found {
+		return ledger.ClockComparison{Agreed: true, Behind: behind}, nil
 	} else if len(offsets) <= len(first)/2 && len(sites) > 1 && time.Since(k.began) < meetingTime {
 		return ledger.ClockComparison{}, errJustStarted
 	}
@@ -44,7 +50,7 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 			neighbours = append(neighbours, member.Node)
 		}
 	}
-	offsets = append(offsets, k.offsetsOf(ctx, neighbours)...)
+	offsets = append(offsets, k.offsetsOf(ctx, neighbours, clockMethod)...)
 	// The ledger's time has been reached, unless it came from a clock that was ahead. So it only keeps a lone clock from agreeing with itself.
 	if behind := last.At.Sub(k.clock()); behind > ledger.ClockTolerance {
 		offsets = append(offsets, behind)
@@ -56,8 +62,30 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 	return ledger.ClockComparison{Behind: slices.Max(append(offsets, 0))}, ctx.Err()
 }
 
+// KeepTime has a lead compare its clock while it can, so that it can tell others the time once a site is dark.
+func (k *Keeper) KeepTime(ctx context.Context) {
+	for {
+		wait := time.Minute
+		if k.Ledger.CheckClock(ctx) != nil || !k.Ledger.IsSureOfTime() {
+			wait = compareTimeout
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (k *Keeper) sureTime(context.Context, *struct{}) (*time.Time, error) {
+	if !k.Ledger.IsSureOfTime() {
+		return nil, errors.New("this node has not compared its clock with most sites'")
+	}
+	return new(k.Ledger.Now()), nil
+}
+
 // offsetsOf says by how much the clocks of some nodes are ahead of this one's. It waits for no more once most of them agree.
-func (k *Keeper) offsetsOf(ctx context.Context, nodes []piece.Node) (offsets []time.Duration) {
+func (k *Keeper) offsetsOf(ctx context.Context, nodes []piece.Node, method string) (offsets []time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	answers := make(chan *time.Time, len(nodes))
@@ -65,7 +93,7 @@ func (k *Keeper) offsetsOf(ctx context.Context, nodes []piece.Node) (offsets []t
 		go func() {
 			var read *time.Time
 			if node != "" && k.Mesh.Reachable(node.Site()) {
-				read, _ = mesh.Call[struct{}, time.Time](ctx, k.Mesh, node, clockMethod, &struct{}{})
+				read, _ = mesh.Call[struct{}, time.Time](ctx, k.Mesh, node, method, &struct{}{})
 			}
 			answers <- read
 		}()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/piece"
@@ -46,4 +47,24 @@ func TestJobsGoByTheTimeOfMostClocks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two sites' clocks disagree while the third is down, but one of the two heard from it before.
+func TestALeadThatKnowsTheTimeBreaksATie(t *testing.T) {
+	t.Parallel()
+	cluster := meshtest.Start(t, "a/0", "b/0", "c/0")
+	client, books := ledgertest.Client(t), map[piece.Node]*ledger.Ledger{}
+	for _, node := range []piece.Node{"a/0", "b/0", "c/0"} {
+		books[node] = ledgertest.Open(client, cluster.Mesh(node).Identity(), new(ledgertest.Disks).At(node.Site()), 3)
+		k := New(Config{Mesh: cluster.Mesh(node), Ledger: books[node]})
+		if node == "a/0" {
+			k.clock = func() time.Time { return time.Now().Add(3 * time.Hour) }
+		}
+		books[node].CompareClockBy(k.CompareClock)
+	}
+	meshtest.Eventually(t, "b is sure of the time", func() bool { return books["b/0"].CheckClock(t.Context()) == nil && books["b/0"].IsSureOfTime() })
+	cluster.Stop("c/0")
+	meshtest.Eventually(t, "a takes three hours off its clock", func() bool {
+		return books["a/0"].CheckClock(t.Context()) == nil && (time.Until(books["a/0"].Now())+3*time.Hour).Abs() < time.Minute
+	})
 }

@@ -27,6 +27,7 @@ type Call struct {
 	// User and ID are the same in all copies.
 	User, ID string
 	// Table and Site are its subject. Without a site that is the whole table, and without a table the cluster's users and settings.
+	// A job can stand in the table's place, under a name that no table has.
 	Table string
 	Site  piece.Site
 	// Since is the revision of the last OvertakenError that the client had when it sent this copy, or 0.

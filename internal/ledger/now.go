@@ -88,6 +88,12 @@ func (l *Ledger) Now() time.Time {
 	return now.Add(last.behind(now)).UTC()
 }
 
+// IsSureOfTime reports whether Now rests on the word of most sites.
+func (l *Ledger) IsSureOfTime() bool {
+	last := l.timepiece.last.Load()
+	return last != nil && last.Sure
+}
+
 // Latest is Now, unless clocks disagree and none has most on its side. Then it is the latest of them, by which a job waits for the most.
 func (l *Ledger) Latest() time.Time {
 	now, last := time.Now(), l.timepiece.last.Load()

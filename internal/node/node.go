@@ -106,7 +106,7 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, notices.Run, postgres.Serve, func(ctx context.Context) {
-		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, book.SettleJobs, mirror.Run, desk.Lead)
+		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, desk.Lead)
 	})
 	return running.Wait()
 }

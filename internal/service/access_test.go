@@ -79,6 +79,13 @@ func TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnEmptyPartitionDoesNotForgoThemAll(t *testing.T) {
+	c := start(t, "a/0")
+	if err := c.admin("a").Forgo(c.ctx, "scans", []string{""}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("forgoing an empty partition gives %v, want a refusal", err)
+	}
+}
+
 func TestRevokedTokensStopWorkingAtEveryNode(t *testing.T) {
 	c := start(t, "a/0", "b/0")
 	token := must(c.admin("a").SetUser(c.ctx, &api.User{Name: "ada", Roles: []string{"administer"}}))

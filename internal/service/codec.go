@@ -70,7 +70,8 @@ func (smallJSON) Unmarshal(data []byte, into any) error {
 	if len(data) > maxRequest+maxProgram {
 		return fmt.Errorf("a request in JSON may have %d bytes; send it as protocol buffers", maxRequest+maxProgram)
 	}
-	if _, isDrop := into.(*api.DropRequest); isDrop {
+	switch into.(type) {
+	case *api.DropRequest, *api.ForgoRequest:
 		if err := refuseEmptyFields(data); err != nil {
 			return err
 		}
@@ -86,7 +87,7 @@ func refuseEmptyFields(data []byte) error {
 	}
 	for name, value := range fields {
 		if value == nil || value == "" {
-			return fmt.Errorf("the field %q is empty; leave it out to drop more", name)
+			return fmt.Errorf("the field %q is empty; give it a value or, to mean all, leave it out", name)
 		}
 	}
 	return nil

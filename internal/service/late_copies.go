@@ -18,14 +18,13 @@ import (
 )
 
 // unaimed are the changes that apply to whatever they find. The rest name the attempt, load or version that they are for.
+// A retry names its attempt too, but a later cancel leaves that as it is.
 var unaimed = []string{
 	api.BraidSetUserProcedure, api.BraidRevokeUserProcedure, api.BraidCapPriorityProcedure, api.BraidGiveNameProcedure,
 	api.BraidDeclareProcedure, api.BraidRetainProcedure, api.BraidSealProcedure, api.BraidForgoProcedure, api.BraidRevertProcedure,
 	api.BraidAttachProcedure, api.BraidDetachProcedure, api.BraidKeepProcedure, api.BraidDeclareLostProcedure, api.BraidDrainProcedure,
+	api.BraidRemoveProcedure, api.BraidRetryProcedure,
 }
-
-// aimed are those of the rest that can be refused at one time and carried out at another.
-var aimed = []string{api.BraidDropProcedure, api.BraidRemoveProcedure, api.BraidRetryProcedure}
 
 // fenceLateCopies makes sure that no copy of a request changes anything once it, or a later one about the same subject, has been answered.
 func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
@@ -41,12 +40,12 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 				if err = s.admitSubmission(ctx, submission); err == nil {
 					res, err = next(submission.Within(ctx), req)
 				}
-			case call.Aimed:
-				res, err = next(call.Within(ctx), req)
 			case slices.Contains(unaimed, req.Spec().Procedure):
 				if err = s.admit(ctx, call); err == nil {
 					res, err = next(call.Within(ctx), req)
 				}
+			case call.Aimed:
+				res, err = next(call.Within(ctx), req)
 			default:
 				return next(ctx, req)
 			}
@@ -55,7 +54,7 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 				again.Meta().Set(api.SinceHeader, strconv.FormatInt(overtaken.Revision, 10))
 				return nil, again
 			}
-			if submit != nil || !needsAnswer(call, err) { // Submit records its refusals itself
+			if submit != nil || !needsAnswer(req, res, err) { // Submit records its refusals itself
 				return res, err
 			}
 			ctx, cancel := patiently(ctx)
@@ -69,12 +68,21 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 }
 
 // needsAnswer reports whether the outcome of a call must be recorded. A passing error is not the answer, and a user who may not
-// make a change could not with another copy. An aimed request can be carried out only once, but a drop of rows takes back seals and settings.
-func needsAnswer(call ledger.Call, err error) bool {
-	if err == nil {
-		return !call.Aimed || call.Table != ""
+// make a change could not with another copy.
+func needsAnswer(req connect.AnyRequest, res connect.AnyResponse, err error) bool {
+	if err != nil {
+		return isFinal(err) && connect.CodeOf(coded(err)) != connect.CodePermissionDenied
 	}
-	return isFinal(err) && connect.CodeOf(coded(err)) != connect.CodePermissionDenied
+	switch req.Spec().Procedure {
+	case api.BraidRemoveProcedure: // nothing undoes it, and this may be the node that has gone
+		return false
+	case api.BraidDropProcedure: // one of rows takes back seals and settings
+		return req.Any().(*api.DropRequest).GetTable() != ""
+	case api.BraidCancelProcedure: // or else the job's record shows it
+		change := res.Any().(*api.Change)
+		return !change.Changed && change.Job.State != api.State_FINISHED
+	}
+	return true
 }
 
 // submissionOf says which later jobs a submission could undo. A statement goes by its names in every schema, since
@@ -127,13 +135,21 @@ func onlyAsks(req connect.AnyRequest) bool {
 }
 
 func callOf(ctx context.Context, req connect.AnyRequest) ledger.Call {
-	call := ledger.Call{User: auth.From(ctx).Name, ID: req.Header().Get(api.CallHeader), Aimed: slices.Contains(aimed, req.Spec().Procedure)}
+	call := ledger.Call{User: auth.From(ctx).Name, ID: req.Header().Get(api.CallHeader)}
 	call.Since, _ = strconv.ParseInt(req.Header().Get(api.SinceHeader), 10, 64) // 0 knows of nothing
 	if about, ok := req.Any().(interface{ GetTable() string }); ok {
 		call.Table = about.GetTable()
 	}
 	if about, ok := req.Any().(interface{ GetSite() string }); ok && call.Table != "" {
 		call.Site = piece.Site(about.GetSite())
+	}
+	switch about := req.Any().(type) {
+	case *api.DropRequest:
+		call.Aimed = true
+	case *api.RemoveRequest: // without force it takes long, and its write fails anyway if the drain has been undone
+		call.Aimed = !about.Force
+	case *api.ChangeRequest:
+		call.Table, call.Aimed = "job "+about.Job, req.Spec().Procedure == api.BraidCancelProcedure
 	}
 	return call
 }

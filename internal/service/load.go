@@ -91,6 +91,9 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	if err := cmp.Or(s.checkSite(req.Site), cmp.Or(each(req.Partitions, checkPartition)...)); err != nil {
 		return nil, err
 	}
+	if slices.Contains(req.Partitions, "") { // as from a script's unset variable
+		return nil, invalid("a partition is empty; name none to do without all of the table's failed loads")
+	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+keep.SilentAfter)
 	defer cancel()
 	silent, err := s.silentLoads(ctx, req.Table, req.Partitions)
