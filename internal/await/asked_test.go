@@ -532,3 +532,60 @@ func TestASoundTableWithTwoDatesWaitsByNeither(t *testing.T) {
 		}
 	}
 }
+
+// arriving changes when a site's partitions were loaded. The function gets each one's place and its usual time.
+func arriving(site await.Site, when func(i int, usual time.Time) time.Time) await.Site {
+	for i, usual := range site.Arrived {
+		site.Arrived[i] = when(i, usual)
+	}
+	return site
+}
+
+func TestWhenTheNightsWereLoadedDoesNotHideASkippedOne(t *testing.T) {
+	lastNight := time.Date(2027, 1, 5, 1, 0, 0, 0, time.UTC)
+	backfilled := func(nightsSince int) func(int, time.Time) time.Time {
+		return func(_ int, usual time.Time) time.Time {
+			return slices.MaxFunc([]time.Time{usual, lastNight.AddDate(0, 0, -nightsSince)}, time.Time.Compare)
+		}
+	}
+	straddling := func(i int, usual time.Time) time.Time { return usual.Add(time.Duration(i%2*10-65) * time.Minute) }
+	uneven := func(night int) []string { return reaching(-2, -(night & 1))(night) }
+	for name, story := range map[string]struct {
+		partitions func(int) []string
+		when       func(int, time.Time) time.Time
+	}{
+		"a night has followed a backfill":          {reaching(-2, 0), backfilled(1)},
+		"three have, and they do not reach alike":  {uneven, backfilled(3)},
+		"each load straddles midnight":             {reaching(-1, 0), straddling},
+		"so it does, and they do not reach alike":  {uneven, straddling},
+		"each night comes in two parts, far apart": {reaching(-1, 0), func(i int, usual time.Time) time.Time { return usual.Add(time.Duration(i%2-1) * 14 * time.Hour) }},
+		"a backfill took two days, by the first date": {reaching(-2, 0), func(i int, _ time.Time) time.Time {
+			if i/3+i%3 < 20 {
+				return lastNight.AddDate(0, 0, -1)
+			}
+			return lastNight
+		}},
+	} {
+		for skipped, want := range map[int]string{-20: "made=2026-12-11", 99: ""} {
+			a, c := nightsOf("a", -30, onlyOn(), story.partitions), nightsOf("c", -30, onlyOn(skipped), story.partitions)
+			if got := lateByTheOtherDate(arriving(a, story.when), arriving(c, story.when)); got != want {
+				t.Errorf("%s: a job without a filter waits for %q, want %q", name, got, want)
+			}
+		}
+	}
+	cohorts := func(name piece.Site, without int) await.Site { // each has rows for five days
+		return nightsOf(name, -30, onlyOn(), func(night int) (partitions []string) {
+			for _, cohort := range days("/cohort=2006-01-02", night-4, night) {
+				if cohort != days("/cohort=2006-01-02", without, without)[0] {
+					partitions = append(partitions, days(date, night, night)[0]+cohort)
+				}
+			}
+			return partitions
+		})
+	}
+	for i, when := range []func(int, time.Time) time.Time{backfilled(1), backfilled(3), straddling} {
+		if got := lateByTheOtherDate(arriving(cohorts("a", 99), when), arriving(cohorts("c", -20), when)); got != "" {
+			t.Errorf("schedule %d: a job without a filter waits for the cohort %q", i, got)
+		}
+	}
+}

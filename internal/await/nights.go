@@ -33,8 +33,10 @@ func (c *Calendar) pairsOf(site history, second *Calendar) (pairs []pair) {
 
 // nights sums up the pairs of all of a table's sites.
 type nights struct {
-	// firstAgain and secondAgain count the times that a site has added to a value of that date on another day than before.
+	// firstAgain and secondAgain count the times that a site has added to a value of that date in another round of loads than before.
 	firstAgain, secondAgain int
+	// rounds is the most that any site has had. A backfill is one, however many nights it brings.
+	rounds int
 	// slides says that several of some site's latest nights overlap with the one before.
 	slides bool
 	// converges says that one of some site's latest second dates reaches no farther than the one before, as cohorts all end with the newest day.
@@ -51,6 +53,7 @@ func (c *Calendar) nightsBy(second *Calendar) nights {
 		pairs := c.pairsOf(site, second)
 		n.firstAgain += addedAgain(pairs, func(p pair) time.Time { return p.first })
 		n.secondAgain += addedAgain(pairs, func(p pair) time.Time { return p.second })
+		n.rounds = max(n.rounds, 1+addedAgain(pairs, func(pair) time.Time { return time.Time{} }))
 		firsts := map[time.Time][]time.Time{}
 		for _, p := range pairs {
 			firsts[p.second], n.ahead[p.second] = append(firsts[p.second], p.first), n.ahead[p.second] || p.first.After(p.second)
@@ -71,26 +74,35 @@ func (c *Calendar) nightsBy(second *Calendar) nights {
 	return n
 }
 
+// oneRound is how long a night's loads may take. The calendar's days would not do, since the loads may run across midnight.
+const oneRound = 18 * time.Hour
+
 func addedAgain(pairs []pair, dateOf func(pair) time.Time) (again int) {
 	arrivals := map[time.Time][]time.Time{}
 	for _, p := range pairs {
 		if !p.arrived.IsZero() {
-			arrivals[dateOf(p)] = append(arrivals[dateOf(p)], p.arrived.Truncate(day))
+			arrivals[dateOf(p)] = append(arrivals[dateOf(p)], p.arrived)
 		}
 	}
-	for _, days := range arrivals {
-		again += len(distinct(days)) - 1
+	for _, times := range arrivals {
+		slices.SortFunc(times, time.Time.Compare)
+		began := times[0]
+		for _, at := range times {
+			if at.Sub(began) > oneRound {
+				again, began = again+1, at
+			}
+		}
 	}
 	return again
 }
 
-// shareFirstDates reports whether the second date is the nights', and those have first dates in common. The times of the loads show
-// that best. A table that is attached, or was loaded all at once, has only its shape to go by.
+// shareFirstDates reports whether the second date is the nights', and those have first dates in common. Either the times of the loads
+// or the table's shape may show that. The times overrule the shape only if they show the opposite, and for much of the table:
+// a few loads after a backfill must not release a job that the shape has held.
 func (n nights) shareFirstDates() bool {
-	if n.firstAgain+n.secondAgain >= usualAfter {
-		return n.firstAgain > 2*n.secondAgain && 2*n.firstAgain >= len(n.ahead)
-	}
-	return n.slides && !n.converges
+	usually := func(again, other, among int) bool { return again >= usualAfter && again > 2*other && 2*again >= among }
+	return usually(n.firstAgain, n.secondAgain, min(n.rounds, len(n.ahead))) ||
+		n.slides && !n.converges && !usually(n.secondAgain, n.firstAgain, len(n.ahead))
 }
 
 // oftenLookAhead is false if only a few do, as when a date was mistyped.

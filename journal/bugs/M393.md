@@ -31,4 +31,4 @@ That is the documented rule, that a job needs every date which it cannot be show
 ## Attempts to break it
 
 On real nodes, an independent tester loaded five tables at once whose nights reached one or six days ahead or two back, with recent and old gaps. Each gap held jobs; a sound table, one without Sundays and two of cohorts held none.
-But once one more night was loaded on the next day, with all clocks a day ahead, a gap in the backfill no longer held the job, which was short (M506).
+But once one more night was loaded on the next day, with all clocks a day ahead, a gap in the backfill no longer held the job, which was short ([M506](M506.md)).
