@@ -143,7 +143,7 @@ func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.C
 		if at := slices.IndexFunc(columns, func(c piece.Column) bool { return syntax.Fold(c.Name) == syntax.Fold(column) }); at >= 0 {
 			typ := columns[at].Type
 			holdsDays := typ == "DATE" || typ == "VARCHAR" && len(parts) > 0 && len(rel.Keep(parts, isDay)) == len(parts)
-			if own := filter.Named(d.ask, piece.Column{Name: column, Type: typ}, holdsDays); len(own) > 0 {
+			if own := filter.Named(d.ask, piece.Column{Name: column, Type: typ}, parts, holdsDays); len(own) > 0 {
 				parts, names = own, true
 			}
 		}

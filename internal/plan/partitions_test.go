@@ -51,6 +51,19 @@ func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *te
 		{"city=Rome", "", []string{
 			"city LIKE 'R%'", "city LIKE '%e'", "city LIKE 'R_me'", "lower(city) = 'rome'", "substr(city, 1, 2) = 'Ro'", "city BETWEEN 'A' AND 'S'", "length(city) = 4", "city <> ''",
 		}},
+		{"city=Rome", "", []string{
+			"contains('Rome,Oslo', city)", "'Rome,Oslo' LIKE '%' || city || '%'", "contains('Bern,Oslo', city)", "starts_with('Oslo East', city)", "replace(city, 'R', 'H') = 'Home'",
+			"CASE WHEN city = 'Paris' THEN x > 0 ELSE true END", "'all' = 'all' OR city = 'Paris'", "NULL IS NULL OR city = 'Paris'",
+		}},
+		{"city=Rome", "city=Paris", []string{
+			"CASE WHEN city = 'Paris' THEN true WHEN x > 0 THEN true END", "'some' = 'all' OR city = 'Paris'", "city = 'Paris' OR x = 7 OR NULL", "city = 'Paris' OR contains('Rome,Oslo', city)",
+		}},
+		{"city=01", "city=2", []string{"city::INT IN (1, 2)"}},
+		{"city=none", "city=2", []string{"city::INT = 2"}},
+		{"batch=01", "batch=2", []string{"batch IN (1, 2)", "batch + 1 = 3", running + "batch + 1 = 3", "batch - 1 IN (0, 1)", "batch * 3 = 6",
+			"7 - batch = 5", "(batch + 3) * 4 IN (SELECT 20)", "WITH p AS (SELECT 5 AS step) FROM n, p WHERE batch + step = 7"}},
+		{"batch=1", "", []string{"batch + 1 >= 3", "batch * 0 = 0", "(batch + 1) % 7 = 3", "batch * 2 = 5", "batch + x = 3"}},
+		{"day=2027-01-01", "day=2027-01-02", []string{"day + 3 = '2027-01-05'", "day + INTERVAL 2 DAY = current_date"}},
 		{"day=2027-01-01", "day=2027-01-02,day=2027-01-03", []string{running + "day BETWEEN '2027-01-01' AND current_date - 1", "day > '1970-01-01' AND day > '2027-01-01' AND day < '2027-01-04'"}},
 		{"day=2027-01-01", "", []string{running + "day >= '2027-01-04'", "day >= '2027-01-04' AND dayofweek(day) = 1", "date_trunc('month', day) = '2027-02-01'"}},
 		{"dt=2027-01-01", "dt=2027-01-02,dt=2027-01-03", []string{"dt BETWEEN '2027-01-01' AND '2027-01-03'"}},

@@ -26,4 +26,4 @@ Such jobs now wait. So does a job that joins a list of constants on the sealed c
 ## Attempts to break it
 
 On real nodes, an independent tester named an unbegun partition in 36 ways, with joins, QUALIFY, CUBE, a parameter and odd text among them, and each job waited. Of 53 filters that should name nothing new, 49 ran.
-The others, such as `contains('Rome,Oslo', city)`, waited for a seal of a constant that was no partition (M504).
+The others, such as `contains('Rome,Oslo', city)`, waited for a seal of a constant that was no partition ([M504](M504.md)).

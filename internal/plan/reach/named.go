@@ -1,8 +1,8 @@
 package reach
 
 // This file finds the values of a column that a filter names, where no calendar says which to try. It takes the filter's own constants,
-// and keeps those that some part of the filter picks out: the part holds for them, and for none of the values around them. So it does not
-// matter how the part is written, and a pattern or an open range, whose constants need not be anybody's partition, names nothing.
+// and keeps those that some part of the filter picks out: the part holds for them, and for none of the values around them or begun. So it
+// does not matter how the part is written, and a pattern or an open range, whose constants need not be anybody's partition, names nothing.
 
 import (
 	"encoding/json"
@@ -17,22 +17,28 @@ import (
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 var (
 	escaper      = strings.NewReplacer("%", "%25", "/", "%2F")
 	wildcards    = regexp.MustCompile(`[^\pL\pN]`)
 	valueClasses = syntax.Set("CONSTANT CAST FUNCTION OPERATOR CASE COLUMN_REF")
+	opposites    = map[string]string{"+": "-", "-": "+", "*": "//"}
 )
 
 // Named lists, as column=value, the values that the filter names. Other conditions may yet rule some out.
-// If the column holds days, a range with two ends names each day in it.
-func (f Filter) Named(ask syntax.Ask, column piece.Column, holdsDays bool) []string {
+// Begun has the column's values so far, in the same form. If it holds days, a range with two ends names each day in it.
+func (f Filter) Named(ask syntax.Ask, column piece.Column, begun []string, holdsDays bool) []string {
 	columns, all := []piece.Column{column}, allOf(f.conds...)
 	n := naming{Filter: f, ask: ask, column: column}
-	spelled := n.fitting(n.constantsIn(n.leaves(all)))
+	leaves := n.leaves(all)
+	spelled := n.fitting(n.constantsIn(leaves))
 	if len(spelled) == 0 {
 		return nil
+	}
+	if solved := n.solved(leaves, spelled); len(solved) > 0 {
+		spelled = n.fitting(append(solved, spelled...))
 	}
 	var around []string
 	if holdsDays {
@@ -40,19 +46,21 @@ func (f Filter) Named(ask syntax.Ask, column piece.Column, holdsDays bool) []str
 	} else {
 		around = n.fitting(valuesAround(spelled))
 	}
-	terms := func(values []string) []string {
-		return rel.Each(values, func(value string) string { return column.Name + "=" + escaper.Replace(value) })
-	}
-	candidates := terms(spelled)
+	candidates := n.terms(spelled)
 	isCandidate := setOf(candidates)
-	others := rel.Keep(terms(around), func(term string) bool { return !isCandidate[term] && len(factsOf(term, columnsByName(columns))) > 0 })
+	others := rel.Keep(n.terms(around), func(term string) bool { return !isCandidate[term] && len(factsOf(term, columnsByName(columns))) > 0 })
+	unspelled := n.unspelled(begun, spelled)
 	var pickedBy func(part syntax.Node) []string
 	pickedBy = func(part syntax.Node) []string {
-		passed := Filter{[]syntax.Node{part}, f.constants}.Passing(ask, columns, slices.Concat(candidates, others))
-		if slices.ContainsFunc(passed, func(term string) bool { return !isCandidate[term] }) {
-			return slices.Concat(rel.Each(n.parts(part), pickedBy)...)
+		passed := n.passing(part, slices.Concat(candidates, others))
+		if !slices.ContainsFunc(passed, func(term string) bool { return !isCandidate[term] }) && (len(passed) == 0 || !n.holdsForAny(part, unspelled)) {
+			return passed
 		}
-		return passed
+		// An optional filter that is switched off, as in 'all' = 'all' OR city = 'Paris', asks for no value in particular.
+		if part.Text("type") == "CONJUNCTION_OR" && slices.ContainsFunc(part.Children("children"), func(e syntax.Node) bool { return isConstant(e) && n.holdsForAny(e, candidates[:1]) }) {
+			return nil
+		}
+		return slices.Concat(rel.Each(n.parts(part), pickedBy)...)
 	}
 	return pickedBy(all)
 }
@@ -61,6 +69,78 @@ type naming struct {
 	Filter
 	ask    syntax.Ask
 	column piece.Column
+}
+
+func (n naming) passing(cond syntax.Node, terms []string) []string {
+	return Filter{[]syntax.Node{cond}, n.constants}.Passing(n.ask, []piece.Column{n.column}, terms)
+}
+
+// holdsForAny is false where a condition passes only because it could not be evaluated, for then its opposite passes too.
+func (n naming) holdsForAny(cond syntax.Node, terms []string) bool {
+	passed := n.passing(cond, terms)
+	return len(n.passing(not(cond), passed)) < len(passed)
+}
+
+// unspelled keeps the begun values that are none of the filter's constants, however their folders spell them, as in month=01.
+func (n naming) unspelled(begun, spelled []string) []string {
+	plain := func(value string) string { return strings.TrimLeft(value, "0") }
+	isSpelled := setOf(rel.Each(spelled, plain))
+	var values []string
+	for _, term := range slices.Compact(slices.Sorted(slices.Values(begun))) {
+		for _, f := range factsOf(term, columnsByName([]piece.Column{n.column})) {
+			values = append(values, f.values[0])
+		}
+	}
+	return n.terms(rel.Keep(n.fitting(values), func(value string) bool { return !isSpelled[plain(value)] }))
+}
+
+func (n naming) terms(values []string) []string {
+	return rel.Each(values, func(value string) string { return n.column.Name + "=" + escaper.Replace(value) })
+}
+
+// solved gives the values that arithmetic on the column turns into the spelled ones, as 2 for batch + 1 = 3.
+func (n naming) solved(conds []syntax.Node, spelled []string) (values []string) {
+	typ, undone := strings.Replace(n.column.Type, "VARCHAR", "BIGINT", 1), map[string]bool{}
+	allOf(conds...).Walk(func(e syntax.Node) bool {
+		if sql := n.undo(e, "spelled"); sql != "" && sql != "spelled" {
+			undone[sql] = true
+		}
+		return true
+	})
+	for sql := range undone {
+		if query, err := syntax.Parse(n.ask, fmt.Sprintf("SELECT try(%s) FROM (SELECT TRY_CAST(unnest(%s) AS %s) AS spelled)", sql, sqltext.List(spelled), typ)); err == nil {
+			values = append(values, n.valuesOf(query, "(SELECT list(q) FROM (%s) q)")...)
+		}
+	}
+	return values
+}
+
+// undo writes the column's value, given that of an expression which adds, subtracts or multiplies it and constants. For any other it gives "".
+func (n naming) undo(e syntax.Node, result string) string {
+	operator, sides := e.Text("function_name"), operands(e)
+	switch {
+	case isColumn(e, rowPrefix+syntax.Fold(n.column.Name)):
+		return result
+	case e.Text("class") == "CAST":
+		return n.undo(e.Child("child"), result)
+	case opposites[operator] == "" || len(sides) != 2 || isConstant(sides[0]) == isConstant(sides[1]):
+		return ""
+	}
+	inner, other, form := sides[0], sides[1], "(%[1]s "+opposites[operator]+" (%[2]s))"
+	if isConstant(inner) {
+		if inner, other = other, inner; operator == "-" {
+			form = "((%[2]s) - %[1]s)"
+		}
+	}
+	sql, err := syntax.PrintExpression(n.ask, other)
+	if err != nil {
+		return ""
+	}
+	return n.undo(inner, fmt.Sprintf(form, result, sql))
+}
+
+func isConstant(e syntax.Node) bool {
+	return !slices.ContainsFunc(columnsOf(e), func(name string) bool { return !strings.HasPrefix(name, constantPrefix) })
 }
 
 // parts takes a condition apart by one step, and keeps what reads the column.
@@ -90,9 +170,6 @@ func (n naming) leaves(cond syntax.Node) []syntax.Node {
 
 // constantsIn evaluates the largest parts of some conditions that read no table, and takes lists and rows apart.
 func (n naming) constantsIn(conds []syntax.Node) (values []string) {
-	isConstant := func(e syntax.Node) bool {
-		return !slices.ContainsFunc(columnsOf(e), func(name string) bool { return !strings.HasPrefix(name, constantPrefix) })
-	}
 	var constants []syntax.Node
 	allOf(conds...).Walk(func(e syntax.Node) bool {
 		if valueClasses[e.Text("class")] && isConstant(e) {
@@ -180,6 +257,8 @@ func valuesAround(values []string) []string {
 			for step := int64(-1); step <= 1 || i == len(values)-1 && step <= farAround; step++ {
 				around = append(around, strconv.FormatInt(number+step, 10))
 			}
+		} else if letters := []rune(value); len(letters) > 1 { // the constant may be what is searched, as in contains('Rome,Oslo', city)
+			around = append(around, string(letters[1:]), string(letters[:len(letters)-1]))
 		}
 	}
 	return around
