@@ -1,6 +1,5 @@
 """The clients that run during the faults. They judge nothing; the history has all that they saw."""
 
-import contextlib
 import math
 import random
 import re
@@ -8,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from answers import HEAVY, PROGRAMS, STATEMENTS, STEADY, job_of
-from history import FOUND_PARTIAL, OUTDATED, PATIENCE, REMOVED
+from history import FOUND_PARTIAL, OUTDATED, REMOVED
 from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
@@ -23,21 +22,6 @@ class Shift:
 
     def __init__(self, sites):
         self.open, self.give_up, self.sites = True, math.inf, list(sites)
-        self.stopped_at = math.inf  # When the clock of that patience was stopped, if it is.
-
-    def is_over(self, now):
-        return min(now, self.stopped_at) > self.give_up
-
-    @contextlib.contextmanager
-    def own_time(self, lab):
-        """Stops the clock while the check itself keeps braid waiting. No more than the patience is left afterwards."""
-        self.stopped_at = began = lab.now()
-        try:
-            yield
-        finally:
-            spent = lab.record("own time", began)["ended"] - began
-            self.give_up = max(self.give_up, min(self.give_up + spent, lab.now() + PATIENCE))
-            self.stopped_at = math.inf
 
 
 class Client:
@@ -52,11 +36,14 @@ class Client:
     def site(self):
         return self.draw.choice(self.shift.sites)
 
+    def patience_ends(self):
+        return self.shift.give_up
+
     def insist(self, call, settled=lambda reply: reply["exit"] in (0, 3)):
         """Repeats a call until its answer is definite, or the shift's patience is over."""
         began = self.lab.now()
         while (reply := call()).get("what") == "no room" or not settled(reply):
-            if self.shift.is_over(self.lab.now()):
+            if self.lab.now() > self.patience_ends():
                 self.lab.record("gave up", began, error=f"{reply['what']}: {reply.get('error')}")
                 break
             time.sleep(0.3)

@@ -137,7 +137,8 @@ def outdated_outputs_say_so(history, oracle):
                     yield f"the download at {get['began']} did not warn that job {job.id} read the replaced lot {old.lot}"
     for submit in history.all("submit", exit=1):
         is_outdated = OUTDATED in submit["error"]
-        if is_outdated and submit["ask"]["query"] not in REPLACED and not may_be_remade(history, oracle, submit):
+        may_be_replaced = submit["ask"]["query"] in REPLACED and may_have_lost_rows(history, submit)
+        if is_outdated and not may_be_replaced and not may_be_remade(history, oracle, submit):
             yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
         is_changed = REMOVED in submit["error"] and not may_have_lost_rows(history, submit)
         if is_changed and not may_be_remade(history, oracle, submit):  # A table that was replaced has changed too.

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 from clients import Client, Shift
 from history import OUTDATED
+from upkeep import Operator
 
 
 class ClientTest(unittest.TestCase):
@@ -16,15 +17,14 @@ class ClientTest(unittest.TestCase):
         client.draw.random = lambda: 0  # It first submits twice at once.
         self.assertEqual(client.submit({"query": "books"}), job)
 
-    def test_only_the_checks_own_time_is_given_back(self):
+    def test_only_the_checks_own_time_is_given_back_and_only_to_the_operator(self):
         clock = [60]
         lab = Mock(now=lambda: clock[0], record=lambda *_: {"ended": clock[0]})
-        for renewed, give_up in [(None, 130), (190, 190)]:
+        for renewed, ends in [(90, 130), (190, 190)]:
             shift, clock[0] = Shift(["a"]), 60
             shift.give_up = 90
-            with shift.own_time(lab):
-                clock[0] = 100
-                self.assertFalse(shift.is_over(100))
-                shift.give_up = renewed or shift.give_up
-            self.assertFalse(shift.is_over(give_up))
-            self.assertTrue(shift.is_over(give_up + 1))
+            operator = Operator(lab, shift, Mock())
+            with operator.own_time():
+                clock[0], shift.give_up = 100, renewed
+            self.assertEqual(operator.patience_ends(), ends)
+            self.assertEqual(Client(lab, shift, "other").patience_ends(), renewed)

@@ -463,6 +463,19 @@ class Doctored(unittest.TestCase):
             self.call("status", "k", got=[self.job("failed", "k", reason="it was refused")])
             self.expect(*checks)
 
+    def test_a_listed_refusal_for_replaced_rows_needs_a_replacement_since_the_first_try(self):
+        for at, *checks in [[2], [1, "outdated_outputs_say_so"]]:
+            del self.entries[1:]
+            for step in (1, 2):
+                if step == at:
+                    self.call("replace", site="a", step=1, lot=1)
+                else:
+                    self.call("submit", exit=5, ask={"query": "books"}, request="r")
+            self.call("submit", exit=1, error=OUTDATED, ask={"query": "books"}, request="r")
+            self.names["k"] = "r"
+            self.call("status", "k", got=[self.job("failed", "k", reason="it was refused")])
+            self.expect(*checks)
+
     def test_a_full_disk_refuses_a_load_only_at_a_site_of_two_nodes(self):
         wrong = "one_full_disk_stops_no_load"
         for nodes, site, began, *checks in [[2, "c", 5], [3, "c", 5, wrong], [2, "a", 5, wrong], [2, "c", 20, wrong]]:

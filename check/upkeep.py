@@ -1,6 +1,8 @@
 """The operator, who changes the cluster's members while the clients work and the faults fall."""
 
+import contextlib
 import itertools
+import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,6 +18,18 @@ class Operator(Client):
     def __init__(self, lab, shift, nemesis):
         super().__init__(lab, shift, "operator")
         self.nemesis, self.ports, self.may_begin = nemesis, itertools.count(21000), True
+        self.given_until = -math.inf
+
+    def patience_ends(self):
+        return max(self.shift.give_up, self.given_until)
+
+    @contextlib.contextmanager
+    def own_time(self):
+        """Gives the operator back the time in which the check keeps a removal waiting. Other clients are served meanwhile, and gain none."""
+        began, ends = self.lab.now(), self.patience_ends()
+        yield
+        spent = self.lab.record("own time", began)["ended"] - began
+        self.given_until = min(ends + spent, self.lab.now() + PATIENCE)
 
     def carry_out(self):
         for change in self.world.changes:
@@ -109,12 +123,12 @@ class Operator(Client):
             if trouble == "stop":
                 self.stop_with_a_last_copy(name)
             elif trouble == "rot before the drain":
-                with self.shift.own_time(self.lab):
+                with self.own_time():
                     self.nemesis.rot_the_others(nodes)
-        while self.lab.now() < self.shift.give_up:
+        while self.lab.now() < self.patience_ends():
             self.insist(lambda: self.lab.call(self.site(), "drain", name, *flags, kill_after=10), done)
             with self.nemesis.harm:
-                with self.shift.own_time(self.lab):
+                with self.own_time():
                     if trouble == "rot after the drain":
                         self.nemesis.rot_the_others(nodes)
                         trouble = None
@@ -125,7 +139,7 @@ class Operator(Client):
                     began, before = self.lab.now(), self.lab.sound_files(self.world.nodes())
                 if done(self.remove(name, nodes, wipe)):
                     self.world.change(left=nodes)
-                    with self.shift.own_time(self.lab):
+                    with self.own_time():
                         looks = {"before": before, "after": self.lab.sound_files(self.world.nodes())}
                     self.lab.record("removal", began, name=name, wiped=wipe and wipe.nodes[0], **looks)
                     self.shift.sites = list(self.world.sites)

@@ -2,7 +2,12 @@ package await_test
 
 import (
 	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"braid/internal/kernel"
+	"braid/internal/plan"
 )
 
 const (
@@ -14,6 +19,7 @@ func TestAFilterNamesIcebergsDayByOneSecondInAnySpelling(t *testing.T) {
 	const minute, second = "strftime(seen, '%d.%m.%Y %H.%M')", "strftime(seen, '%S%M%H%d%m%y')"
 	late, sound := map[string]string{}, map[string]string{}
 	for _, filter := range []string{
+		"strftime(seen, '%d.%m.%Y %H:%M') = '04.01.2027 12:34'",
 		minute + " = '04.01.2027 12.34'", minute + " IN ('03.01.2027 12.30', '04.01.2027 23.59')", second + " = '563412040127'",
 		"WITH p(wanted) AS (SELECT strftime(TIMESTAMP '2027-01-04 12:34' - to_days(99 - i::INT), '%d.%m.%Y %H.%M') FROM range(100) r(i)) FROM t, p WHERE contains(" + minute + ", wanted)",
 	} {
@@ -51,6 +57,27 @@ func TestACostlyConditionOnIcebergsTimeIsScannedOnlyWhereItMatters(t *testing.T)
 		{"a sound night", sound, sound, map[string]string{patterns + "'%' || i::VARCHAR || '%')": "", patterns + "'2026-01-04 ' || i::VARCHAR || '%')": ""}},
 		{"nobody has yesterday", late, late, map[string]string{patterns + "'2027-01-04 ' || i::VARCHAR || '%')": bothLackYesterday}},
 	}, waits)
+}
+
+// It goes by the CPU time of the planner's processes, which a busy machine does not stretch. So it must not run beside other tests.
+func TestACostlyConditionOnAThousandDaysIsPlannedInFiveSeconds(t *testing.T) {
+	const sql = "FROM t WHERE EXISTS (FROM range(2000) r(i) WHERE seen::VARCHAR LIKE '%' || i::VARCHAR || '%')"
+	before := childrensCPU(t)
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	query := plan.Query{SQL: sql, Now: now, Tables: []plan.Table{{Name: "t", Columns: columns}}}
+	_, err := plan.Partitions(t.Context(), pool, query, []plan.PartitionQuestion{{Table: "t", Partitions: days(icebergDay, -995, 4), Asked: true}})
+	pool.Close()
+	if took := childrensCPU(t) - before; err != nil || took == 0 || took > 5*time.Second {
+		t.Errorf("the planner took %v, and gave %v", took, err)
+	}
+}
+
+func childrensCPU(t *testing.T) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_CHILDREN, &usage); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func TestADayThatIsTooCostlyToScanIsAwaited(t *testing.T) {
