@@ -14,5 +14,6 @@ See [M322](M322.md), whose reproduction has this case.
 
 ## Attempts to break it
 
-An independent tester gave a waiting job a deadline of five seconds through a real node that was three hours behind, and it failed on time, with its reason. A deadline through a node that is ahead was not tried.
+An independent tester gave a waiting job a deadline of five seconds through a real node that was three hours behind, and it failed on time, with its reason. So it did for a second tester through a node that was three hours ahead, where a job that was due in an hour kept waiting.
+But that job failed once the node had restarted while one of three sites was down (M532).
 The time itself can still be wrong after such a node has been alone: see [M322](M322.md).

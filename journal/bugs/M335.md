@@ -27,3 +27,5 @@ A refused submission writes to the ledger. A statement or a named job takes one 
 
 An independent tester held up the first try of five kinds of statement on real nodes, both for a refused client and for one that was killed, and no late copy changed anything. Some 2,800 statements and named jobs, sent at once while one node was killed and another paused, all got their answers.
 But the fix starves a statement on a schema: from a client 150 ms away, `CREATE SCHEMA` had no answer in 30 s while others kept replacing views (M485).
+
+With the ledger over its quota, a second tester's refusals came at once, and took their names' outputs as they should. With the disk of all three voters full, one submission was refused and took its name, and four gave exit code 5 and left theirs. The cluster answered again once there was room.

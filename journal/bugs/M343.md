@@ -26,4 +26,5 @@ Such a refusal writes to the ledger. The drop of a column, and the retry of a ca
 ## Attempts to break it
 
 An independent tester delivered, on real nodes, the late copies of a refused drop of a table that was then declared and loaded, and of a partition that was then loaded. Neither took anything, and a column was dropped in under a second from a client 150 ms away while three loaders ran.
-Late copies of a retry or a removal were not tried; that code was only read.
+A second tester delivered late retries and removals whose clients had been killed. A retry did nothing after another retry and a cancel, nor a plain removal after `drain --undo`.
+But a forced removal took a site that was back in service (M530), and a retry started a job that had been cancelled once more in between (M531).

@@ -19,3 +19,8 @@ While most sites are out of reach, a node reads the clocks that it can every fiv
 ## The test
 
 `TestOnlyTheWordOfMostSitesOnTheTimeLasts` in `internal/ledger`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester restarted three real nodes one by one, the first with a clock three hours ahead and then behind, and asked it while it was alone. Nine seconds after the last was back its `now()` was right, and stayed so when a site went down again.
+But while only two sites were up it went by its own clock, and the one that was ahead failed a job that was due in an hour (M532).

@@ -18,3 +18,8 @@ Such a query may wait for the comparison of clocks, as a submission does.
 ## The test
 
 A case of `check/bugs/M322_wrong_clock_changes_answers.py`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester read the clock in six ways with psql, through a real node that was three hours ahead: among them in capitals, in quotes, by `ago`, beside the catalog and in a macro. Each gave the true time.
+A node that had restarted without most sites gave its own time, and did so at once.

@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 The last step of `TestAReplacementIsRememberedOnceItsOldRowsAreLetGo` in `internal/ledger`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester played eight orders of up to five replacements and reverts on real nodes, with a job after each step, and then drained the site. Of the 34 repeats, just those whose rows were still the table's exited with 0.

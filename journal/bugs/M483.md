@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused` in `internal/service`, whose new cases failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester sent a real node fourteen drops in JSON with an empty, null, blank, malformed or doubled field, under four content types. None dropped a row, and a sound one dropped its partition.
+But `braid forgo` with an empty partition forgoes every failed load of the table, also on the command line (M533).

@@ -19,3 +19,8 @@ Nothing.
 ## The test
 
 The request `waits` in `cmd/braid/testdata/repeats.txtar`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester repeated waiting, cancelled and failed jobs on real nodes, each of which read a table through two outputs and a view. All twelve repeats were refused after that table was replaced or dropped, the view was changed, or a created table was made again.
+The three repeats without any change were accepted.

@@ -1,12 +1,12 @@
 # A third set of changes to the recorded check
 
-No limit or seed was changed. The new clients come only with `--with tills`, `heir-tills` or `watch`. **Nobody else has yet read these changes.**
+No limit or seed was changed. The new clients come only with `--with tills`, `heir-tills` or `watch`.
 
 ## Two that let something pass which failed before
 
 | What | Why it was wrong | Why it is as strict |
 |---|---|---|
-| The patience stops while the operator hashes or spoils files around a removal (`Shift.own_time`) | In seed 9200's first run that took 60 s of a removal's 90 s, during which braid had been asked for nothing | Only that time is given back, each span is recorded, and no more than 90 s are ever left. The drain and `remove` are timed as before. The clients share that patience, so their jobs gain the same seconds; `nothing_starves` and `nothing_stands_still` do not |
+| The operator gets back the time in which it hashes or spoils files around a removal (`Operator.own_time`) | In seed 9200's first run that took 60 s of a removal's 90 s, during which braid had been asked for nothing | Only that time is given back, each span is recorded, and no more than 90 s are ever left. The drain and `remove` are timed as before. Other clients gain nothing |
 | `removal_loses_no_copy` passes over a job that a status showed as unfinished after the removal | In seed 9303 a running job had a part at the site that left. It copied that part to another site, and only then finished. The judge had taken its files for an output | The status must have been asked for after the second look at the disks. `two_sites_at_success` judges that job's parts, on the nodes that stay. A test fails the same history without that status |
 
 ## The two allowances of [second-check.md](second-check.md)
@@ -32,3 +32,10 @@ Each fails on a doctored history in `test_judge.py`.
 
 The tills' judges were wrong twice in their first runs, before they were committed. They failed a drop that was repeated after its success and then refused (seed 9303).
 And they failed a job that was started again and had gained a later load (seed 9304). docs/sql.md allows such a start, so that job may now gain the load of its step, but may lose no row.
+
+## Verdict of someone who changed none of them
+
+- **The operator's own time was weaker, and has been mended.** It was wrong to charge a removal for the check's hashing. But the change stopped the patience of every client, though braid was serving those all along, so a stalled job could gain a minute or more.
+  The reader of the change gave that time to the operator alone; `test_clients.py` demands that another client gains none.
+- **`removal_loses_no_copy`** was wrong, since the files of a running job are no output. It is as strict for every job that was not seen unfinished after the removal.
+- **The rest only adds demands.** `first_pinned_by` is never later than the time that it replaced, which narrows what each of its three judges allows. The new clients come last, and only with their flags, so no old client's draws change.

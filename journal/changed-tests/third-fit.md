@@ -6,3 +6,8 @@
   So `make reproduce` plays it, with `-fit-ranges` and on all cores. The four seeds in its ranges that failed also run under the race detector, with no excuse, in `TestAJobIsPlacedByRoomBeforeItIsSaidNotToFit`.
 - **The reproduction of [M235](../bugs/M235.md)** is now `TestNodesThatHaveLostDifferentRoutesGoThroughEachOther`, with the same fault and the same 30 s, and further checks.
 - The scripted site of `internal/lead/schedule/clear_test.go` can refuse deletions and counts its maps, and a test's set-up moved into `keepRows`. No existing check changed.
+
+## Verdict of someone who changed none of them
+
+All are as strict. The transcripts pinned a failure that B13 showed to come too soon, and they still end in the same words. B13's ranges have the same seeds, margins and excuses, and `.ci/run` plays them through `make reproduce`; that was read, and not run.
+The old reproduction of M235 was run unchanged beside the new test, and both passed, in 20 s and 24 s.

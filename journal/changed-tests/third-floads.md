@@ -24,3 +24,10 @@ by reading because the write lay in a paused voter's socket until that woke. The
 That happened in 1 of 6 runs before the fix of M319, and in 3 of 7 that ran to a verdict after it.
 
 The two sites are now killed and restarted, so no write can wait for them. Every expectation is as it was, and 10 of 10 runs passed. The two other tests that use `failInTheDark` still pause.
+
+## Verdict of someone who changed none of them
+
+All are as strict. The ledger can no longer be given what the two old tests gave it. With the service changed to take the time at which it reads a request, all three cases of their replacement failed, and without that change they passed.
+The case of the old cohort expected a short answer, and a table of real cohorts now guards what it meant to.
+
+To kill where the test paused is another fault, but the old test demanded that a write be lost which a paused voter may rightly keep. The new one makes sure of the state that it is about, and expects the same. That was judged by reading.

@@ -9,3 +9,11 @@
   (`outdated_tries` in `check/history.py`). `outdated_outputs_say_so` still demands that such rows were really replaced or dropped.
 - The reproductions of [M290](../bugs/M290.md) and [M318](../bugs/M318.md) became cases of `internal/await/scan_test.go`. That of M318 no longer has a limit of 5 s by the wall clock, which needs a quiet machine. It meets the planner's own limit of CPU time, as a job does, and now checks the wait too.
   `judgeIn` passes the calendar's ranking to the planner, as the driver does.
+
+## Verdict of someone who changed none of them
+
+The listing's case and both scripts expected the bugs, and now demand more. The deleted reproductions of M290, M295 and M318 were run unchanged, and passed. Three things were weaker than before or than is said above, and the reader mended them:
+
+- **M318's limit** had gone from 5 s to the planner's 30 s. `TestACostlyConditionOnAThousandDaysIsPlannedInFiveSeconds` has the old query and the 5 s again, but of CPU time, which a busy machine does not stretch. It takes 0.7 s.
+- **M290's control,** which spells the minute with a colon, had been left out. It is back.
+- **The judge** excused a listed refusal for replaced rows, and `outdated_outputs_say_so` asked only that the table be one whose rows are ever replaced. It now demands a replacement between the request's first try and the refusal, and a doctored history without one fails.

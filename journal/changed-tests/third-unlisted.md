@@ -1,0 +1,14 @@
+# Changes that no other note lists
+
+Someone who changed none of them went through every test, transcript, script and judge that was changed or deleted after `995a5ec5`. These are what the other `third-` notes leave out.
+
+- **`check/test_judge.py`** makes each doctored job's count of rows that of its download, gives `wait` the exit code of its job, and writes sums as decimals. Its histories would otherwise fail the new judges for reasons that they are not about. One case now expects a second judge to fail as well.
+- **`TestAListingThatMetASwapIsNotTaken`** lists `/here` for `here`, since a folder and a store are now listed differently. Stores have a test of their own.
+- **`TestAttachedFilesAreReadAsStrictlyAsLoadedOnes`** and **`TestFilesOfATableWithALogAreRefused`** gained Spark's streaming folders. What they expect of the other formats is the same.
+- **`BenchmarkText`** passes one more field, and checks nothing.
+- **The reproduction of M295** was deleted. `repeats.txtar` has its case, as `of_days`.
+- **`make reproduce`** gained the ranges of [B13](third-fit.md), and lost nothing.
+
+## Verdict of someone who changed none of them
+
+None of these lets anything pass that failed before.
