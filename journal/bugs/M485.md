@@ -22,5 +22,5 @@ A command can give up, with exit code 5, if others change its very subject witho
 
 ## Attempts to break it
 
-An independent tester delivered, on real nodes, the late copies of seven statements whose clients had been killed. None removed a later table, view, macro or schema, also where the schema was spelt otherwise, and none made a view in a schema that had been made again.
+An independent tester delivered, on real nodes, the late copies of seven statements whose clients had been killed. None removed a later table, view, macro or schema, also where the schema was spelt otherwise, and none made a view in a schema that had been made again. A late cascade did drop a view that it was meant for, though a view in another schema had come to read that meanwhile.
 From 150 ms away, `DROP SCHEMA ... CASCADE` took a second while six clients kept replacing views in another schema.

@@ -6,9 +6,9 @@ Someone who changed none of them went through every test, transcript, script and
 - **`TestAListingThatMetASwapIsNotTaken`** lists `/here` for `here`, since a folder and a store are now listed differently. Stores have a test of their own.
 - **`TestAttachedFilesAreReadAsStrictlyAsLoadedOnes`** and **`TestFilesOfATableWithALogAreRefused`** gained Spark's streaming folders. What they expect of the other formats is the same.
 - **`BenchmarkText`** passes one more field, and checks nothing.
-- **The reproduction of M295** was deleted. `repeats.txtar` has its case, as `of_days`.
+- **The reproduction of M295** was deleted. `repeats.txtar` had its case only with dates, whereas it dropped a partition that is none.
 - **`make reproduce`** gained the ranges of [B13](third-fit.md), and lost nothing.
 
 ## Verdict of someone who changed none of them
 
-None of these lets anything pass that failed before.
+Only M295's test was weaker, since braid treats dates apart there. The reader put its case back, as `of_undated`. The rest let nothing pass that failed before.
