@@ -39,3 +39,6 @@ And they failed a job that was started again and had gained a later load (seed 9
   The reader of the change gave that time to the operator alone; `test_clients.py` demands that another client gains none.
 - **`removal_loses_no_copy`** was wrong, since the files of a running job are no output. It is as strict for every job that was not seen unfinished after the removal.
 - **The rest only adds demands.** `first_pinned_by` is never later than the time that it replaced, which narrows what each of its three judges allows. The new clients come last, and only with their flags, so no old client's draws change.
+
+Seed 9330 was then played once on `6f2bb64b`, with this change and that of [the judge](third-fsql.md). Both of its removals ended, no client gave up, and `outdated_outputs_say_so` passed.
+The seed failed in `failures_have_cause`: a job was started again, and failed, after a replacement that began once it was running. That looks like M326, but was not traced.
