@@ -27,5 +27,5 @@ The tester's runs on real nodes were repeated, with the neighbour drained and wi
 
 ## Attempts to break it
 
-An independent tester found that the fix strands a node whose ledger folder is a symbolic link to another file system (M490): the hard link fails, the proof needs the very seat that is refused, and so a drain did not end, or no job finished after a forced removal.
+An independent tester found that the fix strands a node whose ledger folder is a symbolic link to another file system ([M490](M490.md), since fixed): the hard link fails, the proof needs the very seat that is refused, and so a drain did not end, or no job finished after a forced removal.
 With plain folders on real nodes, no `ledger.last` was left over after two drains and two restores, and the restores after the drains had every output. The case with a drained or dead neighbour was not run again.

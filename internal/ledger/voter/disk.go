@@ -1,11 +1,13 @@
 package voter
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -88,13 +90,16 @@ func writeSeat(dir string, seat Seat, roll Roll) error {
 	return nil
 }
 
-func replace(path string, content []byte) error {
+func replace(path string, content []byte) error { return replaceFrom(path, bytes.NewReader(content)) }
+
+func replaceFrom(path string, content io.Reader) error {
 	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(content)
+	_, err = io.Copy(f, content)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		_ = os.Remove(f.Name()) // it may have filled the disk
 		return err
 	}
 	if err := os.Rename(f.Name(), path); err != nil {

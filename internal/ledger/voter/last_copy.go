@@ -28,7 +28,7 @@ func databaseIn(dir string) string { return filepath.Join(dir, etcdDir, "member"
 // giveUpSeat empties the ledger's folder.
 func (v *Voter) giveUpSeat() error {
 	if err := keepLastCopy(v.config.Dir); err != nil && !v.superseded() {
-		return fmt.Errorf("set the ledger's database aside, which needs hard links and room in %s: %w", filepath.Dir(v.config.Dir), err)
+		return fmt.Errorf("set the ledger's database aside, which needs room in %s: %w", filepath.Dir(v.config.Dir), err)
 	}
 	v.spawn(v.expireLastCopy)
 	return vacate(v.config.Dir)
@@ -41,15 +41,29 @@ func keepLastCopy(dir string) error {
 	}
 	err := unlessAbsent(os.Remove(dir + lastDigestSuffix))
 	if err == nil {
-		err = unlessAbsent(os.Link(filepath.Join(dir, digestFile), dir+lastDigestSuffix))
+		err = unlessAbsent(linkOrCopy(filepath.Join(dir, digestFile), dir+lastDigestSuffix))
 	}
 	if err == nil {
-		err = os.Link(databaseIn(dir), dir+lastCopySuffix)
+		err = linkOrCopy(databaseIn(dir), dir+lastCopySuffix)
 	}
 	if err != nil {
 		return unlessAbsent(err)
 	}
 	return syncPath(filepath.Dir(dir))
+}
+
+// linkOrCopy copies where it cannot link: the file system may have no hard links, or the ledger's folder may be on another.
+// The copy has its name only once it is whole and synced.
+func linkOrCopy(from, to string) error {
+	if os.Link(from, to) == nil {
+		return nil
+	}
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return replaceFrom(to, source)
 }
 
 // expireLastCopy deletes the old database once it is superseded. Writes are then confirmed without this node,

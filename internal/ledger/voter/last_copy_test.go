@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"braid/internal/ledger"
@@ -112,4 +113,40 @@ func TestNoBackupIsMadeOfACorruptMember(t *testing.T) {
 	c.check(Restore(c.data("b/0"), "", "b/0", &backup))
 	c.start("b/0")
 	c.read("b/0", "note")
+}
+
+func TestALastCopyIsKeptOfALedgerOnAnotherFileSystem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	c.write("a/0", "acknowledged")
+	c.awaitDatabase("a/0")
+	c.kill("a/0")
+	dir, elsewhere := c.data("a/0"), folderOnAnotherFileSystem(t, c.data("a/0"))
+	c.check(os.RemoveAll(filepath.Join(dir, socketDir)))
+	c.check(os.CopyFS(elsewhere, os.DirFS(dir)))
+	c.check(errors.Join(os.RemoveAll(dir), os.Symlink(elsewhere, dir)))
+	sum := digest{revision: 1}.encode()
+	c.check(os.WriteFile(filepath.Join(dir, digestFile), sum, 0o600))
+
+	c.check(errors.Join(keepLastCopy(dir), vacate(dir)))
+	if kept, err := os.ReadFile(dir + lastDigestSuffix); !bytes.Equal(kept, sum) {
+		t.Errorf("the digest was kept as %q (%v)", kept, err)
+	}
+	c.check(Restore(dir, "", "a/0", nil))
+	c.start("a/0")
+	c.read("a/0", "acknowledged")
+}
+
+func folderOnAnotherFileSystem(t *testing.T, than string) string {
+	device := func(path string) uint64 { return uint64(must(os.Stat(path)).Sys().(*syscall.Stat_t).Dev) }
+	for _, parent := range []string{"/dev/shm", "/var/tmp"} {
+		if dir, err := os.MkdirTemp(parent, "ledger"); err == nil {
+			t.Cleanup(func() { os.RemoveAll(dir) })
+			if device(dir) != device(than) {
+				return dir
+			}
+		}
+	}
+	t.Skip("no second file system can be written")
+	return ""
 }
