@@ -22,4 +22,4 @@ The case "no ledger" of `TestARestoreRefusesACorruptCopyAndChangesNothing`. With
 ## Attempts to break it
 
 In an independent tester's 151 restores from damaged databases of a real node, none ended without a word or hung.
-One, with a flipped bit near the start of a page, ended with code 2 and a Go stack trace from bbolt's walk of the pages, which `catchPanic` did not catch.
+One, with a flipped bit near the start of a page, ended with code 2 and a Go stack trace from bbolt's walk of the pages, which `catchPanic` did not catch ([M560](M560.md), since fixed).

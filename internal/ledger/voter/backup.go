@@ -2,7 +2,9 @@ package voter
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -106,7 +108,7 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 		return snapshot.NewV3(log).Restore(snapshot.RestoreConfig{
 			SnapshotPath: database, OutputDataDir: filepath.Join(restored, etcdDir),
 			Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
-			RevisionBump: revisionJump, MarkCompacted: true, SkipHashCheck: backup == nil,
+			RevisionBump: revisionJump, MarkCompacted: true, SkipHashCheck: true, // unpack has checked it
 		})
 	}); err != nil {
 		return fmt.Errorf("restore the ledger: %w", err)
@@ -124,26 +126,45 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	return takePlace(restored, dir)
 }
 
-// soundCopy names the database that a restore takes, once all its records have been checked. A backup's is put in the folder work.
+// soundCopy makes the database that a restore takes, in the folder work, and checks all its records.
 func soundCopy(dir string, backup io.Reader, work string) (database string, err error) {
+	database = filepath.Join(work, "database")
 	if backup != nil {
-		database = filepath.Join(work, "database")
-		if err := unpack(backup, database); err != nil {
+		unpacked := filepath.Join(work, "backup")
+		defer os.Remove(unpacked)
+		if err := unpack(backup, unpacked); err != nil {
 			return "", fmt.Errorf("read the backup: %w", err)
 		}
-		if err := scrubFile(database, digest{}); err != nil {
-			return "", fmt.Errorf("the backup is corrupt, or of another release (%w), and nothing was changed: use another, or --own-copy at a node that was a member", err)
+		if err := rebuild(unpacked, database, digest{}); err != nil {
+			return "", fmt.Errorf("the backup is corrupt or of another release, or the disk has no room for it (%w), and nothing was changed: use another, or --own-copy at a node that was a member", err)
 		}
 		return database, nil
 	}
-	database, digestPath, err := ownCopy(dir)
+	own, digestPath, err := ownCopy(dir)
 	if err != nil {
 		return "", err
 	}
-	if err := scrubFile(database, readDigest(digestPath)); err != nil {
+	if err := rebuild(own, database, readDigest(digestPath)); err != nil {
 		return "", fmt.Errorf("this node's copy of the ledger cannot be used (%w), and nothing was changed: restore at another node that was a member, or from a backup", err)
 	}
 	return database, nil
+}
+
+// rebuild writes the contents of a database to a new one, so that etcd never opens a damaged file. When bbolt opens one
+// for writing, it walks the pages on a goroutine of its own, where no panic can be caught.
+func rebuild(from, to string, earlier digest) error {
+	if err := scrubFile(from, earlier); err != nil {
+		return err
+	}
+	return viewDatabase(from, func(tx *bbolt.Tx) error {
+		rebuilt, err := bbolt.Open(to, 0o600, &bbolt.Options{NoSync: true}) // etcd copies it
+		if err != nil {
+			return err
+		}
+		defer rebuilt.Close()
+		const bytesInMemory = 64 << 20
+		return bbolt.Compact(rebuilt, tx.DB(), bytesInMemory)
+	})
 }
 
 // catchPanic makes an error of what etcd and bbolt do when they meet a damaged file.
@@ -234,6 +255,24 @@ func unpack(backup io.Reader, path string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, unpacker)
+	size, err := io.Copy(file, unpacker)
+	if err == nil {
+		err = checkHash(file, size)
+	}
 	return errors.Join(err, file.Close())
+}
+
+// checkHash checks that a snapshot ends in the SHA-256 of the rest.
+func checkHash(snapshot io.ReaderAt, size int64) error {
+	sum, stated, body := sha256.New(), make([]byte, sha256.Size), max(0, size-sha256.Size)
+	if _, err := io.Copy(sum, io.NewSectionReader(snapshot, 0, body)); err != nil {
+		return err
+	}
+	if _, err := snapshot.ReadAt(stated, body); err != nil && err != io.EOF {
+		return err
+	}
+	if !bytes.Equal(sum.Sum(nil), stated) {
+		return errors.New("it fails its hash, and nothing was changed: use another, or --own-copy at a node that was a member")
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package voter
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -106,5 +107,65 @@ func TestARestoreMissesNoRecordThatHasVanishedFromALastCopy(t *testing.T) {
 	must(0, errors.Join(keepLastCopy(dir), vacate(dir)))
 	if err := Restore(dir, "", "a/0", nil); err == nil || !strings.Contains(err.Error(), "not what they were") {
 		t.Fatalf("the restore gave %v", err)
+	}
+}
+
+// No check of the records reads the other buckets. Bbolt does as it opens a file for writing, on a goroutine of its own.
+func TestARestoreRefusesADamagedPageThatHoldsNoRecord(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	path, dir := c.awaitDatabase("a/0"), c.data("a/0")
+	c.kill("a/0")
+	database := must(bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true}))
+	c.check(database.Update(func(tx *bbolt.Tx) error {
+		return must(tx.CreateBucket([]byte("other"))).Put([]byte("key"), make([]byte, os.Getpagesize()/2))
+	}))
+	var page int
+	c.check(database.View(func(tx *bbolt.Tx) error { page = int(tx.Bucket([]byte("other")).Root()); return nil }))
+	c.check(database.Close())
+	damaged := must(os.ReadFile(path))
+	damaged[page*os.Getpagesize()] ^= 1 // a page begins with its own number
+	c.check(os.WriteFile(path, damaged, 0o600))
+	for _, backup := range []io.Reader{backupOf(damaged), nil} {
+		if err := Restore(dir, "", "a/0", backup); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+			t.Errorf("the restore gave %v", err)
+		}
+	}
+}
+
+func TestARestoreRefusesABackupThatLacksItsOwnHash(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	path := c.awaitDatabase("a/0")
+	c.kill("a/0")
+	for _, end := range [][]byte{nil, make([]byte, sha256.Size)} {
+		backup := must(zstd.NewWriter(nil)).EncodeAll(slices.Concat(must(os.ReadFile(path)), end), []byte(backupHeader))
+		if Restore(c.data("a/0"), "", "a/0", bytes.NewReader(backup)) == nil {
+			t.Errorf("a backup that ends in %x was restored", end)
+		}
+	}
+}
+
+func TestARestoreRefusesADatabaseWhosePagesLeadInACircle(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	c.check(c.shelf("a/0").Put(c.ctx, "note", "precious"))
+	path := c.awaitDatabase("a/0")
+	c.kill("a/0")
+	database := must(bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true}))
+	c.check(database.Update(func(tx *bbolt.Tx) error {
+		other := must(tx.CreateBucket([]byte("other")))
+		for i := range byte(20) {
+			c.check(other.Put([]byte{i}, make([]byte, os.Getpagesize()/4)))
+		}
+		return nil
+	}))
+	var branch int
+	c.check(database.View(func(tx *bbolt.Tx) error { branch = int(tx.Bucket([]byte("other")).Root()); return nil }))
+	c.check(database.Close())
+	damaged := must(os.ReadFile(path))
+	binary.NativeEndian.PutUint64(damaged[branch*os.Getpagesize()+24:], uint64(branch)) // its first child
+	if err := Restore(c.data("a/0"), "", "a/0", backupOf(damaged)); err == nil || !strings.Contains(err.Error(), "two ways lead") {
+		t.Errorf("the restore gave %v", err)
 	}
 }

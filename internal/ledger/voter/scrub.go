@@ -68,6 +68,9 @@ func scrub(s *etcdserver.EtcdServer, digestPath string) (digests, error) {
 // since its digest was made, since a restore is the remedy for that.
 func scrubFile(path string, earlier digest) error {
 	return viewDatabase(path, func(tx *bbolt.Tx) error {
+		if err := checkPages(tx); err != nil {
+			return err
+		}
 		meta, entries := tx.Bucket(schema.Meta.Name()), tx.Bucket(schema.Key.Name())
 		if meta == nil || entries == nil {
 			return errors.New("it holds no ledger")

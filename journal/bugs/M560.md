@@ -1,0 +1,20 @@
+# M560: A damaged page ends `braid restore` with a stack trace
+
+Kind: crash or hang
+Status: fixed
+
+## How it showed, and its cause
+
+A tester who attacked [M420](M420.md) found it, in one of 151 restores from damaged databases. When etcd opens a database for writing, bbolt walks all its pages on a goroutine of its own, where a panic cannot be caught. The check of the records does not read every page.
+
+## The fix
+
+Etcd is no longer given the file. The restore copies its contents into a new database, where a panic becomes an error, and restores from that (`rebuild` in `voter/backup.go`). So braid now checks a backup's SHA-256 itself.
+
+## What it cost
+
+A restore writes the database once more, and `--own-copy` needs room for that copy.
+
+## The test
+
+`TestARestoreRefusesADamagedPageThatHoldsNoRecord` ended with bbolt's stack trace without the fix. The tester's own file was not tried again. `TestARestoreRefusesABackupThatLacksItsOwnHash` guards the check that moved.
