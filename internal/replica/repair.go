@@ -84,7 +84,8 @@ type backlog struct {
 	// due has the files that were found to have each need, in the last pass.
 	due       [waiting][]*file
 	surplus   bool          // some file had too many copies in that pass, though it may not be due
-	movedAt   time.Duration // when a copy or a trim last succeeded, or surplus first appeared
+	untried   bool          // and no task on that file has failed
+	movedAt   time.Duration // when surplus first appeared, or last came nearer to being deleted
 	unsorted  bool
 	sortedAt  time.Duration
 	idleUntil time.Duration // all that is due was blocked, and no task has ended since
@@ -201,10 +202,12 @@ func (m *Manager) sortBacklog() {
 	if !b.surplus {
 		b.movedAt = m.now
 	}
-	b.surplus = false
+	b.surplus, b.untried = false, false
 	b.order = slices.DeleteFunc(b.order, func(f *file) bool {
 		need := m.needOf(f, most)
-		b.surplus = b.surplus || need == surplusCopy
+		if need == surplusCopy {
+			b.surplus, b.untried = true, b.untried || f.failures == 0
+		}
 		switch {
 		case f.copying, f.trimming && need >= surplusCopy, need == waiting:
 		case need == nothing:
@@ -281,7 +284,7 @@ func (m *Manager) begin(f *file, need need) bool {
 	m.start(to, f, task, func(ok bool) {
 		vacate()
 		f.copying = false
-		m.tried(f, ok)
+		m.tried(f, Copy, ok)
 	})
 	return true
 }
@@ -303,13 +306,13 @@ func (m *Manager) occupy(f *file, nodes ...*node) (vacate func()) {
 }
 
 // tried has a file judged again after a copy or a trim.
-func (m *Manager) tried(f *file, ok bool) {
-	if m.backlog.unsorted = true; ok {
-		m.backlog.movedAt = m.now
-	} else {
+func (m *Manager) tried(f *file, op Op, ok bool) {
+	if m.backlog.unsorted = true; !ok {
 		f.notBefore, f.failures = m.now+retryAfter, f.failures+1
 		// Its size may have come from a bad copy, which the try has found out.
 		m.doubt(f.owner)
+	} else if op == Trim || m.backlog.untried { // trims wait behind copies, but those do nothing for one that has failed
+		m.backlog.movedAt = m.now
 	}
 }
 

@@ -34,6 +34,7 @@ type fakeSite struct {
 	hung  map[piece.Node]bool
 	stuck map[piece.Node][]func(obey bool)
 
+	undeletable key // no surplus copy of this can be deleted
 	// wrongSize is that of a copy which has been cut short, or has grown.
 	wrongSize int64
 
@@ -194,6 +195,8 @@ func (s *fakeSite) Start(n piece.Node, t Task, ended func(bool)) (cancel func())
 			s.Changed(n, k.owner, k.hash, true)
 		case t.Op == Confirm && s.spoilt[n]:
 			s.drop(n, k)
+			obey = false
+		case t.Op == Trim && k == s.undeletable:
 			obey = false
 		case t.Op == Trim:
 			s.drop(n, k)
@@ -437,6 +440,23 @@ func TestACopyThatASlowNewcomerMakesSurplusIsDeleted(t *testing.T) {
 	s.mute[name(0)] = false
 	s.wait(soon)
 	s.expect("once it has answered", split, 3)
+}
+
+func TestRepairOfOtherFilesGivesNoHopeForASurplusCopyThatCannotBeDeleted(t *testing.T) {
+	const minutes = int(stuckAfter/time.Minute) + 2
+	s := newFakeSite(t, 4)
+	s.undeletable = s.store("load", 0, 0, 1, 2, 3)
+	other := s.store("load", 1, 0, 1, 2)
+	if s.start(); !s.MayHaveSurplus() {
+		t.Fatal("the surplus copy was given up at once")
+	}
+	for range minutes {
+		s.drop(s.holders(other)[0], other)
+		s.wait(time.Minute)
+	}
+	if s.MayHaveSurplus() || s.done[Copy] != minutes {
+		t.Errorf("after %d minutes and %d copies, the surplus is still expected to go: %t", minutes, s.done[Copy], s.MayHaveSurplus())
+	}
 }
 
 // The throttle is on bytes. A small file's copy is all latency, so one at a time would use a sliver of the rate.

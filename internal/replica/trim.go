@@ -57,7 +57,7 @@ func (m *Manager) trim(f *file, isFree func(*node) bool) bool {
 	f.trimming = true
 	vacate, ended := m.occupy(f, survivors...), func(ok bool) {
 		f.trimming = false
-		m.tried(f, ok)
+		m.tried(f, Trim, ok)
 	}
 	m.startOnAll(survivors, Confirm, f, func(confirmed bool) {
 		vacate()
