@@ -28,8 +28,11 @@ type Node struct {
 	disk      *Disk                 // as it last said
 	scratch   int64                 // bytes of its unsynced holds
 	synced    map[piece.Owner]int64 // and of the others that are in the catalog
-	answered  uint64                // the last lookup
-	draining  bool
+	// Of the bytes that are neither free nor held, foreign were so before its tasks began, and unfinished are the rest.
+	foreign, unfinished int64
+
+	answered uint64 // the last lookup
+	draining bool
 }
 
 // links has the site's outgoing links. One node carries all of a link's traffic,
@@ -79,6 +82,9 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	if n.disk = cmp.Or(news.Disk, n.disk); n.hasUnreadable() != was {
 		l.touchAll()
 	}
+	if news.Disk != nil {
+		n.accountForDisk()
+	}
 	if news.Full {
 		l.spare(n)
 	}
@@ -88,6 +94,16 @@ func (l *Lead) Heard(name piece.Node, news News) {
 			l.links.measured[to] = news.Links[to]
 		}
 	}
+}
+
+// accountForDisk tells the files of running tasks from those of other programs, which a node cannot do itself.
+// What goes while tasks run is put down to them, until the node is idle and it has not come back.
+func (n *Node) accountForDisk() {
+	taken := max(0, n.disk.Size-n.disk.Free-n.disk.Synced-n.scratch)
+	if idle := len(n.slotted) == 0 && n.aside == nil; idle || taken < n.foreign {
+		n.foreign = taken
+	}
+	n.unfinished = taken - n.foreign
 }
 
 // hearOfFiles takes the changes first, since the answers were given after them.

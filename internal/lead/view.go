@@ -113,22 +113,24 @@ type Space struct {
 	Free int64
 	Room int64 // the free space, and what running jobs hold
 	Kept int64 // by loads and finished jobs
+	// Unfinished is what running tasks seem to have written. It is in none of the above but Size.
+	Unfinished int64
 }
 
 // Space adds up the site's disks. It is not known until some node has described its own.
 func (v View) Space() (_ Space, known bool) {
-	var size, free, held, kept int64
+	var size, free, held, kept, unfinished int64
 	for _, n := range v.l.nodes {
 		if n.disk != nil {
 			if size, kept, known = size+n.disk.Size, kept+n.disk.Synced, true; !n.draining {
-				free += n.disk.Free
+				free, unfinished = free+n.disk.Free, unfinished+n.unfinished
 			}
 		}
 	}
 	for _, a := range v.l.attempts {
 		held, kept = held+v.Usage(a).Total(), kept-v.Usage(a).Synced
 	}
-	return Space{Size: size, Free: free, Room: free + held, Kept: max(0, kept)}, known
+	return Space{Size: size, Free: free, Room: free + held, Kept: max(0, kept), Unfinished: unfinished}, known
 }
 
 // MayHaveSurplus reports whether some of the kept bytes may be copies that are about to be deleted, as after a node's return.
@@ -143,7 +145,7 @@ func (v View) SpaceOn(n *Node) (_ Space, known bool) {
 	for _, a := range v.l.attempts {
 		outputs += n.synced[a.owner]
 	}
-	return Space{Size: n.disk.Size, Free: n.disk.Free, Room: n.disk.Free + n.scratch + outputs, Kept: n.disk.Synced - outputs}, true
+	return Space{Size: n.disk.Size, Free: n.disk.Free, Room: n.disk.Free + n.scratch + outputs, Kept: n.disk.Synced - outputs, Unfinished: n.unfinished}, true
 }
 
 // Site is the lead's own.

@@ -64,4 +64,4 @@ and only while no other job has scratch or a task at the site. A task beside the
 ## Attempts to break it
 
 An independent tester ran three aggregations at once on four real nodes at three sites, with 45 to 150 MB free on each, evenly and unevenly. All 15 jobs finished with the right answer, and on a single node one that was too large failed as such within 40 s.
-With 30 MB free on each of the four, one job alone neither finished nor failed in three and a half minutes, and at times said that the disks were full; the previous release did the same (probably M491).
+With 30 MB free on each of the four, one job alone neither finished nor failed in three and a half minutes, and at times said that the disks were full; the previous release did the same (probably [M491](M491.md), since fixed).

@@ -363,9 +363,10 @@ func (s survey) isImpaired() bool {
 	return s.isClogged() || s.MayHaveSurplus() || useless > 0 && float64(useless) >= impairedNodes*float64(s.Nodes().Len()+len(s.Absent()))
 }
 
-func (s survey) isClogged() bool { return float64(s.Room) <= clogged*float64(s.Size) }
+func (s survey) isClogged() bool { return float64(s.Room+s.Unfinished) <= clogged*float64(s.Size) }
 
 func (s survey) isFilledByOthers(n *lead.Node) bool {
 	disk, known := s.SpaceOn(n)
-	return known && float64(disk.Room) <= clogged*float64(disk.Size) && disk.Size-disk.Room-disk.Kept > disk.Room
+	room := disk.Room + disk.Unfinished // or a job that is too large would wait for the disks that it fills itself
+	return known && float64(room) <= clogged*float64(disk.Size) && disk.Size-room-disk.Kept > room
 }

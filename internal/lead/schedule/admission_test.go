@@ -239,6 +239,30 @@ func TestAJobIsOutOfSpaceOnlyWhenAloneOnAWholeSite(t *testing.T) {
 	d.expect("other", 0, 0, order.Evicted)
 }
 
+// Its one map fills the disk for three seconds each time, before it fails and its file is deleted.
+func TestADiskThatTheJobsOwnTaskFillsIsNotTakenToBeFilledByOthers(t *testing.T) {
+	for _, c := range []struct {
+		freeAfter int64
+		want      order.ShortageState
+	}{{1000 * mb, order.Exhausted}, {0, order.Blocked}} {
+		d := newDisk(t, 1000*mb)
+		job := d.submit("job", 1, 1001*mb, 0)
+		var told []order.ShortageState
+		for d.now < 2*time.Minute {
+			if job.hangs = len(d.running) > 0; job.hangs {
+				d.free = 0
+				d.run(3 * time.Second)
+				told = append(told, job.shortage.State)
+				d.free, job.hangs = c.freeAfter, false
+			}
+			d.run(lead.Tick)
+		}
+		if d.expect("job", 0, 0, c.want); c.want == order.Exhausted && slices.Contains(told, order.Blocked) {
+			t.Errorf("while its task ran, the driver was told %v", told)
+		}
+	}
+}
+
 func TestAParcelThatASlowLinkOffersSeldomStillGetsItsSpace(t *testing.T) {
 	d := newDisk(t, 1000*mb)
 	d.submit("first", 0, 0, 0)
