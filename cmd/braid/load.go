@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"braid/internal/kernel"
 	"braid/internal/load"
@@ -71,20 +72,48 @@ two). See docs/files.md.`,
 	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
 	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although only others of their partition have a new version")
-	cmd.MarkFlagsMutuallyExclusive("replace", "skip-loaded")
-	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		return fmt.Errorf("%w\nthis command could not be read, so its failure holds no job", err)
+	})
+	var badValue error
+	withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, badTypes := readTypes()
 		text, badText := readText()
 		spec := load.Spec{Table: args[0], Paths: args[1:], Types: types, Append: *appending, SkipLoaded: *skipping, Replace: *replacing, DropUnmatched: *dropping}
-		if misuse := cmp.Or(badTypes, badText, checkLoad(spec)); misuse != nil {
+		if misuse := cmp.Or(badValue, badTypes, badText, checkLoad(spec)); misuse != nil {
 			return s.refuseLoad(ctx, spec, misuse)
 		}
 		spec.Text = text.Options()
 		return s.load(ctx, spec, *workers)
 	})
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if !strings.HasPrefix(flag.Value.Type(), "string") { // any text will do for those
+			flag.Value = lenientValue{flag.Value, flag.Name, &badValue}
+		}
+	})
+	return cmd
+}
+
+// A lenientValue notes a flag's malformed value, so that the rest of the line is still read, and the load can say which files it fails to bring.
+type lenientValue struct {
+	pflag.Value
+	name   string
+	misuse *error
+}
+
+func (v lenientValue) Set(text string) error {
+	before := v.String()
+	if err := v.Value.Set(text); err != nil {
+		*v.misuse = usageError("invalid value %q for --%s: %v", text, v.name, err)
+		return v.Value.Set(before) // the failure left zero, and that much patience is for ever
+	}
+	return nil
 }
 
 func checkLoad(spec load.Spec) error {
+	if spec.Replace && spec.SkipLoaded {
+		return usageError("--replace and --skip-loaded exclude each other; give one of them")
+	}
 	if spec.DropUnmatched && !spec.Replace {
 		return usageError("--drop-unmatched is for use with --replace")
 	}

@@ -104,7 +104,8 @@ func (n *notice) end(ctx context.Context, failure error) error {
 	if n.insist(ctx, api.LoadStage_GAVE_UP) != nil {
 		failure = fmt.Errorf("%w\nthe site could not be told, so it counts this load as open until it is forgone, or the policy's idle-load has passed", failure)
 	}
-	return fmt.Errorf("%w\nif table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` is run here", failure, n.table)
+	return fmt.Errorf("%w\nif table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` is run here;\n"+
+		"but none waits for a partition that this site has sealed, or for a site that is removed or that the table's --sites leave out", failure, n.table)
 }
 
 // insist outlasts the client's patience, which may have just run out on a node that is restarting.
