@@ -498,15 +498,19 @@ func datesAmong(partitions, sorted []string) (dates []string) {
 }
 
 // noteSetbacks holds the job for each failed load into a partition that it may read. That is a fact and no habit, so
-// only the site's removal excuses it. A drop may be meant, and only warns.
+// only the site's removal excuses it. A drop may be meant, and only warns, for as long as there is a site that could end the warning.
 func (v *Verdict) noteSetbacks(table ledger.Table, setbacks []ledger.Setback, read []string, standing func(piece.Site) mesh.Standing) {
 	var doubts []string
 	failed := map[piece.Site][]string{}
 	for _, s := range setbacks {
 		dates := datesAmong(s.Partitions, read)
-		if !s.Dropped && standing(s.Site) != mesh.Removed {
+		i := slices.IndexFunc(dates, func(name string) bool { _, dated := period.Parse(name); return dated })
+		switch stays := standing(s.Site) != mesh.Removed; {
+		case !s.Dropped && stays:
 			failed[s.Site] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(failed[s.Site], dates))))
-		} else if i := slices.IndexFunc(dates, func(name string) bool { _, dated := period.Parse(name); return dated }); s.Dropped && i >= 0 {
+		case i >= 0 && s.Heir != "" && standing(s.Heir) != mesh.Removed:
+			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and its heir %s has neither loaded nor sealed that since", s.Site, dates[i], s.Heir))
+		case i >= 0 && stays:
 			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has neither loaded nor sealed that since", s.Site, dates[i]))
 		}
 	}

@@ -95,3 +95,23 @@ func TestADarkSiteThatHasNotSealedHoldsAJobOrIsNamedInItsWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestADropWarnsForAsLongAsASiteCouldEndTheWarning(t *testing.T) {
+	days := []string{"day=2027-01-04"}
+	for _, c := range []struct {
+		heir    piece.Site
+		removed string
+		warns   bool
+	}{{"", "", true}, {"", "d", false}, {"b", "d", true}, {"b", "b", true}, {"b", "bd", false}} {
+		var v Verdict
+		v.noteSetbacks(ledger.Table{Name: "t"}, []ledger.Setback{{Site: "d", Heir: c.heir, Dropped: true, Partitions: days}}, days, func(site piece.Site) mesh.Standing {
+			if strings.Contains(c.removed, string(site)) {
+				return mesh.Removed
+			}
+			return mesh.Serving
+		})
+		if (len(v.Warnings) > 0) != c.warns {
+			t.Errorf("%+v: got %v", c, v.Warnings)
+		}
+	}
+}

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/period"
 	"braid/internal/piece"
 )
 
@@ -178,14 +176,15 @@ func (s Selection) names(seal Seal) bool {
 }
 
 func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
-	lost := map[piece.Site][]string{} // the partitions that lose rows
+	lost := losses{}
 	for _, load := range h.loads {
 		t.rewrite(load, func(p Partition) Partition {
 			if load.Since == 0 || load.entered(p) > upTo || !s.takes(load, p) {
 				return p
 			}
 			if p.Until == 0 {
-				p.Until, dropped, lost[load.Origin()] = h.Version+1, dropped.plus(p), append(lost[load.Origin()], p.Name)
+				p.Until, dropped = h.Version+1, dropped.plus(p)
+				lost.add(load, p.Name)
 			} else if s.Load == "" { // or else a revert would bring back only some of what was replaced
 				h.head, p.Replaced = h.withReleased(load, p), nil
 			}
@@ -193,16 +192,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		})
 	}
 	current := h.Version == upTo
-	broken := h.coversAny(lost)
-	h.Setbacks = h.latest().unsettled() // while the seals that have settled some are there
-	h.seals = slices.DeleteFunc(slices.Clone(h.seals), func(seal Seal) bool {
-		goes := s.names(seal) && (current || len(t.writes) > 0) || broken(seal)
-		if goes {
-			t.delete(sealKey(h.Name, seal))
-		}
-		return goes
-	})
-	h.head = h.withLost(s, lost)
+	h = t.lose(h, s, lost, func(seal Seal) bool { return s.names(seal) && (current || len(t.writes) > 0) })
 	h.head = h.withRemoval(slices.Concat(slices.Collect(maps.Values(lost))...))
 	if load, found := h.answering(s.Load); found && len(t.writes) > 0 {
 		h.DroppedLoads = append(slices.Clone(h.DroppedLoads[max(0, len(h.DroppedLoads)+1-droppedLoadsKept):]), droppedLoad{s.Load, load.Origin(), load.Marks})
@@ -219,49 +209,6 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		t.advance(h.head)
 	}
 	return dropped
-}
-
-// withLost leaves a sign of the partitions that sites lose by a drop, which may only be the first half of a correction. If a date
-// goes at all sites, they owe it again once any has it. Nothing would show that a part of one is missing, so that is a setback.
-func (h history) withLost(s Selection, lost map[piece.Site][]string) head {
-	everywhere, now := s.Site == "" && s.Load == "", h.latest()
-	h.LastDropped, h.Retention.Began = maps.Collect(maps.All(h.LastDropped)), maps.Collect(maps.All(h.Retention.Began)) // copies, even of none
-	for _, site := range slices.Sorted(maps.Keys(lost)) {
-		if everywhere {
-			h.LastDropped[site] = slices.Max(lost[site])
-			h.Retention.noteBegan(site, now.firstOf(site, lost[site]))
-		}
-		if !everywhere || dateOf(s.Partition) != s.Partition {
-			h.head = h.withSetback(Setback{Site: site, At: time.Now().UTC(), Dropped: true, Partitions: lost[site]})
-		}
-	}
-	return h.head
-}
-
-// mistypedBeyond is how long before a site's next date one must end to be taken for a mistake, as in package await.
-const mistypedBeyond = 90 * wholeDay
-
-// firstOf gives the oldest of some of a site's partitions, or "". One that is far from the site's others does not
-// count: it is dropped as a mistake, and the site must not owe every date since.
-func (t Table) firstOf(site piece.Site, partitions []string) string {
-	var all []period.Period
-	for _, load := range t.Loads {
-		for i := 0; load.Origin() == site && i < len(load.Partitions); i++ {
-			if p, dated := period.Parse(load.Partitions[i].Name); dated {
-				p.Name = load.Partitions[i].Name
-				all = append(all, p)
-			}
-		}
-	}
-	slices.SortFunc(all, func(a, b period.Period) int { return a.Start.Compare(b.Start) })
-	among := scopeOf(partitions)
-	for i, p := range all {
-		next := slices.IndexFunc(all[i:], func(q period.Period) bool { return q.Start.After(p.Start) })
-		if among[p.Name] && (next < 0 || all[i+next].Start.Sub(p.End) <= mistypedBeyond) {
-			return p.Name
-		}
-	}
-	return ""
 }
 
 // answering finds the oldest record that has an id, or had it.

@@ -506,7 +506,7 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		back = back.plus(load.Sum())
 		t.bringBack(h, load.ID, id)
 	}
-	t.unsealAdded(h, id, old)
+	h = t.lose(h, Selection{Load: id}, h.addedBy(id, old), func(Seal) bool { return false })
 	for _, load := range h.loads {
 		if load.isPartOf(id) {
 			t.rewrite(load, func(p Partition) Partition {
@@ -525,23 +525,22 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 	return back, nil
 }
 
-// unsealAdded deletes the seals over what a replacement had added beside the rows that it replaced, since nothing comes back there.
-func (t *txn) unsealAdded(h history, id piece.Owner, old []Load) {
-	site, going, coming := old[0].Origin(), map[piece.Site][]string{}, map[piece.Site][]string{}
+// addedBy gives what a replacement had added beside the rows that it replaced. Nothing comes back there, so to revert it is to drop those.
+func (h history) addedBy(id piece.Owner, old []Load) losses {
+	added, returning := losses{}, map[string]int64{}
 	for _, load := range old {
-		coming[site] = append(coming[site], partitionNames(load.Partitions)...)
+		for _, p := range load.Partitions {
+			returning[p.Name] += p.Rows
+		}
 	}
 	for _, load := range h.latest().Loads {
-		if load.isPartOf(id) {
-			going[site] = append(going[site], partitionNames(load.Partitions)...)
+		for _, p := range load.Partitions {
+			if rows, returns := returning[p.Name]; load.isPartOf(id) && (!returns || rows == 0 && p.Rows > 0) {
+				added.add(load, p.Name)
+			}
 		}
 	}
-	loses, regains := h.coversAny(going), h.coversAny(coming)
-	for _, seal := range h.seals {
-		if loses(seal) && !regains(seal) {
-			t.delete(sealKey(h.Name, seal))
-		}
-	}
+	return added
 }
 
 // checkRevert refuses if rows have come into the partitions since. They may be other versions

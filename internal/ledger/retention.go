@@ -316,7 +316,7 @@ func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Sit
 
 func (t Table) passingOver(site piece.Site, partitions []string) (r Retention, changed bool) {
 	now := time.Now()
-	isOld := t.wouldExpire(now)
+	isOld, offered := t.wouldExpire(now), partitions
 	if partitions = slices.DeleteFunc(slices.Clone(partitions), func(name string) bool { return !isOld(name) }); len(partitions) == 0 {
 		return r, false
 	}
@@ -329,14 +329,13 @@ func (t Table) passingOver(site piece.Site, partitions []string) (r Retention, c
 	}
 	known := r.withDays(r.Gone, expiring)
 	var unknown []Partition
-	r.Began = maps.Collect(maps.All(r.Began))
 	for _, name := range partitions {
 		p, _ := r.By.Parse(name)
 		if !slices.ContainsFunc(known, func(s span) bool { return !p.Start.Before(s.From) && !p.End.After(s.To) }) {
 			unknown = append(unknown, Partition{Name: name})
 		}
-		r.noteBegan(site, p.Name)
 	}
+	r = r.withBegan(site, r.datesOf(slices.DeleteFunc(partitions, t.mistypedAt(site, offered...))))
 	r.PassedOver = r.withDays(r.PassedOver, unknown)
 	return r.without(Load{Site: site, Partitions: unknown}, t.Columns, t.Version), len(unknown) > 0 || r.Began[site] != t.Retention.Began[site]
 }
@@ -370,11 +369,15 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 	loads := h.latest().expiring(horizon)
 	loads = loads[:min(len(loads), expiredAtOnce)]
 	h.Retention.By, h.Retention.Horizon = h.latest().DateColumns(), horizon
-	h.LastDropped = maps.Collect(maps.All(h.LastDropped)) // a copy, even of none
+	h.LastDropped = maps.Collect(maps.All(h.LastDropped))                                     // a copy, even of none
+	mistyped := sync.OnceValue(func() func(string) bool { return h.latest().mistypedAt("") }) // jobs went by all sites' dates until now
 	for _, load := range loads {
 		record, _ := h.load(load.ID)
 		t.dropFrom(h, record, func(p Partition) bool { return load.has(p.Name) })
-		h.LastDropped[load.Site] = max(h.LastDropped[load.Site], load.Partitions[len(load.Partitions)-1].Name)
+		if real := slices.DeleteFunc(partitionNames(load.Partitions), mistyped()); len(real) > 0 {
+			h.LastDropped[load.Site] = max(h.LastDropped[load.Site], slices.Max(real))
+			h.Retention = h.Retention.withBegan(load.Site, h.Retention.datesOf(real))
+		}
 		h.Retention = h.Retention.without(load, h.latest().Columns, h.Version)
 		if begun := versionIn(load.ID); begun < h.Version { // or else the id is forged
 			h.BegunBefore = max(h.BegunBefore, begun)
@@ -397,11 +400,6 @@ func (r Retention) without(load Load, columns []piece.Column, version int64) Ret
 	before := r.newest().End
 	if r.Expired = r.withExpired(columns, load); r.newest().End.After(before) {
 		r.Advanced, r.Reopened = version, false
-	}
-	r.Began = maps.Collect(maps.All(r.Began))
-	for _, partition := range load.Partitions {
-		p, _ := r.By.Parse(partition.Name)
-		r.noteBegan(load.Site, p.Name)
 	}
 	r.Gone = r.withDays(r.Gone, load.Partitions)
 	return r
@@ -428,12 +426,25 @@ func (r Retention) withDays(spans []span, partitions []Partition) (merged []span
 	return merged
 }
 
-// noteBegan changes Began, which must be a copy, if a site has lost a partition that is older than any before.
-func (r Retention) noteBegan(site piece.Site, partition string) {
-	p, dated := period.Parse(partition)
-	if began, known := period.Parse(r.Began[site]); dated && (!known || p.Start.Before(began.Start)) {
-		r.Began[site] = partition
+// withBegan notes where a site's history begins, if it has lost a partition that is older than any before.
+func (r Retention) withBegan(site piece.Site, partitions []string) Retention {
+	r.Began = maps.Collect(maps.All(r.Began)) // a copy, even of none
+	began, known := period.Parse(r.Began[site])
+	for _, name := range partitions {
+		if p, dated := period.Parse(name); dated && (!known || p.Start.Before(began.Start)) {
+			r.Began[site], began, known = name, p, true
+		}
 	}
+	return r
+}
+
+// datesOf reduces partitions to the dates by which they expire.
+func (r Retention) datesOf(partitions []string) (dates []string) {
+	for _, name := range partitions {
+		p, _ := r.By.Parse(name)
+		dates = append(dates, p.Name)
+	}
+	return dates
 }
 
 // withExpired adds a load's partitions to the stand-ins.

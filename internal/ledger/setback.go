@@ -48,6 +48,8 @@ type Setback struct {
 	Site    piece.Site
 	At      time.Time
 	Dropped bool `cbor:",omitempty"` // or else a load failed
+	// Heir held the dropped rows, if Site had handed them over. Either may make them good.
+	Heir piece.Site `cbor:",omitempty"`
 	// Partitions may each lack some columns, which may then have any value. So "" stands for every partition.
 	Partitions []string
 	// Since is the table's first version with it. It is 0 for what an open load would leave.
@@ -430,7 +432,7 @@ func (h history) withSetback(s Setback) head {
 			return slices.Contains(s.Partitions, name) && (again.covers(old, name) || old.Site == s.Site && old.ByName.equals(s.ByName))
 		})
 		switch {
-		case old.Site != s.Site || old.Dropped != s.Dropped:
+		case old.Site != s.Site || old.Heir != s.Heir || old.Dropped != s.Dropped:
 			others = append(others, old)
 		case len(old.Partitions) == 0, old.isOf(s.Run):
 		default:
@@ -458,7 +460,7 @@ func joined(a, b Setback) Setback {
 	if a.Arguments == b.Arguments {
 		both.Arguments = a.Arguments
 	}
-	s := Setback{Site: a.Site, At: laterOf(a.At, b.At), Dropped: a.Dropped, Since: max(a.Since, b.Since), Partitions: slices.Concat(a.Partitions, b.Partitions), Command: both}.shortened()
+	s := Setback{Site: a.Site, Heir: a.Heir, At: laterOf(a.At, b.At), Dropped: a.Dropped, Since: max(a.Since, b.Since), Partitions: slices.Concat(a.Partitions, b.Partitions), Command: both}.shortened()
 	if first, second := a.runs(), b.runs(); first != nil && second != nil && len(first)+len(second) <= setbackRuns {
 		s.Runs = slices.Concat(first, second)
 	}
@@ -547,13 +549,13 @@ func (t Table) unsettled() (open []Setback) {
 		if !s.Dropped && (slices.ContainsFunc(t.Attachments, s.isAttachedBy) || slices.ContainsFunc(t.Loads, s.isMadeGoodBy)) {
 			continue
 		}
-		sealed := t.SealedAt(s.Site)
+		sealed, sealedByHeir := t.SealedAt(s.Site), t.SealedAt(s.Heir)
 		reloads := !s.Dropped && t.Retention.Reopened && s.Since > t.Retention.Advanced // it was bringing expired dates back
 		s.Partitions = slices.DeleteFunc(slices.Clone(s.Partitions), func(partition string) bool {
 			refills := func(l Load) bool {
-				return l.Origin() == s.Site && s.isIn(l.first()) && slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && selects(partition, p.Name) })
+				return (l.Origin() == s.Site || l.Origin() == s.Heir) && s.isIn(l.first()) && slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && selects(partition, p.Name) })
 			}
-			return !reloads && expired(partition) || sealed(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
+			return !reloads && expired(partition) || sealed(partition) || sealedByHeir(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
 		})
 		if len(s.Partitions) > 0 {
 			open = append(open, s)

@@ -13,7 +13,7 @@ A tester of the core found it, in three forms. In each a job finished without ro
 
 ## The fix
 
-A drop leaves a setback for each site that loses rows, unless whole dates go at all sites (`history.withLost`). Drops add up, and the oldest are joined as failures are. One of too many dates keeps the newest, where it used to keep none.
+A drop leaves a setback for each site that loses rows, unless whole dates go at all sites (`txn.lose`). Drops add up, and the oldest are joined as failures are. One of too many dates keeps the newest, where it used to keep none.
 A later load of rows there ends the warning, by the table's versions and no longer by two clocks, and so does a seal.
 A drop at all sites notes each site's oldest lost partition where expiry does, unless that is over 90 days before the site's next one, and so was mistyped.
 

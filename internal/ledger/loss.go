@@ -1,0 +1,118 @@
+package ledger
+
+// This file has what stays behind when rows leave a table and nothing takes their place. That may be only the first half
+// of a correction, so no seal may go on vouching for them, and jobs must have some sign that they are missing.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/internal/period"
+	"braid/internal/piece"
+)
+
+// losses has the partitions that lose rows, by the sites that could load them again.
+type losses map[loser][]string
+
+// A loser is the site that loaded some rows and, if it has handed them over, the one that holds them.
+type loser struct{ origin, heir piece.Site }
+
+func (l losses) add(load Load, partition string) {
+	who := loser{origin: load.Origin()}
+	if load.Site != who.origin {
+		who.heir = load.Site
+	}
+	l[who] = append(l[who], partition)
+}
+
+// lose deletes the seals that covered lost rows, and any that are named, and leaves a sign of those rows. If
+// a date goes at all sites, they owe it again once any has it. Nothing would show that anything less is missing, so that is a setback.
+func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) history {
+	now, bySite := h.latest(), map[piece.Site][]string{}
+	for who, partitions := range lost {
+		bySite[who.origin] = append(bySite[who.origin], partitions...)
+		bySite[who.heir] = append(bySite[who.heir], partitions...) // its seal would shut out the correction
+	}
+	broken := h.coversAny(bySite)
+	h.Setbacks = now.unsettled() // while the seals that have settled some are there
+	h.seals = slices.DeleteFunc(slices.Clone(h.seals), func(seal Seal) bool {
+		goes := named(seal) || broken(seal)
+		if goes {
+			t.delete(sealKey(h.Name, seal))
+		}
+		return goes
+	})
+	everywhere, by := s.Site == "" && s.Load == "", now.DateColumns()
+	isPart := func(partition string) bool { return !takesWholeDate(s.Partition, partition, by) }
+	for _, who := range slices.SortedFunc(maps.Keys(lost), func(a, b loser) int { return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.heir, b.heir)) }) {
+		if everywhere {
+			if real := slices.DeleteFunc(slices.Clone(bySite[who.origin]), now.mistypedAt(who.origin)); len(real) > 0 {
+				h.LastDropped, h.Retention = maps.Collect(maps.All(h.LastDropped)), h.Retention.withBegan(who.origin, real) // a copy, even of none
+				h.LastDropped[who.origin] = slices.Max(real)
+			}
+		}
+		if !everywhere || slices.ContainsFunc(lost[who], isPart) {
+			h.head = h.withSetback(Setback{Site: who.origin, Heir: who.heir, At: time.Now().UTC(), Dropped: true, Partitions: lost[who]})
+		}
+	}
+	return h
+}
+
+// takesWholeDate reports whether a selector names a partition by the table's own date, and by nothing else.
+// If the names of two dates do not say which that is, jobs may go by either (see await.Calendar.Nightly), so neither is sure to be.
+func takesWholeDate(selector, partition string, by period.Columns) bool {
+	named, dated := by.Parse(selector)
+	if !dated || named.Name != selector {
+		return false
+	}
+	own, _ := by.Parse(partition)
+	rest := slices.DeleteFunc(strings.Split(partition, "/"), func(term string) bool { return selects(term, own.Name) })
+	second, twice := period.Parse(strings.Join(rest, "/"))
+	return !twice || !second.RanksWith(own)
+}
+
+// mistypedBeyond is how far a date must be from the present and from every other to be taken for a mistake, as in package await.
+const mistypedBeyond = 90 * wholeDay
+
+// mistypedAt gives the test of whether a partition's date is far before a site's next one, and far from any earlier one. The site's
+// history must not seem to begin there, or it would owe every date since. It may have offered more partitions than it has loaded.
+// Without a site, or if that has no later date, the whole table's dates count.
+func (t Table) mistypedAt(site piece.Site, offered ...string) func(partition string) bool {
+	all, own := scopeOf(offered), scopeOf(append(slices.Clip(offered), t.Retention.Began[site]))
+	for _, load := range t.Loads {
+		for _, p := range load.Partitions {
+			all[p.Name] = true
+			if load.Origin() == site {
+				own[p.Name] = true
+			}
+		}
+	}
+	allStarts, ownStarts, step := startsOf(all), startsOf(own), 366*wholeDay
+	for i := 1; i < len(allStarts); i++ {
+		step = min(step, allStarts[i].Sub(allStarts[i-1]))
+	}
+	far := max(mistypedBeyond, 2*step) // a table may have only a date a year
+	return func(partition string) bool {
+		p, dated := period.Parse(partition)
+		starts := ownStarts
+		if len(starts) == 0 || !starts[len(starts)-1].After(p.Start) {
+			starts = allStarts
+		}
+		i, found := slices.BinarySearchFunc(starts, p.Start, time.Time.Compare)
+		return dated && found && time.Since(p.Start) > far && i+1 < len(starts) && starts[i+1].Sub(p.Start) > far && (i == 0 || p.Start.Sub(starts[i-1]) > far)
+	}
+}
+
+// startsOf gives the distinct starts of those partitions that have a date, the oldest first.
+func startsOf(partitions scope) (starts []time.Time) {
+	for name := range partitions {
+		if p, dated := period.Parse(name); dated {
+			starts = append(starts, p.Start)
+		}
+	}
+	slices.SortFunc(starts, time.Time.Compare)
+	return slices.CompactFunc(starts, time.Time.Equal)
+}
