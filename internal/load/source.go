@@ -51,6 +51,7 @@ func forKernel(sources []*source) (list []kernel.Source) {
 type finder struct {
 	seen    map[string]route // by real path
 	tables  origin.TableGuard
+	commits origin.CommitGuard
 	hidden  []string // what was passed over, and may hold rows
 	sources []*source
 	// searched has the paths of the files and folders that were looked at.
@@ -178,6 +179,9 @@ func (f *finder) add(path string, partitions []string) error {
 	if !info.Mode().IsRegular() { // opening a pipe could hang, and a file is read more than once
 		return fmt.Errorf("%s is a pipe or a device; write its rows to a plain file, or move it away", path)
 	}
+	if err := cmp.Or(f.commits.Check(path), f.commits.Check(real)); err != nil {
+		return err
+	}
 	f.sources = append(f.sources, &source{path: path, real: real, partition: strings.Join(partitions, "/"), info: info})
 	return nil
 }
@@ -200,6 +204,7 @@ func (f *finder) addFolder(path string, partitions []string) error {
 	if err != nil {
 		return err
 	}
+	f.commits.Listed(path, entries)
 	for _, entry := range entries {
 		if below := filepath.Join(path, entry.Name()); IsHidden(entry.Name()) {
 			f.visit(below, partitions, f.passOver(below))

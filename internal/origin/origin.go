@@ -162,7 +162,7 @@ func (p *Places) List(ctx context.Context, location string, hidden func(name str
 	if err != nil {
 		return nil, err
 	}
-	files, err := place.list(ctx, location, hidden)
+	files, err := listCommitted(ctx, place, location, hidden)
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", location, err)
 	}
