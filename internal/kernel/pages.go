@@ -26,23 +26,28 @@ func checkPages(db *duck.DB, path string, class Class) error {
 		return err
 	}
 	defer file.Close()
-	pages := bufio.NewReaderSize(nil, 64<<10)
 	for _, chunk := range chunks {
-		if pages.Reset(io.NewSectionReader(file, number(chunk[0]), number(chunk[1]))); hasBadPage(pages) {
+		if hasBadPage(io.NewSectionReader(file, number(chunk[0]), number(chunk[1]))) {
 			return errorf(class, "a page of its column %q does not match its checksum; restore the file as it was written", chunk[2])
 		}
 	}
 	return nil
 }
 
-// hasBadPage reads a column's pages for as long as they have CRCs. What it cannot parse, it leaves to DuckDB.
-func hasBadPage(pages *bufio.Reader) bool {
+// hasBadPage reads those of a column's pages that have CRCs, and skips the others. What it cannot parse, it leaves to DuckDB.
+func hasBadPage(column io.ReadSeeker) bool {
 	const sizeField, crcField = 3, 4 // of Parquet's PageHeader
-	for {
+	for pages := bufio.NewReader(column); ; {
 		header, ok := readThriftStruct(pages, 0)
 		want, hasCRC := header[crcField]
-		if !ok || !hasCRC {
+		if !ok || header[sizeField] < 0 {
 			return false
+		} else if !hasCRC {
+			if _, err := column.Seek(header[sizeField]-int64(pages.Buffered()), io.SeekCurrent); err != nil {
+				return false
+			}
+			pages.Reset(column)
+			continue
 		}
 		sum := crc32.NewIEEE()
 		if _, err := io.CopyN(sum, pages, header[sizeField]); err != nil {

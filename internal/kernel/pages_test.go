@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
@@ -19,9 +18,21 @@ func pageWithCRC(data string) (page []byte) {
 
 func TestAPageThatDoesNotMatchItsCRCIsFound(t *testing.T) {
 	column := slices.Concat(pageWithCRC("first page"), pageWithCRC("second"), pageWithCRC("last page"))
-	isBad := func(column []byte) bool { return hasBadPage(bufio.NewReader(bytes.NewReader(column))) }
+	isBad := func(column []byte) bool { return hasBadPage(bytes.NewReader(column)) }
 	equal(t, isBad(column), false)
 	for _, word := range []string{"first", "second", "last"} {
 		equal(t, isBad(bytes.Replace(column, []byte(word), bytes.ToUpper([]byte(word)), 1)), true)
+	}
+}
+
+func TestACRCIsCheckedAfterAPageWithoutOne(t *testing.T) {
+	for _, size := range []int64{0, 10, 100_000} {
+		var bare []byte
+		for _, value := range []int64{0, size, size} {
+			bare = binary.AppendVarint(append(bare, 0x15), value)
+		}
+		column := slices.Concat(bare, []byte{0}, make([]byte, size), pageWithCRC("later"))
+		equal(t, hasBadPage(bytes.NewReader(column)), false)
+		equal(t, hasBadPage(bytes.NewReader(bytes.Replace(column, []byte("later"), []byte("LATER"), 1))), true)
 	}
 }
