@@ -6487,7 +6487,9 @@ type ColumnStats struct {
 	Distinct int64                  `protobuf:"varint,5,opt,name=distinct,proto3" json:"distinct,omitempty"`
 	Bytes    int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// A HyperLogLog of 64 bytes over DuckDB's hashes, or empty.
-	Sketch        []byte `protobuf:"bytes,7,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Sketch []byte `protobuf:"bytes,7,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// The bounds may not be used to skip the split.
+	Inexact       bool `protobuf:"varint,8,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6569,6 +6571,13 @@ func (x *ColumnStats) GetSketch() []byte {
 		return x.Sketch
 	}
 	return nil
+}
+
+func (x *ColumnStats) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
 }
 
 type User struct {
@@ -8297,7 +8306,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12+\n" +
 	"\x05stats\x18\x04 \x03(\v2\x15.braid.v1.ColumnStatsR\x05stats\x12\x12\n" +
-	"\x04home\x18\x05 \x01(\rR\x04home\"\xa9\x01\n" +
+	"\x04home\x18\x05 \x01(\rR\x04home\"\xc3\x01\n" +
 	"\vColumnStats\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\fR\x03min\x12\x10\n" +
@@ -8305,7 +8314,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05nulls\x18\x04 \x01(\x03R\x05nulls\x12\x1a\n" +
 	"\bdistinct\x18\x05 \x01(\x03R\bdistinct\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x16\n" +
-	"\x06sketch\x18\a \x01(\fR\x06sketch\"}\n" +
+	"\x06sketch\x18\a \x01(\fR\x06sketch\x12\x18\n" +
+	"\ainexact\x18\b \x01(\bR\ainexact\"}\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x12\n" +

@@ -229,6 +229,9 @@ func (l *lister) record(ctx context.Context, table string, unread []file, check 
 	if l.Since != 0 && isRefusal(err) && strings.Contains(err.Error(), " --") {
 		err = fmt.Errorf("%w\nTo give a flag, first `braid detach %s --site %s`, and then attach it with that flag too", err, table, l.site)
 	}
+	if isRefusal(err) && strings.Contains(err.Error(), "does not fit TIMESTAMP: digits") {
+		err = fmt.Errorf("%w\nTo keep those digits, attach the files with TIMESTAMP_NS in that --type: to a new table, or to this one once it is detached at every site and has no loaded rows", err)
+	}
 	if err == nil {
 		err = check()
 	}

@@ -57,6 +57,10 @@ const registers = `array_to_string(CAST(approx_count_distinct(%[2]s) EXPORT_STAT
 
 func (c clerk) measure(path string, columns []piece.Column, fixed map[string]string) (Converted, error) {
 	paths := literally([]string{path})
+	far, err := c.farDates(paths, columns, fixed)
+	if err != nil {
+		return Converted{}, err
+	}
 	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
 	rows, err := c.db.Texts("SELECT count(*) FROM read_parquet(" + sqltext.List(paths) + ")")
 	if err != nil {
@@ -90,8 +94,30 @@ func (c clerk) measure(path string, columns []piece.Column, fixed map[string]str
 		}
 		split.Stats = append(split.Stats, stats)
 	}
+	split.Stats = append(split.Stats, far...)
 	return split, err
 }
+
+// farDates gives statistics of each nested column that holds a DATE near or beyond the end of TIMESTAMP's range, so that no
+// later load widens it. It searches the values' text, in which a string can look the same; that only keeps a type as it is.
+func (c clerk) farDates(paths []string, columns []piece.Column, fixed map[string]string) (far []piece.Stats, err error) {
+	const fromYear290000 = `'(29|[3-9]\d|\d{3})\d{4}-\d\d-\d\d'`
+	for _, column := range columns {
+		if extremes(column) != "" || !hasDate.MatchString(column.Type) {
+			continue
+		}
+		found, err := c.db.Texts(fmt.Sprintf("SELECT coalesce(max(regexp_extract(%s::VARCHAR, %s)), '') %s",
+			sqltext.Name(column.Name), fromYear290000, readFixed(paths, []piece.Column{column}, fixed)))
+		if err != nil {
+			return nil, err
+		} else if date := found[0][0]; date != "" {
+			far = append(far, piece.Stats{Column: column.Name, Min: date, Max: date, Inexact: true})
+		}
+	}
+	return far, nil
+}
+
+var hasDate = regexp.MustCompile(`\bDATE\b`)
 
 // number reads a count that DuckDB wrote.
 func number(text string) int64 {

@@ -211,9 +211,14 @@ func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
 			continue
 		}
 		for _, bound := range []string{s.Min, s.Max} {
-			if bound != "" && !keeps(before[i].Type, after[j].Type, bound) {
-				return fmt.Errorf("%w: column %q would change from %s to %s, which cannot hold all its values, such as %s; add --type '%[2]s=%[3]s' to keep its type",
-					ErrInvalid, s.Column, before[i].Type, after[j].Type, bound)
+			for part, wide := range parts(before[i], after[j]) { // a nested column has statistics if it holds a very far date
+				if bound != "" && part.Type != wide.Type && !keeps(part.Type, wide.Type, bound) {
+					if strings.HasSuffix(bound, "infinity") {
+						bound = "any that may lie short of its " + bound
+					}
+					return fmt.Errorf("%w: column %q would change from %s to %s, which cannot hold all its values, such as %s; add --type '%[2]s=%[3]s' to keep its type",
+						ErrInvalid, s.Column, before[i].Type, after[j].Type, bound)
+				}
 			}
 		}
 	}
@@ -293,7 +298,7 @@ func keeps(narrow, wide, bound string) bool {
 	case wide == "TIMESTAMP_NS": // a bound of infinity has no year, and shows nothing of the dates within it
 		return firstNanoYear <= year && year < endNanoYear && !strings.Contains(bound, "(BC)")
 	case strings.HasPrefix(wide, "TIMESTAMP"): // a DATE reaches further, either way
-		return year < endMicroYear
+		return year < endMicroYear && !(narrow == "DATE" && strings.HasSuffix(bound, "infinity"))
 	case wide != "DOUBLE" || !exact:
 		return true
 	case scale > 0:

@@ -439,7 +439,8 @@ func (l *loader) put(ctx context.Context, split kernel.Converted) (*api.Split, e
 func splitOf(c kernel.Converted, partition string, file *api.File, home uint32) *api.Split {
 	split := &api.Split{File: file, Rows: c.Rows, Partition: partition, Home: home}
 	for _, s := range c.Stats {
-		split.Stats = append(split.Stats, &api.ColumnStats{Column: s.Column, Min: []byte(s.Min), Max: []byte(s.Max), Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes, Sketch: s.Sketch})
+		split.Stats = append(split.Stats, &api.ColumnStats{Column: s.Column, Min: []byte(s.Min), Max: []byte(s.Max), Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes,
+			Sketch: s.Sketch, Inexact: s.Inexact})
 	}
 	return split
 }

@@ -306,7 +306,7 @@ func parseFile(f *api.File) (piece.File, error) {
 func parseSplit(s *api.Split) (piece.Split, error) {
 	file, err := parseFile(s.File)
 	stats := each(s.Stats, func(c *api.ColumnStats) piece.Stats {
-		return piece.Stats{Column: c.Column, Min: string(c.Min), Max: string(c.Max), Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes, Sketch: c.Sketch}
+		return piece.Stats{Column: c.Column, Min: string(c.Min), Max: string(c.Max), Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes, Sketch: c.Sketch, Inexact: c.Inexact}
 	})
 	split := piece.Split{File: file, Rows: s.Rows, Partition: s.Partition, Stats: stats, Home: s.Home}
 	return split, cmp.Or(err, checkSplit(split))

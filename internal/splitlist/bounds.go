@@ -195,7 +195,9 @@ func orderOf(typ string) order {
 	case numberType.MatchString(typ):
 		return compareNumbers
 	case typ == "DATE", strings.HasPrefix(typ, "TIMESTAMP"):
-		return func(a, b string) (int, bool) { return strings.Compare(a, b), sortsAsText(a) && sortsAsText(b) }
+		return func(a, b string) (int, bool) {
+			return cmp.Or(cmp.Compare(yearOf(a), yearOf(b)), strings.Compare(a, b)), sortsAsText(a) && sortsAsText(b)
+		}
 	}
 	sure := slices.Contains([]string{"VARCHAR", "BOOLEAN", "UUID", "TIME"}, typ)
 	return func(a, b string) (int, bool) { return strings.Compare(a, b), sure }
@@ -219,6 +221,16 @@ func compareNumbers(a, b string) (order int, sure bool) {
 		return 0, false
 	}
 	return exactA.Cmp(exactB), true
+}
+
+// yearOf keeps the farthest year among merged bounds, even inexact ones, since they decide whether a column may widen.
+func yearOf(instant string) float64 {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(instant, "-"), "-")
+	year, _ := strconv.ParseFloat(digits, 64) // which reads "infinity" too
+	if strings.HasPrefix(instant, "-") || strings.Contains(instant, "BC") {
+		return -year
+	}
+	return year
 }
 
 // sortsAsText is true of the infinities, and of dates and times in the years 1 to 9999. Time zones are always printed as UTC.

@@ -16,6 +16,7 @@ Where there are no bounds, no date or time widens to `TIMESTAMP_NS` (`mayLose` i
 
 Nanoseconds are refused for a nested field that has had dates or coarser times, for a column that holds infinity, and for one that is coarser in an attached Iceberg or Delta table.
 Jobs on a table that already mixes such an attachment with nanoseconds can fail with that reason. A table that was widened before the fix stays as it is.
+Jobs also fail on a table of plain attached files when a later file brings nanoseconds to a nested field that had microseconds, though the previous release read both. The error says how to attach it again with all the digits ([M550](M550.md)).
 
 ## The test
 
