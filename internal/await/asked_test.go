@@ -589,3 +589,35 @@ func TestWhenTheNightsWereLoadedDoesNotHideASkippedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestANightThatFallsShortDoesNotMakeAnAttachedTableSeemOneOfCohorts(t *testing.T) {
+	attached := func(name piece.Site, skips func(int) bool, partitions func(int) []string) await.Site {
+		site := nightsOf(name, -30, skips, partitions)
+		site.Arrived = nil
+		return site
+	}
+	quiet := func(night int) []string { // the first of January has no rows of its own day
+		if night == 1 {
+			return reaching(-2, -1)(night)
+		}
+		return reaching(-2, 0)(night)
+	}
+	for skipped, want := range map[int]string{-20: "made=2026-12-11", 99: ""} {
+		if got := lateByTheOtherDate(attached("a", onlyOn(), quiet), attached("c", onlyOn(skipped), quiet)); got != want {
+			t.Errorf("a job without a filter waits for %q, want %q", got, want)
+		}
+	}
+	deliveries := func(without int) func(int) []string { // each day's orders are delivered on that day or the next
+		return func(night int) (partitions []string) {
+			for delivered := night; delivered <= night+1; delivered++ {
+				if delivered != without {
+					partitions = append(partitions, days(date, night, night)[0]+days("/delivered=2006-01-02", delivered, delivered)[0])
+				}
+			}
+			return partitions
+		}
+	}
+	if got := lateByTheOtherDate(attached("a", onlyOn(), deliveries(99)), attached("c", onlyOn(), deliveries(-20))); got != "" {
+		t.Errorf("a job without a filter waits for %q, on which c delivered nothing", got)
+	}
+}

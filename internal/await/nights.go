@@ -48,7 +48,7 @@ type nights struct {
 }
 
 func (c *Calendar) nightsBy(second *Calendar) nights {
-	n := nights{ahead: map[time.Time]bool{}}
+	n, newest := nights{ahead: map[time.Time]bool{}}, c.newestOf(c.loaded)
 	for _, site := range c.sites {
 		pairs := c.pairsOf(site, second)
 		n.firstAgain += addedAgain(pairs, func(p pair) time.Time { return p.first })
@@ -59,13 +59,16 @@ func (c *Calendar) nightsBy(second *Calendar) nights {
 			firsts[p.second], n.ahead[p.second] = append(firsts[p.second], p.first), n.ahead[p.second] || p.first.After(p.second)
 		}
 		var from, to []time.Time
-		for _, night := range slices.SortedFunc(maps.Keys(firsts), time.Time.Compare) {
+		seconds := slices.SortedFunc(maps.Keys(firsts), time.Time.Compare)
+		for _, night := range seconds {
 			from, to = append(from, slices.MinFunc(firsts[night], time.Time.Compare)), append(to, slices.MaxFunc(firsts[night], time.Time.Compare))
 			n.behind = max(n.behind, night.Sub(to[len(to)-1]))
 		}
 		overlap, forward := 0, true
 		for i := max(1, len(to)-int(lately/day)); i < len(to); i++ {
-			if forward = forward && to[i].After(to[i-1]); !from[i].After(to[i-1]) {
+			// A cohort has no rows from before its date, and dates of delivery end together only beyond the newest day.
+			fellShort := to[i].Before(seconds[i]) && !seconds[i].After(newest)
+			if forward = forward && (to[i].After(to[i-1]) || fellShort); !from[i].After(to[i-1]) {
 				overlap++
 			}
 		}
