@@ -25,6 +25,7 @@ its site before and after its search, from a Lamport clock that its nodes share 
 If the ledger does not answer within 3 s, the node syncs the notice on three nodes of its site. They write it to the ledger when they can, in any order and
 any number of times. A seal waits for that. A job does not ask before its pin, which would have put a round trip before every job, and have kept a job from
 starting while a site is dark. It asks while it runs, and publishes only after the answers. If one brings a load that would have held it, it starts again, and keeps what it had pinned ([M323](bugs/M323.md)).
+A notice that comes while the job is still waiting adds its load to those that the job waits for ([M555](bugs/M555.md)).
 The job's record says which sites have answered, for a driver that takes over ([M132](bugs/M132.md)).
 
 ## What it cost

@@ -20,6 +20,7 @@ import (
 type night struct {
 	*testing.T
 	*term
+	box *outbox.Outbox
 }
 
 func sure[T any](v T, err error) T {
@@ -32,9 +33,10 @@ func sure[T any](v T, err error) T {
 func newNight(t *testing.T) night {
 	m, pool := meshtest.Start(t, "a/0").Mesh("a/0"), kernel.NewPool(kernel.Config{Dir: t.TempDir()})
 	t.Cleanup(func() { pool.Close() })
-	outbox.Open(m, t.TempDir()).Serve(nil)
+	box := outbox.Open(m, t.TempDir())
+	box.Serve(nil)
 	book := ledgertest.Open(ledgertest.Client(t), m.Identity(), new(ledgertest.Disks).At("a"), 1)
-	n := night{t, &term{Office: &Office{Config: Config{Ledger: book, Mesh: m, Pool: pool}}}}
+	n := night{t, &term{Office: &Office{Config: Config{Ledger: book, Mesh: m, Pool: pool}}}, box}
 	for _, table := range []string{"t", "u"} {
 		n.load(table, "p=1")
 		n.load(table, "p=2")
@@ -106,6 +108,44 @@ func TestAJobThatStartsAgainKeepsWhatItHadPinnedOrFails(t *testing.T) {
 			}
 			if got != c.want {
 				t.Errorf("got %s, want %s", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAWaitingJobWaitsForAnEarlierLoadWhoseNoticeComesAfterItsFirstLook(t *testing.T) {
+	for name, c := range map[string]struct{ delivered, kept, beganLater, waits bool }{
+		"a delayed notice":                       {delivered: true, waits: true},
+		"a loader that overtakes its notice":     {kept: true, waits: true},
+		"a load that was recorded at once":       {},
+		"a delayed load that surely began later": {delivered: true, beganLater: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newNight(t), t.Context()
+			j := sure(n.Ledger.Submit(ctx, ledger.Spec{RequestID: "r", SQL: "FROM t", Tables: []string{"t"}, Now: time.Now()}, "a", []ledger.Table{sure(n.Ledger.Table(ctx, "t"))}, false))
+			waits := func(g *gate) bool {
+				return sure(g.judge(ctx, []ledger.Table{sure(n.Ledger.Table(ctx, "t"))})).Why() != ""
+			}
+			g, run := &gate{attempt: &attempt{term: n.term, record: j}}, n.Ledger.NewRun(ctx, "t")
+			if waits(g) {
+				t.Fatal("it waits before any load is known")
+			}
+			if c.beganLater {
+				n.load("t", "p=3")
+				run = n.Ledger.NewRun(ctx, "t")
+			}
+			notice := ledger.Notice{Run: ledger.Run{Announcement: run}, Table: "t", Loader: "a/0", Began: time.Now(), Delayed: c.delivered}
+			notice.Found = []ledger.Finding{{Files: []uint32{1}, Unsure: true}}
+			if c.kept {
+				sure(0, n.box.Keep(ctx, outbox.Letter{Notice: notice}))
+			}
+			sure(0, n.Ledger.Announce(ctx, notice))
+			if got := waits(g); got != c.waits {
+				t.Errorf("waiting for the open load is %v", got)
+			}
+			notice.Stage = ledger.Loaded
+			if sure(0, n.Ledger.Announce(ctx, notice)); waits(g) {
+				t.Error("it still waits after the load has ended")
 			}
 		})
 	}

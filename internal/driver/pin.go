@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/outbox"
 	"braid/internal/piece"
 )
 
@@ -37,6 +38,9 @@ type gate struct {
 	looked     bool
 	awaited    []ledger.AwaitedLoad
 	warned     []string
+	// firstSeen has each table's version then, and passed the loads that have opened since and are not waited for.
+	firstSeen map[string]int64
+	passed    []piece.Owner
 
 	// partitions is the verdict on the versions that judged names, without the loads.
 	partitions Verdict
@@ -199,7 +203,13 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 		if g.awaited, err = g.await(ctx, g.partitions.open); err != nil {
 			return Verdict{}, err
 		}
-		g.looked = true
+		g.looked, g.firstSeen = true, map[string]int64{}
+		for _, table := range tables {
+			g.firstSeen[table.Name] = table.Version
+		}
+	}
+	if err := g.awaitDelayed(ctx, tables); err != nil {
+		return Verdict{}, err
 	}
 	return g.partitions.withLoads(g.awaited, tables, g.term.Mesh.SiteStanding), nil
 }
@@ -235,6 +245,34 @@ func (g *gate) await(ctx context.Context, open []ledger.AwaitedLoad) ([]ledger.A
 	}
 	j, err := g.term.Ledger.Await(ctx, j.Attempt, j.Epoch, open)
 	return j.Awaited, err
+}
+
+// awaitDelayed adds the open loads that the first look may have missed because their site could not record them. The inquiry
+// does not find those, since the pin will have seen them. They are few: each began before its site saw a later version than that look.
+func (g *gate) awaitDelayed(ctx context.Context, tables []ledger.Table) error {
+	for _, table := range tables {
+		for _, load := range table.Loading {
+			i := slices.IndexFunc(g.partitions.open, func(open ledger.AwaitedLoad) bool { return open.ID == load.ID })
+			awaited := slices.ContainsFunc(g.awaited, func(a ledger.AwaitedLoad) bool { return a.ID == load.ID || a.ID == load.Announcement })
+			if i < 0 || awaited || !load.MayPrecede(g.firstSeen[table.Name]) || slices.Contains(g.passed, load.ID) {
+				continue
+			}
+			// The site comes first, since a loader may overtake its notice. One that does not answer may keep such a notice.
+			delayed := outbox.Ask(ctx, g.term.Mesh, load.Site, table.Name) != nil
+			if !delayed {
+				var err error
+				if delayed, err = g.term.Ledger.WasDelayed(ctx, table.Name, load); err != nil {
+					return err
+				}
+			}
+			if delayed {
+				g.awaited = append(slices.Clip(g.awaited), g.partitions.open[i])
+			} else {
+				g.passed = append(g.passed, load.ID)
+			}
+		}
+	}
+	return nil
 }
 
 // stateOf names all that a verdict on partitions depends on, so that 200 waiting

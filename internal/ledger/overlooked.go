@@ -106,6 +106,21 @@ func (l *Ledger) DelayedPast(ctx context.Context, pinned Table, sites []piece.Si
 	return now, began, err
 }
 
+// MayPrecede reports whether an open load's command may have begun while the table had some version, or sooner.
+func (l Load) MayPrecede(version int64) bool {
+	return l.Announcement != "" && versionIn(l.Announcement) <= version
+}
+
+// WasDelayed reports whether an open load's command may be one of those that its site has told of late.
+func (l *Ledger) WasDelayed(ctx context.Context, table string, open Load) (bool, error) {
+	after := versionIn(open.Announcement)
+	return view(ctx, l, func(t *txn) (bool, error) {
+		var delays []delay
+		_, err := t.get(delayedKey(tableID(table), open.Site), &delays)
+		return slices.ContainsFunc(delays, func(d delay) bool { return d.After <= after && after < d.Told }), err
+	})
+}
+
 // Overlooked gives the loads of some sites that an earlier version lacks: those that have failed, and those that are open or have been committed since.
 func (t Table) Overlooked(pinned int64, sites []piece.Site) (failed []Setback, loads []Load) {
 	failed = slices.DeleteFunc(t.OpenSetbacks(), func(s Setback) bool { return s.Dropped || !slices.Contains(sites, s.Site) })
