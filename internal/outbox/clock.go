@@ -21,8 +21,8 @@ import (
 
 const (
 	clockMethod, timeMethod = "outbox.Clock", "outbox.Time"
-	// timekeepers is how many of a site's nodes remember the time. Most of them must answer, so a paused one delays nothing.
-	timekeepers = 5
+	// mostTimekeepers is how many of a site's nodes remember the time. Most of them must answer, so a paused one delays nothing.
+	mostTimekeepers = 5
 	// clockPatience is short, since a loader that is killed before it has the time leaves no sign.
 	clockPatience = time.Second
 	// farthestAhead is more than two clocks may differ by. A time beyond it is forgotten, or it would never be caught up with.
@@ -116,14 +116,28 @@ func (o *Outbox) Now(ctx context.Context) time.Time {
 	return now
 }
 
+// timekeepers includes nodes that have only just seemed to be away. A node that has just started has yet to hear
+// from any other, and a large site must not choose other nodes, which know no time, whenever one restarts.
+func (o *Outbox) timekeepers() (nodes []piece.Node) {
+	away := o.mesh.Away()
+	for _, member := range o.mesh.Roster() {
+		if member.Node == o.mesh.Self() || away[member.Node] < restartWithin {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes[:min(len(nodes), mostTimekeepers)]
+}
+
 // exchangeTime tells the timekeepers a time, and gives the latest that they know. It does without those that are slow, since a load must begin anyway.
 func (o *Outbox) exchangeTime(ctx context.Context, at time.Time) time.Time {
-	nodes := slices.Sorted(slices.Values(o.mesh.Live()))
-	nodes = nodes[:min(len(nodes), timekeepers)]
+	nodes := o.timekeepers()
 	answers := make(chan *time.Time, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			theirs, err := call[time.Time, time.Time](context.WithoutCancel(ctx), o.mesh, node, clockMethod, &at)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callLimit)
+			defer cancel()
+			theirs, err := mesh.Call[time.Time, time.Time](ctx, o.mesh, node, clockMethod, &at)
 			if err != nil {
 				slog.Debug("a node did not take the loaders' time", "node", node, "err", err)
 				theirs = nil

@@ -50,3 +50,21 @@ func TestATimeFromAClockThatWasAheadStillGrowsOld(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasJustStartedAsksTheOthersForTheTime(t *testing.T) {
+	w := start(t)
+	ahead := time.Now().Add(time.Hour).UTC()
+	w.Stop("c/0")
+	for _, node := range nodesOfC[1:] {
+		w.boxes[node].clock.note(ahead)
+	}
+	for range 5 { // it may hear from the others at once
+		box := Open(w.Restart("c/0"), t.TempDir())
+		box.Serve(nil)
+		began := time.Now()
+		// A busy machine may make it do without the others' answers, but only after it has waited for them.
+		if last := box.exchangeTime(t.Context(), time.Time{}); !last.Equal(ahead) && time.Since(began) < clockPatience {
+			t.Fatalf("it takes the last time to be %v, but the site has given %v", last, ahead)
+		}
+	}
+}
