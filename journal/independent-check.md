@@ -587,6 +587,14 @@ Seed 9200 was played once more, since its earlier run had ended in a fault of th
 | 9308 | `--with requests,faults,sick,wipe-during-removal,heir-tills,watch` | `3ac7e2e8` | 72 | 67 | 588 | Passed |
 | 9311 | `--long-cut --with faults,heir-tills,watch` | `ee5b071a` | 86 | 59 | 343 | **Failed:** M323 twice, for a dropped column and a revert |
 | 9309 | `--with two-sites,faults,tills` | `2a2fb89c` | 87 | 32 | 175 | Passed |
+| 9200 | `--with requests,faults` | `85e5cd19` | 100 | 57 | 375 | Passed |
+| 9312 | `--with requests,faults,heir-tills,watch` | `2a2fb89c` | 100 | 57 | 397 | **Failed:** M325 |
+| 9313 | `--heal --with sick,watch` | `85e5cd19` | 100 | 59 | 337 | Passed |
+| 9316 | `--with faults,wipe-during-removal,heir-tills,watch` | `114cc617` | 153 | 59 | 264 | **Failed:** M326, for two jobs |
+| 9311 | `--long-cut --with faults,heir-tills,watch` | `1ce223d7` | 150 | 60 | 280 | **Failed:** M326, for four jobs; and `removal_loses_no_copy`, below |
+| 9318 | `--heal` | `6bc00495` | 124 | 55 | 162 | Passed |
+| 9315 | `--heal --with requests,faults,sick,heir-tills,watch` | `114cc617` | 93 | 67 | 662 | **Failed:** M326, for one job |
+| 9317 | `--long-cut --with requests,faults,heir-tills,watch` | `6bc00495` | 96 | 59 | 486 | Passed |
 
 - **M320 to M322: one node's clock.** In seed 9200 a node whose clock was 40 days ahead took a job with a deadline of 2 s, and the job never failed. A job's time is that of the node that takes it.
   With that clock three hours out, a deadline comes hours late or at once (M320), `now()` gives another answer (M321), and a job finishes unmarked without a late site's last hour (M322). Each was repeated three times, and not with a right clock.
@@ -594,6 +602,12 @@ Seed 9200 was played once more, since its earlier run had ended in a fault of th
   The old judges went by the pin of the last attempt, and so could not see it. It was repeated three times, and not without that load.
 - **M324: `forgo` takes a new lead for a live loader.** It then succeeds, and the killed load goes on holding jobs. It was repeated three times by killing the lead, and not without.
   In seed 9315 the lead changed under a `forgo` too, but the loader had failed on a bad row, and why its load was still open is not known.
+- **M325 and M326: the fix of M323 fails jobs.** A job that starts again now fails if rows that it had pinned have gone. It does so even if the load for which it started again is forgone (M325),
+  and after a change of driver it starts again for a load that began after its pin (M326). Each was repeated three times, and not without its trigger. The seven jobs that the table puts down to M326 all started again after a takeover;
+  when each one's load began was not traced. The judge has no excuse for such a failure.
+- **`removal_loses_no_copy` in seed 9311 is probably the judge's mistake.** The check rotted one of two other copies after a site's drain, and the removal then left two parts at one site for about a second more.
+  But the logs say that a surplus copy of each had been given up 4 and 10 s before the rot, and it can only have been the leaving site's, whose file was still on its disk. So the removal took no copy that the manifest named.
+  That is inferred, since no manifest was fetched just then, and the judge is unchanged.
 
 **The judge of starvation.** In a copy of `995a5ec5` that was never committed, six good jobs of seed 9390 got no slot for 120 s. `nothing_starves` named none of them, and `nothing_stands_still` three. Of the others, one was cancelled by its client,
 and one finished two batches after 89 s. Nobody asked for the status of the last, since its client was waiting for another; `--with watch` was added for that.

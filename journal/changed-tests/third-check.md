@@ -12,6 +12,7 @@ No limit or seed was changed. The new clients come only with `--with tills`, `he
 ## The two allowances of [second-check.md](second-check.md)
 
 - **A spoilt lot of a day that the check has sealed** is probed again. Its failure must hold nothing, so a job on that day and one on a whole day must both finish within 90 s. Another client's draws are used, so the old client's stay as they were.
+  Runs seldom come here, so it was also played by hand, without faults, for each of the six spoilers: all twelve jobs finished.
 - **A load that is refused at a site of two nodes, one of them full,** is still allowed. No promise says that such a load succeeds, and [M102](../bugs/M102.md) refuses it on purpose. But the allowance did hide something:
   the refusal was recorded under another name, so no judge asked whether later jobs waited for those rows. `refused_loads_hold_jobs` now does.
 
