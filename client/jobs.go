@@ -106,8 +106,12 @@ const tidyLimit = 10 * time.Second
 // ErrUnknownOutcome marks an error of Run after which the job may have finished, or may yet.
 var ErrUnknownOutcome = errors.New("it is not known whether the statement has taken effect, or will")
 
+// ErrLeaving, as the cause that ends the context of Run, says that the caller is going away and that nobody has asked for a cancellation.
+// A CREATE, DROP or ALTER then goes on, as it would if the caller had crashed. A query is still cancelled, since nobody would read its rows.
+var ErrLeaving = errors.New("the caller is shutting down")
+
 // Run submits a job and waits for it. Unlike Submit's, this job does not outlive
-// the context: it is cancelled, if any node can be reached.
+// the context: it is cancelled, if any node can be reached; but see ErrLeaving.
 //
 // A job that finishes first is returned as usual, since it may have changed a table.
 // So the context's error means that the job has changed nothing, and never will.
@@ -133,7 +137,7 @@ func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(
 		return ended, nil
 	case job.State == api.State_FINISHED:
 		return job, nil
-	case ctx.Err() == nil:
+	case ctx.Err() == nil, job.Statement != "" && errors.Is(context.Cause(ctx), ErrLeaving):
 		return nil, fmt.Errorf("%w; see `braid status %s`: %w", ErrUnknownOutcome, job.Id, err)
 	}
 	switch change, failure := c.Cancel(graceful, job.Id); {

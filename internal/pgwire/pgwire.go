@@ -69,7 +69,10 @@ type server struct {
 }
 
 // Serve answers Postgres clients until the context ends.
-func (c Config) Serve(ctx context.Context) {
+func (c Config) Serve(node context.Context) {
+	ctx, leave := context.WithCancelCause(context.WithoutCancel(node))
+	defer leave(nil)
+	defer context.AfterFunc(node, func() { leave(client.ErrLeaving) })()
 	s := &server{Config: c, pool: kernel.NewPool(kernel.Config{Slots: 4, Memory: 2 << 30, Dir: c.Dir})}
 	s.budgets.held = map[string]int{}
 	defer s.pool.Close()

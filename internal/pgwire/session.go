@@ -74,6 +74,9 @@ func (s *session) answer(ctx context.Context, message pgproto3.FrontendMessage) 
 	defer stop()
 	s.stop.Store(&stop)
 	if err := s.obey(ctx, message); err != nil {
+		if errors.Is(context.Cause(ctx), client.ErrLeaving) { // the statement may go on, so the client must see a lost connection and not a failure
+			return err
+		}
 		s.wire.send(errorResponse(err))
 		s.skipping = true
 	}
