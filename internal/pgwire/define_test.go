@@ -1,8 +1,10 @@
 package pgwire_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -77,24 +79,14 @@ func TestADbtModelFollowsItsJobWhenItsNodeDies(t *testing.T) {
 	dbt := labtest.Tool(t, "dbt")
 	c := labtest.Start(t, labtest.Sites(3, 1))
 	c.Do("a", "declare", "scans", "--sites", "a", "--seal-by", "batch")
-	project := t.TempDir()
-	for name, text := range map[string]string{
-		"batch=1/0.csv":   "kg\n5\n",
-		"dbt_project.yml": "name: p\nprofile: p\nflags: {send_anonymous_usage_stats: false}\n",
-		"profiles.yml":    "p:\n  target: night\n  outputs:\n    night: {type: braid}\n",
+	cmd := dbtRun(t, c, dbt, map[string]string{
+		"batch=1/0.csv": "kg\n5\n",
 		"models/total.sql": `{{ config(materialized='table', pre_hook="set time zone 'Asia/Tokyo'",
 			post_hook="create table checked as select kg, hour(timestamptz '2027-01-04 00:00+00') from {{ this }}") }} select sum(kg) as kg from scans`,
-	} {
-		c.Must(os.MkdirAll(filepath.Dir(filepath.Join(project, name)), 0o700))
-		c.Must(os.WriteFile(filepath.Join(project, name), []byte(text), 0o600))
-	}
-	c.Do("a", "load", "scans", filepath.Join(project, "batch=1"))
-	adapter, err := filepath.Abs("../../adapters/dbt-braid")
-	c.Must(err)
-	cmd := exec.CommandContext(t.Context(), labtest.Program(t), "env", "--", dbt, "run")
+	})
+	c.Do("a", "load", "scans", filepath.Join(cmd.Dir, "batch=1"))
 	var printed bytes.Buffer
-	cmd.Dir, cmd.Stdout, cmd.Stderr = project, &printed, &printed
-	cmd.Env = slices.Concat(os.Environ(), environment(t, c), []string{"HOME=" + project, "PYTHONPATH=" + adapter, "PYTHONDONTWRITEBYTECODE=1"})
+	cmd.Stdout, cmd.Stderr = &printed, &printed
 	c.Must(cmd.Start())
 	labtest.Eventually(t, func() error {
 		if jobs := c.Do("a", "jobs"); !strings.Contains(jobs, " waiting ") {
@@ -114,5 +106,55 @@ func TestADbtModelFollowsItsJobWhenItsNodeDies(t *testing.T) {
 	}
 	if got := c.Do("a", "sql", "FROM checked"); !strings.HasSuffix(got, "\n5,9\n") {
 		t.Errorf("the post-hook saw %q, want the new rows in the pre-hook's time zone", got)
+	}
+}
+
+// dbtRun gives the command that runs a project of some files at site c.
+func dbtRun(t *testing.T, c *labtest.Cluster, dbt string, files map[string]string) *exec.Cmd {
+	project := t.TempDir()
+	files["dbt_project.yml"] = "name: p\nprofile: p\nflags: {send_anonymous_usage_stats: false}\n"
+	files["profiles.yml"] = "p:\n  target: night\n  outputs:\n    night: {type: braid}\n"
+	for name, text := range files {
+		c.Must(os.MkdirAll(filepath.Dir(filepath.Join(project, name)), 0o700))
+		c.Must(os.WriteFile(filepath.Join(project, name), []byte(text), 0o600))
+	}
+	adapter, err := filepath.Abs("../../adapters/dbt-braid")
+	c.Must(err)
+	cmd := exec.CommandContext(t.Context(), labtest.Program(t), "env", "--", dbt, "run")
+	cmd.Dir = project
+	cmd.Env = slices.Concat(os.Environ(), environment(t, c), []string{"HOME=" + project, "PYTHONPATH=" + adapter, "PYTHONDONTWRITEBYTECODE=1", "PYTHONUNBUFFERED=1"})
+	return cmd
+}
+
+// The loop in the second hook gives time for the kill. If that comes late all the same, the outcome must be no different.
+func TestADbtModelWaitsForANodeThatDiesBetweenItsStatements(t *testing.T) {
+	dbt := labtest.Tool(t, "dbt")
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Do("a", "sql", "CREATE TABLE total AS SELECT 10 AS kg")
+	cmd := dbtRun(t, c, dbt, map[string]string{
+		"macros/pause.sql": `{% macro pause() %}{% if execute %}{{ log('pausing', info=True) }}
+			{% for i in range(300) %}{% for j in range(100000) %}{% endfor %}{% endfor %}{% endif %}{% endmacro %}`,
+		"models/total.sql": `{{ config(materialized='table', post_hook=["set time zone 'Asia/Tokyo'",
+			"{{ pause() }} select error('rejected at ' || hour(timestamptz '2027-01-04 00:00+00')) from {{ this }}"]) }} select -5 as kg`,
+	})
+	out, err := cmd.StdoutPipe()
+	c.Must(err)
+	c.Must(cmd.Start())
+	var printed strings.Builder
+	lines := bufio.NewScanner(io.TeeReader(out, &printed))
+	readUntil := func(text string) {
+		for lines.Scan() && !strings.Contains(lines.Text(), text) {
+		}
+	}
+	readUntil("pausing")
+	restart := c.Fault("kill: c")
+	readUntil("has lost its node")
+	restart()
+	readUntil("Done.")
+	if err := cmd.Wait(); err == nil || !strings.Contains(printed.String(), "rejected at 9") {
+		t.Errorf("got %v, want the second hook's error in the first one's time zone:\n%s", err, &printed)
+	}
+	if got := c.Do("a", "sql", "FROM total"); !strings.HasSuffix(got, "\n10\n") {
+		t.Errorf("the model has %q, want its old row", got)
 	}
 }

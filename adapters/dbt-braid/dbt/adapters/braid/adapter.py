@@ -29,9 +29,8 @@ class BraidAdapter(SQLAdapter):
 
     def _undo(self, statements):
         try:
-            # The failure may have been the connection's, or its node's.
-            connection = self.connections.get_thread_connection()
-            self.connections.open(self.connections.close(connection))
+            # A hook may have left a transaction open, or a setting that would stop these.
+            self.connections.end_session()
             while statements:
                 self.execute(statements[0])
                 del statements[0]

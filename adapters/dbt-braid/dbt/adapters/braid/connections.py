@@ -66,14 +66,17 @@ class BraidConnectionManager(SQLConnectionManager):
         """Sends the SQL again if its answer is lost. A statement outlives its connection, so a model that gave up would
         replace its table later all the same, and without its hooks. With the id, a repeat waits for the first try's job."""
         connection = self.get_thread_connection()
-        with self.exception_handler(sql):
-            settings = settings_of(connection.handle, f"set braid.resend_id = '{uuid.uuid4()}';")
+        resend_id, settings = str(uuid.uuid4()), connection.handle.settings
         for attempt in range(MOST_RESENDS + 1):
             try:
-                if attempt:
-                    with self.exception_handler(sql):
+                with self.exception_handler(sql):
+                    if attempt or connection.handle.closed:
                         reconnect(connection, settings)
-                return super().add_query(sql, *args, **kwargs)
+                    connection.handle.cursor().execute("set braid.resend_id = %s", [resend_id])
+                    result = super().add_query(sql, *args, **kwargs)
+                    # They are read now, since the node may be gone when the next statement needs them.
+                    connection.handle.settings = settings_of(connection.handle)
+                return result
             except DbtDatabaseError as error:
                 if not connection.handle.closed and getattr(error.__cause__, "pgcode", None) != UNAVAILABLE:
                     raise
@@ -83,6 +86,12 @@ class BraidConnectionManager(SQLConnectionManager):
                     raise DbtDatabaseError(
                         f"{error.msg}\nIt is not known whether the statement has taken effect, or will; look for it in `braid jobs`, and run the model again"
                     ) from error
+
+    def end_session(self):
+        """Gives the next statement a new session, with the profile's settings."""
+        handle = self.get_thread_connection().handle
+        handle.close()
+        handle.settings = frozenset()
 
     @contextmanager
     def exception_handler(self, sql):
@@ -117,10 +126,15 @@ class BraidConnectionManager(SQLConnectionManager):
         pass
 
 
+class Session(psycopg2.extensions.connection):
+    # These are the settings that its last statement left.
+    settings = frozenset()
+
+
 def connect(c):
     handle = psycopg2.connect(
         dbname=c.database, user="dbt", host=c.host, port=c.port, password=c.password, sslmode=c.sslmode, sslrootcert=c.sslrootcert,
-        options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}",
+        options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}", connection_factory=Session,
     )
     handle.autocommit = True
     handle.notices = Warnings()
@@ -130,15 +144,16 @@ def connect(c):
 def reconnect(connection, settings):
     """Gives a connection a new session with the old one's settings, which a hook may have changed."""
     connection.handle.close()
-    connection.handle = connect(connection.credentials)
-    with connection.handle.cursor() as cursor:
-        for name, value in settings - settings_of(connection.handle):
-            cursor.execute(f"set {name} = %s", [value])
-
-
-def settings_of(handle, after=""):
+    handle = connect(connection.credentials)
     with handle.cursor() as cursor:
-        cursor.execute(after + "show all")
+        for name, value in settings - settings_of(handle):
+            cursor.execute(f"set {name} = %s", [value])
+    connection.handle, handle.settings = handle, settings
+
+
+def settings_of(handle):
+    with handle.cursor() as cursor:
+        cursor.execute("show all")
         return set(cursor.fetchall())
 
 
