@@ -74,8 +74,11 @@ func parseCommand(sql string) (command, error) {
 }
 
 func queryCommand(sql string) command {
-	sql = withDuckLiterals(sql)
+	sql, refusal := withDuckLiterals(sql)
 	return command{givesRows: true, query: sql, run: func(s *session, ctx context.Context) (*result, error) {
+		if refusal != nil {
+			return nil, refusal
+		}
 		exact, err := s.withExactLiterals(ctx, sql, sql)
 		if err != nil {
 			return nil, err

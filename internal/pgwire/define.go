@@ -14,7 +14,8 @@ import (
 func parseDefinition(sql string) (_ command, ok bool, err error) {
 	explained, err := ddl.Explained(sql)
 	if explained != "" {
-		return explainCommand(withDuckLiterals(explained)), true, nil
+		explained, err = withDuckLiterals(explained)
+		return explainCommand(explained), true, err
 	}
 	var statement *ddl.Statement
 	if err == nil {
@@ -25,12 +26,15 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	} else if statement == nil {
 		return command{}, false, nil
 	}
+	if sql, err = withDuckLiterals(sql); err != nil {
+		return command{}, true, err
+	}
 	runs := "" // a macro's types are not known until it is called
 	if statement.Kind == ddl.Table || statement.Kind == ddl.View {
-		runs = withDuckLiterals(statement.Query)
+		runs, _ = withDuckLiterals(statement.Query) // it is a part of what has just passed
 	}
 	c := command{changes: statement.Tag(), run: func(s *session, ctx context.Context) (*result, error) {
-		return s.define(ctx, statement.Tag(), withDuckLiterals(sql), runs)
+		return s.define(ctx, statement.Tag(), sql, runs)
 	}}
 	if statement.Kind == ddl.Table && !statement.Lenient { // which may do nothing, and then needs none of its tables
 		c.inner = runs

@@ -273,10 +273,18 @@ func castValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 		"0.2514::numeric": "0.2514", "CAST( -0.0003 AS NUMERIC)": "-0.0003", "(1E-7)::decimal": "0.0000001", "CAST(CAST(.25145 AS double precision) AS numeric)": "0.25145",
 		"ARRAY[1, 0.2514, NULL]::numeric[]": "{1.0000,0.2514,NULL}", "coalesce(NULL, '0.2514')::text::numeric": "0.2514", "1 + (0.2514)::double precision::numeric": "1.2514",
 		"[0.2514]::numeric[]::numeric[]": "{0.2514}", "CAST(0.2514::numeric AS numeric)": "0.2514",
-		"0.2514::numeric(9, 2)": "0.25", "0.00001 * 0 + 2::numeric": "2.00000", "(price * 0.0001)::numeric": "0.000", "0.2514 AS numeric": "0.2514",
+		"0.2514::numeric(9, 2)": "0.25", "0.00001 * 0 + 2::numeric": "2.00000", "0.2514 AS numeric": "0.2514",
+		"numeric '0.2514'": "0.2514", "0.2514::dec": "0.2514", `0.2514::PG_CATALOG."numeric"`: "0.2514", "CAST((SELECT 0.2514) AS numeric)": "0.2514",
+		"CASE WHEN true THEN 0.2514 ELSE 0 END::numeric": "0.2514", "(0.2514)::numeric": "0.2514", "(100.0 * crates.kg / 8)::numeric": "37.500",
 	} {
 		if got, err := send(c, conn, "SELECT "+value+" FROM crates"); got != want {
 			t.Errorf("%s: got %s, %v, want %s", value, got, err, want)
+		}
+	}
+	for _, computed := range []string{"price * 0.0001", "25.14 / 100", "2514 / 10000", "0.01 * 0.01", "sqrt(0.5)", "CASE WHEN kg > 0 THEN 0.2514 END", "0.5::numeric / kg"} {
+		for _, statement := range []string{"", "CREATE VIEW rounded AS "} {
+			_, err := send(c, conn, statement+"SELECT ("+computed+")::numeric FROM crates")
+			wantError(t, err, "0A000", "state a width")
 		}
 	}
 	if got, err := send(c, conn, "SELECT 1e-50::numeric"); err == nil {

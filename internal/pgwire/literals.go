@@ -20,7 +20,7 @@ import (
 
 // withDuckLiterals rewrites the ways in which Postgres's tools write a value into SQL, where
 // DuckDB would refuse it or, worse, read another value. The rest of the dialect is DuckDB's.
-func withDuckLiterals(sql string) string {
+func withDuckLiterals(sql string) (string, error) {
 	var out strings.Builder
 	copied := 0
 	for p := newParser(sql); !p.done(); {
@@ -38,7 +38,8 @@ func withDuckLiterals(sql string) string {
 		out.WriteString(sql[copied:words[0].offset] + literal)
 		copied = last.offset + len(last.text)
 	}
-	return sqltext.KeepSpaces(withNumericWidths(out.String() + sql[copied:]))
+	sql, err := withNumericWidths(out.String() + sql[copied:])
+	return sqltext.KeepSpaces(sql), err
 }
 
 // blobLiteral reads '\x00ff'::bytea, as psycopg2 writes bytes. DuckDB would take it for one escaped byte and two letters.

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -11,27 +12,38 @@ import (
 
 // withNumericWidths widens each cast of values to a numeric of no stated width, as in $1::numeric or CAST(ARRAY[0.0003] AS NUMERIC[]).
 // That type is exact in Postgres, and has three places in DuckDB. A value that no decimal holds gets a width that DuckDB refuses.
-func withNumericWidths(sql string) string {
+func withNumericWidths(sql string) (string, error) {
 	const places, wholeDigits, maxDigits = 3, 15, 38 // DuckDB's
 	words := castWords(sql)
 	var read phrase
 	var types []word
 	var forms []string
 	for i, w := range words {
-		isBare := (w.text == "numeric" || w.text == "decimal") && (i+1 == len(words) || words[i+1].text != "(")
-		if isBare {
-			if scale := read.foldOperand(); scale > places {
+		next := ""
+		if i+1 < len(words) {
+			next = words[i+1].text
+		}
+		if isName(w.text) && numericName.MatchString(w.text) && next != "(" {
+			scale, known := read.foldOperand()
+			if !known {
+				return sql, errorf(unsupported, "a cast to numeric would round a computed fraction to three places; state a width, as in numeric(38, 10), or cast to double precision")
+			}
+			if scale = max(scale, placesOf(unquoted(next))); scale > places { // as in numeric '0.2514'
 				types, forms = append(types, w), append(forms, fmt.Sprintf("DECIMAL(%d,%d)", min(maxDigits, wholeDigits+scale), scale))
 			}
 		}
 		read.add(w.text)
 	}
-	return replaceWords(sql, types, forms)
+	return replaceWords(sql, types, forms), nil
 }
+
+var numericName = regexp.MustCompile(`(^|\.\s*)"?(numeric|decimal|dec)"?$`)
+
+func placesOf(number string) int { return value.Scale(strings.ReplaceAll(number, "_", "")) }
 
 var numberOrCast = regexp.MustCompile(`^(::|(\d[\d_]*\.?[\d_]*|\.\d[\d_]*)([eE][+-]?\d+)?)`)
 
-// castWords gives words in lower case, of which a number, "::" and "double precision" are one each.
+// castWords gives words in lower case, of which a number, a qualified name, "::" and "double precision" are one each.
 func castWords(sql string) (words []word) {
 	end := 0
 	for _, w := range newParser(sql).words {
@@ -41,9 +53,16 @@ func castWords(sql string) (words []word) {
 		if whole := numberOrCast.FindString(sql[w.offset:]); whole != "" {
 			w.text = whole
 		}
-		if w.text = syntax.Fold(w.text); w.text != "precision" || len(words) == 0 || words[len(words)-1].text != "double" {
-			words, end = append(words, w), w.offset+len(w.text)
+		end = w.offset + len(w.text)
+		switch n := len(words); {
+		case n > 1 && words[n-1].text == "." && isName(syntax.Fold(words[n-2].text[:1])) && isName(syntax.Fold(w.text)):
+			words[n-2].text, words = sql[words[n-2].offset:end], words[:n-1]
+		case n == 0 || !strings.EqualFold(w.text, "precision") || !strings.EqualFold(words[n-1].text, "double"):
+			words = append(words, w)
 		}
+	}
+	for i := range words {
+		words[i].text = syntax.Fold(words[i].text)
 	}
 	return words
 }
@@ -51,15 +70,15 @@ func castWords(sql string) (words []word) {
 // A phrase is the words that have been read so far.
 type phrase struct {
 	words []string
-	// opening has, for each word that closes a bracket, the place of the one that opened it. Open has the places of those that are still open.
+	// opening has, for each word that closes a bracket or a CASE, the place of the one that opened it. Open has the places of those that are still open.
 	opening, open []int
 }
 
 func (p *phrase) add(text string) {
 	opening := -1
-	if last := len(p.open) - 1; (text == ")" || text == "]") && last >= 0 {
+	if last := len(p.open) - 1; last >= 0 && (text == ")" || text == "]" || text == "end" && p.at(p.open[last]) == "case") {
 		opening, p.open = p.open[last], p.open[:last]
-	} else if text == "(" || text == "[" {
+	} else if text == "(" || text == "[" || text == "case" && p.at(len(p.words)-1) != "as" {
 		p.open = append(p.open, len(p.words))
 	}
 	p.words, p.opening = append(p.words, text), append(p.opening, opening)
@@ -72,28 +91,44 @@ func (p *phrase) at(i int) string {
 	return p.words[i]
 }
 
-// foldOperand gives the most places of any value in what is cast to the type that comes next. That is 0 if it reads a column, whose places
-// its words do not tell. It leaves one word in the operand's place, so that casts within casts take no longer to read than others.
-func (p *phrase) foldOperand() (scale int) {
+// keepsPlaces lists the words that cannot give a result more places than the constants around them have.
+var keepsPlaces = syntax.Set("( ) [ ] , + - = < > :: as cast try_cast array null true false select case when then else end coalesce nullif least greatest abs")
+
+// foldOperand gives the places of what is cast to the type that comes next. Those are its widest constant's if it has only constants, types and
+// keepsPlaces. Any other operand's words do not tell them: they are not known if it has a fraction or divides constants, and otherwise 0, as for a column.
+// It leaves one word in the operand's place, so that casts within casts take no longer to read than others.
+func (p *phrase) foldOperand() (scale int, known bool) {
 	start, sign := p.operand(), len(p.words)-1
 	if start >= sign {
-		return 0
+		return 0, true
 	}
-	widest, cast := "0", p.words[sign]
+	widest, name, cast := "0", "", p.words[sign]
+	var computes, divides, hasFraction bool
 	for i := start; i < sign; i++ {
-		if p.isColumn(i) {
-			widest, scale = p.words[i], 0
-			break
-		}
-		for field := range strings.FieldsFuncSeq(p.words[i], func(r rune) bool { return strings.ContainsRune(`'"$[]{},`, r) }) {
-			if places := value.Scale(field); places > scale {
-				widest, scale = field, places
+		switch text := p.words[i]; {
+		case keepsPlaces[text] || p.isType(i):
+		case isName(text):
+			computes, name = true, text
+		case len(text) == 1 && (text < "0" || text > "9"):
+			computes, divides = true, divides || text == "/" || text == "^"
+		default:
+			for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(`'"$[]{},`, r) }) {
+				if places := placesOf(field); places > scale {
+					widest, scale = field, places
+				}
+				hasFraction = hasFraction || value.NeedsPlaces(field, 0)
 			}
 		}
 	}
-	p.words, p.opening = append(p.words[:start], widest, cast), append(p.opening[:start], -1, -1)
-	return scale
+	p.words, p.opening = append(p.words[:start], cmp.Or(name, widest), cast), append(p.opening[:start], -1, -1)
+	if computes {
+		return 0, !hasFraction && (!divides || name != "")
+	}
+	return scale, true
 }
+
+// beforeOperand lists, with beforeValue, the words that may come before a bracket and are no function's name.
+var beforeOperand = syntax.Set("as all in like ilike")
 
 // operand gives the place where it begins. That is the end of the phrase if no cast's type comes next.
 func (p *phrase) operand() int {
@@ -108,7 +143,7 @@ func (p *phrase) operand() int {
 		for start -= 2; p.opening[start] >= 0; {
 			// What comes before a bracket may be the name of a function or of a type.
 			start = p.opening[start]
-			if before := p.at(start - 1); isName(before) || before == ")" && p.at(start) == "[" {
+			if before := p.at(start - 1); isName(before) && !beforeValue[before] && !beforeOperand[before] && p.at(start) != "case" || before == ")" && p.at(start) == "[" {
 				start--
 			}
 		}
@@ -116,9 +151,8 @@ func (p *phrase) operand() int {
 	return start
 }
 
-func (p *phrase) isColumn(i int) bool {
-	text, isCall, isType := p.words[i], p.at(i+1) == "(" || p.at(i+1) == "[", p.at(i-1) == "::" || p.at(i-1) == "as"
-	return isName(text) && !isCall && !isType && text != "as" && text != "null"
+func (p *phrase) isType(i int) bool {
+	return isName(p.words[i]) && (p.at(i-1) == "::" || p.at(i-1) == "as" || strings.HasPrefix(p.at(i+1), "'"))
 }
 
 func isName(text string) bool {

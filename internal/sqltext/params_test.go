@@ -6,11 +6,12 @@ import (
 )
 
 func TestTypedValuesTakeTheTypeThatTheirUserMeans(t *testing.T) {
-	values := map[string]string{"n": "1067", "x": "1.5", "day": "2027-01-04", "text": "'12'", "unset": ""}
+	values := map[string]string{"n": "1067", "x": "1.5", "day": "2027-01-04", "text": "'12'", "unset": "", "big": "1e+16"}
 	for sql, want := range map[string]string{
 		"month = $n":                       "month = (1067)",
 		"kg = $x AND day = $day AND $text": "kg = (1.5) AND day = ('2027-01-04') AND ('12')",
 		"j->>'$.day' = '$other' -- '$day'": "j->>'$.day' = '$other' -- '$day'",
+		"id = $big":                        "id = (10000000000000000)",
 		"day = '$day'":                     "error: the SQL has $day inside quotes",
 		"path LIKE '%${day}%'":             "error: the SQL has $day inside quotes",
 		"day = $unset":                     "error: $unset has no value",
@@ -29,9 +30,9 @@ func TestTypedValuesTakeTheTypeThatTheirUserMeans(t *testing.T) {
 // As text, each of these would be rounded to the type of whatever it is compared with.
 func TestAValueWithAFractionIsANumberOrIsRefused(t *testing.T) {
 	for want, values := range map[string][]string{
-		"number":  {"5e-05", "5E-1", ".5", "-.5", "+0.5", "5.", "1.5e3", "1e+16"},
-		"text":    {"007", "+4940", "12e45", "1.2.3", "10.0.0.1", ".", "e-5", "1-5"},
-		"refused": {"02.5", "01.10", "1_000.5", " 0.5", "0.5\r", "05e-1"},
+		"number":  {"5e-05", "5E-1", ".5", "-.5", "+0.5", "5.", "1.5e3", "1e+15"},
+		"text":    {"007", "+4940", "12e45", "1.2.3", "10.0.0.1", ".", "e-5", "1-5", "[1, 2]", "{a: v1.5}"},
+		"refused": {"02.5", "01.10", "1_000.5", " 0.5", "0.5\r", "05e-1", "[0.2514, 0.25104]", " [1, '2.5']", "{a: 5e-1}"},
 	} {
 		for _, value := range values {
 			got := "refused"

@@ -42,37 +42,43 @@ class BraidAdapter(SQLAdapter):
         """Gives a query for a seed's rows, since braid has no INSERT."""
         names = [self.quote(name.replace('"', '""')) for name in seed.column_names]
         types, values = zip(*(
-            exact_column(name, column_types.get(name) or self.convert_type(seed, i), [row[i] for row in seed.rows])
+            self._exact_column(name, column_types.get(name) or self.convert_type(seed, i), [row[i] for row in seed.rows])
             for i, name in enumerate(seed.column_names)
         ))
         columns = ", ".join(f"cast({name} as {type_}) as {name}" for name, type_ in zip(names, types))
         rows = ",\n".join("(" + ", ".join(map(literal, row)) + ")" for row in list(zip(*values)) or [[None] * len(names)])
         return f"select {columns} from (values\n{rows}\n) as seed({', '.join(names)})" + ("" if seed.rows else " where false")
 
+    def _exact_column(self, column, type_, values):
+        """A type has many spellings, so the node is asked for its own."""
+        _, answer = self.execute(f"select typeof(cast(null as {type_}))", fetch=True)
+        return exact_column(column, type_, answer[0][0], values)
+
 
 NUMBER = re.compile(r"(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:[eE][+-]?\d{1,3})?")
 EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.])")
-INTEGER = re.compile(r"u?(tiny|small|big|huge)?int(eger|\d+)?|long|short|signed|bignum|varint")
-DECIMAL = re.compile(r"(?:numeric|decimal|dec)(\(\d+(?:,(\d+))?\))?")
+# This finds the integers and decimals in a type as DuckDB spells it, and a decimal's places.
+ROUNDING = re.compile(r"\b(?:U?(?:TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|BIGNUM|DECIMAL\(\d+,(\d+)\))(?=[\[,)]|$)")
 
 
-def exact_column(column, type_, values):
+def exact_column(column, type_, spelled, values):
     """Gives a type and values with which a seed's numbers stay as they are, or refuses them. DuckDB's cast would round them, its
     numeric has three places where Postgres's has any number, and its float has four bytes where Postgres's has eight."""
-    element, bracket, rest = "".join(type_.lower().split()).partition("[")
-    if element == "float":
+    element, bracket, rest = spelled.partition("[")
+    if element == "FLOAT" and re.fullmatch(r"float\b[^(]*", type_.lower().strip()):
         return "double" + bracket + rest, values
-    decimal = DECIMAL.fullmatch(element)
-    if not decimal and not INTEGER.fullmatch(element):
+    scales = [int(scale or 0) for scale in ROUNDING.findall(spelled)]
+    if not scales:
         return type_, values
+    decimal = element.startswith("DECIMAL")
     if decimal:  # DuckDB cuts a number's digits to the type's width before it applies an exponent
         values = [None if value is None else EXPONENTIAL.sub(lambda number: format(Decimal(number[0]), "f"), str(value)) for value in values]
     numbers = [number.replace("_", "") for value in values if value is not None for number in NUMBER.findall(str(value))]
     finest = max(numbers, key=places, default="0")
-    if decimal and not decimal[1]:
+    if decimal and "(" not in type_:
         whole, scale = max([15, *(Decimal(number).adjusted() + 1 for number in numbers)]), max(3, places(finest))  # at least DuckDB's own
         return f"decimal({min(38, whole + scale)}, {scale}){bracket}{rest}", values
-    if places(finest) > int(decimal and decimal[2] or 0):
+    if places(finest) > min(scales):
         raise DbtRuntimeError(f"{finest} in the column {column} would be rounded by its type, {type_}; correct the value, or give the column a wider type in column_types")
     return type_, values
 

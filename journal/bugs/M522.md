@@ -1,0 +1,23 @@
+# M522: Some values that are cast to numeric, a list in --param and some seeds are still rounded
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester who attacked the fixes of [M353](M353.md), [M354](M354.md) and [M361](M361.md) found it. With rows of 0.2514 and 0.2510, `($1 / 100)::numeric`, `numeric '0.2514'`, `$1::dec` and a cast of a `CASE` found the wrong one, and `--param 'x=[0.2514, 0.25104]'` found both. `--param x=1e+16` also matched 10000000000000001. A seed's types `int array` and `struct(a int)` turned 2.5 into 3.
+Each of those fixes mended the spellings that it knew, and let the others through.
+
+## The fix
+
+- A cast to a `numeric` of no width is widened if its operand has only constants and words that add no places. Any other operand is refused if it has a fraction or divides constants. One that has neither, such as a column or a function of whole numbers, has DuckDB's three places, as docs/analysts.md says.
+- A `--param` that is written as a list or a struct and has a fraction is refused unless it is in quotes. A whole number from 2^53 on is written out, so that it is no double.
+- The dbt adapter asks the node how DuckDB spells a seed's type, and checks the values against the fewest places of any integer or decimal in it.
+
+## What it cost
+
+`(price * 0.01)::numeric` must now state a width, even where three places would do. JSON with a fraction in a `--param` needs single quotes. A seed fails if a struct has an integer field and a fraction in any field, and each of its columns takes one more query.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` (case "nor by a cast to numeric, nor to microseconds") and `TestDefinitions/dbt` in `internal/pgwire`, and the two tests in `internal/sqltext/params_test.go`, all seen to fail without the fix. Two older cases [were replaced](../changed-tests/third-fout2.md).
