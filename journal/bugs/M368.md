@@ -21,3 +21,8 @@ The drain and the removal of a signer wait while every signer that stays is down
 ## The test
 
 `TestANodeThatStartsWithoutTheKeyIsNoLongerASigner` and `TestASignerLeavesOnlyIfOneThatStaysShowsTheKey` in `internal/membership`. Both failed without the fix, the second in each of its three faults. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester copied the key to two more real nodes, and then spoilt it on one and deleted it on the other, with no restart. The first signer's drain waited, and its removal was refused, also when the last other key went only after the drain.
+With one key put back the signer was removed, and a user could still be added.

@@ -20,3 +20,8 @@ A node that is asked for the doctor's findings, the dashboard or the cluster's m
 ## The test
 
 `TestTheDoctorPassesAGrownClusterOnlyOnceItsOldOutputsAreAtTwoSites` in `internal/membership`, and two new cases of `TestWhatPeopleAreToldOfAnOutage` in `internal/keep`. All failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester grew one real site to three, with a made table, an empty one and a named output, and killed the first site as soon as the doctor passed. All three could be read.
+On the sound cluster the doctor passed 30 times of 30 while tables were being replaced. Outputs that a rule confines to one site were not tried.

@@ -22,3 +22,8 @@ Nothing.
 ## The test
 
 `TestADrainEndsWhileItsNodeGoesOnGainingFiles` in `internal/replica`, which failed without the fix. It also checks that a file which only the draining node gains is still counted. The tester's script then retired 20 nodes with no refusal.
+
+## Attempts to break it
+
+An independent tester joined, drained and removed a real site's third node five times while three clients loaded there. No removal was refused, and each retirement took about 4 s.
+With one of the two remaining nodes then killed, the table had exactly the rows of the 79 confirmed loads.

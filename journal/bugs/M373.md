@@ -22,3 +22,7 @@ One more small message to the lead whenever a link is given to a node.
 ## The test
 
 `TestALinkIsReportedOnceEvenIfThereIsNothingToSayOfIt` in `internal/site` and `TestTheLinkToARemovedSiteIsForgotten` in `internal/lead`, which both failed without the fix. The tester's script then passed, on six clusters in a row.
+
+## Attempts to break it
+
+An independent tester killed one of four real sites on loopback, restarted all three nodes of another, removed the dead site by force, and joined a new one. A query over the sites with rows finished with the right sum after each step.

@@ -22,3 +22,7 @@ One more write of `peers.json` at each node of a site when one of them moves.
 ## The test
 
 `TestANeighboursNewAddressIsSavedAtOnce` and `TestNeighboursThatHaveBothMovedFindEachOtherThroughAnotherSite` in `internal/mesh`, which both failed without the fix. On real processes, with both nodes of one of three sites moved at once, one node was still down after 40 s without the fix, and the doctor passed after 5 s with it.
+
+## Attempts to break it
+
+An independent tester moved two of a real site's three nodes at once, then all three, and then all three together with another site's only node. Each time a load there succeeded, the doctor passed within 5 s, and the table's sum was right.

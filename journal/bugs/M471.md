@@ -19,3 +19,8 @@ After a restore, or when a site joins, the doctor passes some seconds later than
 ## The test
 
 Three new cases of `TestEachHarmIsFoundOnceAndHasAdvice` in `internal/survey`, which failed without the fix. After a real restore the doctor passed with one voter without the fix, and only with three with it. The set-up of [another test](../changed-tests/third-fops.md) changed.
+
+## Attempts to break it
+
+An independent tester restored three real sites from a backup and asked the doctor until it passed, after 14 s. The restored node was then killed at once, and another site still answered a query.
+The doctor also passed within 5 s on clusters that had grown to two, three and four sites, or shrunk to three and two.

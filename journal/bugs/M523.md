@@ -19,3 +19,7 @@ Nothing more. Such a job still waits for all of its table's notices, about half 
 ## The test
 
 `TestOneTablesSuccessesDoNotWaitForEachOther` in `internal/outbox`, which failed without that change.
+
+## Attempts to break it
+
+An independent tester reran the first script on real processes, and the job gave the right count after 19 s. No other attack was tried.

@@ -19,3 +19,8 @@ One more read of the ledger, and one more exchange with the node.
 ## The test
 
 `TestARemovalOrRetryThatWasGivenUpUndoesNoLaterCommand` in `internal/node`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester delivered a held removal, with and without `--force`, after the site's drain had been undone and begun again through other sites, and a forced one after a dark site had come back and the operator had run `drain --undo`. The site stayed each time.
+Sound removals took under a second while two clients kept adding users.

@@ -19,3 +19,8 @@ A write for such a cancel, and a read and a write for a retry.
 ## The test
 
 `TestARemovalOrRetryThatWasGivenUpUndoesNoLaterCommand` in `internal/node`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester delivered a held retry on real nodes after a cancel through another site, after a later `CREATE OR REPLACE` and after a `DROP TABLE`. The job stayed cancelled each time, and no table changed.
+With no later command the held retry took effect, and so did a new retry after the cancel.

@@ -19,3 +19,8 @@ A new call, and a comparison every ten minutes at each lead, also when it is idl
 ## The test
 
 `TestALeadThatKnowsTheTimeBreaksATie` in `internal/keep`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester reran the first script, which passed, and then broke the fix (M570). A cluster's first node, alone with a clock three hours behind, became sure of its time, and the two right nodes of a second site took that time up.
+A job then finished without a late site's hour, as it did through that node when two sites joined. The build before this fix was right in both cases.

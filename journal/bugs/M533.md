@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestAnEmptyPartitionDoesNotForgoThemAll` in `internal/service`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester gave a real node `forgo` with a space, a slash, a dot, `day=`, an empty table, and an empty partition beside a real one, and gave an empty argument to `seal`, `revert`, `drain`, `remove`, `lost`, `cancel`, `drop` and `detach`.
+Each was refused and the job stayed held, while `forgo` of the right day or of the whole table released it. JSON was not tried.

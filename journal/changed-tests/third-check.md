@@ -43,3 +43,5 @@ And they failed a job that was started again and had gained a later load (seed 9
 
 Seed 9330 was then played once on `6f2bb64b`, with this change and that of [the judge](third-fsql.md). Both of its removals ended, no client gave up, and `outdated_outputs_say_so` passed.
 The seed failed in `failures_have_cause`: a job was started again, and failed, after a replacement that began once it was running. That looks like M326, but was not traced.
+
+A second reader checked the mended patience against `995a5ec5`: every other client has exactly its old limit, and the operator gains only the recorded time in which the check hashes, spoils or surveys, and asks for no drain or removal.

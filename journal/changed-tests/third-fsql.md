@@ -17,3 +17,5 @@ The listing's case and both scripts expected the bugs, and now demand more. The 
 - **M318's limit** had gone from 5 s to the planner's 30 s. `TestACostlyConditionOnAThousandDaysIsPlannedInFiveSeconds` has the old query and the 5 s again, but of CPU time, which a busy machine does not stretch. It takes 0.7 s.
 - **M290's control,** which spells the minute with a colon, had been left out. It is back.
 - **The judge** excused a listed refusal for replaced rows, and `outdated_outputs_say_so` asked only that the table be one whose rows are ever replaced. It now demands a replacement between the request's first try and the refusal, and a doctored history without one fails.
+
+A second reader checked the three mendings against `995a5ec5`, and ran their tests. M290's control and the judge's demand are at least as strict. M318 has its old query, days and 5 s, though CPU time would not show a planner that only waits.

@@ -12,3 +12,5 @@ Someone who changed none of them went through every test, transcript, script and
 ## Verdict of someone who changed none of them
 
 Only M295's test was weaker, since braid treats dates apart there. The reader put its case back, as `of_undated`. The rest let nothing pass that failed before.
+
+A second reader checked `of_undated` against the reproduction at `995a5ec5`: it has the same steps, and demands exact exit codes, so it is at least as strict.
