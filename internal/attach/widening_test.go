@@ -14,7 +14,8 @@ func TestADateBeyondTheLastTimestampStaysReadable(t *testing.T) {
 		w.put(name+".parquet", "SELECT "+value+" AS d")
 		return filepath.Join(w.twins, name+".parquet")
 	}
-	for table, shape := range map[string]string{"field": "{x: %s}", "list": "[%s]", "map": "MAP {'k': %s}", "endless": "unnest([%s, '2027-01-01', 'infinity'])"} {
+	for table, shape := range map[string]string{"field": "{x: %s}", "lookalike": "{part: '0004711-01-02', x: %s}", "list": "[%s]",
+		"map": "MAP {'k': %s}", "endless": "unnest([%s, '2027-01-01', 'infinity'])"} {
 		table += "_far"
 		w.Do("a", "load", table, file(table, fmt.Sprintf(shape, "DATE '300000-01-01'")))
 		w.refused("a", "cannot hold all its values", "load", table, file(table+"_later", fmt.Sprintf(shape, "TIMESTAMP '2027-01-04 03:04:05'")))

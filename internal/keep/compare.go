@@ -35,7 +35,7 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 	first := timekeepers(k.Mesh, sites)
 	offsets := k.offsetsOf(ctx, first, clockMethod)
 	if behind, found := agreed(offsets, len(first)); found {
-		return ledger.ClockComparison{Agreed: true, Sure: true, Behind: behind}, nil
+		return ledger.ClockComparison{Agreed: true, Sure: len(first) > 1, Behind: behind}, nil // one clock proves nothing
 	}
 	// A lead that has once heard from most sites has kept their time since.
 	kept := k.offsetsOf(ctx, first, sureTimeMethod)
@@ -66,10 +66,12 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 func (k *Keeper) KeepTime(ctx context.Context) {
 	for {
 		wait := time.Minute
-		if k.Ledger.CheckClock(ctx) != nil || !k.Ledger.IsSureOfTime() {
+		changed := k.Mesh.Changed()
+		if len(timekeepers(k.Mesh, k.Mesh.Sites())) > 1 && (k.Ledger.CheckClock(ctx) != nil || !k.Ledger.IsSureOfTime()) {
 			wait = compareTimeout
 		}
 		select {
+		case <-changed: // a site may have joined
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):

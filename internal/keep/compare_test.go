@@ -68,3 +68,12 @@ func TestALeadThatKnowsTheTimeBreaksATie(t *testing.T) {
 		return books["a/0"].CheckClock(t.Context()) == nil && (time.Until(books["a/0"].Now())+3*time.Hour).Abs() < time.Minute
 	})
 }
+
+func TestALoneClockIsNeverSure(t *testing.T) {
+	t.Parallel()
+	m := meshtest.Start(t, "a/0").Mesh("a/0")
+	k := New(Config{Mesh: m, Ledger: ledgertest.Open(ledgertest.Client(t), m.Identity(), new(ledgertest.Disks).At("a"), 1)})
+	if found, err := k.CompareClock(t.Context()); err != nil || found.Sure {
+		t.Errorf("a cluster's only node finds %+v (%v), and would tell its time to those that join", found, err)
+	}
+}

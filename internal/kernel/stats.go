@@ -101,7 +101,7 @@ func (c clerk) measure(path string, columns []piece.Column, fixed map[string]str
 // farDates gives statistics of each nested column that holds a DATE near or beyond the end of TIMESTAMP's range, so that no
 // later load widens it. It searches the values' text, in which a string can look the same; that only keeps a type as it is.
 func (c clerk) farDates(paths []string, columns []piece.Column, fixed map[string]string) (far []piece.Stats, err error) {
-	const fromYear290000 = `'(29|[3-9]\d|\d{3})\d{4}-\d\d-\d\d'`
+	const fromYear290000 = `'(29|[3-9]\d|[1-9]\d\d)\d{4}-\d\d-\d\d'`
 	for _, column := range columns {
 		if extremes(column) != "" || !hasDate.MatchString(column.Type) {
 			continue

@@ -36,6 +36,8 @@ type timepiece struct {
 type timedComparison struct {
 	ClockComparison
 	at time.Time
+	// sites is how many the cluster had. The clocks are read again once others have joined.
+	sites int
 }
 
 // behind allows for steps of the machine's clock since the reading, by comparing its two clocks.
@@ -62,18 +64,19 @@ func (l *Ledger) CheckClock(ctx context.Context) error {
 	switch {
 	case p.read == nil:
 		return nil
-	case last != nil && last.Sure && last.behind(time.Now()) == 0 && time.Since(last.at) < rightFor:
+	case l.IsSureOfTime() && last.sites >= l.sites() && last.behind(time.Now()) == 0 && time.Since(last.at) < rightFor:
 		return nil
 	case asked != nil && time.Since(*asked) < doubtedFor:
 		return nil
 	}
+	sites := l.sites()
 	found, err := p.read(ctx)
 	if err != nil {
 		return err
 	}
 	// What most sites have once said still holds, since it is carried on by the monotonic clock.
-	if found.Sure || last == nil || !last.Sure {
-		p.last.Store(&timedComparison{found, time.Now()})
+	if found.Sure || !l.IsSureOfTime() {
+		p.last.Store(&timedComparison{found, time.Now(), sites})
 	}
 	p.asked.Store(new(time.Now()))
 	return nil

@@ -11,19 +11,23 @@ import (
 
 func TestOnlyTheWordOfMostSitesOnTheTimeLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		book := ledger.New(nil, nil, nil, nil)
+		sites := 0
+		book := ledger.New(nil, nil, nil, func() int { return sites })
 		var said ledger.ClockComparison
 		book.CompareClockBy(func(context.Context) (ledger.ClockComparison, error) { return said, nil })
 		for _, step := range []struct {
-			when string
-			said ledger.ClockComparison
-			want time.Duration
+			when  string
+			sites int
+			said  ledger.ClockComparison
+			want  time.Duration
 		}{
-			{"the node is alone", ledger.ClockComparison{Agreed: true}, 0},
-			{"the other sites are back", ledger.ClockComparison{Agreed: true, Sure: true, Behind: 3 * time.Hour}, 3 * time.Hour},
-			{"it is alone again", ledger.ClockComparison{Agreed: true}, 3 * time.Hour},
+			{"the node is alone", 3, ledger.ClockComparison{Agreed: true}, 0},
+			{"the other sites are back", 3, ledger.ClockComparison{Agreed: true, Sure: true, Behind: 3 * time.Hour}, 3 * time.Hour},
+			{"it is alone again", 3, ledger.ClockComparison{Agreed: true}, 3 * time.Hour},
+			{"its clock is right", 3, ledger.ClockComparison{Agreed: true, Sure: true}, 0},
+			{"more sites have joined", 7, ledger.ClockComparison{Agreed: true, Sure: true, Behind: time.Hour}, time.Hour},
 		} {
-			said = step.said
+			said, sites = step.said, step.sites
 			if err := book.CheckClock(t.Context()); err != nil || time.Until(book.Now()) != step.want {
 				t.Errorf("when %s, its time is %v ahead of its clock (%v), want %v", step.when, time.Until(book.Now()), err, step.want)
 			}
