@@ -19,3 +19,8 @@ After a label is dropped for good, jobs on its dates are warned until the sites 
 ## The test
 
 `TestADropAtAllSitesOfAnythingButWholeDatesIsRemembered` in `internal/ledger`, which was seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
+
+## Attempts to break it
+
+On real nodes, an independent tester dropped labels, second dates and hours at all sites in nine ways, and reloaded one site and then the other. Eight warned or waited until both had reloaded, and five drops of whole days, months or years left no warning of a drop.
+The ninth was silently short: an extra hour of sites that load once a day (M591).

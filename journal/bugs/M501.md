@@ -19,3 +19,8 @@ Each of those reads the names of the table's partitions once more, which was not
 ## The test
 
 `TestAMistypedDateNeverBeginsASitesHistory` in `internal/ledger`, which was seen to fail without the fix in all three ways. `TestAnExpiredDateOfAYearlyTableIsNotTakenForMistyped` guards against going too far. The tester's case was rerun on real nodes, and passed.
+
+## Attempts to break it
+
+On real nodes, an independent tester had a new site offer or load dates of 1970, of 2072 and of last year, which were passed over or dropped. Jobs on the last week ran, and still waited for a day that the site really lacked.
+A date only 40 days old, or two old dates in a row, still begin its history, as the documents say. Expiry was only read.

@@ -20,3 +20,8 @@ Such a command holds jobs until it is repeated rightly or forgone.
 ## The test
 
 `TestALoadWithClashingFlagsOrAMalformedValueHoldsJobs` in `cmd/braid`, which was seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
+
+## Attempts to break it
+
+An independent tester ran 22 odd command lines on real nodes. Every load that failed held jobs, and a right repeat released them, but for three lines that said that they held none.
+Those had an unknown flag or a flag without a value, or else a stray quote in `--columns`, which is thus a value that still stops the parser.

@@ -19,3 +19,8 @@ After the revert of a load that had added partitions, jobs on their dates are wa
 ## The test
 
 `TestARevertTakesTheSealOfADayOfWhichAPartDoesNotComeBack` in `internal/ledger`, which was seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
+
+## Attempts to break it
+
+On real nodes, an independent tester reverted a replacement that had added a label to a sealed day. The job was warned, or waited on a table with `--seal-by`, until the label was loaded and sealed again.
+The revert of a replacement that had added nothing left neither a wait nor a warning. Nothing broke.

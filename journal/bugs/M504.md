@@ -20,3 +20,8 @@ The planner asks DuckDB a few more small questions for each filter on a table wi
 ## The test
 
 `TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten` in `internal/plan`, in which nine new queries were seen to fail without the fix. Others guard the partitions that must still be named. The tester's script passes on real nodes.
+
+## Attempts to break it
+
+An independent tester ran about 90 filters on eleven sealed tables on a real node, and found none that this fix had made worse.
+A partition whose timestamp is spelled with a `T` is awaited in another spelling although it is sealed (M592), and `city = 'Paris' OR city <> 'Paris'` waits for Paris. Both did so before the fix too.

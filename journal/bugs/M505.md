@@ -19,3 +19,8 @@ A setback has one more field, `Heir`; folders without it are read as before. Aft
 ## The test
 
 `TestAnHeirMakesGoodTheDropOfRowsThatItInherited` in `internal/ledger` and `TestADropWarnsForAsLongAsASiteCouldEndTheWarning` in `internal/driver`. Both were seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
+
+## Attempts to break it
+
+On real nodes, an independent tester drained and removed a site, and dropped its rows by partition, by `--site` and by label, once on a table with `--seal-by`. Each warned or waited until the heir had loaded them all or sealed the day.
+A drop of the whole day at all sites left no sign of the inherited rows once the other sites had reloaded their own, which the documents do not promise.

@@ -23,3 +23,8 @@ Where the times of the loads are ambiguous and the latest nights overlap, a site
 ## The test
 
 `TestWhenTheNightsWereLoadedDoesNotHideASkippedOne` in `internal/await`. All six of its schedules were seen to fail without the fix. It also has tables of cohorts, which must not wait. The tester's script passes on real nodes. So did ten fresh worlds of `check/bugs/J1_random_late_sites.py`.
+
+## Attempts to break it
+
+On real nodes with shifted clocks, an independent tester followed a backfill with three more nights, on three tables of overlapping nights and one of cohorts. The skipped night held jobs after each, and the cohorts never waited.
+Nights that run across midnight or come in two parts were not tried.

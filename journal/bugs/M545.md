@@ -19,3 +19,8 @@ Such jobs now wait for the seals, as they do with `batch = 2`.
 ## The test
 
 `TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten` in `internal/plan`, in which three queries with arithmetic were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester ran some 30 filters with arithmetic on sealed numbers and dates on a real node. Those that picked out an unsealed partition waited, and ranges and remainders did not.
+The exceptions were `-batch = -2`, `batch + 0.5 = 2.5` and `batch + batch = 4`, which finish without the seal (M593).

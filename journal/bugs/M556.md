@@ -21,3 +21,8 @@ That was not measured. No format or protocol has changed.
 ## The test
 
 `TestANodeThatHasJustStartedAsksTheOthersForTheTime` in `internal/outbox`, seen to fail without the fix. It was not played on real processes. The site of seven has no test of its own; M394 gives the counts before and after.
+
+## Attempts to break it
+
+An independent tester restarted one of a site's three real nodes and loaded through it at once, three times; each time all three had the same time on disk. With one of two nodes paused, loads took 4.3 s in place of 0.3 s for half a minute.
+A loader that is killed in the first two of those seconds leaves no sign, so a job finishes without its rows (M590). Wrong clocks were not tried.
