@@ -5,58 +5,70 @@ package driver
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 
 	"braid/internal/ledger"
 	"braid/internal/plan"
 )
 
-// keeping gives the tables to pin. One that has lost rows which the job may read stays as it was first pinned. If the job
-// started again for that very table, no version has both those rows and the new ones, and the job is refused.
-func (g *gate) keeping(ctx context.Context, latest []ledger.Table) ([]ledger.Table, error) {
+// keeping gives the tables to judge and to pin. One that has been dropped, or has lost rows which the job may read,
+// stays as it was first pinned, with the loads that have come since.
+func (g *gate) keeping(ctx context.Context, from *ledger.Ledger, latest []ledger.Table) ([]ledger.Table, error) {
 	if len(g.record.Kept) == 0 {
 		return latest, nil
 	}
-	kept, err := g.term.Ledger.Pinned(ctx, g.record.Kept...)
+	kept, err := g.term.Ledger.KeptBy(ctx, g.record)
 	if err != nil {
 		return nil, err
 	}
 	first, tables := slices.Clone(latest), slices.Clone(latest)
-	var asked []plan.PartitionQuestion
 	for i, table := range latest {
-		for _, old := range kept {
-			if old.Name != table.Name || table.IsOutput() {
-				continue
+		if k := slices.IndexFunc(kept, func(old ledger.Table) bool { return strings.EqualFold(old.Name, table.Name) }); k >= 0 && !table.IsOutput() {
+			first[i] = kept[k]
+		}
+	}
+	for i, table := range latest {
+		if table.IsOutput() {
+			continue
+		}
+		if lacks, err := g.readsAny(ctx, first, first[i].Name, table.Lost(first[i])); err != nil {
+			return nil, err
+		} else if !lacks && len(table.Columns) > 0 {
+			continue
+		}
+		var short []string
+		if tables[i], short, err = from.Extend(ctx, first[i], g.term.Mesh.Sites()); err != nil {
+			return nil, err
+		}
+		for _, partition := range g.record.Owed[first[i].Name] {
+			if table.OwedInVain()(partition) { // the ledger no longer waits for it, but the job keeps the other rows of that date
+				short = append(short, partition)
 			}
-			first[i] = old
-			lost := table.Lost(old)
-			for _, column := range slices.Sorted(maps.Keys(lost)) {
-				asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: slices.Compact(slices.Sorted(slices.Values(lost[column]))), Column: column})
-			}
+		}
+		if lacks, err := g.readsAny(ctx, first, first[i].Name, map[string][]string{"": short}); err != nil {
+			return nil, err
+		} else if lacks || slices.Contains(g.record.Outdated, first[i].Name) {
+			return nil, refusal{fmt.Errorf("it had to start again on newer input, but rows or a column of table %s that it had pinned have been dropped, replaced or "+
+				"have expired meanwhile, and cannot be read together with that input; to run it on the table as it is now, run `braid retry %s`", first[i].Name, g.record.ID)}
+		}
+	}
+	return tables, nil
+}
+
+// readsAny reports whether the job may read any of a table's partitions. They are listed by column, or under "" for any column.
+func (g *gate) readsAny(ctx context.Context, tables []ledger.Table, table string, partitions map[string][]string) (bool, error) {
+	var asked []plan.PartitionQuestion
+	for column, names := range partitions {
+		if len(names) > 0 {
+			asked = append(asked, plan.PartitionQuestion{Table: table, Partitions: slices.Compact(slices.Sorted(slices.Values(names))), Column: column})
 		}
 	}
 	if len(asked) == 0 {
-		return latest, nil
+		return false, nil
 	}
-	answers, err := plan.Partitions(ctx, g.term.Pool, Query(g.record.Spec, first), asked)
-	for n, answer := range answers {
-		read, name := passedByAny(answer), asked[n].Table
-		if len(read) == 0 {
-			continue
-		}
-		// What a partial job went without is known only of the latest version.
-		if slices.Contains(g.record.Outdated, name) || g.record.AllowPartial {
-			return nil, refusal{fmt.Errorf("it had to start again on newer input, but rows or a column of table %s that it had pinned have been dropped, replaced or "+
-				"have expired meanwhile; to run it on the table as it is now, run `braid retry %s`", name, g.record.ID)}
-		}
-		for i := range tables {
-			if tables[i].Name == name {
-				tables[i] = first[i]
-			}
-		}
-	}
-	return tables, err
+	answers, err := plan.Partitions(ctx, g.term.Pool, Query(g.record.Spec, tables), asked)
+	return slices.ContainsFunc(answers, func(answer plan.PartitionAnswer) bool { return len(passedByAny(answer)) > 0 }), err
 }
 
 // attachedTables names those of a job's tables that a new listing may change.

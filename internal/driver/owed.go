@@ -32,6 +32,8 @@ const strangerPatience = 3 * time.Second
 type inquiry struct {
 	mesh  *mesh.Mesh
 	began time.Time
+	// clocks is the job's Clocks, if an earlier driver has recorded them.
+	clocks map[piece.Site]time.Time
 	// all is the input as it was pinned, and tables leaves the outputs of jobs out of that.
 	all, tables []ledger.Table
 
@@ -70,7 +72,7 @@ func concernOf(site piece.Site, table ledger.Table, j ledger.Job) concern {
 
 // inquire begins to ask.
 func (a *attempt) inquire(pinned []ledger.Table) *inquiry {
-	q := &inquiry{mesh: a.term.Mesh, began: time.Now(), all: pinned, unheard: map[piece.Site]concern{}, heard: make(chan struct{})}
+	q := &inquiry{mesh: a.term.Mesh, began: time.Now(), clocks: a.record.Clocks, all: pinned, unheard: map[piece.Site]concern{}, heard: make(chan struct{})}
 	var names []string
 	for _, table := range pinned {
 		if table.IsOutput() {
@@ -81,35 +83,71 @@ func (a *attempt) inquire(pinned []ledger.Table) *inquiry {
 			q.unheard[site] = max(q.unheard[site], concernOf(site, table, a.record))
 		}
 	}
-	answered, debtors := make(chan piece.Site, len(q.unheard)), q.debtors()
-	for _, site := range slices.Collect(maps.Keys(q.unheard)) {
+	answered, sites := make(chan piece.Site, len(q.unheard)), q.left()
+	for _, site := range sites {
 		a.term.work.Go(func() { a.ask(q, site, names, answered) })
 	}
 	a.term.work.Go(func() { a.followUp(q, answered) })
-	a.term.work.Go(func() { a.remember(q, debtors) })
+	a.term.work.Go(func() { a.remember(q, sites) })
+	a.term.work.Go(func() { a.datePin(q) })
 	return q
 }
 
-func (q *inquiry) debtors() (sites []piece.Site) {
+// left lists the sites that have yet to be heard.
+func (q *inquiry) left() []piece.Site {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for site, concern := range q.unheard {
-		if concern == debtor {
-			sites = append(sites, site)
-		}
-	}
-	return sites
+	return slices.Sorted(maps.Keys(q.unheard))
 }
 
 // remember records for the job's next driver which sites have been heard. It pauses first, so that a brief job costs no write.
 func (a *attempt) remember(q *inquiry, unrecorded []piece.Site) {
 	for pause(a.ctx, lookEvery); len(unrecorded) > 0 && a.ctx.Err() == nil; pause(a.ctx, lookEvery) {
-		unheard := q.debtors()
+		unheard := q.left()
 		heard := slices.DeleteFunc(slices.Clone(unrecorded), func(site piece.Site) bool { return slices.Contains(unheard, site) })
 		if len(heard) > 0 && a.term.Ledger.Hear(a.ctx, a.record.Attempt, a.record.Epoch, heard) == nil {
 			unrecorded = slices.DeleteFunc(unrecorded, func(site piece.Site) bool { return slices.Contains(heard, site) })
 		}
 	}
+}
+
+// clocksKept is how many sites' times date a pin. Two must agree on its age, so that one clock which is set forward cannot hide a load.
+const clocksKept = 3
+
+// datePin records for the job's next driver when the pin was, by the times of some sites. That driver cannot count back to it by its own clock,
+// and needs to for the sites that are still unheard.
+func (a *attempt) datePin(q *inquiry) {
+	for pause(a.ctx, lookEvery); len(q.clocks) == 0 && a.ctx.Err() == nil; pause(a.ctx, lookEvery) {
+		unheard, clocks := q.left(), map[piece.Site]time.Time{}
+		if len(unheard) == 0 {
+			return
+		}
+		heard := slices.DeleteFunc(slices.Clone(q.mesh.Sites()), func(site piece.Site) bool { return slices.Contains(unheard, site) })
+		for _, site := range heard {
+			if since := time.Since(q.began); len(heard) > 1 && len(clocks) < clocksKept {
+				if now, err := outbox.TimeAt(a.ctx, q.mesh, site); err == nil {
+					clocks[site] = now.Add(-since)
+				}
+			}
+		}
+		if len(clocks) > 1 && a.term.Ledger.NoteClocks(a.ctx, a.record.Attempt, a.record.Epoch, clocks) == nil {
+			return
+		}
+	}
+}
+
+// age is no more than the time since the pin.
+func (q *inquiry) age(ctx context.Context) time.Duration {
+	var ages []time.Duration
+	for site, then := range q.clocks {
+		if now, err := outbox.TimeAt(ctx, q.mesh, site); err == nil {
+			ages = append(ages, now.Sub(then))
+		}
+	}
+	if len(ages) < 2 {
+		return time.Since(q.began)
+	}
+	return max(slices.Min(ages), time.Since(q.began))
 }
 
 // ask goes on until a site has told the ledger all that it knows of some tables.
@@ -144,12 +182,12 @@ func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 			return
 		} else if len(v.delays) > 0 {
 			slog.Info("job starts again", "job", a.record.ID, "reason", v.Why())
-			var outdated []string
+			owed := map[string][]string{}
 			for _, d := range v.delays {
-				outdated = append(outdated, d.table)
+				owed[d.table] = append(owed[d.table], d.partitions...)
 			}
 			warning := fmt.Sprintf("job %s started again, since a site that had been cut off told of a load that it may read", a.record.ID)
-			if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning, outdated...); err != nil && a.ctx.Err() == nil {
+			if _, err := a.term.Ledger.StartOverFor(a.ctx, a.record.Attempt, a.record.Epoch, warning, owed); err != nil && a.ctx.Err() == nil {
 				slog.Warn("start a job again", "job", a.record.ID, "err", err)
 			}
 			return
@@ -167,6 +205,7 @@ func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 // overlooked says which loads of some sites would have held the job, had those been able to record them before its pin.
 func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site) (Verdict, error) {
 	late := map[string]ledger.Table{}
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site piece.Site) bool { return slices.Contains(a.record.Heard, site) })
 	for _, pinned := range q.tables {
 		now, began, err := a.term.Ledger.DelayedPast(ctx, pinned, sites)
 		if err != nil {
@@ -190,9 +229,9 @@ func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site
 	return v, err
 }
 
-// precedes reports whether the inquiry, and so the pin, surely began before a time that a site has given. An answer that is slow, or missing, errs towards no.
+// precedes reports whether the pin surely came before a time that a site has given. An answer that is slow, or missing, errs towards no.
 func (q *inquiry) precedes(ctx context.Context, site piece.Site, at time.Time) bool {
-	since := time.Since(q.began)
+	since := q.age(ctx)
 	now, err := outbox.TimeAt(ctx, q.mesh, site)
 	return err == nil && now.Add(-since).Before(at)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/internal/ledger"
@@ -58,9 +59,6 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 			return nil, err
 		}
 		tables, without, w, err := g.input(ctx, from)
-		if err == nil && w.why == "" {
-			tables, err = g.keeping(ctx, tables)
-		}
 		if err == nil && w.why == "" {
 			err = g.warnAtLast(ctx, from)
 		}
@@ -140,6 +138,9 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 	if !g.record.AllowPartial {
 		dark = nil // they have answered, whatever the mesh thinks
 	}
+	if tables, err = g.keeping(ctx, from, tables); err != nil {
+		return nil, nil, w, err
+	}
 	if i := slices.IndexFunc(tables, func(t ledger.Table) bool { return len(t.Columns) == 0 && len(t.SealBy) > 0 }); i >= 0 {
 		return nil, nil, wait{why: fmt.Sprintf("no site has loaded table %s yet", tables[i].Name), remedy: "load it at one of its sites"}, nil
 	}
@@ -205,7 +206,7 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 		}
 		g.looked, g.firstSeen = true, map[string]int64{}
 		for _, table := range tables {
-			g.firstSeen[table.Name] = table.Version
+			g.firstSeen[table.Name] = table.Seen()
 		}
 	}
 	if err := g.awaitDelayed(ctx, tables); err != nil {
@@ -280,7 +281,7 @@ func (g *gate) awaitDelayed(ctx context.Context, tables []ledger.Table) error {
 func (g *gate) stateOf(tables []ledger.Table) string {
 	var state []any
 	for _, table := range tables {
-		state = append(state, table.Version)
+		state = append(state, table.Version, table.Seen())
 	}
 	for _, site := range g.term.Mesh.Sites() {
 		state = append(state, site, g.term.Mesh.SiteStanding(site), g.term.Mesh.Reachable(site))
@@ -314,6 +315,9 @@ func (a *attempt) readInput(ctx context.Context, from *ledger.Ledger) (tables []
 			table, missing, err = a.readOutput(ctx, from, name, id)
 		} else if table, err = from.Table(ctx, name); errors.Is(err, ledger.ErrNotFound) {
 			err = refusal{fmt.Errorf("table %s has been dropped; load it again, then retry the job", name)}
+			if slices.ContainsFunc(a.record.Kept, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, name) }) {
+				table, err = ledger.Table{Name: name}, nil // see keeping
+			}
 		}
 		if err != nil || missing != "" {
 			return nil, missing, err

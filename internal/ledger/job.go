@@ -120,7 +120,13 @@ type Job struct {
 	Partial []Shortfall `cbor:"62,keyasint,omitempty"`
 	// Heard has sites that have shown a driver that the pin overlooked none of their loads; see driver/owed.go.
 	Heard []piece.Site `cbor:"130,keyasint,omitempty"`
-	// Kept is the last pin of a job that waits since it has started again, and Outdated names the tables for which it did; see driver/kept.go.
+	// Clocks has the latest that some sites' times may have been at the pin, from which another driver learns its age.
+	Clocks map[piece.Site]time.Time `cbor:"133,keyasint,omitempty"`
+	// Added has, by table, the loads that the job reads besides the version in Pin or Kept; see kept.go.
+	Added map[string][]Addition `cbor:"134,keyasint,omitempty"`
+	// Owed has, by table, the partitions of the loads for which a waiting job has started again.
+	Owed map[string][]string `cbor:"135,keyasint,omitempty"`
+	// Kept is the last pin of a job that waits since it has started again, and Outdated names the tables whose pinned splits it has lost.
 	Kept     []Pin    `cbor:"131,keyasint,omitempty"`
 	Outdated []string `cbor:"132,keyasint,omitempty"`
 	// Output is set once the job has finished.
@@ -186,7 +192,7 @@ func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []Pin) (Job, error) {
 		return j, err
 	}
 	j.State, j.Pin, j.Awaited, j.revision = Running, pin, nil, 0
-	j.Kept, j.Outdated = nil, nil
+	j.Kept, j.Outdated, j.Owed = nil, nil, nil
 	return j, nil
 }
 
@@ -274,8 +280,8 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	}
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}
-	j.Crashes, j.MovedBy, j.Kept, j.Outdated = nil, nil, nil, nil
-	j.Awaited, j.Partial, j.Heard = nil, nil, nil
+	j.Crashes, j.MovedBy, j.Kept, j.Outdated, j.Owed = nil, nil, nil, nil, nil
+	j.Awaited, j.Partial, j.Heard, j.Clocks, j.Added = nil, nil, nil, nil, nil
 	return j, nil
 }
 

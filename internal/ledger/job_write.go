@@ -158,10 +158,11 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 		if err != nil || j.State == Running {
 			return pinned, err
 		}
+		pinned.Added = addedOf(tables)
 		for _, table := range tables {
 			if table.reading != nil {
 				err = t.beginReading(table.reading)
-			} else if !slices.Contains(j.Kept, Pin{Table: table.Name, Version: table.Version}) { // which it has held all along
+			} else {
 				err = t.checkPin(j, table)
 			}
 			if err != nil {

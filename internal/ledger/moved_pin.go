@@ -89,6 +89,7 @@ func (h history) pinnedVersions(jobs ...Job) (versions []int64) {
 				versions = append(versions, pin.Version)
 			}
 		}
+		versions = append(versions, h.addedVersions(j)...)
 	}
 	return versions
 }
@@ -128,10 +129,10 @@ func (l *Ledger) inputOf(ctx context.Context, j Job, pin Pin) (Table, error) {
 	return view(ctx, l.Local(), func(t *txn) (Table, error) {
 		h, err := t.history(tableID(pin.Table))
 		movedBy := j.MovedBy[pin.Table]
-		if need := max(pin.Version, movedBy); err == nil && h.Version < need {
+		table := h.withAdded(h.at(pin.Version), j.Added[pin.Table])
+		if need := max(table.Seen(), movedBy); err == nil && h.Version < need {
 			err = fmt.Errorf("version %d of table %s: %w", need, pin.Table, ErrNotFound)
 		}
-		table := h.at(pin.Version)
 		// A site that was left out stays so wherever its rows go, and does not hide those that it inherits.
 		isLeftOut := func(load Load) bool {
 			return slices.ContainsFunc(j.Partial, func(s Shortfall) bool { return s.LeftOut && s.Site == load.Site })

@@ -34,6 +34,9 @@ func (d delay) covers(other delay) bool {
 	return !d.Began.After(other.Began) && d.After <= other.After && d.Told >= other.Told
 }
 
+// spans reports whether one of the commands may have begun by a version that lacks its notice.
+func (d delay) spans(version int64) bool { return d.After <= version && version < d.Told }
+
 // withDelay adds to a list that is sorted by Began. The two that began closest together make room, so that yesterday's stay apart from today's.
 func withDelay(delays []delay, d delay) []delay {
 	delays = append(slices.DeleteFunc(delays, d.covers), d)
@@ -94,10 +97,10 @@ func (l *Ledger) DelayedPast(ctx context.Context, pinned Table, sites []piece.Si
 			if _, err := t.get(delayedKey(h.id, site), &delays); err != nil {
 				return Table{}, err
 			}
-			if i := slices.IndexFunc(delays, func(d delay) bool { return d.After <= pinned.Version && pinned.Version < d.Told }); i >= 0 {
+			if i := slices.IndexFunc(delays, func(d delay) bool { return d.spans(pinned.Seen()) }); i >= 0 {
 				began[site] = delays[i].Began
 			}
-			if h.Delayed[site] > pinned.Version {
+			if h.Delayed[site] > pinned.Seen() {
 				began[site] = time.Time{}
 			}
 		}
@@ -117,7 +120,7 @@ func (l *Ledger) WasDelayed(ctx context.Context, table string, open Load) (bool,
 	return view(ctx, l, func(t *txn) (bool, error) {
 		var delays []delay
 		_, err := t.get(delayedKey(tableID(table), open.Site), &delays)
-		return slices.ContainsFunc(delays, func(d delay) bool { return d.After <= after && after < d.Told }), err
+		return slices.ContainsFunc(delays, func(d delay) bool { return d.spans(after) }), err
 	})
 }
 
@@ -129,15 +132,37 @@ func (t Table) Overlooked(pinned int64, sites []piece.Site) (failed []Setback, l
 	})
 }
 
-// StartOver is a driver's own Retry, for a later version of some tables and with a warning for the user. Until the job is pinned
+// NoteClocks sets a running attempt's Clocks, unless an earlier driver has.
+func (l *Ledger) NoteClocks(ctx context.Context, attempt piece.Owner, epoch int64, clocks map[piece.Site]time.Time) error {
+	_, err := l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+		err := j.drivenBy(attempt, epoch)
+		if err == nil && j.State == Running && len(j.Clocks) == 0 {
+			j.Clocks = clocks
+		}
+		return j, err
+	})
+	return err
+}
+
+// StartOver is a driver's own Retry, with a warning for the user. Outdated names tables whose pinned splits it cannot read. Until the job is pinned
 // again, it holds on to the loaded tables as it had pinned them. It gives ErrFenced, so it never revives a job that was cancelled.
 func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64, warning string, outdated ...string) (Job, error) {
+	return l.startOver(ctx, attempt, epoch, warning, outdated, nil)
+}
+
+// StartOverFor is StartOver for late loads into some partitions, which are listed by table.
+func (l *Ledger) StartOverFor(ctx context.Context, attempt piece.Owner, epoch int64, warning string, owed map[string][]string) (Job, error) {
+	return l.startOver(ctx, attempt, epoch, warning, nil, owed)
+}
+
+func (l *Ledger) startOver(ctx context.Context, attempt piece.Owner, epoch int64, warning string, outdated []string, owed map[string][]string) (Job, error) {
 	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) {
 		if err := j.drivenBy(attempt, epoch); err != nil {
 			return j, err
 		}
 		next, err := j.Retry(j.Driver, nonce(), l.Now())
 		next.Warnings, next.Outdated = append(slices.Clip(j.Warnings), warning), outdated
+		next.Added, next.Owed = j.Added, owed
 		next.Kept = slices.DeleteFunc(slices.Clone(j.Pin), func(p Pin) bool { return p.Reading != nil })
 		return next, err
 	})
@@ -146,15 +171,7 @@ func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64
 // Lost lists the partitions in which the table no longer has all that an earlier version had, wherever the rows lie by now.
 // Those that have lost rows are under "", and those that have lost only a column's values are under its name.
 func (t Table) Lost(earlier Table) map[string][]string {
-	holders := map[LoadPartition]*Load{}
-	for i, load := range t.Loads {
-		for _, id := range load.lineOfIDs() {
-			for _, p := range load.Partitions {
-				holders[LoadPartition{id, p.Name}] = &t.Loads[i]
-			}
-		}
-	}
-	lost := map[string][]string{}
+	holders, lost := t.holders(), map[string][]string{}
 	isListedAnew := func(load Load) bool { // each attempt reads attached files as they are then
 		return load.isAttached() && slices.ContainsFunc(t.Attachments, func(a Attachment) bool { return a.Since == load.Attached })
 	}
@@ -172,4 +189,17 @@ func (t Table) Lost(earlier Table) map[string][]string {
 		}
 	}
 	return lost
+}
+
+// holders finds the load that has each partition's rows, under every id that those have had.
+func (t Table) holders() map[LoadPartition]*Load {
+	holders := map[LoadPartition]*Load{}
+	for i, load := range t.Loads {
+		for _, id := range load.lineOfIDs() {
+			for _, p := range load.Partitions {
+				holders[LoadPartition{id, p.Name}] = &t.Loads[i]
+			}
+		}
+	}
+	return holders
 }

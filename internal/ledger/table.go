@@ -38,8 +38,9 @@ type Table struct {
 
 	sums     *statSums
 	removals []Removal
-	reading  *Reading // if it is a job's output
-	readAt   int64    // the revision of the ledger, if it was read as the latest version
+	reading  *Reading   // if it is a job's output
+	readAt   int64      // the revision of the ledger, if it was read as the latest version
+	added    []Addition // if it has loads of later versions too
 }
 
 // A Declaration makes jobs wait for late input.

@@ -126,7 +126,7 @@ func (s *Service) readReplaced(ctx context.Context, j ledger.Job, table string, 
 	var seen []piece.Split
 	if i := slices.IndexFunc(j.Pin, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, table) }); i >= 0 {
 		for _, load := range replaced {
-			seen = append(seen, each(load.SeenBy(j.Pin[i]), func(partition string) piece.Split { return partitionOnly(load, partition) })...)
+			seen = append(seen, each(j.Saw(load, j.Pin[i]), func(partition string) piece.Split { return partitionOnly(load, partition) })...)
 		}
 	}
 	return len(seen) > 0 && s.mayHaveRead(ctx, j, table, seen)

@@ -383,6 +383,6 @@ func (s *Service) wasReplaced(ctx context.Context, j ledger.Job, pin ledger.Pin,
 	if j.State != ledger.Finished && j.State != ledger.Running || now.Name == "" {
 		return false, nil
 	}
-	replaced := slices.DeleteFunc(slices.Clone(now.Replaced), func(load ledger.Load) bool { return len(load.SeenBy(pin)) == 0 })
+	replaced := slices.DeleteFunc(slices.Clone(now.Replaced), func(load ledger.Load) bool { return len(j.Saw(load, pin)) == 0 })
 	return s.readReplaced(ctx, j, now.Name, replaced), nil
 }

@@ -18,6 +18,7 @@ If the job started again for that very table, no version has both the old rows a
 
 ## What it cost
 
+[M325](M325.md) and [M326](M326.md) have since removed most of the failures that are described here.
 That job fails and needs `braid retry`, where it used to finish on the newer rows. It takes a load that began before the pin at a site that could not record it, and a drop, a replacement or an expiry of rows that the job reads in that table.
 The late load may itself be that replacement. A job with `--allow-partial` fails for such a loss in any of its tables. Reading the first pin's rows together with the late load's was considered and not built: it would count rows twice if the load is their correction.
 The ledger has a new key for each table and site with delayed notices, and two new fields in a job. Wire version 8 has the new call `outbox.Time`. The site's time has the limit that [M394](M394.md) describes.

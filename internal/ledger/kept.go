@@ -1,0 +1,195 @@
+package ledger
+
+// This file gives a job that has started again a table that no version is: all that it had pinned, and the loads that have come since.
+// A load that may repeat or correct pinned rows which the table has lost is left out, since both would be counted. See driver/kept.go.
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+)
+
+// An Addition names some loads as a version of their table had them. It may name none, and then only says that the job has looked at that version.
+type Addition struct {
+	Version int64
+	Loads   []piece.Owner `cbor:",omitempty"`
+}
+
+// Seen is the last version from which the table has taken loads.
+func (t Table) Seen() int64 {
+	if len(t.added) == 0 {
+		return t.Version
+	}
+	return t.added[len(t.added)-1].Version
+}
+
+func addedOf(tables []Table) (added map[string][]Addition) {
+	for _, table := range tables {
+		if len(table.added) > 0 {
+			if added == nil {
+				added = map[string][]Addition{}
+			}
+			added[table.Name] = table.added
+		}
+	}
+	return added
+}
+
+func (h history) withAdded(t Table, additions []Addition) Table {
+	t.added = slices.Concat(t.added, additions)
+	for _, addition := range additions {
+		t.Loads = slices.Clip(t.Loads)
+		for _, id := range addition.Loads {
+			if i, found := h.places[id]; found {
+				t.Loads = append(t.Loads, h.loads[i].in(addition.Version))
+			}
+		}
+	}
+	return t
+}
+
+// addedVersions lists the versions that a job holds besides those of its pins. While it waits to be pinned again it holds
+// every load that comes, so that one which is dropped at once still shows.
+func (h history) addedVersions(j Job) (versions []int64) {
+	for _, pin := range slices.Concat(j.Pin, j.Kept) {
+		if tableID(pin.Table) != h.id {
+			continue
+		}
+		for _, addition := range j.Added[pin.Table] {
+			versions = append(versions, addition.Version)
+		}
+		for i := 0; len(j.Kept) > 0 && i < len(h.loads); i++ {
+			if h.loads[i].Since > pin.Version {
+				versions = append(versions, h.loads[i].Since)
+			}
+		}
+	}
+	return versions
+}
+
+// Saw lists those of a replaced load's partitions that the job had in one of its pins.
+func (j Job) Saw(load Load, pin Pin) []string {
+	for _, addition := range j.Added[pin.Table] {
+		if slices.ContainsFunc(addition.Loads, load.AnswersTo) {
+			pin.Version = addition.Version
+		}
+	}
+	return load.SeenBy(pin)
+}
+
+// KeptBy reads the loaded tables as a job that has started again had pinned them.
+func (l *Ledger) KeptBy(ctx context.Context, j Job) ([]Table, error) {
+	return l.Input(ctx, Job{Pin: j.Kept, Added: j.Added})
+}
+
+// Extend adds to a table that a job has kept the loads that have come since. A job that reads any of the partitions in short
+// cannot use the result, which may lack rows of those that the job should have waited for.
+func (l *Ledger) Extend(ctx context.Context, kept Table, sites []piece.Site) (table Table, short []string, err error) {
+	table, err = view(ctx, l, func(t *txn) (Table, error) {
+		h, err := t.history(tableID(kept.Name))
+		if err != nil {
+			return Table{}, err
+		}
+		var late []piece.Site
+		for _, site := range sites {
+			var delays []delay
+			if _, err := t.get(delayedKey(h.id, site), &delays); err != nil {
+				return Table{}, err
+			}
+			if h.Delayed[site] > kept.Version || slices.ContainsFunc(delays, func(d delay) bool { return d.spans(kept.Version) }) {
+				late = append(late, site)
+			}
+		}
+		var table Table
+		table, short = h.extended(kept, late)
+		table.readAt = t.revision
+		return table, nil
+	})
+	return table, short, err
+}
+
+// extended is told which sites may have begun a load before the pin without its showing.
+func (h history) extended(kept Table, late []piece.Site) (table Table, short []string) {
+	now, addition := h.latest(), Addition{Version: h.Version}
+	kept.Loading, kept.Seals, kept.Declaration = now.Loading, slices.Clip(now.Seals), now.Declaration
+	kept.Setbacks = slices.DeleteFunc(now.OpenSetbacks(), func(s Setback) bool { return s.Dropped })
+	kept.Retention = Retention{} // what had expired by the pin was judged then, and the rest it has
+	lost := now.lostLoads(kept.Loads)
+	gone := namesIn(lost...)
+	if h.DroppedAt > kept.Version {
+		if kept.Loading, kept.Setbacks = nil, nil; len(late) > 0 { // the drop has wiped out what they owed
+			short = append(gone, "")
+		}
+		kept.Declaration = Declaration{}
+		return h.withAdded(kept, []Addition{addition}), short
+	}
+	for _, name := range gone { // a drop takes the seals too
+		for _, site := range kept.Sites {
+			if sealed, ok := kept.sealName(name); ok {
+				kept.Seals = append(kept.Seals, Seal{site, sealed})
+			}
+		}
+	}
+	isNew := func(load Load) bool {
+		return load.first() > kept.Version && !load.isAttached() && !slices.ContainsFunc(kept.Loads, func(l Load) bool { return load.AnswersTo(l.ID) })
+	}
+	var brought, withheld []string
+	for _, load := range now.Loads {
+		if !isNew(load) {
+			continue
+		}
+		switch rivals := slices.DeleteFunc(slices.Clone(lost), func(old Load) bool { return !load.mayStandFor(old) }); {
+		case len(rivals) == 0 && keepsTypes(kept.Columns, h.columnsAt(load.first())):
+			addition.Loads, brought = append(addition.Loads, load.ID), append(brought, namesIn(load)...)
+		case slices.Contains(late, load.Origin()):
+			short = append(short, namesIn(append(rivals, load)...)...)
+		default:
+			withheld = append(withheld, namesIn(load)...)
+		}
+	}
+	// A partition that is new to the job must not be there for some sites only.
+	had := namesIn(kept.Loads...)
+	short = append(short, slices.DeleteFunc(withheld, func(name string) bool { return slices.Contains(had, name) || !slices.Contains(brought, name) })...)
+	// Nor may a late load have gone with a partition that the job keeps.
+	came := slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !slices.Contains(late, load.Origin()) })
+	short = append(short, slices.DeleteFunc(namesIn(now.lostLoads(came)...), func(name string) bool { return !slices.Contains(gone, name) })...)
+	return h.withAdded(kept, []Addition{addition}), slices.Compact(slices.Sorted(slices.Values(short)))
+}
+
+// lostLoads keeps those partitions of some loads whose rows the table no longer has, wherever they had gone.
+func (t Table) lostLoads(loads []Load) (lost []Load) {
+	holders := t.holders()
+	for _, load := range loads {
+		if load = load.Only(func(p Partition) bool { return p.Rows > 0 && holders[LoadPartition{load.ID, p.Name}] == nil }); len(load.Partitions) > 0 {
+			lost = append(lost, load)
+		}
+	}
+	return lost
+}
+
+func namesIn(loads ...Load) (names []string) {
+	for _, load := range loads {
+		names = append(names, partitionNames(load.Partitions)...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// mayStandFor reports whether a load may have the rows of one that the table has lost, or their correction.
+func (l Load) mayStandFor(lost Load) bool {
+	theirs := slices.Concat(lost.Marks, lost.Contents, lost.RowMarks)
+	if slices.ContainsFunc(slices.Concat(l.Marks, l.Contents, l.RowMarks), func(mark uint32) bool { return slices.Contains(theirs, mark) }) {
+		return true
+	}
+	return lost.knownAt(l.Origin()) && (l.Replacing || slices.ContainsFunc(l.Partitions, func(p Partition) bool {
+		return slices.ContainsFunc(lost.Partitions, func(q Partition) bool { return selects(p.Name, q.Name) || selects(q.Name, p.Name) })
+	}))
+}
+
+// keepsTypes reports whether rows that were loaded with later columns can be read with the pinned ones.
+func keepsTypes(pinned, later []piece.Column) bool {
+	return !slices.ContainsFunc(pinned, func(c piece.Column) bool {
+		return slices.ContainsFunc(later, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) && c.Type != d.Type })
+	})
+}

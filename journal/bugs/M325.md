@@ -1,0 +1,32 @@
+# M325: A job that starts again fails for a drop or a replacement that has nothing to do with the late load
+
+Kind: broken promise (the job fails with a reason)
+Status: fixed
+
+## How it showed, and its cause
+
+The tester who runs the recorded check found it in seed 9312, and repeated it. A load failed at a site that was cut off, a job pinned the table, and another site replaced a partition. The job started again for that load, the operator forwent it, and the job failed.
+It came with the fix of [M323](M323.md). A pin could only be one version of a table, and no version had both the pinned rows and the late ones.
+The job also judged the latest version before it looked at what it had pinned. So it failed for a dropped column, for an expired date that it named, and for any of its tables that was dropped whole.
+
+## The fix
+
+A table that has lost rows or a column which the job reads is now the first pin plus the whole loads that have come since (`ledger/kept.go`). The job waits on that table, and its record names those loads.
+A load is left out if it may repeat or correct the lost rows: it shares a file with them, or comes from their site and is a replacement or has their partition. So is one that has changed a column's type.
+
+## What it cost
+
+The job still fails, and says why, where it cannot have all that it should:
+
+- A load that must be left out is from a site that told late of a command from before the pin. [M581](M581.md) is the part of this that is needless.
+- The late load was dropped or expired together with pinned rows, or its table was dropped whole.
+- A load that must be left out has a new partition which other loads have brought too.
+- It has lost the converted splits of an attached table, and pinned rows of that table have gone.
+
+A job that starts again may read loads that came after a drop, and the dropped rows too. While it waits, the rows of every new load of its tables are kept.
+A job's record has two new fields, `Added` and `Owed`. [M580](M580.md) was found on the way.
+
+## The test
+
+`TestAJobThatStartsAgainReadsItsFirstPinAndTheLoadsThatFitBesideIt`, `TestALoadThatWasAddedToAPinStartsTheJobNoMoreAndIsKeptToo` and `TestAJobThatStartsAgainOutlivesAnExpiryUnlessThatTookTheLateLoad`, in `internal/driver`. Each was seen to fail with the old refusal put back.
+The tester's scripts for this bug and for M323 give the pinned rows. On real processes, a job also gave its pinned rows plus the late load's through a replacement, a dropped column and the drop of its second table. The recorded check's seeds were not run again.

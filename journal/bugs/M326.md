@@ -1,0 +1,24 @@
+# M326: After a change of driver, a load that began after the pin fails a running job
+
+Kind: broken promise (the job fails with a reason)
+Status: fixed
+
+## How it showed, and its cause
+
+The tester who runs the recorded check found it in seeds 9311 and 9316, and repeated it. A job ran while site b was cut off. A partition or a column was dropped, b began a load, and the job's driver restarted. The job started again for that load, and failed.
+A driver counted back only to when it had begun to ask the sites. So a new one took every delayed load from before the takeover for one from before the pin, even at sites that the last driver had heard. The failure itself was [M325](M325.md).
+
+## The fix
+
+A new driver no longer looks at the sites that the job's record says were heard, and the record now has all of those.
+While any site is unheard, the driver also records when the pin was by the times of up to three others. Its successor asks them for their times, and takes the least difference as the pin's age. It needs two answers, so one clock that is set forward hides no load.
+With fewer, or if the first driver died within half a second, the job starts again as before, and keeps its pinned rows.
+
+## What it cost
+
+A job's record has the new field `Clocks`. A job that has not heard every site after half a second costs up to three calls and one more write to the ledger.
+
+## The test
+
+`TestANewDriverKnowsHowOldThePinIs` and `TestANewDriverDoesNotStartAgainForASiteThatTheLastOneHadHeard`, in `internal/driver`. Each was seen to fail with its part of the fix taken out.
+The tester's script gives the pinned rows without starting again, with a dropped partition and with a dropped column. The recorded check's seeds were not run again.
