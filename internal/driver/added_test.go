@@ -157,7 +157,7 @@ func TestANewDriverKnowsHowOldThePinIs(t *testing.T) {
 
 	j = sure(n.Ledger.Claim(ctx, j.ID, j.Epoch, "c"))
 	q := &inquiry{mesh: n.Mesh, began: time.Now(), clocks: j.Clocks, all: tables, tables: tables}
-	meshtest.Eventually(t, "a load from between the pin and the takeover counts as later", func() bool { return q.precedes(ctx, "b", time.Now().Add(-time.Minute)) })
+	meshtest.Eventually(t, "a load from between the pin and the takeover counts as later", func() bool { return q.precedes(ctx, "b", time.Now().Add(-30*time.Minute)) })
 	q.clocks["c"] = q.clocks["c"].Add(-5 * time.Hour) // as if that clock had since been set forward
 	if q.precedes(ctx, "b", time.Now().Add(-2*time.Hour)) {
 		t.Error("a load from before the pin counts as later")
