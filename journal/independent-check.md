@@ -595,6 +595,10 @@ Seed 9200 was played once more, since its earlier run had ended in a fault of th
 | 9318 | `--heal` | `6bc00495` | 124 | 55 | 162 | Passed |
 | 9315 | `--heal --with requests,faults,sick,heir-tills,watch` | `114cc617` | 93 | 67 | 662 | **Failed:** M326, for one job |
 | 9317 | `--long-cut --with requests,faults,heir-tills,watch` | `6bc00495` | 96 | 59 | 486 | Passed |
+| 9319 | `--with two-sites,faults` | `0ebce9b7` | 106 | 30 | 160 | Passed |
+| 9322 | `--with two-sites,faults,tills` | `f2acb1af` | 80 | 29 | 188 | Passed |
+| 9320 | `--with requests,faults,heir-tills,watch` | `05dc377b` | 80 | 49 | 401 | **Failed:** M328, below |
+| 9321 | `--heal --with faults,heir-tills,watch` | `0681075f` | 77 | 56 | 325 | **Failed: a wrong answer,** M327. One job also failed as in M325 and M326 |
 
 - **M320 to M322: one node's clock.** In seed 9200 a node whose clock was 40 days ahead took a job with a deadline of 2 s, and the job never failed. A job's time is that of the node that takes it.
   With that clock three hours out, a deadline comes hours late or at once (M320), `now()` gives another answer (M321), and a job finishes unmarked without a late site's last hour (M322). Each was repeated three times, and not with a right clock.
@@ -605,9 +609,16 @@ Seed 9200 was played once more, since its earlier run had ended in a fault of th
 - **M325 and M326: the fix of M323 fails jobs.** A job that starts again now fails if rows that it had pinned have gone. It does so even if the load for which it started again is forgone (M325),
   and after a change of driver it starts again for a load that began after its pin (M326). Each was repeated three times, and not without its trigger. The seven jobs that the table puts down to M326 all started again after a takeover;
   when each one's load began was not traced. The judge has no excuse for such a failure.
+- **M327: a wrong answer, seen once and not reproduced.** In seed 9321 a job finished with three wrong letters in one row's text. Its only map ran for 0.37 s on a node whose files the check corrupted during that very time.
+  The byte may have changed between a split's check and its reading, or between the writing of the map's output and its hashing. Flipping a split's byte after each of its closes gave no wrong row, and the second guess is untried.
+- **M328, seen once and not traced.** In seed 9320 a load got no answer and its repeat succeeded. The table was then dropped and loaded at another site, and a job waited for that first load until the run ended.
+  Another job was started again for it, and failed because its table had been dropped.
 - **`removal_loses_no_copy` in seed 9311 is probably the judge's mistake.** The check rotted one of two other copies after a site's drain, and the removal then left two parts at one site for about a second more.
   But the logs say that a surplus copy of each had been given up 4 and 10 s before the rot, and it can only have been the leaving site's, whose file was still on its disk. So the removal took no copy that the manifest named.
   That is inferred, since no manifest was fetched just then, and the judge is unchanged.
 
 **The judge of starvation.** In a copy of `995a5ec5` that was never committed, six good jobs of seed 9390 got no slot for 120 s. `nothing_starves` named none of them, and `nothing_stands_still` three. Of the others, one was cancelled by its client,
 and one finished two batches after 89 s. Nobody asked for the status of the last, since its client was waiting for another; `--with watch` was added for that.
+
+**Conclusion: the check does not pass.** Of these 27 runs, 12 passed, four of them before the judges of clocks and first pins existed. The last runs met M325 to M328, and one of them a wrong answer. None lost confirmed data.
+No run was played after a fix for M325 to M328.
