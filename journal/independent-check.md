@@ -620,5 +620,5 @@ Seed 9200 was played once more, since its earlier run had ended in a fault of th
 **The judge of starvation.** In a copy of `995a5ec5` that was never committed, six good jobs of seed 9390 got no slot for 120 s. `nothing_starves` named none of them, and `nothing_stands_still` three. Of the others, one was cancelled by its client,
 and one finished two batches after 89 s. Nobody asked for the status of the last, since its client was waiting for another; `--with watch` was added for that.
 
-**Conclusion: the check does not pass.** Of these 27 runs, 12 passed, four of them before the judges of clocks and first pins existed. The last runs met M325 to M328, and one of them a wrong answer. None lost confirmed data.
+**Conclusion: the check does not pass.** Of these 27 runs, 13 passed, four of them before the judges of clocks and first pins existed. The last runs met M325 to M328, and one of them a wrong answer. None lost confirmed data.
 No run was played after a fix for M325 to M328.
