@@ -24,3 +24,4 @@ A job that would fit only without such copies now fails after ten minutes, with 
 An independent tester made surplus copies on four real nodes impossible to delete, and submitted a job whose output was too large. It was still open after twelve minutes.
 That does not show the fix to be wrong, since the same job without surplus copies did not end in nine minutes either ([M491](M491.md), since fixed). So the fix has not been confirmed on real processes.
 By reading, the tester also found [M562](M562.md), which is fixed.
+A second tester only read it again, with M562's change, and saw no fault.

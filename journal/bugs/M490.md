@@ -20,3 +20,8 @@ As before M381, the new seat's folder is a plain one on the data disk, in the pl
 ## The test
 
 `TestALastCopyIsKeptOfALedgerOnAnotherFileSystem` failed without the fix. It is skipped on a machine with no second file system. The tester's run on real nodes was repeated, and was right both after a drain and after a forced removal.
+
+## Attempts to break it
+
+An independent tester read the fix and ran the first tester's case again on real nodes, with a ledger's folder on another file system. After a drain and after a forced removal, the site had left, a job finished and the doctor passed.
+A restore from the copied database, and a data disk with no room for it, were not tried.

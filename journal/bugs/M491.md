@@ -22,3 +22,8 @@ When another program fills a busy node, the lead sees it as such only once that 
 `TestADiskThatTheJobsOwnTaskFillsIsNotTakenToBeFilledByOthers` failed without the fix. It also checks that the job waits if the room does not come back.
 The tester's run with other files on the disks took 24 s with the fix, setup included, and the job failed with the right reason. Without the fix it went round and round, and in both of two runs failed by chance in the end, once after 148 s.
 An aggregation on three sites with 30 MB free on each node, like the one that hung in [B13](B13.md), also failed with the right reason, in 23 s. Each was run once.
+
+## Attempts to break it
+
+An independent tester ran the first case again, and the job failed with the right reason. Then another program filled the disks while a job ran, in 15 runs that were watched for half a minute or more; in 14 the job stayed open.
+In one, on a busy node with five slots, a job that fits failed after about 30 s as too large, though it had not been short of space before the disk was filled. That did not repeat, so it has no test; in four such runs without the fix the job waited.

@@ -20,3 +20,8 @@ The protocol's `ColumnStats` gains `inexact`, within version 8. Rows from before
 ## The test
 
 `TestADateBeyondTheLastTimestampStaysReadable` in `internal/attach`, `TestWideningChangesNoStoredValue` in `internal/ledger` and `TestMergedBoundsKeepTheFarthestYears` in `internal/splitlist`, which failed without the fix. The tester's script then showed only the Delta table.
+
+## Attempts to break it
+
+An independent tester put far dates in lists, maps, deeper structs, beside 9999-12-31 and -infinity, and before Christ, on a real node. Each later load of a `TIMESTAMP` was refused and the date stayed readable, while a nested 9999-12-31 still widened.
+But text such as `0004711-01-02` before the date in the same value hides it, and the date is then unreadable (M600).

@@ -18,3 +18,8 @@ Every page's header is now read in a file without CRCs too, though not the page 
 ## The test
 
 `TestACRCIsCheckedAfterAPageWithoutOne` in `internal/kernel`, which failed when the check ended at such a page. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester loaded eight sound files from pyarrow with very small pages, with and without CRCs, in both page versions, plain and compressed. All gave the right sum. Of 40 copies with CRCs and one flipped bit, 38 were refused and two gave the same rows.
+No file that mixes pages with and without CRCs was tried.

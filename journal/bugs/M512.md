@@ -19,3 +19,8 @@ After an overwrite or a crashed write, loads are refused and jobs on an attached
 ## The test
 
 `TestFilesThatDatabricksHasNotCommittedOrHasRemovedAreNotRead` in `internal/attach`, for a load, a shared folder and a store. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester loaded and attached hand-made folders on a real node. Appended and vacuumed ones, and one without markers, gave the right counts, and so did an attached Delta table beside a crashed write. An uncommitted partition or CSV file, and an empty or torn commit marker, were refused; jobs on an attached folder waited after a later crash or overwrite, and counted right once the removed files were deleted.
+A folder that lacks a file which its commit lists, as after an unfinished copy, is read without it and with no warning.

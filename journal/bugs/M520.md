@@ -19,3 +19,7 @@ One more round trip for each of dbt's statements. A model with hooks whose nodes
 ## The test
 
 `TestADbtModelWaitsForANodeThatDiesBetweenItsStatements` in `internal/pgwire`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester ran twelve dbt models with hooks on three threads, twice, and restarted their one node eight times in each run, at random moments, with SIGTERM or SIGKILL. Each model whose hook accepted its rows had the new ones, and each of the others failed with its hook's error and kept the old. A time zone that a hook had set held throughout.

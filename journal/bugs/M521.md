@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `check/bugs/M521_restart_of_a_node_cancels_a_postgres_statement.py`, seen to fail without the fix.
+
+## Attempts to break it
+
+In an independent tester's two dbt runs with 16 restarts, by SIGTERM or SIGKILL at random ([M520](M520.md)), no model failed as cancelled. A client's own request to cancel a waiting `CREATE` still ended it, and no table appeared after the seal that it had waited for.

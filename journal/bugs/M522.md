@@ -21,3 +21,8 @@ Each of those fixes mended the spellings that it knew, and let the others throug
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` (case "nor by a cast to numeric, nor to microseconds") and `TestDefinitions/dbt` in `internal/pgwire`, and the two tests in `internal/sqltext/params_test.go`, all seen to fail without the fix. Two older cases [were replaced](../changed-tests/third-fout2.md).
+
+## Attempts to break it
+
+An independent tester sent about 100 queries over a real node's Postgres port, and about 20 values in `--param`; seeds were not tried. The spellings that first showed the bug were right or refused, but `(2514 / power(10, 4))::numeric`, a subscript and a `numeric` inside a `STRUCT` are still rounded (M602).
+The fix also refuses `count(*) FILTER (WHERE rate > 0.25)::numeric` (M601), and makes `--param x=1e+16` overflow in a product (M603); both worked before it.

@@ -19,3 +19,7 @@ Nothing beyond M351's cost: such a table's jobs fail until an operator has attac
 ## The test
 
 `TestNestedNanosecondsAfterMicrosecondsAreRefusedWithARemedyThatKeepsThem` in `internal/attach`, which follows the remedy and reads all nine digits. It failed without the fix.
+
+## Attempts to break it
+
+An independent tester attached nested microseconds and then nanoseconds on a real node, and got the new advice. After following it, with a detach and an attach, both values were read with all their digits.

@@ -18,3 +18,8 @@ A restore writes the database once more, and `--own-copy` needs room for that co
 ## The test
 
 `TestARestoreRefusesADamagedPageThatHoldsNoRecord` ended with bbolt's stack trace without the fix. The tester's own file was not tried again. `TestARestoreRefusesABackupThatLacksItsOwnHash` guards the check that moved.
+
+## Attempts to break it
+
+An independent tester ran `braid restore --own-copy` on 331 damaged copies of a real node's database, each with a flipped bit near a page's start, a page of zeros, another page's contents, or its end cut off. 245 were refused with the file unchanged, 86 were restored, and none gave a stack trace; the node was started on 13 of the restored ones, and counted all rows each time.
+Backups that were cut short, empty or had a flipped bit were refused. A sound backup, and two restores in a row from a sound copy, gave the right counts.

@@ -18,3 +18,8 @@ One more pass over the pages in a restore. That code knows bbolt's file format.
 ## The test
 
 `TestARestoreRefusesADatabaseWhosePagesLeadInACircle` did not end without the fix. With it, 168 such flips, among them the first one, each ended in a refusal or in a copy whose records passed their checks.
+
+## Attempts to break it
+
+Each of an independent tester's 331 restores from damaged databases ([M560](M560.md)) ended within its limit of 15 s. In 66 of them one page had another's contents.
+The damage was random, so it is not known how many had a circle.

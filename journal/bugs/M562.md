@@ -18,3 +18,7 @@ If every surplus file has had a failure, and ten minutes of copies then keep the
 ## The test
 
 `TestRepairOfOtherFilesGivesNoHopeForASurplusCopyThatCannotBeDeleted` failed without the fix. It was not tried on real processes.
+
+## Attempts to break it
+
+An independent tester only read the fix, and saw no fault in it. It has still not been tried on real processes.
