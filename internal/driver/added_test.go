@@ -128,7 +128,9 @@ func (n night) expiring() (j ledger.Job, tables []ledger.Table, days []string) {
 
 func (n night) loadDay(day string, rows int64) {
 	id := piece.Name(day, rows)
-	begun := sure(n.Ledger.BeginLoad(n.Context(), "d", "a/0", ledger.Offer{Intent: ledger.Intent{Append: true}, Sources: []ledger.Source{{ID: id, Partition: day}}}))
+	source := ledger.Source{ID: id, Partition: day}
+	source.Fingerprint.Name, source.Fingerprint.Paths = uint64(rows), []uint64{uint64(id[0])<<16 | uint64(id[1])<<8 | uint64(id[2])}
+	begun := sure(n.Ledger.BeginLoad(n.Context(), "d", "a/0", ledger.Offer{Intent: ledger.Intent{Append: true}, Sources: []ledger.Source{source}}))
 	split := piece.Split{File: piece.File{Hash: sha256.Sum256(id[:]), Size: 1}, Rows: rows, Partition: day}
 	sure(n.Ledger.CommitLoad(n.Context(), begun, []piece.Column{{Name: "day", Type: "DATE"}}, []piece.Split{split}))
 }
@@ -176,5 +178,32 @@ func TestANewDriverDoesNotStartAgainForASiteThatTheLastOneHadHeard(t *testing.T)
 		if why := sure((&attempt{term: n.term, record: j}).overlooked(ctx, q, []piece.Site{"a"})).Why(); (why == "") != slices.Contains(heard, "a") {
 			t.Errorf("having heard %v, the reason to start again is %q", heard, why)
 		}
+	}
+}
+
+func TestAJobHearsOfALateLoadForADateThatHasExpiredSinceItsPin(t *testing.T) {
+	for name, c := range map[string]struct {
+		ago   int
+		file  uint64 // its name; the table has had the file 1
+		hears bool
+	}{
+		"a new file of a pinned date":      {20, 2, true},
+		"a loaded file of a pinned date":   {20, 1, false},
+		"a file of a date that no job has": {30, 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newNight(t), t.Context()
+			run := n.Ledger.NewRun(ctx, "d")
+			j, _, days := n.expiring()
+			day := "day=" + sure(time.Parse("day="+time.DateOnly, days[0])).AddDate(0, 0, 20-c.ago).Format(time.DateOnly)
+			notice := ledger.Notice{Run: ledger.Run{Announcement: run}, Table: "d", Loader: "a/0", Began: time.Now().Add(-time.Hour), Delayed: true, Stage: ledger.GaveUp}
+			notice.Found = []ledger.Finding{{Partition: day, Files: []uint32{ledger.OwedName(day, c.file, 0)}}}
+			sure(0, n.Ledger.Announce(ctx, notice))
+			tables := sure(n.Ledger.Input(ctx, j))
+			q := &inquiry{mesh: n.Mesh, began: time.Now(), all: tables, tables: tables}
+			if why := sure((&attempt{term: n.term, record: j}).overlooked(ctx, q, []piece.Site{"a"})).Why(); (why != "") != c.hears {
+				t.Errorf("the reason to start again is %q", why)
+			}
+		})
 	}
 }

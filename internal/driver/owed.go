@@ -212,7 +212,13 @@ func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site
 			return Verdict{}, err
 		}
 		maps.DeleteFunc(began, func(site piece.Site, at time.Time) bool { return q.precedes(ctx, site, at) })
-		pinned.Setbacks, pinned.Loading = now.Overlooked(pinned.Version, slices.Collect(maps.Keys(began)))
+		earlier := slices.Collect(maps.Keys(began))
+		lapsed, err := a.term.Ledger.Lapsed(ctx, pinned, now, earlier)
+		if err != nil {
+			return Verdict{}, err
+		}
+		pinned.Setbacks, pinned.Loading = now.Overlooked(pinned.Version, earlier)
+		pinned.Setbacks = append(pinned.Setbacks, lapsed...)
 		if len(pinned.Setbacks)+len(pinned.Loading) > 0 {
 			late[pinned.Name] = pinned
 		}
@@ -223,6 +229,7 @@ func (a *attempt) overlooked(ctx context.Context, q *inquiry, sites []piece.Site
 	tables := slices.Clone(q.all)
 	for i, table := range tables {
 		tables[i].Setbacks, tables[i].Loading = late[table.Name].Setbacks, late[table.Name].Loading
+		tables[i].Retention = ledger.Retention{} // nothing expires from a pin
 	}
 	v, err := Inspection{Pool: a.term.Pool, Mesh: q.mesh, Spec: a.record.Spec, Now: q.began.UTC()}.Judge(ctx, tables)
 	v.delays = slices.DeleteFunc(v.delays, func(d delay) bool { return d.lack != abandoned && d.lack != loading })

@@ -4,10 +4,12 @@ package ledger
 // again for them without losing what it had pinned. See driver/owed.go.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"braid/internal/period"
 	"braid/internal/piece"
 )
 
@@ -21,17 +23,30 @@ type delay struct {
 	After int64
 	// Told is a version that has all those notices.
 	Told int64
+	// Owed has the oldest partitions that they had new files for, if the table's rows expire. Nothing else remembers those once they have.
+	Owed []string `cbor:",omitempty"`
+}
+
+// owedKept bounds a delay's Owed.
+const owedKept = 32
+
+func oldestOf(partitions []string) []string {
+	dateOf := func(name string) time.Time { p, _ := period.Parse(name); return p.Start }
+	slices.SortFunc(partitions, func(a, b string) int { return cmp.Or(dateOf(a).Compare(dateOf(b)), cmp.Compare(a, b)) })
+	partitions = slices.Compact(partitions)
+	return partitions[:min(len(partitions), owedKept)]
 }
 
 func (d delay) plus(other delay) delay {
 	if other.Began.Before(d.Began) {
 		d.Began = other.Began
 	}
-	return delay{d.Began, min(d.After, other.After), max(d.Told, other.Told)}
+	return delay{d.Began, min(d.After, other.After), max(d.Told, other.Told), oldestOf(slices.Concat(d.Owed, other.Owed))}
 }
 
 func (d delay) covers(other delay) bool {
-	return !d.Began.After(other.Began) && d.After <= other.After && d.Told >= other.Told
+	return !d.Began.After(other.Began) && d.After <= other.After && d.Told >= other.Told &&
+		!slices.ContainsFunc(other.Owed, func(name string) bool { return !slices.Contains(d.Owed, name) })
 }
 
 // spans reports whether one of the commands may have begun by a version that lacks its notice.
@@ -72,7 +87,11 @@ func (l *Ledger) noteDelay(ctx context.Context, n Notice) error {
 	if err != nil || version == 0 {
 		return err
 	}
-	d, key := delay{n.Began, versionIn(n.Announcement), version}, delayedKey(id, n.Loader.Site())
+	owed, err := l.mayExpire(ctx, n)
+	if err != nil {
+		return err
+	}
+	d, key := delay{n.Began, versionIn(n.Announcement), version, owed}, delayedKey(id, n.Loader.Site())
 	return l.update(ctx, func(t *txn) error {
 		var delays []delay
 		_, err := t.get(key, &delays)
@@ -80,6 +99,49 @@ func (l *Ledger) noteDelay(ctx context.Context, n Notice) error {
 			t.put(key, withDelay(delays, d))
 		}
 		return err
+	})
+}
+
+// mayExpire gives a delay's Owed. It also goes by the rows that have left the table and are still kept for some job. Dates that
+// no job can have are passed over, since a loader that is given a whole folder finds all of those every night.
+func (l *Ledger) mayExpire(ctx context.Context, n Notice) ([]string, error) {
+	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.peekHistory(tableID(n.Table)) })
+	if err != nil || h.Retention.Days == 0 || n.Stage == Searching {
+		return nil, err
+	}
+	held, dates := Table{Loads: slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return load.Since == 0 })}, map[string]bool{}
+	dateOf := func(name string) string { p, _ := period.Parse(name); return p.Name }
+	for _, name := range namesIn(held.Loads...) {
+		dates[dateOf(name)] = true
+	}
+	n.Found = slices.DeleteFunc(slices.Clone(n.Found), func(f Finding) bool { return !dates[dateOf(f.Partition)] })
+	owed, _, err := l.lacking(ctx, held, n)
+	return oldestOf(partitionNames(partitionsOf(owed, nil))), err
+}
+
+// Lapsed gives, as failures, what some sites' late commands owed to dates that a job has pinned and that have expired since.
+func (l *Ledger) Lapsed(ctx context.Context, pinned, now Table, sites []piece.Site) ([]Setback, error) {
+	if len(sites) == 0 || len(now.Retention.Expired) == 0 {
+		return nil, nil
+	}
+	expired, had := now.OwedInVain(), namesIn(pinned.Loads...)
+	isMoot := func(name string) bool {
+		date, _ := period.Parse(name)
+		return !expired(name) || !slices.ContainsFunc(had, func(other string) bool { return selects(date.Name, other) })
+	}
+	return view(ctx, l, func(t *txn) (lapsed []Setback, _ error) {
+		for _, site := range sites {
+			var delays []delay
+			if _, err := t.get(delayedKey(tableID(pinned.Name), site), &delays); err != nil {
+				return nil, err
+			}
+			for _, d := range delays {
+				if owed := slices.DeleteFunc(d.Owed, isMoot); d.spans(pinned.Seen()) && len(owed) > 0 {
+					lapsed = append(lapsed, Setback{Site: site, Partitions: owed})
+				}
+			}
+		}
+		return lapsed, nil
 	})
 }
 

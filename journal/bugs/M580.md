@@ -1,7 +1,7 @@
 # M580: A running job does not hear of a cut-off site's failed load for a date that has expired since its pin
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -10,9 +10,13 @@ The ledger notes no failure for an expired date (`lacking`, in `ledger/announce.
 
 ## The fix
 
-None yet. If the notice comes before the expiry, the job now fails with the reason. Counting every expired date in a delayed notice was considered and not built: a loader that is given a whole folder names all of those every night, so sound jobs would fail.
-The ledger would have to keep the names of those files with the delay, for the driver to compare with its pin.
+For a table whose rows expire, the record of a delayed notice now has the oldest 32 partitions for which it found new files. Those are compared with the expired loads that jobs still hold, so a loader that is given a whole folder owes nothing for its old files.
+A job that has pinned such a date starts again once that has expired, and then fails with the reason, since those rows can no longer be loaded.
+
+## What it cost
+
+A delayed notice of such a table reads its loads' lists of files a second time. The record of a delay has a new field. The job also fails if that load was forgone and its date then expired, both before the driver heard the site.
 
 ## The test
 
-`check/bugs/testdata/internal/driver/bug_M580_test.go` is expected to fail.
+`TestAJobHearsOfALateLoadForADateThatHasExpiredSinceItsPin`, in `internal/driver`, whose first case was seen to fail before the fix. It was not tried on real processes.
