@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -132,7 +134,7 @@ func PartitionAsSplit(partition string, columns []piece.Column) piece.Split {
 // named lists the partitions that a filter names and passes, and that have not been begun. Where it
 // names only some of their columns, the others take the values that have been begun.
 func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.Column) []string {
-	partitions, names := []string{""}, false
+	partitions, names, respelled := []string{""}, false, map[string]string{}
 	for i, column := range q.Naming {
 		var parts []string
 		for _, partition := range q.Partitions {
@@ -144,6 +146,7 @@ func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.C
 			typ := columns[at].Type
 			holdsDays := typ == "DATE" || typ == "VARCHAR" && len(parts) > 0 && len(rel.Keep(parts, isDay)) == len(parts)
 			if own := filter.Named(d.ask, piece.Column{Name: column, Type: typ}, parts, holdsDays); len(own) > 0 {
+				maps.Copy(respelled, reach.Respelled(d.ask, piece.Column{Name: column, Type: typ}, parts))
 				parts, names = own, true
 			}
 		}
@@ -158,9 +161,12 @@ func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.C
 	if !names {
 		return nil
 	}
-	// A folder may spell a value otherwise than DuckDB does, as in month=01.
-	spelled := rel.Each(q.Partitions, canonical)
-	return filter.Passing(d.ask, columns, rel.Keep(partitions, func(p string) bool { return !slices.Contains(spelled, canonical(p)) }))
+	// A folder may spell a value otherwise than DuckDB does, as in month=01 or ts=2027-01-04T05:00:00.
+	valuesOf := func(partition string) string {
+		return canonical(strings.Join(rel.Each(strings.Split(partition, "/"), func(term string) string { return cmp.Or(respelled[term], term) }), "/"))
+	}
+	begun := rel.Each(q.Partitions, valuesOf)
+	return filter.Passing(d.ask, columns, rel.Keep(partitions, func(p string) bool { return !slices.Contains(begun, valuesOf(p)) }))
 }
 
 func isDay(term string) bool {

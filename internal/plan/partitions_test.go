@@ -62,6 +62,9 @@ func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *te
 		{"city=none", "city=2", []string{"city::INT = 2"}},
 		{"batch=01", "batch=2", []string{"batch IN (1, 2)", "batch + 1 = 3", running + "batch + 1 = 3", "batch - 1 IN (0, 1)", "batch * 3 = 6",
 			"7 - batch = 5", "(batch + 3) * 4 IN (SELECT 20)", "WITH p AS (SELECT 5 AS step) FROM n, p WHERE batch + step = 7"}},
+		{"batch=1", "batch=2", []string{"-batch = -2", "batch + 0.5 = 2.5", "batch + batch = 4", "batch * 0.1 = 0.2", "-(batch + 1) * 1.5 IN (-3, -4.5)", running + "-batch = -2",
+			"WITH p AS (SELECT 0.5 AS step) FROM n, p WHERE batch + step = 2.5"}},
+		{"batch=1", "", []string{"-batch <= -2", "batch + 0.5 > 2.5", "batch + 0.5 = 2.7", "batch - batch = 0", "batch + batch = 5", "-batch % 7 = -2"}},
 		{"batch=1", "", []string{"batch + 1 >= 3", "batch * 0 = 0", "(batch + 1) % 7 = 3", "batch * 2 = 5", "batch + x = 3"}},
 		{"day=2027-01-01", "day=2027-01-02", []string{"day + 3 = '2027-01-05'", "day + INTERVAL 2 DAY = current_date"}},
 		{"day=2027-01-01", "day=2027-01-02,day=2027-01-03", []string{running + "day BETWEEN '2027-01-01' AND current_date - 1", "day > '1970-01-01' AND day > '2027-01-01' AND day < '2027-01-04'"}},
@@ -85,6 +88,27 @@ func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *te
 			if got := strings.Join(slices.Compact(slices.Sorted(slices.Values(named))), ","); got != c.named {
 				t.Errorf("%s names %.200q, want %q", sql, got, c.named)
 			}
+		}
+	}
+}
+
+func TestABegunPartitionIsNotNamedAgainInAnotherSpelling(t *testing.T) {
+	for _, c := range []struct{ typ, begun, filter, want string }{
+		{"TIMESTAMP", "v=2027-01-04T05:00:00", "v = '2027-01-04T05:00:00'", "v=2027-01-04T05:00:00"},
+		{"TIMESTAMP", "v=2027-01-04T05%3A00%3A00.000", "v = '2027-01-04 05:00'", "v=2027-01-04T05%3A00%3A00.000"},
+		{"TIMESTAMP", "v=2027-01-04T05:00:00", "v IN ('2027-01-04 05:00', '2027-01-04 06:00')", "v=2027-01-04 06:00:00,v=2027-01-04T05:00:00"},
+		{"TIMESTAMP", "v=2027-01-04T05:00:00/city=a", "v = '2027-01-04 05:00' AND city IN ('a', 'b')", "v=2027-01-04 05:00:00/city=b,v=2027-01-04T05:00:00/city=a"},
+		{"TIMESTAMP WITH TIME ZONE", "v=2027-01-04T05:00:00Z", "v = '2027-01-04 06:00+01'", "v=2027-01-04T05:00:00Z"},
+		{"TIMESTAMP WITH TIME ZONE", "v=2027-01-04 05:00:00", "v = '2027-01-04 05:00+00'", "v=2027-01-04 05:00:00"},
+		{"BOOLEAN", "v=True", "v = true", "v=True"},
+		{"VARCHAR", "v=2027-01-04T05:00:00", "v = '2027-01-04 05:00:00'", "v=2027-01-04 05:00:00"},
+	} {
+		tables := []plan.Table{{Name: "n", Columns: []piece.Column{{Name: "v", Type: c.typ}, {Name: "city", Type: "VARCHAR"}}}}
+		asked := plan.PartitionQuestion{Table: "n", Partitions: []string{c.begun}, Naming: []string{"v", "city"}[:1+strings.Count(c.begun, "/")]}
+		answers, err := plan.Partitions(t.Context(), pool, plan.Query{SQL: "FROM n WHERE " + c.filter, Now: now, Tables: tables}, []plan.PartitionQuestion{asked})
+		check(t, err)
+		if got := strings.Join(slices.Compact(slices.Sorted(slices.Values(slices.Concat(answers[0]...)))), ","); got != c.want {
+			t.Errorf("with %s begun as a %s, %s needs the seals of %q, want %q", c.begun, c.typ, c.filter, got, c.want)
 		}
 	}
 }

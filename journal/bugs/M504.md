@@ -24,4 +24,4 @@ The planner asks DuckDB a few more small questions for each filter on a table wi
 ## Attempts to break it
 
 An independent tester ran about 90 filters on eleven sealed tables on a real node, and found none that this fix had made worse.
-A partition whose timestamp is spelled with a `T` is awaited in another spelling although it is sealed (M592), and `city = 'Paris' OR city <> 'Paris'` waits for Paris. Both did so before the fix too.
+A partition whose timestamp is spelled with a `T` was awaited in another spelling although it was sealed ([M592](M592.md), since fixed), and `city = 'Paris' OR city <> 'Paris'` waits for Paris. Both did so before the fix too.

@@ -23,4 +23,4 @@ Such jobs now wait for the seals, as they do with `batch = 2`.
 ## Attempts to break it
 
 An independent tester ran some 30 filters with arithmetic on sealed numbers and dates on a real node. Those that picked out an unsealed partition waited, and ranges and remainders did not.
-The exceptions were `-batch = -2`, `batch + 0.5 = 2.5` and `batch + batch = 4`, which finish without the seal (M593).
+The exceptions were `-batch = -2`, `batch + 0.5 = 2.5` and `batch + batch = 4`, which finished without the seal ([M593](M593.md), since fixed).

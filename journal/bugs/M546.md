@@ -24,4 +24,4 @@ On such a table a site must seal a night that it skipped, as it had to without t
 ## Attempts to break it
 
 On real nodes, an independent tester attached nine tables of overlapping nights, most with quiet ones. The skipped night held jobs on seven; on two, where no site's newest night reached as far as usual, the job was short, as M547 says.
-A sound table of orders with only their past deliveries, which used to run, now waits for a day on which a site delivered nothing (M594).
+A sound table of orders with only their past deliveries, which used to run, now waits for a day on which a site delivered nothing ([M594](M594.md)).

@@ -33,11 +33,12 @@ func (f Filter) Named(ask syntax.Ask, column piece.Column, begun []string, holds
 	columns, all := []piece.Column{column}, allOf(f.conds...)
 	n := naming{Filter: f, ask: ask, column: column}
 	leaves := n.leaves(all)
-	spelled := n.fitting(n.constantsIn(leaves))
+	constants := n.constantsIn(leaves)
+	spelled := n.fitting(constants)
 	if len(spelled) == 0 {
 		return nil
 	}
-	if solved := n.solved(leaves, spelled); len(solved) > 0 {
+	if solved := append(n.solved(leaves, spelled), n.interpolated(leaves, constants)...); len(solved) > 0 {
 		spelled = n.fitting(append(solved, spelled...))
 	}
 	var around []string
@@ -63,6 +64,25 @@ func (f Filter) Named(ask syntax.Ask, column piece.Column, begun []string, holds
 		return slices.Concat(rel.Each(n.parts(part), pickedBy)...)
 	}
 	return pickedBy(all)
+}
+
+// Respelled maps each of some terms, column=value, to the one that Named would give for its value. It leaves out those that the column cannot hold.
+func Respelled(ask syntax.Ask, column piece.Column, terms []string) map[string]string {
+	termsOf, columns := map[string][]string{}, columnsByName([]piece.Column{column})
+	for _, term := range terms {
+		for _, f := range factsOf(term, columns) {
+			termsOf[f.values[0]] = append(termsOf[f.values[0]], term)
+		}
+	}
+	list, _ := json.Marshal(slices.Sorted(maps.Keys(termsOf))) // strings cannot fail
+	rows, _ := ask(fmt.Sprintf(`SELECT written, TRY_CAST(written AS %s)::VARCHAR AS v FROM (SELECT unnest(from_json($1::VARCHAR, '["VARCHAR"]')) AS written) WHERE v IS NOT NULL`, column.Type), string(list))
+	respelled := map[string]string{}
+	for _, row := range rows {
+		for _, term := range termsOf[row[0]] {
+			respelled[term] = column.Name + "=" + escaper.Replace(row[1])
+		}
+	}
+	return respelled
 }
 
 type naming struct {
@@ -109,6 +129,34 @@ func (n naming) solved(conds []syntax.Node, spelled []string) (values []string) 
 	})
 	for sql := range undone {
 		if query, err := syntax.Parse(n.ask, fmt.Sprintf("SELECT try(%s) FROM (SELECT TRY_CAST(unnest(%s) AS %s) AS spelled)", sql, sqltext.List(spelled), typ)); err == nil {
+			values = append(values, n.valuesOf(query, "(SELECT list(q) FROM (%s) q)")...)
+		}
+	}
+	return values
+}
+
+// interpolated does the same for a column of whole numbers where undo cannot, as for -batch = -2, batch + 0.5 = 2.5 or batch + batch = 4.
+// It takes each piece of arithmetic for a straight line through its results for 0 and 1. A wrong guess fails the trial, like any other candidate.
+func (n naming) interpolated(conds []syntax.Node, constants []string) (values []string) {
+	if !strings.HasSuffix(n.column.Type, "INT") && !strings.HasSuffix(n.column.Type, "INTEGER") {
+		return nil
+	}
+	name, lines := rowPrefix+syntax.Fold(n.column.Name), map[string]bool{}
+	allOf(conds...).Walk(func(e syntax.Node) bool {
+		if opposites[e.Text("function_name")] == "" || !reads(e, name) {
+			return true
+		}
+		if sql, err := syntax.PrintExpression(n.ask, e); err == nil {
+			lines[sql] = true
+		}
+		return false
+	})
+	for sql := range lines {
+		at := func(x int) string {
+			return fmt.Sprintf("(SELECT (%s)::DOUBLE FROM (SELECT %d::BIGINT AS %s))", sql, x, sqltext.Name(name))
+		}
+		const form = "SELECT TRY_CAST((spelled - %[1]s) / (%[2]s - %[1]s) AS BIGINT) FROM (SELECT TRY_CAST(unnest(%[3]s) AS DOUBLE) AS spelled)"
+		if query, err := syntax.Parse(n.ask, fmt.Sprintf(form, at(0), at(1), sqltext.List(constants))); err == nil {
 			values = append(values, n.valuesOf(query, "(SELECT list(q) FROM (%s) q)")...)
 		}
 	}

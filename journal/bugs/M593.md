@@ -1,0 +1,21 @@
+# M593: A sign or a fraction hides the partition that a filter names
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+The tester who attacked the fix of [M545](M545.md) found it on a real node. On a table that is sealed by `batch`, the filters `-batch = -2`, `batch + 0.5 = 2.5` and `batch + batch = 4` finished without waiting for a batch 2 that nobody had begun.
+That fix undoes only an operator between the column and a constant, and starts from constants that are already rounded to the column's type.
+
+## The fix
+
+On a column of whole numbers, `Filter.Named` also evaluates each piece of arithmetic for 0 and for 1, and solves the straight line through the two results for each of the filter's constants. The solutions must pass the same trial as any other value, so `-batch <= -2` still names nothing.
+
+## What it cost
+
+Such jobs now wait for the seals, as they do with `batch = 2`.
+
+## The test
+
+`TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten` in `internal/plan`, in which six more queries were seen to fail without the fix.
