@@ -2,11 +2,8 @@ package sqltext
 
 import (
 	"fmt"
-	"math"
-	"math/big"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -49,7 +46,7 @@ func typed(name string, values map[string]string) (string, error) {
 	case isNestedFraction(value):
 		return "", fmt.Errorf(`$%s is %.80q, whose numbers DuckDB could round if it read a list or a struct; pass each by itself, as in [$a, $b], or pass text as --param "%[1]s='VALUE'"`, name, value)
 	default:
-		return inFull(Guess(value)), nil
+		return Guess(value), nil
 	}
 }
 
@@ -58,16 +55,6 @@ func isNestedFraction(value string) bool {
 	value = strings.TrimSpace(value)
 	elements := strings.FieldsFunc(value, func(r rune) bool { return strings.ContainsRune(`[]{}(),:='"`, r) })
 	return strings.IndexAny(value, "[{(") == 0 && slices.ContainsFunc(elements, roundable.MatchString)
-}
-
-// inFull writes out a literal such as 1e+16. With its exponent it is a double, which from 2^53 on is equal to several integers.
-func inFull(literal string) string {
-	if rough, err := strconv.ParseFloat(literal, 64); err == nil && math.Abs(rough) >= 1<<53 && math.Abs(rough) < 1e38 {
-		if exact, ok := new(big.Rat).SetString(literal); ok && strings.ContainsAny(literal, "eE") && exact.IsInt() {
-			return exact.RatString()
-		}
-	}
-	return literal
 }
 
 var mention = regexp.MustCompile(`\$\{?([\pL\pN_]+)`)

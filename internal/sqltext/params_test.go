@@ -11,7 +11,7 @@ func TestTypedValuesTakeTheTypeThatTheirUserMeans(t *testing.T) {
 		"month = $n":                       "month = (1067)",
 		"kg = $x AND day = $day AND $text": "kg = (1.5) AND day = ('2027-01-04') AND ('12')",
 		"j->>'$.day' = '$other' -- '$day'": "j->>'$.day' = '$other' -- '$day'",
-		"id = $big":                        "id = (10000000000000000)",
+		"id = $big":                        "id = (1e+16)",
 		"day = '$day'":                     "error: the SQL has $day inside quotes",
 		"path LIKE '%${day}%'":             "error: the SQL has $day inside quotes",
 		"day = $unset":                     "error: $unset has no value",
@@ -30,7 +30,7 @@ func TestTypedValuesTakeTheTypeThatTheirUserMeans(t *testing.T) {
 // As text, each of these would be rounded to the type of whatever it is compared with.
 func TestAValueWithAFractionIsANumberOrIsRefused(t *testing.T) {
 	for want, values := range map[string][]string{
-		"number":  {"5e-05", "5E-1", ".5", "-.5", "+0.5", "5.", "1.5e3", "1e+15"},
+		"number":  {"5e-05", "5E-1", ".5", "-.5", "+0.5", "5.", "1.5e3", "1e+15", "1e+16", "1e+37"},
 		"text":    {"007", "+4940", "12e45", "1.2.3", "10.0.0.1", ".", "e-5", "1-5", "[1, 2]", "{a: v1.5}"},
 		"refused": {"02.5", "01.10", "1_000.5", " 0.5", "0.5\r", "05e-1", "[0.2514, 0.25104]", " [1, '2.5']", "{a: 5e-1}"},
 	} {
