@@ -18,13 +18,30 @@ func withNumericWidths(sql string) (string, error) {
 	var read phrase
 	var types []word
 	var forms []string
+	// The fields of a nested type, as in x::STRUCT(a numeric), share the operand of the whole type.
+	var nested struct {
+		depth, scale int // the depth is that of its brackets, and 0 outside them
+		known        bool
+	}
 	for i, w := range words {
 		next := ""
 		if i+1 < len(words) {
 			next = words[i+1].text
 		}
+		if len(read.open) < nested.depth && w.text != "(" {
+			nested.depth = 0
+		}
+		if nested.depth == 0 && nestedTypes[w.text] && next == "(" && read.operand() < len(read.words)-1 {
+			nested.scale, nested.known = read.foldOperand()
+			nested.depth = len(read.open) + 1
+			read.add(w.text)
+			continue
+		}
 		if isName(w.text) && numericName.MatchString(w.text) && next != "(" {
 			scale, known := read.foldOperand()
+			if nested.depth > 0 && (next == "," || next == ")" || next == "[") { // otherwise it is a field's name
+				scale, known = nested.scale, nested.known
+			}
 			if !known {
 				return sql, errorf(unsupported, "a cast to numeric would round a computed fraction to three places; state a width, as in numeric(38, 10), or cast to double precision")
 			}
@@ -36,6 +53,8 @@ func withNumericWidths(sql string) (string, error) {
 	}
 	return replaceWords(sql, types, forms), nil
 }
+
+var nestedTypes = syntax.Set("struct row map union")
 
 var numericName = regexp.MustCompile(`(^|\.\s*)"?(numeric|decimal|dec)"?$`)
 
@@ -76,9 +95,9 @@ type phrase struct {
 
 func (p *phrase) add(text string) {
 	opening := -1
-	if last := len(p.open) - 1; last >= 0 && (text == ")" || text == "]" || text == "end" && p.at(p.open[last]) == "case") {
+	if last := len(p.open) - 1; last >= 0 && (text == ")" || text == "]" || text == "}" || text == "end" && p.at(p.open[last]) == "case") {
 		opening, p.open = p.open[last], p.open[:last]
-	} else if text == "(" || text == "[" || text == "case" && p.at(len(p.words)-1) != "as" {
+	} else if text == "(" || text == "[" || text == "{" || text == "case" && p.at(len(p.words)-1) != "as" {
 		p.open = append(p.open, len(p.words))
 	}
 	p.words, p.opening = append(p.words, text), append(p.opening, opening)
@@ -104,15 +123,22 @@ func (p *phrase) foldOperand() (scale int, known bool) {
 	}
 	widest, name, cast := "0", "", p.words[sign]
 	var computes, divides, hasFraction bool
+	inCondition := p.conditions(start, sign)
 	for i := start; i < sign; i++ {
 		switch text := p.words[i]; {
-		case keepsPlaces[text] || p.isType(i):
+		case keepsPlaces[text] || p.isType(i) || inCondition[i-start] && !isName(text):
+		case (text == "power" || text == "pow") && p.at(i+1) == "(":
+			computes = true
 		case isName(text):
 			computes, name = true, text
 		case len(text) == 1 && (text < "0" || text > "9"):
-			computes, divides = true, divides || text == "/" || text == "^"
+			computes, divides = true, divides || text == "/" || text == "^" || text == "*" && p.at(i+1) == "*"
 		default:
 			for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(`'"$[]{},`, r) }) {
+				if _, afterKey, found := strings.Cut(field, ": "); found && strings.HasPrefix(text, "'{") {
+					field = afterKey
+				}
+				field = strings.TrimLeft(field, ": ") // as after a key in JSON
 				if places := placesOf(field); places > scale {
 					widest, scale = field, places
 				}
@@ -125,6 +151,62 @@ func (p *phrase) foldOperand() (scale int, known bool) {
 		return 0, !hasFraction && (!divides || name != "")
 	}
 	return scale, true
+}
+
+var (
+	// beginsChoice lists the words before an expression that only chooses or orders rows or branches, and beginsPart those before any other.
+	beginsChoice = syntax.Set("when where having qualify by")
+	beginsPart   = syntax.Set(", then else select from join on union except intersect for")
+	predicates   = syntax.Set("between like ilike is")
+)
+
+// conditions tells, for each word from start to end, whether it is in a condition, whose numbers cannot reach the value around it.
+func (p *phrase) conditions(start, end int) []bool {
+	type part struct {
+		start       int
+		isCondition bool
+	}
+	marks, open := make([]bool, end-start), []part{{start: start}}
+	until := make([]int, end-start+1) // where the condition that begins at a word ends
+	finish := func(i int) {
+		if last := open[len(open)-1]; last.isCondition {
+			until[last.start-start] = i
+		}
+	}
+	for i := start; i < end; i++ {
+		switch text, last := p.words[i], len(open)-1; {
+		case p.opening[i] >= 0 && last > 0:
+			finish(i)
+			open = open[:last]
+		case text == "(" || text == "[" || text == "{" || text == "case":
+			open = append(open, part{start: i + 1})
+		case beginsChoice[text] || beginsPart[text] && p.at(i-1) != "distinct":
+			finish(i)
+			open[last] = part{i + 1, beginsChoice[text]}
+		case p.compares(i):
+			open[last].isCondition = true
+		}
+	}
+	finish(end)
+	reach := 0
+	for i := range marks {
+		reach = max(reach, until[i])
+		marks[i] = start+i < reach
+	}
+	return marks
+}
+
+// compares reports whether a word makes a boolean. Each sign is a word of its own, so those of ->, =>, :=, <<, <-> and the like must be told apart.
+func (p *phrase) compares(i int) bool {
+	before, text, next := p.at(i-1), p.at(i), p.at(i+1)
+	if text != "<" && text != ">" && text != "=" {
+		return predicates[text] || text == "in" && next == "(" && p.at(i-2) != "for"
+	}
+	if len(before) == 1 && strings.Contains("<>=-:", before) {
+		return false
+	}
+	signs := text + next + p.at(i+2)
+	return !strings.HasPrefix(signs, "<<") && !strings.HasPrefix(signs, ">>") && !strings.HasPrefix(signs, "=>") && signs != "<->" && signs != "<=>"
 }
 
 // beforeOperand lists, with beforeValue, the words that may come before a bracket and are no function's name.
@@ -143,7 +225,7 @@ func (p *phrase) operand() int {
 		for start -= 2; p.opening[start] >= 0; {
 			// What comes before a bracket may be the name of a function or of a type.
 			start = p.opening[start]
-			if before := p.at(start - 1); isName(before) && !beforeValue[before] && !beforeOperand[before] && p.at(start) != "case" || before == ")" && p.at(start) == "[" {
+			if before := p.at(start - 1); isName(before) && !beforeValue[before] && !beforeOperand[before] && p.at(start) != "case" || (before == ")" || before == "]") && p.at(start) == "[" {
 				start--
 			}
 		}

@@ -11,7 +11,7 @@ Each of those fixes mended the spellings that it knew, and let the others throug
 ## The fix
 
 - A cast to a `numeric` of no width is widened if its operand has only constants and words that add no places. Any other operand is refused if it has a fraction or divides constants. One that has neither, such as a column or a function of whole numbers, has DuckDB's three places, as docs/analysts.md says.
-- A `--param` that is written as a list or a struct and has a fraction is refused unless it is in quotes. A whole number from 2^53 on is written out, so that it is no double.
+- A `--param` that is written as a list or a struct and has a fraction is refused unless it is in quotes. A whole number from 2^53 on was also written out, which [M603](M603.md) undid: `1e+16` is a double, as it is in the SQL.
 - The dbt adapter asks the node how DuckDB spells a seed's type, and checks the values against the fewest places of any integer or decimal in it.
 
 ## What it cost
@@ -20,9 +20,9 @@ Each of those fixes mended the spellings that it knew, and let the others throug
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` (case "nor by a cast to numeric, nor to microseconds") and `TestDefinitions/dbt` in `internal/pgwire`, and the two tests in `internal/sqltext/params_test.go`, all seen to fail without the fix. Two older cases [were replaced](../changed-tests/third-fout2.md).
+`TestClientsGetWhatPostgresWouldGiveOrAnError` (case "nor by a cast to numeric, nor to microseconds") and `TestDefinitions/dbt` in `internal/pgwire`, and the two tests in `internal/sqltext/params_test.go`, all seen to fail without the fix. Two older cases [were replaced](../changed-tests/third-fout2.md), and one of them is back.
 
 ## Attempts to break it
 
-An independent tester sent about 100 queries over a real node's Postgres port, and about 20 values in `--param`; seeds were not tried. The spellings that first showed the bug were right or refused, but `(2514 / power(10, 4))::numeric`, a subscript and a `numeric` inside a `STRUCT` are still rounded (M602).
-The fix also refuses `count(*) FILTER (WHERE rate > 0.25)::numeric` (M601), and makes `--param x=1e+16` overflow in a product (M603); both worked before it.
+An independent tester sent about 100 queries over a real node's Postgres port, and about 20 values in `--param`; seeds were not tried. The spellings that first showed the bug were right or refused, but `(2514 / power(10, 4))::numeric`, a subscript and a `numeric` inside a `STRUCT` were still rounded ([M602](M602.md)).
+The fix also refused `count(*) FILTER (WHERE rate > 0.25)::numeric` ([M601](M601.md)), and made `--param x=1e+16` overflow in a product ([M603](M603.md)); both worked before it. All three are now fixed.
