@@ -62,10 +62,11 @@ func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) h
 }
 
 // takesWholeDate reports whether a selector names a partition by the table's own date, and by nothing else.
-// If the names of two dates do not say which that is, jobs may go by either (see await.Calendar.Nightly), so neither is sure to be.
+// An hour is only a part of a date: a site that has other hours of that day may never owe it.
+// If the names of two dates do not say which is the table's, jobs may go by either (see await.Calendar.Nightly), so neither is sure to be.
 func takesWholeDate(selector, partition string, by period.Columns) bool {
 	named, dated := by.Parse(selector)
-	if !dated || named.Name != selector {
+	if !dated || named.Name != selector || named.End.Sub(named.Start) < wholeDay {
 		return false
 	}
 	own, _ := by.Parse(partition)
