@@ -56,3 +56,12 @@ func (m *Mesh) Away() map[piece.Node]time.Duration {
 	}
 	return away
 }
+
+// WentDown reports whether this node has known another of its site to be Alive, and now knows that it is not.
+// That is more than being Away, which all the others are to a node that has just started.
+func (m *Mesh) WentDown(node piece.Node) bool {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	entry := m.view.roster[node]
+	return entry.seenAlive && !entry.Alive && node != m.view.self.Node
+}

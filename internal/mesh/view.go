@@ -83,6 +83,8 @@ type rosterEntry struct {
 	edit uint64
 	// awaySince is when this node first knew it not to be Alive, if it is not.
 	awaySince time.Time
+	// seenAlive says that it has been Alive at some time since this node started.
+	seenAlive bool
 }
 
 // newView starts from lists of peers. Where they differ, the later list is right.
@@ -126,7 +128,7 @@ func (v *view) putMember(member Member) {
 	member.Draining = v.decrees[string(member.Node)].Standing == Draining
 	if member.Node.Site() == v.site && !v.removed(member.Node) && v.roster[member.Node].Member != member {
 		v.edits++
-		entry := rosterEntry{Member: member, edit: v.edits}
+		entry := rosterEntry{Member: member, edit: v.edits, seenAlive: member.Alive || v.roster[member.Node].seenAlive}
 		if !member.Alive {
 			entry.awaySince = cmp.Or(v.roster[member.Node].awaySince, time.Now())
 		}

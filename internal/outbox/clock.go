@@ -25,6 +25,8 @@ const (
 	mostTimekeepers = 5
 	// clockPatience is short, since a loader that is killed before it has the time leaves no sign.
 	clockPatience = time.Second
+	// downPatience is for a majority that needs a node which went down. That may be back already, and then it answers at once.
+	downPatience = 100 * time.Millisecond
 	// farthestAhead is more than two clocks may differ by. A time beyond it is forgotten, or it would never be caught up with.
 	farthestAhead = 48 * time.Hour
 )
@@ -148,14 +150,18 @@ func (o *Outbox) exchangeTime(ctx context.Context, at time.Time) time.Time {
 	briefly, cancel := context.WithTimeout(ctx, clockPatience)
 	defer cancel()
 	o.clock.note(at)
-	for left, needed := len(nodes), len(nodes)/2+1; left > 0 && needed > 0; left-- {
+	up, soon := len(slices.DeleteFunc(slices.Clone(nodes), o.mesh.WentDown)), time.After(downPatience)
+	for left, answered, needed := len(nodes), 0, len(nodes)/2+1; left > 0 && answered < needed; {
 		select {
 		case theirs := <-answers:
-			if theirs != nil {
+			if left--; theirs != nil {
 				o.clock.note(*theirs)
-				needed--
+				answered++
 			}
+		case <-soon:
+			needed = min(needed, up)
 		case <-briefly.Done():
+			left = 0
 		}
 	}
 	return o.clock.note(at)

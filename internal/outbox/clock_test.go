@@ -2,10 +2,12 @@ package outbox
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
 )
 
 func TestTheSitesTimeOnlyMovesForward(t *testing.T) {
@@ -66,5 +68,25 @@ func TestANodeThatHasJustStartedAsksTheOthersForTheTime(t *testing.T) {
 		if last := box.exchangeTime(t.Context(), time.Time{}); !last.Equal(ahead) && time.Since(began) < clockPatience {
 			t.Fatalf("it takes the last time to be %v, but the site has given %v", last, ahead)
 		}
+	}
+}
+
+func TestALoaderDoesNotWaitOutItsPatienceForNodesThatWentDown(t *testing.T) {
+	w := start(t)
+	silent := nodesOfC[2:]
+	w.Block(func(a, b piece.Node) bool { return slices.Contains(silent, a) && a != b })
+	box, quick := w.boxes["c/0"], false
+	// A busy machine may slow any one try. Once the silent nodes are no timekeepers, a quick one shows nothing.
+	meshtest.Eventually(t, "a try is quick, or it is too late for one", func() bool {
+		if len(box.timekeepers()) < len(nodesOfC) {
+			return true
+		}
+		began := time.Now()
+		box.exchangeTime(t.Context(), time.Time{})
+		quick = time.Since(began) < clockPatience
+		return quick
+	})
+	if !quick {
+		t.Error("every try waited for the silent nodes, and a loader that is killed meanwhile leaves no sign")
 	}
 }

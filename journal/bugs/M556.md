@@ -16,7 +16,7 @@ A node stays one of the five until the asking node has known it to be away for 3
 ## What it cost
 
 For 30 s after a node has died, or after the asking node has started, dead nodes count among the five. If they are half or more of those and do not refuse the connection, as when one machine of two is off, each of a load's four rounds waits for its full second.
-That was not measured. No format or protocol has changed.
+[M590](M590.md) has since cut that to 100 ms for nodes that were seen to go down. No format or protocol has changed.
 
 ## The test
 
