@@ -11,6 +11,7 @@ That fix undoes only an operator between the column and a constant, and starts f
 ## The fix
 
 On a column of whole numbers, `Filter.Named` also evaluates each piece of arithmetic for 0 and for 1, and solves the straight line through the two results for each of the filter's constants. The solutions must pass the same trial as any other value, so `-batch <= -2` still names nothing.
+Nor does arithmetic that is no straight line, as in `batch * batch = 4`, or a sign on a column of text, as in `-city::INT = -2`, which many spellings pass. Such a job waits, like one without a filter, for every partition that some site has begun.
 
 ## What it cost
 
