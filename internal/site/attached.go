@@ -55,6 +55,13 @@ func (w *Worker) fetchCopy(ctx context.Context, name, version, to string, made *
 	return got, err
 }
 
+func (c *copies) paths() (paths []string) {
+	for path := range c.byPath.Range {
+		paths = append(paths, path.(string))
+	}
+	return paths
+}
+
 // check finds a copy that this node's disk has changed since it was fetched.
 func (c *copies) check() error {
 	for path, fetched := range c.byPath.Range {

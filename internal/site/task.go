@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -174,20 +175,17 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	if t.Aside {
 		pool = pool.Aside()
 	}
+	writes := store.WatchWrites(slices.Concat(paths(read), excerptPaths(excerpts), attached.paths())...)
+	defer writes.Close()
 	result, err := pool.RunWith(ctx, task, pause)
 	w.tally.add(&t, Cost{CPU: result.CPU})
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	// Checking after the read leaves no moment at which a file can go bad unseen.
-	// It comes before the kernel's error, which a bad file may have caused.
-	if err := cmp.Or(w.check(&t, read, result.Read), attached.check()); err != nil {
+	// Checking after the read finds damage that has stayed, and the watch finds a write that has undone it.
+	// They come before the kernel's error, which a bad file may have caused.
+	if err := cmp.Or(w.check(&t, read, result.Read), attached.check(), checkExcerpts(excerpts), writes.Check()); err != nil {
 		return err
-	}
-	for _, x := range excerpts {
-		if err := x.Check(); err != nil {
-			return fmt.Errorf("check an input: %w", err)
-		}
 	}
 	if err == nil {
 		err = w.tellWitnesses(ctx, &attached)
@@ -207,6 +205,22 @@ func (w *Worker) check(t *lead.Task, loans []store.Loan, ranges [][]piece.ByteRa
 		}
 		checked, err := loan.CheckRanges(read)
 		if w.tally.add(t, Cost{Checked: checked}); err != nil {
+			return fmt.Errorf("check an input: %w", err)
+		}
+	}
+	return nil
+}
+
+func excerptPaths(excerpts []store.Excerpts) (paths []string) {
+	for _, x := range excerpts {
+		paths = append(paths, x.Path)
+	}
+	return paths
+}
+
+func checkExcerpts(excerpts []store.Excerpts) error {
+	for _, x := range excerpts {
+		if err := x.Check(); err != nil {
 			return fmt.Errorf("check an input: %w", err)
 		}
 	}

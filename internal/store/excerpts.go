@@ -244,6 +244,8 @@ func (s *Store) Index(hash piece.Hash) (*lane.Index, error) {
 	if index := loan.entry.index; index != nil {
 		return index, nil
 	}
+	writes := WatchWrites(loan.Path)
+	defer writes.Close()
 	var index *lane.Index
 	f, err := os.Open(loan.Path)
 	if err == nil {
@@ -251,7 +253,7 @@ func (s *Store) Index(hash piece.Hash) (*lane.Index, error) {
 		index, err = lane.ReadIndex(f, loan.entry.Size)
 	}
 	// The check comes after the read, and so vouches for the checksums that were taken.
-	if err = errors.Join(loan.Check(), err); err != nil {
+	if err = errors.Join(loan.Check(), writes.Check(), err); err != nil {
 		return nil, fmt.Errorf("index %v: %w", hash, err)
 	}
 	loan.entry.index = index

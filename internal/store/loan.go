@@ -39,7 +39,7 @@ func (s *Store) BorrowFor(owner piece.Owner, hash piece.Hash) (Loan, bool) {
 
 // Check proves that whatever was read from Path since Borrow was the file. It is
 // not enough that the file is good now: a bad copy may have been read, found by
-// someone else, and replaced.
+// someone else, and replaced. Only a WriteWatch sees one that was mended in place.
 func (l Loan) Check() error {
 	_, err := l.CheckRanges(nil)
 	return err
