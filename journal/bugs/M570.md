@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestALoneClockIsNeverSure` in `internal/keep`, and the last step of `TestOnlyTheWordOfMostSitesOnTheTimeLasts` in `internal/ledger`. Both failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester reran the case on real processes with two sites and with three, and `now()` was right and the job waited. That also held when the first site had two wrong clocks and two more sites joined.
+With two wrong clocks and only one more site, that site took over the wrong time ([M613](M613.md), open).

@@ -19,3 +19,8 @@ After an hour or a minute is dropped for good at all sites, jobs on it are warne
 ## The test
 
 `TestADropAtAllSitesOfAnythingButWholeDatesIsRemembered` in `internal/ledger` has three new cases that were seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
+
+## Attempts to break it
+
+An independent tester reran the case on three real sites, and also with folders such as `ts=...T15:00:00` and `year=/month=/day=/hour=`. Each job was warned while one site lacked the dropped hour, and no longer once both had loaded it again.
+After the oldest hour was dropped for good, jobs whose filter covered it were warned, which is the cost above.

@@ -19,3 +19,8 @@ The planner asks DuckDB one more question for each sealed column that a filter n
 ## The test
 
 `TestABegunPartitionIsNotNamedAgainInAnotherSpelling` in `internal/plan`, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester reran the case on a real node, and tried eight spellings, among them times with `Z`, with milliseconds and without seconds, `True`, `1.50` and `01`. Jobs waited without the seal and ran with it.
+A time with `%3A` for its colons is loaded as text, so only a filter with the same text finds it sealed, which is right.

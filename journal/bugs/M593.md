@@ -20,3 +20,8 @@ Such jobs now wait for the seals, as they do with `batch = 2`.
 ## The test
 
 `TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten` in `internal/plan`, in which six more queries were seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester ran 25 filters with signs, fractions, ranges and remainders on a real node. The 13 that name no unsealed batch all ran, and 11 of the 12 that do name one waited.
+The exception was `-batch = -20270104000000001` ([M612](M612.md), open).

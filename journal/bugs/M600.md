@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 The case `lookalike` of `TestADateBeyondTheLastTimestampStaysReadable` in `internal/attach`, which failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester loaded nine structs with a far date on a real node, most of them after text such as `9999999-01-02`, `300000-99-99` or `0290000-01-01`. Each time the load that would have widened the field was refused, and the date stayed readable.
+A near date after `0004711-01-02` was still widened, as it should be.

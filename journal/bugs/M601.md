@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestAFractionInAConditionLeavesACastToNumericAlone` in `internal/pgwire`, seen to fail without the fix. `TestAFractionBesideAConditionIsNotRoundedByACastToNumeric` guards the other side, and passed before as well.
+
+## Attempts to break it
+
+An independent tester ran 47 casts to numeric through psycopg on a real node, for this fix and for [M602](M602.md). Counts with a fraction in their condition were answered, and most casts with a fraction beside a condition were refused or exact.
+A fraction in `WITHIN GROUP (ORDER BY ...)` was rounded ([M610](M610.md), open).

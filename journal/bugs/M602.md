@@ -19,3 +19,8 @@ A cast of constants with `**`, or with `power` and a division, must state a widt
 ## The test
 
 `TestPowersSubscriptsAndJSONAreNotRoundedByACastToNumeric` and `TestANumericInsideANestedTypeRoundsNoConstant` in `internal/pgwire`, both seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester ran casts of powers, subscripts, JSON with white space, and nested types through psycopg on a real node. Most were exact or refused, and `(2514 * power(10, -4))::numeric` had the three places of a function's result.
+A field that is taken out of a constant struct was rounded ([M611](M611.md), open).

@@ -18,3 +18,8 @@ That part of the fix is undone. A parameter that is written as a number means wh
 ## The test
 
 The two tests in `internal/sqltext/params_test.go`, both seen to fail without the fix. One case [was restored](../changed-tests/third-fout2.md).
+
+## Attempts to break it
+
+An independent tester ran two queries with each of eight values on a real node, among them `1e+16`, `-1e+16`, `1e+37` and `1e+400`. Seven of the values gave just what they give in the SQL.
+The other, `1E16`, has no sign in its exponent, so it is text, as docs/analysts.md says.
