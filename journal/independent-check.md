@@ -611,7 +611,7 @@ Seed 9200 was played once more, since its earlier run had ended in a fault of th
   when each one's load began was not traced. The judge has no excuse for such a failure.
 - **M327: a wrong answer, seen once and not reproduced.** In seed 9321 a job finished with three wrong letters in one row's text. Its only map ran for 0.37 s on a node whose files the check corrupted during that very time.
   The byte may have changed between a split's check and its reading, or between the writing of the map's output and its hashing. Flipping a split's byte after each of its closes gave no wrong row, and the second guess is untried.
-- **M328, seen once and not traced.** In seed 9320 a load got no answer and its repeat succeeded. The table was then dropped and loaded at another site, and a job waited for that first load until the run ended.
+- **[M328](bugs/M328.md), seen once, and since traced and fixed.** In seed 9320 a load got no answer and its repeat succeeded. The table was then dropped and loaded at another site, and a job waited for that first load until the run ended.
   Another job was started again for it, and failed because its table had been dropped.
 - **`removal_loses_no_copy` in seed 9311 is probably the judge's mistake.** The check rotted one of two other copies after a site's drain, and the removal then left two parts at one site for about a second more.
   But the logs say that a surplus copy of each had been given up 4 and 10 s before the rot, and it can only have been the leaving site's, whose file was still on its disk. So the removal took no copy that the manifest named.

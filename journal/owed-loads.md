@@ -21,6 +21,7 @@ harder to make good. No bound errs the other way, as the samples of bug F5 did.
 
 A success makes good the failed commands whose search had ended before its own began. The table's versions show that order where they can. Otherwise two times do, which the loader gets from
 its site before and after its search, from a Lamport clock that its nodes share ([M319](bugs/M319.md), [M390](bugs/M390.md), [M391](bugs/M391.md)).
+The ledger also remembers a site's recent successes, for a notice that a paused node handles only after the repeat ([M328](bugs/M328.md)).
 
 If the ledger does not answer within 3 s, the node syncs the notice on three nodes of its site. They write it to the ledger when they can, in any order and
 any number of times. A seal waits for that. A job does not ask before its pin, which would have put a round trip before every job, and have kept a job from

@@ -140,6 +140,13 @@ func (t *txn) announce(n Notice, load Load) error {
 	if found, err := t.get(dismissedKey(load.ID), &answered); err != nil || found && !load.Began.After(answered) {
 		return err
 	}
+	owes := len(load.Partitions) > 0
+	if load, err = t.lessMadeGood(h, load); err != nil {
+		return err
+	} else if owes && len(load.Partitions) == 0 && n.Stage < GaveUp {
+		t.dismiss(h, load, load.Began)
+		return t.commute(h, loadKey(h.id, load.ID))
+	}
 	named := h.Name != ""
 	if !named {
 		h.Name = n.Table
@@ -284,6 +291,7 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 		}
 		if !ended {
 			t.bury(h, n.Announcement)
+			t.noteSuccess(h, done)
 		}
 		var left []Setback
 		for _, s := range now.unsettled() {

@@ -459,3 +459,41 @@ func TestManyLoadersThatWereGivenUpOweNothingOnceAllHaveSucceeded(t *testing.T) 
 	}
 	f.same(len(f.owed("a")), 0)
 }
+
+// A node that was paused handles a request long after its loader has given up, and no outbox knew of it when the repeat succeeded.
+func TestANoticeThatComesAfterItsRepeatHasSucceededOwesNothing(t *testing.T) {
+	for _, stage := range []ledger.Stage{ledger.Searching, ledger.Found, ledger.GaveUp} {
+		for _, dropped := range []bool{false, true} {
+			t.Run(fmt.Sprintf("stage %d, dropped %t", stage, dropped), func(t *testing.T) {
+				f := setUp(t)
+				first := f.command(1)
+				f.load("t", "a", file{"x", "day=1"})
+				f.command(1).tell(ledger.Loaded, "day=1")
+				if dropped {
+					ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
+					f.load("t", "b", file{"y", "day=1"})
+				}
+				first.tell(stage, "day=1")
+				f.same(len(ok(f.Table(f.ctx, "t")).Loading), 0)
+				ok(0, f.ExpireLoad(f.ctx, first.notice.Announcement))
+				f.same(len(f.owed("a")), 0)
+			})
+		}
+	}
+}
+
+func TestALateNoticeStillOwesWhatNoRepeatHasMadeGood(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	wider, slow, otherFolder, otherSite := f.command(1), f.command(1), f.command(1+256), f.command(1)
+	otherSite.notice.Loader = "b/0"
+	f.command(1).tell(ledger.Loaded, "day=2", "day=4", "day=5", "day=6", "day=7")
+	wider.tell(ledger.GaveUp, "day=2", "day=3")
+	slow.tell(ledger.Searching, "")
+	slow.notice.SearchEnded = time.Now()
+	slow.tell(ledger.GaveUp, "day=4")
+	otherFolder.tell(ledger.GaveUp, "day=5")
+	otherSite.tell(ledger.GaveUp, "day=6")
+	f.command(1).tell(ledger.GaveUp, "day=7")
+	f.same([][]string{f.owed("a"), f.owed("b")}, [][]string{{"day=3", "day=4", "day=5", "day=7"}, {"day=6"}})
+}

@@ -87,6 +87,11 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep, silent bool) 
 		if silent {
 			load = load.unrepeated()
 		}
+		if load.Announces { // it may have been recorded between a success's read and its write
+			if load, err = t.lessMadeGood(h, load); err != nil {
+				return err
+			}
+		}
 		if load.Healed { // jobs that need the lost rows fail anyway, and those may turn up
 			t.extend(h.head)
 		} else {

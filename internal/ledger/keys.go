@@ -30,6 +30,7 @@ import (
 //	turn/<table>/<node>/<ticket>   a writer that waits for its turn; see turn.go
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	delayed/<table>/<site>         the loaders' commands of which a site told late; see overlooked.go
+//	loaded/<table>/<site>/<slot>   a recent command that succeeded; see success.go
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	gained/<site>                  written as a site opens a load of any table, or gains an output while it drains; see leave.go
 //	gained/<node>                  written as an output is published on the word of a node that drains
@@ -53,6 +54,7 @@ const (
 	begunPrefix   = "begun/"
 	sealedPrefix  = "sealed/"
 	delayedPrefix = "delayed/"
+	loadedPrefix  = "loaded/"
 	rivalPrefix   = "rival/"
 	turnPrefix    = "turn/"
 	namePrefix    = "name/"
