@@ -207,3 +207,26 @@ func TestAJobHearsOfALateLoadForADateThatHasExpiredSinceItsPin(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeptPartitionDoesNotCountAsSealedWhileALoadIntoItIsOwed(t *testing.T) {
+	n, ctx := newNight(t), t.Context()
+	j, _ := n.run("FROM t, u")
+	kept := sure(n.Ledger.Input(ctx, j))[0]
+	n.drop("t", "p=1")
+	sure(0, n.Ledger.Declare(ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"p"}}))
+	isSealed := func() bool {
+		table, _, err := n.Ledger.Extend(ctx, kept, nil)
+		return slices.Contains(sure(table, err).Seals, ledger.Seal{Site: "a", Partition: "p=1"})
+	}
+	if !isSealed() {
+		t.Error("the job would wait for a seal that the drop may have taken")
+	}
+	begun := sure(n.Ledger.BeginLoad(ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("owed"), Partition: "p=1"}}}))
+	if isSealed() {
+		t.Error("it counts as sealed while a load into it is open")
+	}
+	sure(0, n.Ledger.InterruptLoad(ctx, begun.ID))
+	if isSealed() {
+		t.Error("it counts as sealed though a load into it has failed")
+	}
+}

@@ -127,7 +127,8 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 	}
 	for _, name := range gone { // a drop takes the seals too
 		for _, site := range kept.Sites {
-			if sealed, ok := kept.sealName(name); ok {
+			// The partition may never have had one, so it must not make good a load that the site owes there.
+			if sealed, ok := kept.sealName(name); ok && !now.owesUnder(Seal{site, sealed}) {
 				kept.Seals = append(kept.Seals, Seal{site, sealed})
 			}
 		}
@@ -156,6 +157,12 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 	came := slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !slices.Contains(late, load.Origin()) })
 	short = append(short, slices.DeleteFunc(namesIn(now.lostLoads(came)...), func(name string) bool { return !slices.Contains(gone, name) })...)
 	return h.withAdded(kept, []Addition{addition}), slices.Compact(slices.Sorted(slices.Values(short)))
+}
+
+// owesUnder reports whether a seal would hide a load that has failed or is still open.
+func (t Table) owesUnder(seal Seal) bool {
+	_, open := t.stillLoading(seal)
+	return open || slices.ContainsFunc(t.Failures(seal.Site), func(s Setback) bool { return slices.ContainsFunc(s.Partitions, t.shutOutBy(seal)) })
 }
 
 // lostLoads keeps those partitions of some loads whose rows the table no longer has, wherever they had gone.
