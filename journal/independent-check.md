@@ -620,5 +620,28 @@ Seed 9200 was played once more, since its earlier run had ended in a fault of th
 **The judge of starvation.** In a copy of `995a5ec5` that was never committed, six good jobs of seed 9390 got no slot for 120 s. `nothing_starves` named none of them, and `nothing_stands_still` three. Of the others, one was cancelled by its client,
 and one finished two batches after 89 s. Nobody asked for the status of the last, since its client was waiting for another; `--with watch` was added for that.
 
-**Conclusion: the check does not pass.** Of these 27 runs, 13 passed, four of them before the judges of clocks and first pins existed. The last runs met M325 to M328, and one of them a wrong answer. None lost confirmed data.
-No run was played after a fix for M325 to M328.
+Of these 27 runs, 13 passed, four of them before the judges of clocks and first pins existed. The last met M325 to M328, and one of them a wrong answer. None lost confirmed data.
+
+### After the fixes of M325 and M326
+
+The three seeds that had failed by those bugs were played once more, and then fresh ones. Neither commit has the fixes of M327 and M328. The check was not changed.
+
+| Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|---|
+| 9316 | `--with faults,wipe-during-removal,heir-tills,watch` | `657cae7e` | 124 | 58 | 275 | **Failed:** `no_file_counts_twice` and `removal_loses_no_copy`, both probably the judge's mistakes |
+| 9311 | `--long-cut --with faults,heir-tills,watch` | `657cae7e` | 110 | 59 | 357 | **Failed:** M330, for one job; and a mistake of the check's client |
+| 9312 | `--with requests,faults,heir-tills,watch` | `657cae7e` | 104 | 53 | 342 | Passed |
+| 9341 | `--with requests,faults,heir-tills,watch` | `6b024542` | 52 | 58 | 415 | Passed |
+| 9340 | | `6b024542` | 56 | 54 | 172 | Passed |
+
+- **M330: a revert fails a running job.** In seed 9311 a replacement got no answer, its repeat succeeded, a job pinned the table, and the same site reverted the replacement. The job started again as if that site were still loading, and failed.
+  On a small cluster, with a failed load of a partition that the job does not read, 16 of 16 jobs failed so, and none of 8 without that load.
+- **The client's mistake in seed 9311.** To undo a replacement it reverts every standing load of the partition at that site. One of those had just been inherited from a retiring site and had replaced nothing, so braid rightly refused.
+- **`no_file_counts_twice` in seed 9316.** A copy of loaded files healed their load and added no row, where the judge wants a refusal. One of the load's two holders had been wiped, the logs show no new copy, and the other had been down for 20 s.
+  [Healing](../docs/reloading.md#heal-a-lost-load) is documented for nodes that are only down, but the judge excuses it only after read errors.
+- **`removal_loses_no_copy` in seed 9316** is like the earlier case in seed 9311. Surplus copies of the output had been given up 10 to 13 s before the check rotted another site's, and a part was at one site for some 3 s after the removal.
+  That the leaving site's file was one of those is again inferred from the logs.
+- **M329, a wrong answer,** was found beside these runs, by [attacking the fix of M325](bugs/M325.md#attempts-to-break-it). The check has no such request.
+
+**Conclusion: the check does not pass yet.** Of these five runs, three passed, among them both fresh seeds; there was no time for a third. In 282 faults and 1,561 outputs compared, no answer was wrong and no confirmed data was lost.
+No job failed as in M325 or M326, but one failed by M330, and the check's own mistakes above are not mended. No run was played after a fix for M327 to M330.

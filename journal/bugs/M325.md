@@ -29,4 +29,20 @@ A job's record has two new fields, `Added` and `Owed`. [M580](M580.md) was found
 ## The test
 
 `TestAJobThatStartsAgainReadsItsFirstPinAndTheLoadsThatFitBesideIt`, `TestALoadThatWasAddedToAPinStartsTheJobNoMoreAndIsKeptToo` and `TestAJobThatStartsAgainOutlivesAnExpiryUnlessThatTookTheLateLoad`, in `internal/driver`. Each was seen to fail with the old refusal put back.
-The tester's scripts for this bug and for M323 give the pinned rows. On real processes, a job also gave its pinned rows plus the late load's through a replacement, a dropped column and the drop of its second table. The recorded check's seeds were not run again.
+The tester's scripts for this bug and for M323 give the pinned rows. On real processes, a job also gave its pinned rows plus the late load's through a replacement, a dropped column and the drop of its second table.
+
+## Attempts to break it
+
+A tester who did not write the fix broke it twice, on real processes, at `657cae7e` and `6b024542`:
+
+- **M329, a short answer.** A load of a partition failed at a cut-off site, a job pinned it, another site's rows of it were dropped, and the table was then declared with `--seal-by`. The job finished without that load, though nobody had sealed the partition or forgone the load.
+  It did so 3 times of 3, and waited without the drop or without the declaration, once each.
+- **M330, a failed job.** A site reverted a replacement as it came back from a cut, during which a load of another partition had failed there. All 16 jobs started again and failed, and none of 8 without that load.
+
+The rest held, in five clusters with one table and job for each case:
+
+- The job gave its pinned rows plus the late load's after one or two replacements, a dropped partition, a column dropped before or between two late loads, and the dropped rows loaded again at that site, at another, or as Parquet. So it did for a late load with a column more or less.
+- It gave its pinned rows once the load was forgone, and went on waiting when the owed partition was dropped.
+- It failed with the reason when its table was dropped or made anew, or the late load widened a type, replaced pinned rows or was dropped with them.
+
+Of the [recorded check](../independent-check.md#after-the-fixes-of-m325-and-m326), seed 9312 passed, and seed 9311 met M330. Expiry, attached tables and heirs were not tried by hand.

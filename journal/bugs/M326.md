@@ -21,4 +21,12 @@ A job's record has the new field `Clocks`. A job that has not heard every site a
 ## The test
 
 `TestANewDriverKnowsHowOldThePinIs` and `TestANewDriverDoesNotStartAgainForASiteThatTheLastOneHadHeard`, in `internal/driver`. Each was seen to fail with its part of the fix taken out.
-The tester's script gives the pinned rows without starting again, with a dropped partition and with a dropped column. The recorded check's seeds were not run again.
+The tester's script gives the pinned rows without starting again, with a dropped partition and with a dropped column.
+
+## Attempts to break it
+
+A tester who did not write the fix did not break it, on real processes at `657cae7e`. Fourteen jobs ran while a site was cut off. In a cluster of three sites their driver was killed twice, and in one of five it stayed down for 20 s, so that other sites took over.
+In both, a load that began 3 s after a partition or a column was dropped under the job did not start it again, and it gave its pinned rows. A load that began 4 s before the submission did start it again, and was counted. No job missed a load that had failed before its pin.
+Wrong clocks, and a driver that dies just after the pin, were not tried by hand.
+
+In the [recorded check](../independent-check.md#after-the-fixes-of-m325-and-m326), seeds 9311 and 9316 did not show this bug again, though both failed for other reasons.
