@@ -14,3 +14,8 @@ Someone who changed none of them went through every test, transcript, script and
 Only M295's test was weaker, since braid treats dates apart there. The reader put its case back, as `of_undated`. The rest let nothing pass that failed before.
 
 A second reader checked `of_undated` against the reproduction at `995a5ec5`: it has the same steps, and demands exact exit codes, so it is at least as strict.
+
+## The search for the nodes' logs in `check/bugs/trial.py`
+
+G4's reproduction broke once in CI, before its verdict, because a node deleted a temporary folder while a recursive glob was looking for the logs. `logs` now walks the same folders for the same names, and passes over a folder that has gone.
+No check changed. Nobody but its author has read this.
