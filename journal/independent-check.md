@@ -645,3 +645,6 @@ The three seeds that had failed by those bugs were played once more, and then fr
 
 **Conclusion: the check does not pass yet.** Of these five runs, three passed, among them both fresh seeds; there was no time for a third. In 282 faults and 1,561 outputs compared, no answer was wrong and no confirmed data was lost.
 No job failed as in M325 or M326, but one failed by M330, and the check's own mistakes above are not mended. No run was played after a fix for M327 to M330.
+
+One more run is not in the tables above. The reviewer of the changed tests played seed 9330 once, on `6f2bb64b` ([the account](changed-tests/third-check.md)). It **failed** `failures_have_cause`, for a job that started again after a replacement.
+That looks like M326, but it was not traced, and the seed was not played again after that fix.
