@@ -17,11 +17,11 @@ import (
 )
 
 // bring loads a new file into a partition of t. Its count of rows tells it apart.
-func (n night) bring(partition string, rows int64, intent ledger.Intent, v string) {
+func (n night) bring(partition string, rows int64, intent ledger.Intent, v string) ledger.Load {
 	id := piece.Name(partition, rows)
 	begun := sure(n.Ledger.BeginLoad(n.Context(), "t", "a/0", ledger.Offer{Intent: intent, Sources: []ledger.Source{{ID: id, Partition: partition}}}))
 	split := piece.Split{File: piece.File{Hash: sha256.Sum256(id[:]), Size: 1}, Rows: rows, Partition: partition}
-	sure(n.Ledger.CommitLoad(n.Context(), begun, []piece.Column{{Name: "p", Type: "INTEGER"}, {Name: "v", Type: v}}, []piece.Split{split}))
+	return sure(n.Ledger.CommitLoad(n.Context(), begun, []piece.Column{{Name: "p", Type: "INTEGER"}, {Name: "v", Type: v}}, []piece.Split{split}))
 }
 
 // tellLate records the delayed notice of a command that has left nothing open.
@@ -228,5 +228,22 @@ func TestAKeptPartitionDoesNotCountAsSealedWhileALoadIntoItIsOwed(t *testing.T) 
 	sure(0, n.Ledger.InterruptLoad(ctx, begun.ID))
 	if isSealed() {
 		t.Error("it counts as sealed though a load into it has failed")
+	}
+}
+
+func TestARevertAtASiteThatToldLateIsNoLoadThatAJobHasMissed(t *testing.T) {
+	n, ctx := newNight(t), t.Context()
+	replacement := n.bring("p=1", 100, ledger.Intent{Replace: []string{"p=1"}, DropUnmatched: true}, "INTEGER")
+	run := n.Ledger.NewRun(ctx, "t")
+	j, tables := n.run("FROM t, u")
+	sure(n.Ledger.Revert(ctx, "t", replacement.ID, "a/0", false))
+	n.tellLate("t", run, time.Time{})
+	q := &inquiry{mesh: n.Mesh, began: time.Now(), all: tables, tables: tables}
+	if why := sure((&attempt{term: n.term, record: j}).overlooked(ctx, q, []piece.Site{"a"})).Why(); why != "" {
+		t.Errorf("it starts again, since %s", why)
+	}
+	n.bring("p=3", 10, ledger.Intent{}, "INTEGER")
+	if _, got := n.pinAgain(sure(n.Ledger.StartOver(ctx, j.Attempt, j.Epoch, "for a late load"))); got != "111 and 2" {
+		t.Errorf("having started again for a real load, it got %s", got)
 	}
 }

@@ -134,7 +134,8 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 		}
 	}
 	isNew := func(load Load) bool {
-		return load.first() > kept.Version && !load.isAttached() && !slices.ContainsFunc(kept.Loads, func(l Load) bool { return load.AnswersTo(l.ID) })
+		return load.first() > kept.Version && !load.isAttached() && !load.notesRevert() &&
+			!slices.ContainsFunc(kept.Loads, func(l Load) bool { return load.AnswersTo(l.ID) })
 	}
 	var brought, withheld []string
 	for _, load := range now.Loads {

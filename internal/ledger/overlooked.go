@@ -190,7 +190,7 @@ func (l *Ledger) WasDelayed(ctx context.Context, table string, open Load) (bool,
 func (t Table) Overlooked(pinned int64, sites []piece.Site) (failed []Setback, loads []Load) {
 	failed = slices.DeleteFunc(t.OpenSetbacks(), func(s Setback) bool { return s.Dropped || !slices.Contains(sites, s.Site) })
 	return failed, slices.DeleteFunc(slices.Concat(t.Loading, t.Loads), func(l Load) bool {
-		return !slices.Contains(sites, l.Site) || l.Healed || l.isAttached() || l.Since != 0 && l.first() <= pinned
+		return !slices.Contains(sites, l.Site) || l.Healed || l.isAttached() || l.notesRevert() || l.Since != 0 && l.first() <= pinned
 	})
 }
 

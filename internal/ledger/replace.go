@@ -460,6 +460,9 @@ func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node 
 	return back, err
 }
 
+// notesRevert reports whether a load is the one that a revert commits. Any other has a file or a split in some partition.
+func (l Load) notesRevert() bool { return l.Since != 0 && l.Sum() == Partition{} }
+
 // revertedBy sums up the rows that are back in the table because a load was reverted.
 func (h history) revertedBy(id piece.Owner) (back Partition, found bool) {
 	for _, load := range h.loads {
