@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from ailments import AILMENTS, PASSING
-from joiners import flip_a_byte
+from joiners import flip_a_byte, flip_each_once
 from probe import Wires, all_reach, member_parents
 from world import NEW_SITE
 
@@ -132,9 +132,7 @@ class Nemesis:
 
     def corrupt(self, fault):
         before = {node: self.lab.soundness(node) for node in fault.nodes}
-        for path in fault.files:
-            with contextlib.suppress(FileNotFoundError):
-                flip_a_byte(path)
+        flip_each_once(fault.files)
         if not fault.files:
             self.send(fault)
         spoilt = sum(

@@ -46,9 +46,7 @@ class Joiner:
     def suffer(self, verb, seconds):
         """Does what `braid lab event` does to the lab's own nodes."""
         if verb == "corrupt":
-            for path in self.lab.stored(self.name, "**"):
-                with contextlib.suppress(OSError):
-                    flip_a_byte(path)
+            flip_each_once(self.lab.stored(self.name, "**"), OSError)
         elif verb == "pause":
             self.signal(signal.SIGSTOP)
             threading.Timer(seconds, self.signal, [signal.SIGCONT]).start()
@@ -64,6 +62,16 @@ class Joiner:
         self.open = False
         self.suffer("kill", None)
         self.watcher.join()
+
+
+def flip_each_once(paths, passing=FileNotFoundError):
+    """A stored file has several names, and a second flip would mend it."""
+    flipped = set()
+    for path in paths:
+        with contextlib.suppress(passing):
+            if (file := ((stat := path.stat()).st_dev, stat.st_ino)) not in flipped:
+                flip_a_byte(path)
+                flipped.add(file)
 
 
 def flip_a_byte(path):

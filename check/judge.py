@@ -32,6 +32,7 @@ from history import (
 
 REPLACED = {"books": "replace", "stock": "restock"}  # The calls that replace each table's rows.
 SET_ASIDE = 15  # Seconds. A node has a file back some ten after its read errors have passed.
+RETURN = 5  # Seconds in which a node that has been started again tells its lead what it holds.
 QUIET = 15  # Seconds. Few jobs that need every site run at once, so some time passes between two of them.
 EXITS = {"finished": 0, "failed": 1, "cancelled": 4}
 SKEW = 300  # Seconds by which a job may be misdated. The clocks that the check spoils are hours out.
@@ -261,9 +262,17 @@ def removal_loses_no_copy(history, _):
             for part in job.parts or [] if job.unfinished_at < removal["ended"] < history.safe_until(job) else []:
                 file = f"{job.seen('finished')[0]['attempt']}/{part}"
                 before, after = (disks.sites_with(removal[look], file) for look in ("before", "after"))
+                before -= given_up(removal, file, before)
                 was_wiped = removal.get("wiped") in disks.holders(removal["before"], file)
                 if len(after) < min(len(before), 1 if was_wiped else 2):
                     yield f"removing {removal['name']} left job {job.id} sound at {sorted(after)}, of {sorted(before)}"
+
+
+def given_up(removal, file, sites):
+    """Those of the sites whose copy only awaited its deletion. The manifest named two others, and not them, both before
+    the check spoilt any copy and just before the removal."""
+    looks = [look.get(file, []) for look in removal.get("manifests", [{}])]
+    return sites.difference(*looks) if all(len(set(named)) >= 2 for named in looks) else set()
 
 
 def lacked_its_table(history, ask, reason, began, ended):
@@ -281,6 +290,7 @@ def no_file_counts_twice(history, _):
     for call in history.all("copy", exit=0) + history.all("copy", exit=3):
         rows = sum(reply["rows"] for reply in call["got"])
         may_succeed = "--skip-loaded" in call["sent"] or healed_unreadable_rows(history, call)
+        may_succeed = may_succeed or healed_absent_rows(history, call)
         if rows or (call["exit"] == 0) != may_succeed:
             yield f"{call['sent']} at {call['began']} exited with {call['exit']} and {rows} rows: {call['error']}"
 
@@ -292,6 +302,18 @@ def healed_unreadable_rows(history, call):
         and fault["began"] < call["ended"] and call["began"] < fault["ended"] + SET_ASIDE
         for fault in history.all("fault")
     )  # fmt: skip
+
+
+def healed_absent_rows(history, call):
+    """Whether a copy says that it healed a load, of which some file was sound only on nodes that were down or harmed then."""
+    harmed = {node for fault in history.harm_between(call["began"], call["ended"]) for node in fault["nodes"]}
+    down = {
+        node for fault in history.all("fault") for node in fault["nodes"]
+        if fault["kind"].startswith(("kill", "pause", "wipe", "rewind"))
+        and fault["began"] < call["ended"] and call["began"] < fault["ended"] + (fault["seconds"] or 0) + RETURN
+    }  # fmt: skip
+    is_absent = any(set(nodes) <= down | harmed for nodes in call.get("holders", {}).values())
+    return is_absent and any(reply.get("healed_files") for reply in call["got"])
 
 
 def bad_files_change_nothing(history, _):

@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -204,6 +205,29 @@ class Lab:
         began, path = self.now(), self.folder / "received" / f"{next(self.serial)}.{suffix}"
         reply = self.client(site, ["get", job, path], kill_after)
         self.record("export", began, **reply | {"got": []}, job=job, file=path.name if path.exists() else None)
+
+    def manifests(self, files):
+        """For each of these OWNER/HASH that is a part of a kept output, the sites that its manifest names, if braid says."""
+        history, named = self.history(), {}
+        kept = {j.seen("finished")[0]["attempt"]: j.id for j in history.finished() if history.safe_until(j) > self.now()}
+        for site in list(self.world.sites):
+            if owners := kept.keys() & {file.split("/")[0] for file in files} - {file.split("/")[0] for file in named}:
+                args = [Path(__file__).resolve().with_name("manifests.py"), self.profile(site), *map(kept.get, owners)]
+                with tempfile.TemporaryFile("w+") as out:
+                    self.run(site, args, 4, stdout=out, program=sys.executable)
+                    out.seek(0)
+                    named |= {k: v for line in out if line.endswith("\n") for k, v in json.loads(line).items()}
+        return {file: sites for file, sites in named.items() if file in files}
+
+    def sound_holders(self, site, owners):
+        """For each file of these owners at a site, the nodes on which it matches its name."""
+        holders = {}
+        for node, owner in itertools.product(self.world.nodes(site), owners):
+            for path in self.stored(node, f"kept/{owner}"):
+                with contextlib.suppress(FileNotFoundError):
+                    is_sound = self.is_sound(path)
+                    holders.setdefault(f"{owner}/{path.name}", []).extend([node] * is_sound)
+        return holders
 
     def data(self, node):
         return self.root / "nodes" / node / "data"

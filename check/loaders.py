@@ -93,8 +93,20 @@ def load_again(client):
         (site, f"batch={next(lab.serial)}", []),
         (client.draw.choice(client.world.holders), partition, []),
     ]:
-        client.ask("load", "feed", copy_of(client, folder, name), *flags, site=at, what="copy", lot=lot)
+        offer_copy(client, at, ["load", "feed", copy_of(client, folder, name), *flags], lot)
     client.read_feed()
+
+
+def offer_copy(client, site, args, lot):
+    """Each try notes which nodes have the lot's files, since it may heal the load if all of those are down."""
+    lab = client.lab
+
+    def call():
+        replies = [reply for entry in list(lab.entries) if entry.get("lot") == lot for reply in entry.get("got", [])]
+        newest = [reply["load"] for reply in replies if reply.get("load")][-1:]  # A load that heals has a new id.
+        return lab.call(site, *args, what="copy", lot=lot, holders=lab.sound_holders(site, newest))
+
+    client.insist(call, lambda reply: reply["exit"] in (0, 3) or site not in client.world.sites)
 
 
 def write_bad_load(world, folder, lot, name):

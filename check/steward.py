@@ -128,7 +128,8 @@ class Till:
     def revert(self):
         new = self.lots[-1]
         loads = self.client.ask("loads", self.name, "--site", new.site, "--partition", new.partition)["got"]
-        for load in (load for load in loads if not load["replaced_by"]):
+        # A load with an origin was inherited from a retiring site. It is not this site's, and replaced nothing here.
+        for load in (load for load in loads if not load["replaced_by"] and not load["origin"]):
             self.change("revert", self.name, load["id"], site=new.site)
         self.forget([new])
         for lot in self.old:

@@ -1,10 +1,14 @@
 """A client must follow every job that it has seen, or the judge takes the last sighting for the job's fate."""
 
+import tempfile
 import unittest
+from pathlib import Path
 from unittest.mock import Mock
 
 from clients import Client, Shift
 from history import OUTDATED
+from joiners import Joiner
+from steward import Lot, Refused, Till
 from upkeep import Operator
 
 
@@ -28,3 +32,26 @@ class ClientTest(unittest.TestCase):
                 clock[0], shift.give_up = 100, renewed
             self.assertEqual(operator.patience_ends(), ends)
             self.assertEqual(Client(lab, shift, "other").patience_ends(), renewed)
+
+    def test_a_revert_leaves_an_inherited_load_alone_and_its_own_must_succeed(self):
+        loads = [
+            {"id": "old", "replaced_by": "new", "origin": ""},
+            {"id": "inherited", "replaced_by": "", "origin": "b"},
+            {"id": "new", "replaced_by": "", "origin": ""},
+        ]
+        client = Mock(lab=Mock(serial=iter(range(9))), draw=Mock(random=lambda: 1))
+        till = Till(client)
+        till.old, till.lots = [], [Lot(1, "a", "shelf=0", {})]
+        client.ask.side_effect = [{"got": loads}, {"exit": 3, "error": "refused"}]
+        self.assertRaises(Refused, till.revert)
+        self.assertEqual(client.ask.call_args.args, ("revert", till.name, "new"))
+        self.assertEqual(client.ask.call_args.kwargs["what"], "till change")  # The judge fails its refusal.
+
+    def test_a_file_with_two_names_is_corrupted_once(self):
+        with tempfile.TemporaryDirectory() as folder:
+            kept, scratch, other = paths = [Path(folder, name) for name in ("kept", "scratch", "other")]
+            for path in (kept, other):
+                path.write_bytes(b"\0\0\0")
+            scratch.hardlink_to(kept)
+            Joiner.suffer(Mock(lab=Mock(stored=lambda *_: paths)), "corrupt", None)
+            self.assertEqual([path.read_bytes() for path in paths], 3 * [b"\0\xff\0"])

@@ -630,6 +630,26 @@ class Doctored(unittest.TestCase):
             self.call("copy", site="a", got=[reply], began=began, ended=began + 1)
             self.expect(*checks)
 
+    def test_a_copy_heals_a_file_only_while_all_of_its_sound_holders_are_down(self):
+        healed = {"rows": 0, "healed_files": 2}
+        for kind, holders, began, reply, *checks in [
+            ["kill node", ["c/0"], 20, healed],
+            ["pause node", ["c/0"], 2, healed],
+            ["kill node", ["c/0", "c/1"], 20, healed, "no_file_counts_twice"],
+            ["kill node", None, 20, healed, "no_file_counts_twice"],
+            ["kill node", ["c/0"], 40, healed, "no_file_counts_twice"],
+            ["kill node", ["c/0"], -2, healed, "no_file_counts_twice"],
+            ["corrupt node", ["c/0"], 2, healed, "no_file_counts_twice"],
+            ["misdate node", ["c/0"], 2, healed, "no_file_counts_twice"],
+            ["kill node", ["c/0"], 20, {"rows": 0}, "no_file_counts_twice"],
+            ["kill node", ["c/0"], 20, healed | {"rows": 2000}, "no_file_counts_twice"],
+        ]:
+            del self.entries[1:]
+            self.add("fault", kind=kind, nodes=["c/0"], seconds=30)
+            files = {"load/list": ["c/0", "c/1"], "load/split": holders} if holders else {}
+            self.call("copy", site="c", got=[reply], holders=files, began=began, ended=began + 1)
+            self.expect(*checks)
+
     def test_lot_is_there_twice(self):
         self.load("feed", 1)
         self.submit({"query": "feed"})
@@ -1310,6 +1330,25 @@ class Doctored(unittest.TestCase):
         for before, after, *checks in [["abc", "bc"], ["a", "b"], ["ab", "b", "removal_loses_no_copy"]]:
             before, after = ({f"{site}/0": [file] for site in sites} for sites in (before, after))
             self.add("removal", name="a", before=before, after=after)
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_a_removal_may_take_only_a_copy_that_had_been_given_up(self):
+        self.submit()
+        file = f"1/{self.get()}"
+        for manifests, after, *checks in [
+            [["bc", "bc"], "b"],
+            [["bc", "bc"], "", "removal_loses_no_copy"],
+            [["abc", "abc"], "b", "removal_loses_no_copy"],
+            [["abc", "bc"], "b", "removal_loses_no_copy"],  # It was given up on the word of a rotten copy.
+            [["bc", "abc"], "b", "removal_loses_no_copy"],
+            [["b", "b"], "b", "removal_loses_no_copy"],
+            [["bc", ""], "b", "removal_loses_no_copy"],  # Braid did not say.
+            [["", "bc"], "b", "removal_loses_no_copy"],
+        ]:
+            before, after = ({f"{site}/0": [file] for site in sites} for sites in ("ab", after))
+            looks = [{file: list(sites)} if sites else {} for sites in manifests]
+            self.add("removal", name="a", before=before, after=after, manifests=looks)
             self.expect(*checks)
             self.entries.pop()
 

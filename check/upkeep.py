@@ -6,6 +6,7 @@ import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import disks
 import heirs
 from clients import Client
 from faults import Fault
@@ -117,30 +118,32 @@ class Operator(Client):
         troubles = ["rot before the drain", "rot after the drain"] * ("rot-before-removal" in extras)
         troubles += 2 * ["stop"] * ("stopped-removal" in extras and nodes == [name])
         trouble = self.draw.choice(troubles) if troubles else None
-        may_wipe = "wipe-during-removal" in extras
+        may_wipe, named = "wipe-during-removal" in extras, {}
         with self.nemesis.harm:
             self.world.leaving = set(nodes)
             if trouble == "stop":
                 self.stop_with_a_last_copy(name)
             elif trouble == "rot before the drain":
                 with self.own_time():
-                    self.nemesis.rot_the_others(nodes)
+                    named = self.rot_the_others(nodes)
         while self.lab.now() < self.patience_ends():
             self.insist(lambda: self.lab.call(self.site(), "drain", name, *flags, kill_after=10), done)
             with self.nemesis.harm:
                 with self.own_time():
                     if trouble == "rot after the drain":
-                        self.nemesis.rot_the_others(nodes)
+                        named = self.rot_the_others(nodes)
                         trouble = None
                     if not extras & {"unguarded", "rot-before-removal"} and self.hold_the_last_sound_copy(nodes):
                         break
                     wipe = self.nemesis.wipe_beside(nodes) if may_wipe else None
                     may_wipe &= not wipe
                     began, before = self.lab.now(), self.lab.sound_files(self.world.nodes())
+                    manifests = [named, self.ask_again(named, before)]
                 if done(self.remove(name, nodes, wipe)):
                     self.world.change(left=nodes)
                     with self.own_time():
                         looks = {"before": before, "after": self.lab.sound_files(self.world.nodes())}
+                    looks["manifests"] = manifests
                     self.lab.record("removal", began, name=name, wiped=wipe and wipe.nodes[0], **looks)
                     self.shift.sites = list(self.world.sites)
                     self.lab.bury(nodes)
@@ -151,6 +154,18 @@ class Operator(Client):
         self.insist(lambda: self.lab.call(self.site(), "drain", name, "--undo"), done)
         self.world.leaving = set()
         return False
+
+    def rot_the_others(self, nodes):
+        """Returns what the manifests said of these nodes' files before any copy was spoilt."""
+        named = self.lab.manifests(set().union(*self.lab.census(nodes).values()))
+        self.nemesis.rot_the_others(nodes)
+        return named
+
+    def ask_again(self, named, sound):
+        """Asks only about parts whose second sound copy was one that had been given up, since rot may be found meanwhile."""
+        sites = {file: set(counts) for file, counts in disks.copies(sound).items() if file in named}
+        files = {file for file, at in sites.items() if at - set(named[file]) and len(at & set(named[file])) < 2}
+        return self.lab.manifests(files) if files else {}
 
     def remove(self, name, nodes, wipe):
         with ThreadPoolExecutor(1) as pool:
