@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,6 +24,7 @@ import (
 var (
 	escaper      = strings.NewReplacer("%", "%25", "/", "%2F")
 	wildcards    = regexp.MustCompile(`[^\pL\pN]`)
+	shortNumber  = regexp.MustCompile(`^[-+]?\d{0,40}\.?\d{1,40}([eE][-+]?\d\d?)?$`)
 	valueClasses = syntax.Set("CONSTANT CAST FUNCTION OPERATOR CASE COLUMN_REF")
 	opposites    = map[string]string{"+": "-", "-": "+", "*": "//"}
 )
@@ -143,7 +145,7 @@ func (n naming) interpolated(conds []syntax.Node, constants []string) (values []
 	}
 	name, lines := rowPrefix+syntax.Fold(n.column.Name), map[string]bool{}
 	allOf(conds...).Walk(func(e syntax.Node) bool {
-		if opposites[e.Text("function_name")] == "" || !reads(e, name) {
+		if operator := e.Text("function_name"); opposites[operator] == "" && operator != "/" || !reads(e, name) {
 			return true
 		}
 		if sql, err := syntax.PrintExpression(n.ask, e); err == nil {
@@ -153,14 +155,39 @@ func (n naming) interpolated(conds []syntax.Node, constants []string) (values []
 	})
 	for sql := range lines {
 		at := func(x int) string {
-			return fmt.Sprintf("(SELECT (%s)::DOUBLE FROM (SELECT %d::BIGINT AS %s))", sql, x, sqltext.Name(name))
+			return fmt.Sprintf("(SELECT (%s)::VARCHAR FROM (SELECT %d::BIGINT AS %s))", sql, x, sqltext.Name(name))
 		}
-		const form = "SELECT TRY_CAST((spelled - %[1]s) / (%[2]s - %[1]s) AS BIGINT) FROM (SELECT TRY_CAST(unnest(%[3]s) AS DOUBLE) AS spelled)"
-		if query, err := syntax.Parse(n.ask, fmt.Sprintf(form, at(0), at(1), sqltext.List(constants))); err == nil {
-			values = append(values, n.valuesOf(query, "(SELECT list(q) FROM (%s) q)")...)
+		if query, err := syntax.Parse(n.ask, fmt.Sprintf("SELECT %s || ' ' || %s", at(0), at(1))); err == nil {
+			for _, results := range n.valuesOf(query, "(SELECT list(q) FROM (%s) q)") {
+				atZero, atOne, _ := strings.Cut(results, " ")
+				values = append(values, crossings(exactly(atZero), exactly(atOne), constants)...)
+			}
 		}
 	}
 	return values
+}
+
+// crossings gives the whole numbers at which a straight line comes nearest to some constants. It computes exactly, since doubles skip numbers beyond 2^53.
+func crossings(atZero, atOne *big.Rat, constants []string) (values []string) {
+	if atZero == nil || atOne == nil || atZero.Cmp(atOne) == 0 {
+		return nil
+	}
+	slope := new(big.Rat).Sub(atOne, atZero)
+	for _, constant := range constants {
+		if x := exactly(constant); x != nil {
+			values = append(values, x.Quo(x.Sub(x, atZero), slope).FloatString(0))
+		}
+	}
+	return values
+}
+
+// exactly gives nil for a text that is no number, or one so long that arithmetic on it would be slow.
+func exactly(text string) *big.Rat {
+	if text = strings.TrimSpace(text); !shortNumber.MatchString(text) {
+		return nil
+	}
+	number, _ := new(big.Rat).SetString(text)
+	return number
 }
 
 // undo writes the column's value, given that of an expression which adds, subtracts or multiplies it and constants. For any other it gives "".
