@@ -128,9 +128,11 @@ func (p *phrase) foldOperand() (scale int, known bool) {
 		switch text := p.words[i]; {
 		case keepsPlaces[text] || p.isType(i) || inCondition[i-start] && !isName(text):
 		case (text == "power" || text == "pow") && p.at(i+1) == "(":
-			computes = true
+			computes, divides = true, true
 		case isName(text):
-			computes, name = true, text
+			if computes = true; !p.isLabel(i) && !beginsChoice[text] && !beginsPart[text] {
+				name = "column" // and not its own, which might be read as a keyword
+			}
 		case len(text) == 1 && (text < "0" || text > "9"):
 			computes, divides = true, divides || text == "/" || text == "^" || text == "*" && p.at(i+1) == "*"
 		default:
@@ -154,22 +156,25 @@ func (p *phrase) foldOperand() (scale int, known bool) {
 }
 
 var (
-	// beginsChoice lists the words before an expression that only chooses or orders rows or branches, and beginsPart those before any other.
-	beginsChoice = syntax.Set("when where having qualify by")
-	beginsPart   = syntax.Set(", then else select from join on union except intersect for")
+	// beginsChoice lists the words before an expression that only chooses rows or branches, and beginsPart those before any other.
+	// What follows BY may be the value itself, as in WITHIN GROUP.
+	beginsChoice = syntax.Set("when where having qualify")
+	beginsPart   = syntax.Set(", then else select from join on union except intersect for by limit offset")
 	predicates   = syntax.Set("between like ilike is")
+	// A cast after one of these may be of the whole comparison, as in k IS NULL::int * 0.5.
+	closesComparison = syntax.Set("is in any all some")
 )
 
-// conditions tells, for each word from start to end, whether it is in a condition, whose numbers cannot reach the value around it.
+// conditions tells, for each word from start to end, whether it is in a condition or the like, whose numbers cannot reach the value around it.
 func (p *phrase) conditions(start, end int) []bool {
 	type part struct {
-		start       int
-		isCondition bool
+		start                            int
+		isChoice, isComparison, isClosed bool
 	}
 	marks, open := make([]bool, end-start), []part{{start: start}}
 	until := make([]int, end-start+1) // where the condition that begins at a word ends
 	finish := func(i int) {
-		if last := open[len(open)-1]; last.isCondition {
+		if last := open[len(open)-1]; last.isChoice || last.isComparison {
 			until[last.start-start] = i
 		}
 	}
@@ -177,14 +182,20 @@ func (p *phrase) conditions(start, end int) []bool {
 		switch text, last := p.words[i], len(open)-1; {
 		case p.opening[i] >= 0 && last > 0:
 			finish(i)
-			open = open[:last]
+			if open = open[:last]; p.choosesRows(p.opening[i], i) {
+				until[p.opening[i]-start] = i
+			}
 		case text == "(" || text == "[" || text == "{" || text == "case":
 			open = append(open, part{start: i + 1})
+		case p.isLabel(i):
 		case beginsChoice[text] || beginsPart[text] && p.at(i-1) != "distinct":
 			finish(i)
-			open[last] = part{i + 1, beginsChoice[text]}
-		case p.compares(i):
-			open[last].isCondition = true
+			open[last] = part{start: i + 1, isChoice: beginsChoice[text]}
+		case text == "::" && open[last].isClosed:
+			open[last].isComparison = false
+		default:
+			open[last].isComparison = open[last].isComparison || p.compares(i)
+			open[last].isClosed = open[last].isClosed || closesComparison[text]
 		}
 	}
 	finish(end)
@@ -194,6 +205,17 @@ func (p *phrase) conditions(start, end int) []bool {
 		marks[i] = start+i < reach
 	}
 	return marks
+}
+
+// choosesRows reports whether a pair of brackets holds an aggregate's window, its filter or the rank of its percentile.
+func (p *phrase) choosesRows(opening, closing int) bool {
+	before := p.at(opening - 1)
+	return (before == "over" || before == "filter") && p.at(opening-2) == ")" || p.at(closing+1) == "within" && p.at(closing+2) == "group"
+}
+
+// isLabel reports whether a word is the name of a field or an alias, and so neither a keyword nor a column.
+func (p *phrase) isLabel(i int) bool {
+	return isName(p.at(i)) && (p.at(i-1) == "." || p.at(i-1) == "as" || p.at(i+1) == ":" && (p.at(i-1) == "{" || p.at(i-1) == ","))
 }
 
 // compares reports whether a word makes a boolean. Each sign is a word of its own, so those of ->, =>, :=, <<, <-> and the like must be told apart.
@@ -209,10 +231,11 @@ func (p *phrase) compares(i int) bool {
 	return !strings.HasPrefix(signs, "<<") && !strings.HasPrefix(signs, ">>") && !strings.HasPrefix(signs, "=>") && signs != "<->" && signs != "<=>"
 }
 
-// beforeOperand lists, with beforeValue, the words that may come before a bracket and are no function's name.
-var beforeOperand = syntax.Set("as all in like ilike")
+// beforeOperand lists, with beforeValue, the keywords that are no part of the operand after them.
+var beforeOperand = syntax.Set("as all any some in like ilike")
 
 // operand gives the place where it begins. That is the end of the phrase if no cast's type comes next.
+// It goes back to a word that is known to be outside, since too long an operand is at worst refused, and too short a one may be rounded.
 func (p *phrase) operand() int {
 	start, inside := len(p.words), -1
 	if len(p.open) > 0 {
@@ -221,16 +244,23 @@ func (p *phrase) operand() int {
 	if p.at(start-1) == "as" && strings.HasSuffix(p.at(inside-1), "cast") {
 		return inside + 1
 	}
-	for start-2 > inside && p.at(start-1) == "::" {
-		for start -= 2; p.opening[start] >= 0; {
-			// What comes before a bracket may be the name of a function or of a type.
+	if start-2 <= inside || p.at(start-1) != "::" {
+		return start
+	}
+	for start -= 2; ; start-- {
+		if p.opening[start] >= 0 {
 			start = p.opening[start]
-			if before := p.at(start - 1); isName(before) && !beforeValue[before] && !beforeOperand[before] && p.at(start) != "case" || (before == ")" || before == "]") && p.at(start) == "[" {
-				start--
-			}
+		}
+		if start-1 <= inside || p.endsBeforeOperand(start-1) {
+			return start
 		}
 	}
-	return start
+}
+
+// endsBeforeOperand reports whether a word is an operator, a comma or a keyword that binds less tightly than a cast.
+func (p *phrase) endsBeforeOperand(i int) bool {
+	text := p.words[i]
+	return len(text) == 1 && strings.Contains(",;:+-*/%^<>=|&~@!#", text) || (beforeValue[text] || beforeOperand[text]) && p.at(i-1) != "."
 }
 
 func (p *phrase) isType(i int) bool {

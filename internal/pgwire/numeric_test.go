@@ -51,3 +51,29 @@ func TestANumericInsideANestedTypeRoundsNoConstant(t *testing.T) {
 		}
 	}
 }
+
+func TestACastToNumericSeesAllOfItsOperand(t *testing.T) {
+	wantKeptOrRefused(t, "({'a': 0.2514}).a", "{'a': 0.2514}['a']", "({'a': {'b': [0.2514]}}).a.b[1]", "({'from': [0.2514]}).from[1]", "MAP {1: 0.2514}[1]", "(0.2514).abs()",
+		"({'a': 2514 / 10000}).a", "({a: 2514 / 10000})['a']", "(SELECT 2514 / 10000 WHERE true)", "(2514 * power(10, -4))", "CASE WHEN true THEN [0.2514] END[1]", "'0.2514' COLLATE c",
+		"sum(k * 0.2514) OVER ()", "sum(k * 0.2514) OVER w", "sum(k * 0.2514) FILTER (WHERE k > 0)", "sum(k * 0.2514) FILTER (k > 0) OVER (ORDER BY k)")
+}
+
+func TestWhatOnlyLooksLikeAConditionIsNotRoundedByACastToNumeric(t *testing.T) {
+	wantKeptOrRefused(t, "percentile_cont(0.5) WITHIN GROUP (ORDER BY k * 0.2514)", "(mode() WITHIN GROUP (ORDER BY k * 0.2514))", "percentile_cont(1 ORDER BY k * 0.2514)",
+		"(k IS NOT NULL::int * 0.2514)", "(k IN (1)::numeric * 0.2514)", "(k = ANY(l)::numeric * 0.2514)", "(SELECT 1 WHERE false UNION BY NAME (SELECT 0.2514))",
+		"(count(*) FILTER (WHERE true)::numeric * 0.2514)", "first(k * 0.2514 ORDER BY k > 1)", "(SELECT 0.2514 AS like)", "((s).where * 0.2514)", "filter([0.2514], x -> true)[1]")
+}
+
+func TestTheCastsToNumericThatReportsCommonlyHaveAreLeftAlone(t *testing.T) {
+	for _, items := range []string{
+		"round(percentile_cont(0.95) WITHIN GROUP (ORDER BY kg)::numeric, 2)", "CAST(percentile_disc(0.5) WITHIN GROUP (ORDER BY kg DESC) AS numeric)",
+		"round(avg(kg)::numeric, 2)", "0.5 * sum(kg) OVER (PARTITION BY a, b * 0.5 ORDER BY c RANGE 0.5 PRECEDING)::numeric", "0.5, t.kg::numeric / 2.5", "(count(*) / 2)::numeric",
+		"CASE WHEN a > 0.5 THEN b::numeric ELSE 0.5 END", "a > 0.5 AND b::numeric > 0.5 OR NOT c::numeric BETWEEN 0.5 AND d::numeric", "((s).a / 100)::numeric",
+		"(j ->> 'a')::numeric", "extract(epoch FROM b - a)::numeric", "sum((rate > '0.25'::double)::int)::numeric", "count(*) FILTER (WHERE a IS NULL AND b::float > 0.5)::numeric",
+		"sum(CASE WHEN a IN (1) AND b::float > 0.5 THEN 1 END)::numeric", "0.5 AS a FROM t WHERE b::numeric > 0.5 GROUP BY c::numeric HAVING d::numeric > 0.5 ORDER BY e::numeric",
+	} {
+		if got, err := withNumericWidths("SELECT " + items); got != "SELECT "+items || err != nil {
+			t.Errorf("%s became %s, %v", items, got, err)
+		}
+	}
+}

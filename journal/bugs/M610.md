@@ -1,7 +1,7 @@
 # M610: A fraction in WITHIN GROUP is rounded by a cast to numeric
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -9,10 +9,15 @@ An independent tester who attacked the fix of [M601](M601.md) found it on a real
 `conditions` in `pgwire/numeric.go` takes whatever follows `BY` for something that only orders rows, but after `WITHIN GROUP` it is the value. By the code, that fix brought this in, at least where the whole call is in brackets; the older build was not run.
 `(k IS NOT NULL::int * 0.2514)::numeric` is likewise taken for a condition, and rounded.
 
-## What was tried
+## The fix
 
-No fix has been tried, since it was found too late.
+What follows `BY` now counts as a value. A fraction is let off only where it is known to choose rows: in a condition, in the brackets of `OVER` or `FILTER`, or as the rank before `WITHIN GROUP`.
+A comparison that may itself be cast, as after `IS` or `IN`, is no condition, and neither an alias nor a field is taken for a keyword.
+
+## What it cost
+
+A cast must state a width if a fraction stands in any `ORDER BY` or `GROUP BY` of its operand, other than a window's. `CAST(percentile_disc(0.5) WITHIN GROUP (ORDER BY kg) AS numeric)`, which was refused, now runs.
 
 ## The test
 
-`check/bugs/M610_fraction_within_group_is_rounded.py`, which is expected to fail.
+`TestWhatOnlyLooksLikeAConditionIsNotRoundedByACastToNumeric` in `internal/pgwire`, seen to fail without the fix. `TestTheCastsToNumericThatReportsCommonlyHaveAreLeftAlone` guards the other side. The tester's `check/bugs/M610_fraction_within_group_is_rounded.py` now passes.
