@@ -21,17 +21,15 @@ func TestAPartitionsInstantIsInUTCWhateverTheJobsZone(t *testing.T) {
 	}
 }
 
+// A namingCase has queries or filters that must name some partitions, beside one that is begun.
+type namingCase struct {
+	begun, named string
+	queries      []string
+}
+
 func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *testing.T) {
-	tables := []plan.Table{
-		{Name: "n", Columns: []piece.Column{{Name: "batch", Type: "BIGINT"}, {Name: "x", Type: "BIGINT"}, {Name: "city", Type: "VARCHAR"}, {Name: "day", Type: "DATE"},
-			{Name: "dt", Type: "VARCHAR"}, {Name: "ts", Type: "TIMESTAMP"}, {Name: "tz", Type: "TIMESTAMP WITH TIME ZONE"}, {Name: "flag", Type: "BOOLEAN"}}},
-		{Name: "dim", Columns: []piece.Column{{Name: "batch", Type: "BIGINT"}}},
-	}
 	const running = "FROM (SELECT *, sum(x) OVER (ORDER BY batch) FROM n) WHERE "
-	for _, c := range []struct {
-		begun, named string
-		queries      []string
-	}{
+	wantNamed(t, []namingCase{
 		{"batch=1", "batch=2", []string{
 			running + "batch = 2", "FROM (SELECT DISTINCT ON (city) * FROM n ORDER BY city, batch DESC) WHERE batch = 2",
 			"FROM (SELECT batch, count(*) FROM n GROUP BY ROLLUP (batch)) WHERE batch = 2", "FROM n FULL JOIN dim USING (batch) WHERE batch = 2",
@@ -64,10 +62,6 @@ func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *te
 			"7 - batch = 5", "(batch + 3) * 4 IN (SELECT 20)", "WITH p AS (SELECT 5 AS step) FROM n, p WHERE batch + step = 7"}},
 		{"batch=1", "batch=2", []string{"-batch = -2", "batch + 0.5 = 2.5", "batch + batch = 4", "batch * 0.1 = 0.2", "-(batch + 1) * 1.5 IN (-3, -4.5)", running + "-batch = -2",
 			"WITH p AS (SELECT 0.5 AS step) FROM n, p WHERE batch + step = 2.5"}},
-		{"batch=1", "batch=20270104000000001", []string{"-batch = -20270104000000001", "batch + 0.5 = 20270104000000001.5", "batch + batch = 40540208000000002",
-			"batch * 0.1 = 2027010400000000.1", "-batch IN (SELECT -20270104000000001)", "-batch = '-20270104000000001'"}},
-		{"batch=1", "batch=2", []string{"-batch + 20270104000000003 = 20270104000000001", "batch / 4 = 0.5", "batch / 3 = 2 / 3"}},
-		{"batch=1", "", []string{"-batch <= -20270104000000001", "batch / 4 >= 0.5", "batch // 4 = 1", "batch / 0 = 1"}},
 		{"batch=1", "", []string{"-batch <= -2", "batch + 0.5 > 2.5", "batch + 0.5 = 2.7", "batch - batch = 0", "batch + batch = 5", "-batch % 7 = -2"}},
 		{"batch=1", "", []string{"batch + 1 >= 3", "batch * 0 = 0", "(batch + 1) % 7 = 3", "batch * 2 = 5", "batch + x = 3"}},
 		{"day=2027-01-01", "day=2027-01-02", []string{"day + 3 = '2027-01-05'", "day + INTERVAL 2 DAY = current_date"}},
@@ -79,7 +73,25 @@ func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *te
 		{"tz=2027-01-04 04:00:00", "tz=2027-01-04 05:00:00+00", []string{"tz = '2027-01-04 05:00'"}},
 		{"tz=2027-01-04 04:00:00", "", []string{"tz::DATE = '2027-01-04'", "tz >= '2027-01-04'"}},
 		{"flag=false", "flag=true", []string{"flag = true"}},
-	} {
+	})
+}
+
+func TestAFilterNamesAPartitionThatNoDoubleHoldsOrThatItDivides(t *testing.T) {
+	wantNamed(t, []namingCase{
+		{"batch=1", "batch=20270104000000001", []string{"-batch = -20270104000000001", "batch + 0.5 = 20270104000000001.5", "batch + batch = 40540208000000002",
+			"batch * 0.1 = 2027010400000000.1", "-batch IN (SELECT -20270104000000001)", "-batch = '-20270104000000001'"}},
+		{"batch=1", "batch=2", []string{"-batch + 20270104000000003 = 20270104000000001", "batch / 4 = 0.5", "batch / 3 = 2 / 3"}},
+		{"batch=1", "", []string{"-batch <= -20270104000000001", "batch / 4 >= 0.5", "batch // 4 = 1", "batch / 0 = 1"}},
+	})
+}
+
+func wantNamed(t *testing.T, cases []namingCase) {
+	tables := []plan.Table{
+		{Name: "n", Columns: []piece.Column{{Name: "batch", Type: "BIGINT"}, {Name: "x", Type: "BIGINT"}, {Name: "city", Type: "VARCHAR"}, {Name: "day", Type: "DATE"},
+			{Name: "dt", Type: "VARCHAR"}, {Name: "ts", Type: "TIMESTAMP"}, {Name: "tz", Type: "TIMESTAMP WITH TIME ZONE"}, {Name: "flag", Type: "BOOLEAN"}}},
+		{Name: "dim", Columns: []piece.Column{{Name: "batch", Type: "BIGINT"}}},
+	}
+	for _, c := range cases {
 		for _, sql := range c.queries {
 			if !strings.HasPrefix(sql, "FROM") && !strings.HasPrefix(sql, "WITH") {
 				sql = "FROM n WHERE " + sql

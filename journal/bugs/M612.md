@@ -18,4 +18,4 @@ Such jobs now wait for the seals.
 
 ## The test
 
-`TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten` in `internal/plan`, in which nine more queries were seen to fail without the fix. The tester's `check/bugs/M612_sign_hides_a_very_large_partition.py` now passes.
+`TestAFilterNamesAPartitionThatNoDoubleHoldsOrThatItDivides` in `internal/plan`, of which nine queries were seen to fail without the fix. The tester's `check/bugs/M612_sign_hides_a_very_large_partition.py` now passes.
