@@ -11,7 +11,7 @@ with cluster(nodes={"a": 2, "b": 1, "c": 1}) as c:
     tracers = []
     for config in (c.root / "disk").glob("*/nodes/a/*/node.yaml"):
         pid = subprocess.run(["pgrep", "-f", f"node --config {config}"], text=True, capture_output=True).stdout.split()[0]
-        files = [word for path in config.parent.glob("data/store/**/*") if len(path.name) == 64 for word in ("-P", path)]
+        files = [word for path in files_under(config.parent / "data/store") if len(path.name) == 64 for word in ("-P", path)]
         assert files
         tracers.append(subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-p", pid, *files,
                                          "-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"]))

@@ -51,6 +51,14 @@ func run(t *testing.T, b Box) (string, error) {
 	return out.String(), err
 }
 
+// needSandbox skips a test on a machine that can confine no command at all.
+func needSandbox(t *testing.T) {
+	t.Helper()
+	if _, err := run(t, Box{Command: "true"}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestCommandHasItsFilesAndInput(t *testing.T) {
 	files := map[string][]byte{"first": []byte("#!/bin/sh\nhead -c 10 /dev/stdin > /tmp/x; cat /tmp/x ../job/a/b > /dev/stdout"), "../a/b": []byte("!")}
 	if out, err := run(t, Box{Command: "./first # a comment", Files: files}); out != "// Package!" || err != nil {
@@ -361,6 +369,7 @@ func TestCallsThatGetRoundTheBoxAreAbsent(t *testing.T) {
 
 // The signal that ends a command with its node is not sent if the node died before it was asked for.
 func TestACommandWhoseNodeDiedAsItStartedDoesNotRun(t *testing.T) {
+	needSandbox(t)
 	for _, died := range []bool{false, true} {
 		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
@@ -383,7 +392,7 @@ func TestACommandWhoseNodeDiedAsItStartedDoesNotRun(t *testing.T) {
 		}
 		cmd, stdout, _, err := (&watch{stdin: empty}).start(false, empty, theirs)
 		if err != nil {
-			t.Skip(err)
+			t.Fatal(err)
 		}
 		out, _ := io.ReadAll(stdout)
 		if err := cmd.Wait(); (string(out) == "ran\n") == died {
@@ -393,6 +402,7 @@ func TestACommandWhoseNodeDiedAsItStartedDoesNotRun(t *testing.T) {
 }
 
 func TestACommandThatIsPausedAsItStartsDiesWithItsParent(t *testing.T) {
+	needSandbox(t)
 	unwritten, order, err := os.Pipe() // the child waits for its order, and so has asked for no signal itself
 	if err != nil {
 		t.Fatal(err)
@@ -406,7 +416,7 @@ func TestACommandThatIsPausedAsItStartsDiesWithItsParent(t *testing.T) {
 		}
 	})
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	cleanUp := time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() })
 	if _ = cmd.Wait(); !cleanUp.Stop() {
