@@ -5436,7 +5436,10 @@ type Load struct {
 	// Names the sources that it was begun with, which the site keeps for its commit.
 	SourcesHash []byte `protobuf:"bytes,4,opt,name=sources_hash,json=sourcesHash,proto3" json:"sources_hash,omitempty"`
 	// The site's time, if AnnounceLoad was called without a command.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// Too few of the site's nodes answered at once, so the time may be too early. Announce the command with it, then ask for the
+	// time again at a later stage, and announce it again with that before searching.
+	Hurried       bool `protobuf:"varint,6,opt,name=hurried,proto3" json:"hurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5504,6 +5507,13 @@ func (x *Load) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *Load) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
 }
 
 type PutSplitRequest struct {
@@ -8228,13 +8238,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\x06R\x05paths\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"\x93\x01\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"\xad\x01\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12!\n" +
 	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x83\x01\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
+	"\ahurried\x18\x06 \x01(\bR\ahurried\"\x83\x01\n" +
 	"\x0fPutSplitRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
 	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +

@@ -65,8 +65,19 @@ type Finding struct {
 // NewRun gives an id for a command's announcement, and writes nothing. It needs no voter,
 // since the table's version only decides how long the proof of the announcement's end is kept.
 func (l *Ledger) NewRun(ctx context.Context, table string) piece.Owner {
-	h, _ := view(ctx, l.Local(), func(t *txn) (history, error) { return t.peekHistory(tableID(table)) })
-	return loadID(tableID(table), h.Version)
+	version, _ := l.Local().versionOf(ctx, tableID(table))
+	return loadID(tableID(table), version)
+}
+
+// versionOf takes one read, however large the table is. It gives 0 for a table that has never been written.
+func (l *Ledger) versionOf(ctx context.Context, id string) (int64, error) {
+	return view(ctx, l, func(t *txn) (int64, error) {
+		kvs, err := t.peek(versionPrefix + id)
+		if err != nil {
+			return 0, err
+		}
+		return kvs[0].GetModRevision(), nil
+	})
 }
 
 // IsRunOf reports whether an id has the form that NewRun gives for a table.
@@ -133,7 +144,9 @@ func (l *Ledger) interruptOwn(ctx context.Context, n Notice) error {
 
 func (t *txn) announce(n Notice, load Load) error {
 	h, open, ended, err := t.announcement(n)
-	if err != nil || ended || n.Stage < GaveUp && open.Announces && (open.Searched || !load.Searched) {
+	// A loader that was given its time in a hurry says again that it is searching, with a later one.
+	known := open.Announces && (open.Searched || !load.Searched && !load.Began.After(open.Began))
+	if err != nil || ended || n.Stage < GaveUp && known {
 		return err
 	}
 	var answered time.Time

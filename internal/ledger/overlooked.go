@@ -77,13 +77,7 @@ func delayedKey(table string, site piece.Site) string {
 // a backlog of notices and the table's loaders would keep undoing each other's writes.
 func (l *Ledger) noteDelay(ctx context.Context, n Notice) error {
 	id := tableID(n.Table)
-	version, err := view(ctx, l, func(t *txn) (int64, error) {
-		kvs, err := t.peek(versionPrefix + id)
-		if err != nil {
-			return 0, err
-		}
-		return kvs[0].GetModRevision(), nil
-	})
+	version, err := l.versionOf(ctx, id)
 	if err != nil || version == 0 {
 		return err
 	}

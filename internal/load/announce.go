@@ -62,16 +62,39 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 	}
 	ctx, n.release = context.WithCancel(ctx)
 	go open.Hold(ctx)
+	if open.Load.Hurried {
+		if err := n.correctTime(ctx); err != nil {
+			n.release()
+			return nil, fmt.Errorf("%w\nthe site counts this load as open, and then as failed, until the command is repeated or `braid forgo %s` is run here", err, n.table)
+		}
+	}
 	return n, nil
+}
+
+// correctTime waits for the site's time, which is safe once the command is recorded. With one that is too early, the command would
+// not make good the failures before it, and an earlier command's success would make it good.
+func (n *notice) correctTime(ctx context.Context) (err error) {
+	if n.command.Began, err = n.siteTime(ctx); err != nil {
+		return err
+	}
+	return n.tell(ctx, api.LoadStage_SEARCHING)
+}
+
+func (n *notice) siteTime(ctx context.Context) (*timestamppb.Timestamp, error) {
+	now, err := n.client.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table, Stage: api.LoadStage_FOUND})
+	if err != nil {
+		return nil, err
+	}
+	return now.Load.Time, nil
 }
 
 func (n *notice) tell(ctx context.Context, stage api.LoadStage) error {
 	if stage != api.LoadStage_SEARCHING && n.command.SearchEnded == nil { // only a command that begins after this is sure to see the same files
-		now, err := n.client.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table, Stage: stage})
+		now, err := n.siteTime(ctx)
 		if err != nil {
 			return err
 		}
-		n.command.SearchEnded = now.Load.Time
+		n.command.SearchEnded = now
 	}
 	req := &api.AnnounceLoadRequest{Table: n.table, Command: n.command, Stage: stage}
 	found := findings{}

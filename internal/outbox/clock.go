@@ -23,7 +23,7 @@ const (
 	clockMethod, timeMethod = "outbox.Clock", "outbox.Time"
 	// mostTimekeepers is how many of a site's nodes remember the time. Most of them must answer, so a paused one delays nothing.
 	mostTimekeepers = 5
-	// clockPatience is short, since a loader that is killed before it has the time leaves no sign.
+	// clockPatience is short, since each load waits for four rounds.
 	clockPatience = time.Second
 	// downPatience is for a majority that needs a node which went down. That may be back already, and then it answers at once.
 	downPatience = 100 * time.Millisecond

@@ -56,6 +56,8 @@ type Letter struct {
 
 	// told is set on a success that this run of the node has written to the ledger once. It is the site's time after that.
 	told time.Time
+	// path is where this node has it. An earlier release may have given it another name than fileName does.
+	path string
 }
 
 // A backlog lists the tables for which letters are kept, in lower case.
@@ -67,8 +69,13 @@ type backlog struct {
 	Time time.Time
 }
 
-// fileName sorts a command's letters by stage.
-func (l Letter) fileName() string { return fmt.Sprintf("%s.%d", l.Announcement, l.Stage) }
+// fileName sorts a command's letters by stage. A loader may say twice that it is searching, and its later time must not be lost.
+func (l Letter) fileName() string {
+	if l.Stage == ledger.Searching {
+		return fmt.Sprintf("%s.%d.%d", l.Announcement, l.Stage, l.Began.UnixNano())
+	}
+	return fmt.Sprintf("%s.%d", l.Announcement, l.Stage)
+}
 
 // A Refusal says that the ledger will never take a letter.
 type Refusal struct{ Err error }
@@ -102,6 +109,7 @@ func Open(m *mesh.Mesh, dir string) *Outbox {
 		if letter, err := read(path); err != nil {
 			slog.Warn("a loader's notice is damaged, and is left to its other copies", "path", path, "err", err)
 		} else {
+			letter.path = path
 			o.letters[letter.fileName()] = letter
 		}
 	}
@@ -182,7 +190,8 @@ func (o *Outbox) store(letter Letter) error {
 	if len(o.waiting()) >= mostLetters {
 		return fmt.Errorf("%s already keeps too many notices of loads; bring the ledger back in reach", o.mesh.Self())
 	}
-	if err := pki.WriteSecret(filepath.Join(o.dir, letter.fileName()), append([]byte(checksum(body)+"\n"), body...)); err != nil {
+	letter.path = filepath.Join(o.dir, letter.fileName())
+	if err := pki.WriteSecret(letter.path, append([]byte(checksum(body)+"\n"), body...)); err != nil {
 		return err
 	}
 	o.mu.Lock()
@@ -333,7 +342,7 @@ func (o *Outbox) deliver(ctx context.Context, letter Letter) error {
 	o.mu.Lock()
 	delete(o.letters, letter.fileName())
 	o.mu.Unlock()
-	return os.Remove(filepath.Join(o.dir, letter.fileName())) // or else it is delivered again after a restart, to no effect
+	return os.Remove(letter.path) // or else it is delivered again after a restart, to no effect
 }
 
 func (o *Outbox) noteTold(success Letter) error {

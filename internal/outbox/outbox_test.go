@@ -291,3 +291,18 @@ func TestOneTablesSuccessesDoNotWaitForEachOther(t *testing.T) {
 	}
 	w.deliverAll(nil, "c/0")
 }
+
+func TestASecondNoticeOfASearchOutlivesTheDeliveryOfTheFirst(t *testing.T) {
+	w := start(t)
+	w.answer = nil
+	box, letter := w.boxes["c/0"], Letter{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Table: "t", Began: time.Unix(1, 0)}}
+	stored := box.store(letter)
+	first := box.waiting()
+	letter.Began = time.Unix(2, 0)
+	if err := errors.Join(stored, box.store(letter), box.deliverInOrder(t.Context(), first)); err != nil {
+		t.Fatal(err)
+	}
+	if left := Open(nil, w.folder("c/0")).waiting(); len(left) != 1 || !left[0].Began.Equal(letter.Began) {
+		t.Errorf("the disk has %+v", left)
+	}
+}

@@ -16,8 +16,12 @@ import (
 	"braid/internal/piece"
 )
 
-// announcePatience is how long a notice waits for the ledger before the site keeps it. That loses nothing, so it can be short.
-const announcePatience = 3 * time.Second
+const (
+	// announcePatience is how long a notice waits for the ledger before the site keeps it. That loses nothing, so it can be short.
+	announcePatience = 3 * time.Second
+	// idPatience is all that a loader's first request waits for other nodes, since its command cannot be recorded until it has an id.
+	idPatience = 300 * time.Millisecond
+)
 
 // AnnounceLoad records how far a loader's command has come. Neither a full ledger nor a drain refuses that: the
 // record is small, and those are just when a load fails and jobs must hear of it.
@@ -54,12 +58,18 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 }
 
 func (s *Service) timeAndID(ctx context.Context, req *api.AnnounceLoadRequest) *api.Load {
-	given := &api.Load{Table: req.Table, Site: req.Site, Time: timestamppb.New(s.Outbox.Now(ctx))}
-	if req.Stage == api.LoadStage_SEARCHING {
-		briefly, cancel := context.WithTimeout(ctx, announcePatience)
-		defer cancel()
-		given.Id = string(s.Ledger.NewRun(briefly, req.Table))
+	given := &api.Load{Table: req.Table, Site: req.Site}
+	if req.Stage != api.LoadStage_SEARCHING {
+		given.Time = timestamppb.New(s.Outbox.Now(ctx))
+		return given
 	}
+	briefly, cancel := context.WithTimeout(ctx, idPatience)
+	defer cancel()
+	id := make(chan piece.Owner, 1)
+	go func() { id <- s.Ledger.NewRun(briefly, req.Table) }()
+	given.Time = timestamppb.New(s.Outbox.Now(briefly))
+	given.Hurried = briefly.Err() != nil
+	given.Id = string(<-id)
 	return given
 }
 

@@ -2,16 +2,20 @@ package service_test
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"braid/api"
+	"braid/client"
 	"braid/internal/ledger"
 	"braid/internal/load"
 	"braid/internal/mesh"
@@ -201,4 +205,53 @@ func TestALoaderGoesByTheSitesTimeAndNotByOneNodesClock(t *testing.T) {
 	if must(c.load("a", "t", dir)); c.owing() != 0 {
 		t.Error("a repeat has not made the failure good")
 	}
+}
+
+// slowTimekeeper has a/1 answer for the site's time as a function says, and gives a client of a/0.
+func (c *cluster) slowTimekeeper(answer func(context.Context) time.Time) *client.Client {
+	c.Mesh("a/1").Handle("POST /call/outbox.Clock", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("Content-Type", r.Header.Get("Content-Type"))
+		_, _ = w.Write(must(mesh.Codec{}.Marshal(answer(r.Context()))))
+	}))
+	profile := c.profile("a", c.token)
+	profile.Addresses = profile.Addresses[:1]
+	return c.connect(profile)
+}
+
+func TestALoaderIsRecordedBeforeItWaitsForASilentNodesTime(t *testing.T) {
+	c := start(t, "a/0", "a/1")
+	must(c.load("a", "t", days(t, 1)))
+	at := c.slowTimekeeper(func(ctx context.Context) time.Time { <-ctx.Done(); return time.Time{} })
+	c.deliver()
+	// The time takes two seconds to give. A busy machine may make any one loader too slow.
+	meshtest.Eventually(t, "a loader that is killed sooner has left a sign", func() bool {
+		ctx, kill := context.WithTimeout(c.ctx, 1900*time.Millisecond)
+		defer kill()
+		_, err := load.Files(ctx, at, c.pool, load.Spec{Table: "t", Paths: []string{t.TempDir()}})
+		return err != nil && c.owing() > 0
+	})
+}
+
+func TestALoaderThatWasAnsweredInAHurryRecordsTheSitesTimeBeforeItSearches(t *testing.T) {
+	c := start(t, "a/0", "a/1")
+	must(c.load("a", "t", days(t, 1)))
+	var latest atomic.Pointer[time.Time]
+	latest.Store(new(time.Now()))
+	at := c.slowTimekeeper(func(context.Context) time.Time { time.Sleep(400 * time.Millisecond); return *latest.Load() })
+	// A busy machine may make any one loader do without a/1's answer.
+	meshtest.Eventually(t, "a search is recorded as later than the time that only a/1 knew", func() bool {
+		ahead := latest.Load().Add(time.Minute)
+		latest.Store(&ahead)
+		ended := make(chan error, 1)
+		go func() {
+			_, err := load.Files(c.ctx, at, c.pool, load.Spec{Table: "t", Paths: []string{t.TempDir()}})
+			ended <- err
+		}()
+		seen := false
+		for ; len(ended) == 0; time.Sleep(20 * time.Millisecond) {
+			seen = seen || slices.ContainsFunc(must(c.ledger.Table(c.ctx, "t")).Loading, func(l ledger.Load) bool { return !l.Searched && l.Began.After(ahead) })
+		}
+		return seen
+	})
 }

@@ -1,28 +1,30 @@
 # M590: A loader that is killed while its node waits for a silent peer's time leaves no sign
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
 A tester who attacked [M556](M556.md)'s fix found it. One of a site's two nodes was paused, and shown as down. A loader reached the other and was killed 1.5 s later. A job then counted one of two rows, without a warning.
-A loader's first request only fetches the site's time, and its second is the first to be recorded. Fetching the time takes two rounds, which each wait up to a second for a majority. Since M556, that majority included nodes that had been down for under 30 s.
+A loader's first request only fetches an id and the site's time, and its second is the first to be recorded. Fetching the time takes two rounds, which each wait up to a second for a majority. The id waited up to 3 s more for a voter of the ledger.
 
 ## The fix
 
-The part that M556 brought is fixed for a node that was seen to go down (`Mesh.WentDown`). It is still called, since it may be back, but after 100 ms a round no longer waits for more answers than there are nodes up.
+A first fix stopped waiting for nodes that were seen to go down (`Mesh.WentDown`). It did nothing for nodes that had only just fallen silent.
 
-## What stays open
+Now the command is recorded before anything is waited for at length. The first request is answered within 0.3 s, whoever is silent, and says if its time was given in a hurry. The loader announces its command with that time.
+Only then does it wait for the site's time, and it announces the command again with that before it searches, so loaders are ordered as before. The ledger keeps the later of the two times, and the outbox keeps both notices.
 
-A node still waits for 2 s if half or more of those that keep the time are silent and it has not seen them go down. That is so in the seconds before they are shown as down, and for 30 s after it has itself started without them.
-The tester's case, with the load begun just after the pause, still gave a short answer in its one run.
-The node cannot tell silent nodes from ones that are about to answer, and to do without them would bring M556 back. The remedy is to record a notice before the time is fetched. That changes how loaders are ordered, and has not been tried.
+A load still begins with its second request, and one that is killed before then has not begun. To record the first request was considered. But a paused node may read it after the loader has succeeded through another, and jobs would then wait for a load that never was.
 
 ## What it cost
 
-Beside nodes that went down, each of a load's four rounds takes 100 ms for half a minute, where it took a second. A node that is back, is not yet shown as alive, and needs longer than that to answer may be left out, which is a case of [M394](M394.md). No format or protocol has changed.
+While half of the nodes that keep the time take over 0.3 s to answer, a load makes two more requests and one more write to the ledger. With one of two nodes just paused, a load took 2.8 s.
+If no voter answers one read in 0.3 s, where it had 3 s, the id has no version of the table, as at a site that is cut off, and only the site's time orders that command.
+The clients' protocol gains `Load.hurried`. A loader of an older release ignores it, and keeps the hurried time. The outbox has a new name for the file of a search's notice, and still reads the old one.
 
 ## The test
 
-`TestALoaderDoesNotWaitOutItsPatienceForNodesThatWentDown` in `internal/outbox` was seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
-`check/bugs/testdata/internal/outbox/bug_M590_test.go` is expected to fail. It shows the wait at a node that has just started, and runs no loader or job.
+`TestALoaderIsRecordedBeforeItWaitsForASilentNodesTime` and `TestALoaderThatWasAnsweredInAHurryRecordsTheSitesTimeBeforeItSearches` in `internal/service`, and `TestASecondNoticeOfASearchOutlivesTheDeliveryOfTheFirst` in `internal/outbox`.
+Each was seen to fail with its part of the fix undone. The first [replaces](../changed-tests/fourth-fclock.md) the old reproduction. `TestALoaderDoesNotWaitOutItsPatienceForNodesThatWentDown` guards the first fix.
+The tester's case was played again on two real nodes, with each paused in turn just before the load, and the loader killed after 1 s or 1.5 s. A job waited both times, and a repeat released it.
