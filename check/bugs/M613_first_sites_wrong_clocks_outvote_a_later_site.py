@@ -22,4 +22,6 @@ with plain("a/1", "a/2", *first) as c:
         c.add(node)
     c.until(lambda: any(abs(off) > 300 for off in error_at("b")), 10)
     off, = error_at("b")
-    verdict(abs(off) < 300, f"at site b now() is {off:.0f} s out")
+    c.until(lambda: any(abs(off) < 300 for off in error_at("a")), 15)
+    off_at_a, = error_at("a")
+    verdict(max(abs(off), abs(off_at_a)) < 300, f"now() is {off:.0f} s out at site b, and {off_at_a:.0f} s at site a")

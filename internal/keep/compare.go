@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"braid/internal/ledger"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	sureTimeMethod = "keep.SureTime"
+	sureTimeMethod, siteClocksMethod = "keep.SureTime", "keep.SiteClocks"
 	// compareTimeout is what a site that has just gone dark can add to a submission.
 	compareTimeout = 2 * time.Second
 	// meetingTime is how long a node that has started may take to hear of the other sites.
@@ -26,7 +27,7 @@ const (
 
 var errJustStarted = errors.New("this node has just started, and has yet to compare its clock with other sites'; try again")
 
-// CompareClock goes by most sites. Where those do not agree, as when there are two, this site's nodes have a say as well.
+// CompareClock goes by most sites. Where those do not agree, as when there are two, their other nodes have a say as well.
 func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, error) {
 	reading, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
@@ -35,7 +36,7 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 	first := timekeepers(k.Mesh, sites)
 	offsets := k.offsetsOf(ctx, first, clockMethod)
 	if behind, found := agreed(offsets, len(first)); found {
-		return ledger.ClockComparison{Agreed: true, Sure: len(first) > 1, Behind: behind}, nil // one clock proves nothing
+		return ledger.ClockComparison{Agreed: true, Sure: len(first) > 1, OneSite: len(sites) == 1, Behind: behind}, nil // one clock proves nothing
 	}
 	// A lead that has once heard from most sites has kept their time since.
 	kept := k.offsetsOf(ctx, first, sureTimeMethod)
@@ -44,13 +45,7 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 	} else if len(offsets) <= len(first)/2 && len(sites) > 1 && time.Since(k.began) < meetingTime {
 		return ledger.ClockComparison{}, errJustStarted
 	}
-	var neighbours []piece.Node
-	for _, member := range k.Mesh.Roster() {
-		if member.Alive && !slices.Contains(first, member.Node) && len(neighbours) < nodesAsked {
-			neighbours = append(neighbours, member.Node)
-		}
-	}
-	offsets = append(offsets, k.offsetsOf(ctx, neighbours, clockMethod)...)
+	offsets = append(offsets, k.offsetsBeside(ctx, first)...)
 	// The ledger's time has been reached, unless it came from a clock that was ahead. So it only keeps a lone clock from agreeing with itself.
 	if behind := last.At.Sub(k.clock()); behind > ledger.ClockTolerance {
 		offsets = append(offsets, behind)
@@ -84,6 +79,53 @@ func (k *Keeper) sureTime(context.Context, *struct{}) (*time.Time, error) {
 		return nil, errors.New("this node has not compared its clock with most sites'")
 	}
 	return new(k.Ledger.Now()), nil
+}
+
+// offsetsBeside reads the clocks of the nodes beside some, at this site and at theirs. A site
+// that counted only its own would outvote the other's lead, however many clocks that has on its side.
+func (k *Keeper) offsetsBeside(ctx context.Context, counted []piece.Node) (offsets []time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	bySite := make([][]time.Duration, len(counted))
+	var asking sync.WaitGroup
+	for i, lead := range counted {
+		if lead == "" || lead.Site() == k.site || !k.Mesh.Reachable(lead.Site()) {
+			continue
+		}
+		asking.Go(func() {
+			if times, err := mesh.Call[struct{}, []time.Time](ctx, k.Mesh, lead, siteClocksMethod, &struct{}{}); err == nil {
+				for _, read := range *times {
+					bySite[i] = append(bySite[i], read.Sub(k.clock()))
+				}
+			}
+		})
+	}
+	offsets = k.neighbourOffsets(ctx, counted)
+	asking.Wait()
+	return append(offsets, slices.Concat(bySite...)...)
+}
+
+// neighbourOffsets reads a few of this site's clocks that have not been counted. It hears each out, since a minority here may side with another site.
+func (k *Keeper) neighbourOffsets(ctx context.Context, counted []piece.Node) []time.Duration {
+	nodes := slices.DeleteFunc(k.Mesh.Live(), func(node piece.Node) bool { return slices.Contains(counted, node) })
+	byNode := make([][]time.Duration, min(len(nodes), nodesAsked))
+	var asking sync.WaitGroup
+	for i := range byNode {
+		asking.Go(func() { byNode[i] = k.offsetsOf(ctx, nodes[i:i+1], clockMethod) })
+	}
+	asking.Wait()
+	return slices.Concat(byNode...)
+}
+
+// siteClocks gives another site the times of the nodes beside this one. A paused one must not make the answer too late.
+func (k *Keeper) siteClocks(ctx context.Context, _ *struct{}) (*[]time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout/2)
+	defer cancel()
+	var times []time.Time
+	for _, offset := range k.neighbourOffsets(ctx, []piece.Node{k.Mesh.Self()}) {
+		times = append(times, k.clock().Add(offset))
+	}
+	return &times, nil
 }
 
 // offsetsOf says by how much the clocks of some nodes are ahead of this one's. It waits for no more once most of them agree.

@@ -25,6 +25,8 @@ func TestJobsGoByTheTimeOfMostClocks(t *testing.T) {
 		"another is ahead":            {nodes{"a/0", "b/0", "c/0"}, nodes{"b/0"}, 0, 0},
 		"its whole site is ahead":     {nodes{"a/0", "a/1", "a/2", "b/0", "c/0"}, nodes{"a/0", "a/1", "a/2"}, -off, -off},
 		"one of two sites' is ahead":  {nodes{"a/0", "a/1", "a/2", "b/0"}, nodes{"a/0"}, -off, -off},
+		"the larger of two sites":     {nodes{"a/0", "a/1", "b/0", "b/1", "b/2"}, nodes{"b/0", "b/1", "b/2"}, off, off},
+		"two equal sites differ":      {nodes{"a/0", "a/1", "b/0", "b/1"}, nodes{"b/0", "b/1"}, 0, off},
 		"none has most on its side":   {nodes{"a/0", "b/0"}, nodes{"b/0"}, 0, off},
 		"a lone site's nodes outvote": {nodes{"a/0", "a/1", "a/2"}, nodes{"a/1", "a/2"}, off, off},
 	} {
@@ -75,5 +77,18 @@ func TestALoneClockIsNeverSure(t *testing.T) {
 	k := New(Config{Mesh: m, Ledger: ledgertest.Open(ledgertest.Client(t), m.Identity(), new(ledgertest.Disks).At("a"), 1)})
 	if found, err := k.CompareClock(t.Context()); err != nil || found.Sure {
 		t.Errorf("a cluster's only node finds %+v (%v), and would tell its time to those that join", found, err)
+	}
+}
+
+func TestAFirstSiteIsNoLongerSureOfTheTimeOnceAnotherJoins(t *testing.T) {
+	t.Parallel()
+	cluster, sites := meshtest.Start(t, "a/0", "a/1"), 1
+	book := ledgertest.Open(ledgertest.Client(t), cluster.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
+	New(Config{Mesh: cluster.Mesh("a/1"), Ledger: book})
+	growing := ledger.New(nil, nil, nil, func() int { return sites })
+	growing.CompareClockBy(New(Config{Mesh: cluster.Mesh("a/0"), Ledger: book}).CompareClock)
+	meshtest.Eventually(t, "the only site is sure of its time", func() bool { return growing.CheckClock(t.Context()) == nil && growing.IsSureOfTime() })
+	if sites++; growing.IsSureOfTime() {
+		t.Error("it would tell that time to a second site, whatever that one's clocks say")
 	}
 }

@@ -112,6 +112,7 @@ func New(config Config) *Keeper {
 	k := &Keeper{Config: config, site: config.Mesh.Self().Site(), clock: time.Now, began: time.Now()}
 	mesh.Serve(k.Mesh, clockMethod, func(context.Context, *struct{}) (*time.Time, error) { return new(k.clock()), nil })
 	mesh.Serve(k.Mesh, sureTimeMethod, k.sureTime)
+	mesh.Serve(k.Mesh, siteClocksMethod, k.siteClocks)
 	mesh.Serve(k.Mesh, reportMethod, k.report)
 	mesh.Serve(k.Mesh, confirmMethod, k.confirm)
 	mesh.Serve(k.Mesh, renewMethod, func(_ context.Context, load *piece.Owner) (*struct{}, error) {

@@ -21,8 +21,10 @@ type ClockComparison struct {
 	// Agreed says that most clocks agree. They are then ahead by Behind, and otherwise that is how far the latest one is ahead.
 	Agreed bool
 	// Sure says that those are the clocks of most sites, and not just most of those that answered.
-	Sure   bool
-	Behind time.Duration
+	Sure bool
+	// OneSite says that the cluster had no other. Its word is then that of most sites only until another joins.
+	OneSite bool
+	Behind  time.Duration
 }
 
 // A timepiece is shared by all of a node's handles.
@@ -94,7 +96,7 @@ func (l *Ledger) Now() time.Time {
 // IsSureOfTime reports whether Now rests on the word of most sites.
 func (l *Ledger) IsSureOfTime() bool {
 	last := l.timepiece.last.Load()
-	return last != nil && last.Sure
+	return last != nil && last.Sure && !(last.OneSite && l.sites() > 1)
 }
 
 // Latest is Now, unless clocks disagree and none has most on its side. Then it is the latest of them, by which a job waits for the most.

@@ -14,7 +14,7 @@ import (
 )
 
 // WireVersion changes whenever nodes would misunderstand each other's messages, or the labels in them.
-const WireVersion = "8"
+const WireVersion = "9"
 
 // The handshake names the service, as the TLS application protocol
 // "braid/<wire version>/<service>". The caller also offers two refusals, so

@@ -22,4 +22,4 @@ Nothing.
 ## Attempts to break it
 
 An independent tester reran the case on real processes with two sites and with three, and `now()` was right and the job waited. That also held when the first site had two wrong clocks and two more sites joined.
-With two wrong clocks and only one more site, that site took over the wrong time ([M613](M613.md), open).
+With two wrong clocks and only one more site, that site took over the wrong time ([M613](M613.md)).

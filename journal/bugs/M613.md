@@ -1,18 +1,26 @@
 # M613: The wrong clocks of a cluster's first site outvote a second site that joins later
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
 An independent tester who attacked the fix of [M570](M570.md) found it on real processes. Site a's two nodes ran alone with clocks that were three hours behind, and site b then joined with right ones. At b, `now()` was three hours out, even though b had three nodes. In a run where it had two, a job there finished without an hour that a had yet to load.
 The time at b was right if a's clocks went wrong only after b had joined, or if two sites joined.
-That fix only keeps one clock from being sure. In a cluster of one site, `CompareClock` in `keep/compare.go` asks the site's nodes, so two that agree are sure. When two sites then disagree, the time that a's lead has kept prevails.
+That fix only kept one clock from being sure. In a cluster of one site, `CompareClock` in `keep/compare.go` asks the site's nodes, so two that agree are sure. When two sites then disagree, the time that a's lead has kept prevails.
 
-## What was tried
+## The fix
 
-No fix has been tried, since it was found too late.
+A verdict that one site reached alone stops being sure when another site joins. That alone would have left a wrong, and would have let a wrong b outvote a right a: each site counted its own nodes against just the other's lead.
+So where the leads do not agree, and none has kept the time of most sites, each site in reach now gives the clocks of up to five more of its nodes, and all count the same ones.
+
+## What it cost
+
+Nodes have a new call, `keep.SiteClocks`, and the wire version is 9. It is made only while the leads disagree or most are out of reach, and beside the calls to the asker's own neighbours.
+If two sites differ and have equally many clocks counted, as two large ones do, no time has most on its side, and the rule of [M322](M322.md) applies: `now()` is the machine's, and jobs wait as the latest clock says.
+Until now a first site with right clocks prevailed in that case, but so did one with wrong clocks.
 
 ## The test
 
-`check/bugs/M613_first_sites_wrong_clocks_outvote_a_later_site.py`, which is expected to fail.
+`TestAFirstSiteIsNoLongerSureOfTheTimeOnceAnotherJoins` and two new layouts of `TestJobsGoByTheTimeOfMostClocks` in `internal/keep`, all seen to fail without the fix.
+`check/bugs/M613_first_sites_wrong_clocks_outvote_a_later_site.py` now asks site a as well, and passed. So did the reproductions of M322 and H4.
