@@ -189,7 +189,7 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	}
 	y, err = r.readCopies(ctx)
 	for i, local := range r.sources { // before the error, which a bad copy may have caused
-		if err := kernel.CheckFile(local.Path, r.fetched[i]); err != nil {
+		if err := kernel.CheckFile(local.Path, r.fetched[i], nil); err != nil {
 			return yield{}, err
 		}
 	}

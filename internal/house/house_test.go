@@ -31,6 +31,7 @@ var layers = [][]string{
 	{"order", "replica", "splitlist", "permit", "await", "gauge", "place", "sample"},
 	{"pki", "api"},
 	{"piece", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile"},
+	{"readsum"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

@@ -88,9 +88,9 @@ func TestEachSplitComesWithTheHashOfWhatWasWritten(t *testing.T) {
 	for _, split := range splits {
 		data := r.read(split.Path)
 		equal(t, split.File, piece.File{Hash: sha256.Sum256(data), Size: int64(len(data))})
-		check(t, CheckFile(split.Path, split.File))
+		check(t, CheckFile(split.Path, split.File, nil))
 		flip(t, split.Path, 100)
-		requireAltered(t, CheckFile(split.Path, split.File))
+		requireAltered(t, CheckFile(split.Path, split.File, nil))
 		rows += split.Rows
 	}
 	equal(t, rows, int64(400000))

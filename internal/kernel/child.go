@@ -13,6 +13,7 @@ import (
 
 	"braid/internal/crash"
 	"braid/internal/kernel/proctree"
+	"braid/internal/readsum"
 )
 
 // A child is the parent's end of one child process.
@@ -124,7 +125,8 @@ func (c *child) release() {
 	_ = os.RemoveAll(c.dir)
 }
 
-// call sends a request and waits for its last reply. Those before go to each.
+// call sends a request and waits for its last reply. Those before go to each. If the context
+// has a log of reads, the child's reads of those files are added to it.
 func (c *child) call(ctx context.Context, req request, each func(*reply) error) (*reply, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -136,12 +138,15 @@ func (c *child) call(ctx context.Context, req request, each func(*reply) error) 
 			c.kill()
 		}
 	}()
+	reads := readsum.From(ctx)
+	req.Watch = reads.Paths()
 	for err := c.requests.Encode(req); err == nil; {
 		rep := new(reply)
 		if err = c.replies.Decode(rep); err != nil {
 			break
 		}
 		if !rep.More {
+			reads.Add(rep.Reads)
 			return rep, c.outcome(rep.Err)
 		}
 		if err := each(rep); err != nil {

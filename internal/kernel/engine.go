@@ -12,6 +12,7 @@ import (
 	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 	"braid/internal/sqltext"
 )
 
@@ -175,6 +176,7 @@ func (e *engine) admit(paths []string) ([]string, error) {
 		if err := linkOrCopy(path, cells[i]); err != nil {
 			return nil, err
 		}
+		readsum.Process.Load().Watch(cells[i], path)
 	}
 	return cells, nil
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"slices"
 	"sort"
 
@@ -14,6 +13,7 @@ import (
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 )
 
 // This file and verdict.go send a piece without those minimums and maximums that another site beats.
@@ -125,7 +125,7 @@ func (n *entry) count() (rows int) {
 
 // sumOf ties a verdict to its outline, and a delivery to its verdict.
 func sumOf(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	data, err := readsum.ReadFile(path)
 	return binary.BigEndian.AppendUint64(nil, xxh3.Hash(data)), err
 }
 

@@ -8,9 +8,9 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"os"
 
 	"braid/internal/kernel/duck"
+	"braid/internal/readsum"
 	"braid/internal/sqltext"
 )
 
@@ -21,7 +21,7 @@ func checkPages(db *duck.DB, path string, class Class) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(path)
+	file, err := readsum.Open(path)
 	if err != nil {
 		return err
 	}

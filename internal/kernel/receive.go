@@ -19,6 +19,7 @@ import (
 
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 )
 
 // receive makes a pipe, and stores and sums what write puts into it.
@@ -130,17 +131,21 @@ func (r *splitReceiver) end() (*os.File, error) {
 	return os.OpenFile(r.pipe(r.awaited), os.O_RDWR, 0)
 }
 
-// CheckFile reads a file again that was hashed as it was written. Call it after a task has read the file, which leaves no
-// moment at which the disk can change it unseen.
-func CheckFile(path string, written piece.File) error {
+// CheckFile reads a file again that was hashed as it was written. Call it after the file has been used, with
+// the log of those reads, which are compared with the bytes that match the hash.
+func CheckFile(path string, written piece.File, reads *readsum.Log) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	sum := sha256.New()
-	if _, err = io.Copy(sum, file); err == nil && piece.Hash(sum.Sum(nil)) != written.Hash {
+	sum, got := sha256.New(), reads.Check(path, written.Size)
+	if _, err = io.Copy(io.MultiWriter(sum, io.NewOffsetWriter(got, 0)), file); err != nil {
+		return err
+	} else if piece.Hash(sum.Sum(nil)) != written.Hash {
 		return errorf(Altered, "read %s: %v", path, lane.ErrAltered)
+	} else if err := got.Err(); err != nil {
+		return errorf(Altered, "%v", err)
 	}
-	return err
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 	"braid/internal/sqltext"
 )
 
@@ -60,7 +61,19 @@ func (r *rig) split(query string) string {
 
 func (r *rig) try(task Task) (Result, error) {
 	task.Dir = r.folder()
-	return r.pool.Run(r.Context(), task)
+	if _, isTest := r.TB.(*testing.T); !isTest {
+		return r.pool.Run(r.Context(), task)
+	}
+	// No task of any test may have its reads taken for garbled.
+	reads := readsum.NewLog(task.Inputs...)
+	result, err := r.pool.Run(readsum.With(r.Context(), reads), task)
+	for path := range reads.Reads() {
+		data := r.read(path)
+		got := reads.Check(path, int64(len(data)))
+		_, _ = got.WriteAt(data, 0)
+		check(r, got.Err())
+	}
+	return result, err
 }
 
 func (r *rig) run(task Task) Result {

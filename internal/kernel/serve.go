@@ -15,13 +15,14 @@ import (
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/kernel/proctree"
+	"braid/internal/readsum"
 	"braid/internal/sqltext"
 )
 
 // childVariable holds a child's memory limit and its folder.
 const childVariable = "BRAID_KERNEL_CHILD"
 
-// A request has one field set, and perhaps EndSession too.
+// A request has one field set, and perhaps EndSession or Watch too.
 type request struct {
 	Task         *Task
 	Hidden       []string // goes with Task
@@ -36,6 +37,7 @@ type request struct {
 	Export, Read *export
 	Spool        *export
 	EndSession   bool
+	Watch        []string // the files whose reads the reply gives
 }
 
 type reply struct {
@@ -49,6 +51,7 @@ type reply struct {
 	Result   Result
 	Found    *Findings
 	Inferred *Inference
+	Reads    map[string][]readsum.Read // also if the request failed, which a bad read may have caused
 }
 
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
@@ -66,12 +69,17 @@ func RunChildIfAsked() {
 	memory, _ := strconv.ParseInt(limit, 10, 64)
 	w := &worker{dir: dir, memory: memory, replies: gob.NewEncoder(inherit(4))}
 	defer runtime.KeepAlive(tuneCollector(memory))
+	duck.NoteReads()
 	requests := make(chan request)
 	go w.listen(gob.NewDecoder(inherit(3)), requests)
 	for req := range requests {
 		var rep reply
 		before := cpuTime()
+		readsum.Process.Store(readsum.NewLog(req.Watch...))
 		rep.Err = classify(w.handle(req, &rep))
+		if reads := readsum.Process.Swap(nil); len(req.Watch) > 0 {
+			rep.Reads = reads.Reads()
+		}
 		rep.Result.CPU = cpuTime() - before
 		if w.replies.Encode(rep) != nil {
 			w.exit()

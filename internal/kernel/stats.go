@@ -20,7 +20,7 @@ func (c clerk) measureAll(written []Converted, columns []piece.Column) (splits [
 	for _, w := range written {
 		split, err := c.measure(w.Path, columns, nil)
 		if err != nil || split.Rows == 0 { // nobody else will check it
-			if err := cmp.Or(CheckFile(w.Path, w.File), err); err != nil {
+			if err := cmp.Or(CheckFile(w.Path, w.File, nil), err); err != nil {
 				return nil, err
 			}
 			continue

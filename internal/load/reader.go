@@ -69,7 +69,7 @@ func (r *Reader) Read(ctx context.Context, req *api.ReadFilesRequest) (*api.Read
 		res.Files, err = r.describe(ctx, req, copies, fetched)
 	}
 	for i, local := range copies { // before the error, which a bad copy may have caused
-		if err := kernel.CheckFile(local.Path, fetched[i]); err != nil {
+		if err := kernel.CheckFile(local.Path, fetched[i], nil); err != nil {
 			return nil, err
 		}
 	}

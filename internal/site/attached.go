@@ -13,6 +13,7 @@ import (
 	"braid/internal/lake"
 	"braid/internal/origin"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 )
 
 // fetchInPlace copies splits from where they lie into a task's folder, which
@@ -62,10 +63,10 @@ func (c *copies) paths() (paths []string) {
 	return paths
 }
 
-// check finds a copy that this node's disk has changed since it was fetched.
-func (c *copies) check() error {
+// check finds a copy that this node's disk has changed since it was fetched, or has given the task other bytes of.
+func (c *copies) check(reads *readsum.Log) error {
 	for path, fetched := range c.byPath.Range {
-		if err := kernel.CheckFile(path.(string), fetched.(piece.File)); err != nil {
+		if err := kernel.CheckFile(path.(string), fetched.(piece.File), reads); err != nil {
 			return err
 		}
 	}

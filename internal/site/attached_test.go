@@ -23,11 +23,11 @@ func TestABitThatFlipsInAListOfDeletedRowsIsFound(t *testing.T) {
 	split := piece.Split{File: piece.File{Size: 4}, Origin: &piece.Origin{Name: name, Table: &piece.TableFile{Schema: new(piece.Schema), Deletes: []piece.Deletes{vector}}}}
 	var made copies
 	files := ok(w.fetchInPlace(t.Context(), []piece.Split{split}, t.TempDir(), &made))
-	if err := made.check(); err != nil {
+	if err := made.check(nil); err != nil {
 		t.Fatal(err)
 	}
 	ok(0, os.WriteFile(files[0].Table.Deleted[0], []byte("7\n"), 0o600))
-	if made.check() == nil {
+	if made.check(nil) == nil {
 		t.Error("row 7 was deleted in place of row 6, and that went unseen")
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"braid/internal/lead"
 	"braid/internal/origin"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 	"braid/internal/store"
 	"braid/internal/wan"
 )
@@ -175,16 +176,17 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	if t.Aside {
 		pool = pool.Aside()
 	}
-	writes := store.WatchWrites(slices.Concat(paths(read), excerptPaths(excerpts), attached.paths())...)
+	inputs := slices.Concat(paths(read), excerptPaths(excerpts), attached.paths())
+	writes, reads := store.WatchWrites(inputs...), readsum.NewLog(inputs...)
 	defer writes.Close()
-	result, err := pool.RunWith(ctx, task, pause)
+	result, err := pool.RunWith(readsum.With(ctx, reads), task, pause)
 	w.tally.add(&t, Cost{CPU: result.CPU})
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	// Checking after the read finds damage that has stayed, and the watch finds a write that has undone it.
-	// They come before the kernel's error, which a bad file may have caused.
-	if err := cmp.Or(w.check(&t, read, result.Read), attached.check(), checkExcerpts(excerpts), writes.Check()); err != nil {
+	// These come before the kernel's error, which a bad file may have caused. Damage that has passed is told last, as the others name its cause.
+	garbled, damaged := w.check(&t, read, result.Read, excerpts, reads)
+	if err := cmp.Or(damaged, attached.check(reads), writes.Check(), garbled); err != nil {
 		return err
 	}
 	if err == nil {
@@ -196,19 +198,29 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	return w.keep(t, result)
 }
 
-// check takes the ranges that were read of the first few files. The rest are checked whole, as all are if the task failed.
-func (w *Worker) check(t *lead.Task, loans []store.Loan, ranges [][]piece.ByteRange) error {
+// check says whether a file is damaged now, and if not, whether the task got other bytes than it has. It takes the ranges
+// that were read of the first few files. The rest are checked whole, as all are if the task failed.
+func (w *Worker) check(t *lead.Task, loans []store.Loan, ranges [][]piece.ByteRange, excerpts []store.Excerpts, reads *readsum.Log) (garbled, damaged error) {
 	for i, loan := range loans {
 		var read []piece.ByteRange
 		if i < len(ranges) {
 			read = ranges[i]
 		}
-		checked, err := loan.CheckRanges(read)
+		got := reads.Check(loan.Path, loan.Size())
+		checked, err := loan.CheckRanges(read, got)
 		if w.tally.add(t, Cost{Checked: checked}); err != nil {
-			return fmt.Errorf("check an input: %w", err)
+			return nil, fmt.Errorf("check an input: %w", err)
 		}
+		garbled = cmp.Or(garbled, got.Err())
 	}
-	return nil
+	for _, x := range excerpts {
+		got := reads.Check(x.Path, x.Size)
+		if err := x.Check(got); err != nil {
+			return nil, fmt.Errorf("check an input: %w", err)
+		}
+		garbled = cmp.Or(garbled, got.Err())
+	}
+	return garbled, nil
 }
 
 func excerptPaths(excerpts []store.Excerpts) (paths []string) {
@@ -216,15 +228,6 @@ func excerptPaths(excerpts []store.Excerpts) (paths []string) {
 		paths = append(paths, x.Path)
 	}
 	return paths
-}
-
-func checkExcerpts(excerpts []store.Excerpts) error {
-	for _, x := range excerpts {
-		if err := x.Check(); err != nil {
-			return fmt.Errorf("check an input: %w", err)
-		}
-	}
-	return nil
 }
 
 // fetchExcerpts gives a combine its range of keys from each map's file.

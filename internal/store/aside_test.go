@@ -128,8 +128,8 @@ func TestDeletingScratchCostsNoSyncedCopy(t *testing.T) {
 	empty()
 	loan, _ := s.Borrow(h.Hash)
 	_, err := os.ReadFile(loan.Path)
-	must(t, errors.Join(err, loan.Check()))
-	if empty(); loan.Check() == nil {
+	must(t, errors.Join(err, loan.Check(nil)))
+	if empty(); loan.Check(nil) == nil {
 		t.Error("a reader that may not have found the file is told that it has read it")
 	}
 	empty()

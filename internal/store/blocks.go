@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"braid/internal/piece"
+	"braid/internal/readsum"
 )
 
 // This file has checksums by block, so that a map which reads a few columns or row groups of a
@@ -85,8 +86,8 @@ func touched(size int64, ranges []piece.ByteRange) (blocks []bool, ok bool) {
 	return blocks, true
 }
 
-// compare reads the marked blocks of a file. It checks the size too, since a reader finds the end of the file by that.
-func (sums blockSums) compare(path string, size int64, blocks []bool) (read int64, matches bool, err error) {
+// compare reads the marked blocks of a file, and shows them to got. It checks the size too, since a reader finds the end of the file by that.
+func (sums blockSums) compare(path string, size int64, blocks []bool, got *readsum.Check) (read int64, matches bool, err error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return 0, false, err
@@ -112,6 +113,7 @@ func (sums blockSums) compare(path string, size int64, blocks []bool) (read int6
 		} else if err != nil {
 			return read, false, err
 		}
+		_, _ = got.WriteAt(run, from) // it never fails
 		for read += int64(len(run)); len(run) > 0; i++ {
 			block := run[:min(blockSize, len(run))]
 			if run = run[len(block):]; digest(xxh3.Hash128(block)) != sums[i] {

@@ -23,7 +23,7 @@ func TestARangeIsCheckedToItsFirstAndLastByte(t *testing.T) {
 		h := put(t, s, "load", rows, true)
 		loan, _ := s.Borrow(h.Hash)
 		must(t, os.WriteFile(loan.Path, []byte(rows[:at]+string([]byte{^rows[at]})+rows[at+1:]), 0o600))
-		checked, err := loan.CheckRanges(read)
+		checked, err := loan.CheckRanges(read, nil)
 		if errors.Is(err, ErrCorrupt) != found || found == (len(holds(s)) == 1) || !found && checked != 9*blockSize+100 {
 			t.Errorf("with byte %d spoilt, checked %d bytes, kept %d holds, and got %v", at, checked, len(holds(s)), err)
 		}
@@ -38,11 +38,11 @@ func TestACheckOfRangesFailsForACopyThatGrewOrWasReplaced(t *testing.T) {
 	h, read := put(t, s, "load", rows, true), []piece.ByteRange{{Before: leastSummed}}
 	loan, _ := s.Borrow(h.Hash)
 	must(t, os.WriteFile(loan.Path, []byte(rows+"another footer"), 0o600))
-	if _, err := loan.CheckRanges(read); !errors.Is(err, ErrCorrupt) {
+	if _, err := loan.CheckRanges(read, nil); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("a file that grew: %v", err)
 	}
 	put(t, s, "load", rows, true)
-	if _, err := loan.CheckRanges(read); !errors.Is(err, ErrMissing) {
+	if _, err := loan.CheckRanges(read, nil); !errors.Is(err, ErrMissing) {
 		t.Errorf("what was read from the bad copy, now that there is a good one: %v", err)
 	}
 }
@@ -56,7 +56,7 @@ func TestAFileWhoseSumsAreGoneIsCheckedWholeOnce(t *testing.T) {
 		t.Helper()
 		for _, bytes := range want {
 			loan, _ := s.Borrow(h.Hash)
-			if checked, err := loan.CheckRanges([]piece.ByteRange{{Before: 1}}); err != nil || checked != bytes {
+			if checked, err := loan.CheckRanges([]piece.ByteRange{{Before: 1}}, nil); err != nil || checked != bytes {
 				t.Errorf("%s: checked %d bytes, want %d: %v", when, checked, bytes, err)
 			}
 		}
@@ -67,7 +67,7 @@ func TestAFileWhoseSumsAreGoneIsCheckedWholeOnce(t *testing.T) {
 	expect("after a restart", first, leastSummed, blockSize)
 	spoil(t, s, second)
 	loan, _ := s.Borrow(second.Hash)
-	if _, err := loan.CheckRanges([]piece.ByteRange{{Before: 1}}); !errors.Is(err, ErrCorrupt) {
+	if _, err := loan.CheckRanges([]piece.ByteRange{{Before: 1}}, nil); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("sums were taken from a file that does not match its hash: %v", err)
 	}
 	if must(t, s.Release("load", nil)); s.sums.count != 0 {

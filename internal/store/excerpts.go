@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -24,6 +25,7 @@ import (
 	"braid/internal/kernel/lane"
 	"braid/internal/mesh"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 )
 
 // A combine reads one range of keys from every map's sorted file. It asks each holder once, for all of that
@@ -76,11 +78,11 @@ type Excerpts struct {
 	sum   xxh3.Uint128
 }
 
-// Check proves that the file has not changed since it arrived.
-func (x Excerpts) Check() error {
+// Check proves that the file is as it arrived, and shows its bytes to got, which may be nil.
+func (x Excerpts) Check(got *readsum.Check) error {
 	sum := xxh3.New()
 	x.store.count.checked.Add(x.Size)
-	if err := readInto(sum, x.Path); err != nil {
+	if err := readInto(io.MultiWriter(sum, io.NewOffsetWriter(got, 0)), x.Path); err != nil {
 		return err
 	} else if sum.Sum128() != x.sum {
 		return fmt.Errorf("%s: %w", x.Path, ErrCorrupt)
@@ -247,13 +249,15 @@ func (s *Store) Index(hash piece.Hash) (*lane.Index, error) {
 	writes := WatchWrites(loan.Path)
 	defer writes.Close()
 	var index *lane.Index
-	f, err := os.Open(loan.Path)
+	reads := readsum.NewLog(loan.Path)
+	f, err := reads.Open(loan.Path)
 	if err == nil {
 		defer f.Close()
 		index, err = lane.ReadIndex(f, loan.entry.Size)
 	}
 	// The check comes after the read, and so vouches for the checksums that were taken.
-	if err = errors.Join(loan.Check(), writes.Check(), err); err != nil {
+	got := reads.Check(loan.Path, loan.Size())
+	if err = errors.Join(cmp.Or(loan.Check(got), writes.Check(), got.Err()), err); err != nil {
 		return nil, fmt.Errorf("index %v: %w", hash, err)
 	}
 	loan.entry.index = index

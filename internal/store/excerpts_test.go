@@ -35,7 +35,7 @@ func putSorted(t *testing.T, s *Store, tag int) piece.Hash {
 func firstKeys(t *testing.T, excerpts []Excerpts) (blocks []string) {
 	for _, x := range excerpts {
 		files, err := lane.OpenJoined(x.Path)
-		must(t, errors.Join(err, x.Check()))
+		must(t, errors.Join(err, x.Check(nil)))
 		for _, file := range files {
 			for _, e := range file.Blocks {
 				b, err := new(lane.Reader).Read(e)
@@ -89,7 +89,7 @@ func TestDamageToAnExcerptIsFoundOnEitherDisk(t *testing.T) {
 	}
 	excerpts, err := fetch() // from the other holder
 	must(t, err)
-	if flipByte(t, excerpts[0].Path, 3); !errors.Is(excerpts[0].Check(), ErrCorrupt) {
+	if flipByte(t, excerpts[0].Path, 3); !errors.Is(excerpts[0].Check(nil), ErrCorrupt) {
 		t.Error("damage on the reader's disk passed the check")
 	}
 }

@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"braid/internal/piece"
+	"braid/internal/readsum"
 )
 
 // A Loan lets another process read one copy of a file by its path.
@@ -37,28 +39,35 @@ func (s *Store) BorrowFor(owner piece.Owner, hash piece.Hash) (Loan, bool) {
 	return loan, here
 }
 
-// Check proves that whatever was read from Path since Borrow was the file. It is
-// not enough that the file is good now: a bad copy may have been read, found by
-// someone else, and replaced. Only a WriteWatch sees one that was mended in place.
-func (l Loan) Check() error {
-	_, err := l.CheckRanges(nil)
+// Size is the file's.
+func (l Loan) Size() int64 { return l.entry.Size }
+
+// Check proves that the copy which was lent is sound, and shows its bytes to got, which may be nil. It is not enough that
+// the file is good now: a bad copy may have been read, found by someone else, and replaced. Only got.Err tells of damage
+// that has passed.
+func (l Loan) Check(got *readsum.Check) error {
+	_, err := l.CheckRanges(nil, got)
 	return err
 }
 
 // CheckRanges is Check for a reader that has read no other bytes than these, or any if there are
 // none. It says how many it checked. Damage elsewhere in the file is left for the scrub to find.
-func (l Loan) CheckRanges(read []piece.ByteRange) (checked int64, err error) {
+func (l Loan) CheckRanges(read []piece.ByteRange, got *readsum.Check) (checked int64, err error) {
 	s, e := l.store, l.entry
 	s.relink(e)
-	blocks, inside := touched(e.Size, read)
+	wanted := slices.Clone(read)
+	for _, r := range got.Wanted() {
+		wanted = append(wanted, piece.ByteRange{From: r.From, Before: r.Before})
+	}
+	blocks, inside := touched(e.Size, wanted)
 	if sums := s.sumsOf(e); sums != nil && inside && len(read) > 0 {
 		var matches bool
-		checked, matches, err = sums.compare(l.Path, e.Size, blocks)
+		checked, matches, err = sums.compare(l.Path, e.Size, blocks, got)
 		s.count.checked.Add(checked)
 		if err = verdict(e, matches, err); errors.Is(err, ErrMissing) { // its name may have gone this moment
-			_, err = s.examine(e)
+			_, err = s.examine(e, got)
 		}
-	} else if sums, err = s.examine(e); err == nil {
+	} else if sums, err = s.examine(e, got); err == nil {
 		if checked = e.Size; len(read) > 0 {
 			s.rememberSums(e, sums)
 		}

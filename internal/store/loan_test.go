@@ -24,7 +24,7 @@ func TestALoanOfACopyThatWasSinceReplacedFailsItsCheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	loan, _ := s.Borrow(hold.Hash)
-	if err := loan.Check(); err != nil {
+	if err := loan.Check(nil); err != nil {
 		t.Fatalf("a good copy: %v", err)
 	}
 
@@ -32,7 +32,7 @@ func TestALoanOfACopyThatWasSinceReplacedFailsItsCheck(t *testing.T) {
 	if err := errors.Join(spoil, s.Put(hold, strings.NewReader(rows)), s.Verify(hold.Hash)); err != nil {
 		t.Fatal(err)
 	}
-	if loan.Check() == nil {
+	if loan.Check(nil) == nil {
 		t.Error("what was read from the bad copy is vouched for by the good one")
 	}
 }

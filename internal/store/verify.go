@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"braid/internal/piece"
+	"braid/internal/readsum"
 )
 
 // A digest is a fast checksum of bytes that were seen to match their hash. It
@@ -66,7 +67,7 @@ func (s *Store) Verify(hash piece.Hash) error {
 	if e == nil {
 		return fmt.Errorf("verify %v: %w", hash, ErrMissing)
 	}
-	_, err := s.examine(e)
+	_, err := s.examine(e, nil)
 	return s.dropIfBad(e, err)
 }
 
@@ -97,7 +98,7 @@ func (s *Store) sound(hash piece.Hash) (*entry, error) {
 	if e == nil {
 		return nil, nil
 	}
-	if _, err := s.examine(e); isBad(err) {
+	if _, err := s.examine(e, nil); isBad(err) {
 		s.condemn(e, err)
 		return nil, nil
 	} else if err != nil {
@@ -109,12 +110,12 @@ func (s *Store) sound(hash piece.Hash) (*entry, error) {
 // isBad tells the file's faults from the node's, such as having too many files open.
 func isBad(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrMissing) }
 
-// examine reads a whole file, and gives the sums of its blocks if it is sound.
-func (s *Store) examine(e *entry) (blockSums, error) {
-	sums, matches, err := s.compare(e)
+// examine reads a whole file, and gives the sums of its blocks if it is sound. It shows the bytes to got.
+func (s *Store) examine(e *entry, got *readsum.Check) (blockSums, error) {
+	sums, matches, err := s.compare(e, got)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.relink(e)
-		sums, matches, err = s.compare(e)
+		sums, matches, err = s.compare(e, got)
 	}
 	return sums, verdict(e, matches, err)
 }
@@ -133,19 +134,19 @@ func verdict(e *entry, matches bool, err error) error {
 	return fmt.Errorf("verify %v: %w", e.Hash, err)
 }
 
-func (s *Store) compare(e *entry) (_ blockSums, matches bool, err error) {
+func (s *Store) compare(e *entry, got *readsum.Check) (_ blockSums, matches bool, err error) {
 	s.mu.Lock()
 	known := e.digest
 	s.mu.Unlock()
 	if known != nil {
 		s.count.checked.Add(e.Size)
 		fast := new(blockSummer)
-		err := readInto(fast, s.path(e.Hash))
+		err := readInto(io.MultiWriter(fast, io.NewOffsetWriter(got, 0)), s.path(e.Hash))
 		return fast.finish(), *fast.finish().digest() == *known, err
 	}
 	s.count.hashed.Add(e.Size)
 	sum := newSummer()
-	if err := readInto(sum, s.path(e.Hash)); err != nil || sum.file() != e.File {
+	if err := readInto(io.MultiWriter(sum, io.NewOffsetWriter(got, 0)), s.path(e.Hash)); err != nil || sum.file() != e.File {
 		return nil, false, err
 	}
 	sums := sum.fast.finish()

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// A check that comes after a read cannot see damage that was undone between the two, as when a rotten copy is
-// mended in place. Undoing it takes a write, and nothing of braid's writes to a file that is being read. So a reader has the
+// Package readsum finds that a reader got bad bytes, but not why, and of DuckDB's reads it sees none except on Linux. One
+// cause is a program that mends or changes a copy in place. Nothing of braid's writes to a file that is being read. So a reader also has the
 // system report writes, under any of the file's names. Its times alone do not tell: a writer can put the time of
 // modification back, and the time of change moves with each new link (journal/bugs/M327.md).
 

@@ -29,7 +29,7 @@ func TestDamageThatIsUndoneBeforeTheCheckIsNoticed(t *testing.T) {
 	later := WatchWrites(loan.Path)
 	defer later.Close()
 
-	must(t, loan.Check())
+	must(t, loan.Check(nil))
 	if err := reader.Check(); !errors.Is(err, errWritten) {
 		t.Errorf("a reader that may have seen the bad byte: %v", err)
 	}

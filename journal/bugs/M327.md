@@ -1,9 +1,7 @@
 # M327: Damage to a task's input that is gone again before the check changes the answer
 
 Kind: wrong answer
-Status: open
-
-The case that was seen, in which a write undoes the damage, is fixed. The bug stays open for damage that goes away with no write that the system reports.
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -18,22 +16,29 @@ if a rotten copy is mended in place while a task reads it.
 
 ## The fix
 
-Nothing of braid's writes to a file that is being read. So a task has inotify watch its inputs, from before it reads them until after it has checked them, and is done again if any was written to, under
-whichever name (`store.WatchWrites`). That covers splits, pieces, parts, excerpts and copies of attached files, and the reading of a sorted file's index. The fault in the check is unchanged.
+There were two. The first has inotify watch a task's inputs, and the task is done again if any was written to (`store.WatchWrites`). That missed damage which goes away with no write that the system reports:
+a read that a disk garbles, whose page leaves the cache before the check, or a change through a mapping or on shared storage.
 
-Checking before the read as well would miss damage that both comes and goes between the checks. A file's times do not tell either: a writer can put the time of modification back, and the time of change moves with each new link.
+The second checks the very bytes that the task got (`internal/readsum`). Each read of an input leaves its offset, its length, the file's size and an XXH3 of its bytes. The pass that already compared the file with its hash, or with its blocks' checksums,
+now takes the same checksums from the bytes that it has just found sound. If any differs, the task is done again. That covers splits, pieces, parts, excerpts, copies of attached files and the reading of a sorted file's index.
+It also covers the copy that a task makes of an input that it cannot link to, which nothing had checked.
 
-**What is still open.** If a disk garbles one read, the check usually sees the same bytes, since both come from the page cache. If that page has left the cache by then and the second read is right, the wrong rows are kept.
-A change through a mapping of the file is not reported either, nor one that another machine makes to shared storage, nor any on a system without inotify or with none to spare, if the file's time stays the same. The node logs a warning when it has none to spare.
-To close this, the very bytes that DuckDB is given must be checked: by a file system of braid's own inside DuckDB, or by a checked copy of each input in memory, which a task's budget would have to hold. Neither has been built.
+DuckDB's C interface takes no file system of a program's own. But DuckDB is linked statically, so the linker's `--wrap` sends its calls of `pread` and `read` through braid (`kernel/duck/got_linux.c`).
+Only Linux's linkers have that. In a build for another system, which braid does not support, just the reads that Go makes are checked.
+
+A sealed copy of each input in memory was considered and not built. A reduce's inputs have no bound, a map would have to read whole splits, and the memory would come out of the slot. Pinning pages has the same limits.
 
 ## What it cost
 
-A few system calls for each input of a task, which were not measured. A node takes one inotify instance, and a watch for each file that its tasks are reading. A task whose input is written to, or has its time set, is done again even if the bytes are the same.
+Each byte that a task reads is summed twice more, and nothing more is read from the disk. Over 20 runs each way, on a busy machine, the child's CPU time for a map of a 12 MB split went from 499 to 501 ms, for a combine from 34.9 to 36.2 ms,
+and for a reduce from 72.2 to 72.5 ms. The node spent 2.4, 0.2 and 0.1 ms more on their checks. No night was timed. A task keeps 32 bytes for each run of adjacent reads.
+
+A node takes one inotify instance, and a watch for each file that its tasks are reading. A task whose input is written to, or has its time set, is done again even if the bytes are the same.
 
 ## The test
 
-`TestAMapWhoseSplitIsMendedBeforeTheCheckIsDoneAgain` in `internal/site` failed without the fix. `TestDamageThatIsUndoneBeforeTheCheckIsNoticed` and `TestNewHoldsAndOtherFilesAreNotTakenForWrites` in `internal/store` test the watch itself.
-With a real node and the split of seed 9321, inverting that byte before a slow map and again during it gave one wrong row before the fix. After it, the map was done again and the answer was right. The whole seed was not played again.
+`TestAMapThatGotAWrongByteIsDoneAgainThoughItsSplitIsSound` in `internal/site` changes the byte through a mapping. It was this bug's reproduction, and failed until the second fix.
+`TestEveryWrongByteThatChangesATaskIsSeenInItsReads` and `TestAWrongByteAmongATablesDeletedRowsIsSeenInTheReads` in `internal/kernel` flip bits all over the inputs of four kinds of task, and so also hold each new DuckDB to reading with those two calls.
+Every task that the kernel's tests run through their rig is checked for a false alarm.
 
-`check/bugs/testdata/internal/site/bug_M327_test.go` changes the byte through a mapping, and is expected to fail.
+`TestAMapWhoseSplitIsMendedBeforeTheCheckIsDoneAgain` failed without the first fix. With a real node and the split of seed 9321, inverting that byte before a slow map and again during it gave one wrong row before that fix, and the right answer after it.

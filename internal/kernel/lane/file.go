@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"braid/internal/readsum"
 )
 
 // A file is the magic, a label, blocks, and a zero byte. A block is its coding,
@@ -210,7 +212,7 @@ func Open(path string) (*File, error) {
 
 // OpenJoined is Open for one or more files that were written one after another.
 func OpenJoined(path string) (files []*File, err error) {
-	f, err := os.Open(path)
+	f, err := readsum.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -275,7 +277,7 @@ type Reader struct {
 
 // Read gives a block that is good until the next call.
 func (r *Reader) Read(e Extent) (*Block, error) {
-	f, err := os.Open(e.path)
+	f, err := readsum.Open(e.path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
