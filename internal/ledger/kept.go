@@ -137,7 +137,11 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 		return load.first() > kept.Version && !load.isAttached() && !load.notesRevert() &&
 			!slices.ContainsFunc(kept.Loads, func(l Load) bool { return load.AnswersTo(l.ID) })
 	}
+	mayBeOwed := func(load Load) bool {
+		return slices.ContainsFunc(late, func(site piece.Site) bool { return site == load.Origin() || load.first() <= h.Borrowed[site] })
+	}
 	var brought, withheld []string
+	withholding := map[piece.Site]bool{}
 	for _, load := range now.Loads {
 		if !isNew(load) {
 			continue
@@ -145,18 +149,23 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 		switch rivals := slices.DeleteFunc(slices.Clone(lost), func(old Load) bool { return !load.mayStandFor(old) }); {
 		case len(rivals) == 0 && keepsTypes(kept.Columns, h.columnsAt(load.first())):
 			addition.Loads, brought = append(addition.Loads, load.ID), append(brought, namesIn(load)...)
-		case slices.Contains(late, load.Origin()):
+		case mayBeOwed(load):
 			short = append(short, namesIn(append(rivals, load)...)...)
 		default:
-			withheld = append(withheld, namesIn(load)...)
+			withheld, withholding[load.Origin()] = append(withheld, namesIn(load)...), true
 		}
 	}
 	// A partition that is new to the job must not be there for some sites only.
 	had := namesIn(kept.Loads...)
 	short = append(short, slices.DeleteFunc(withheld, func(name string) bool { return slices.Contains(had, name) || !slices.Contains(brought, name) })...)
-	// Nor may a late load have gone with a partition that the job keeps.
-	came := slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !slices.Contains(late, load.Origin()) })
-	short = append(short, slices.DeleteFunc(namesIn(now.lostLoads(came)...), func(name string) bool { return !slices.Contains(gone, name) })...)
+	// Nor may a late load have gone with a partition that the job keeps, or have given way to a load that it leaves out.
+	for _, load := range now.lostLoads(slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !mayBeOwed(load) })) {
+		short = append(short, slices.DeleteFunc(namesIn(load), func(name string) bool { return !slices.Contains(gone, name) && !withholding[load.Origin()] })...)
+	}
+	// Attached files are never added, and a site makes good a failed load by attaching its folder.
+	if slices.ContainsFunc(now.Attachments, func(a Attachment) bool { return a.Since > kept.Version && slices.Contains(late, a.Site) }) {
+		short = append(short, "")
+	}
 	return h.withAdded(kept, []Addition{addition}), slices.Compact(slices.Sorted(slices.Values(short)))
 }
 

@@ -87,7 +87,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, time.Now()); len(offer.Sources) == 0 && len(passedOver) > 0 {
 		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
 	}
-	c, err := l.compareWith(ctx, now.Loads, site, offer)
+	c, err := l.compareNotingBorrowed(ctx, h, site, offer)
 	if err != nil {
 		return Loading{}, err
 	}
@@ -434,7 +434,11 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 	}
 	load.Since, load.Pending, load.Replacing = h.Version+1, nil, len(p.Replace) > 0
 	t.delete(rivalPrefix + string(load.ID))
-	if open.onlyAdds() && len(h.Shapes) == shapes {
+	borrowing := borrowers(h.owedBeside(open), load, begun.Sources)
+	for _, site := range borrowing {
+		h.head = h.borrowing(site, load.Since)
+	}
+	if open.onlyAdds() && len(h.Shapes) == shapes && len(borrowing) == 0 {
 		load.Since = sinceItsWrite
 		return t.putCommitted(h.id, load), t.commuteCommit(h, open, rivals)
 	}

@@ -424,6 +424,11 @@ func (h history) withSetback(s Setback) head {
 		return h.head
 	}
 	s.Since = h.Version + 1
+	for _, l := range h.latest().Loads { // one that was committed just as this one began has not seen it
+		if !s.Dropped && s.isMadeGoodBy(l) && !s.mayBeRepeatedBy(l) {
+			h.head = h.borrowing(s.Site, l.first())
+		}
+	}
 	// At may be long after its search began, so only the table's versions show which tries were earlier.
 	again := repeat{Run: s.Run, site: s.Site, searched: indexOf(s.soleRoot())}
 	var own, others []Setback

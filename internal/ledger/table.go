@@ -278,6 +278,8 @@ type head struct {
 	Removals       []Removal             `cbor:",omitempty"`      // the oldest first
 	// Delayed is from earlier releases, which kept only the version after each site's last delayed notice; see overlooked.go.
 	Delayed map[piece.Site]int64 `cbor:",omitempty"`
+	// Borrowed has, for a site, the last version with a new load that may have the bytes of files which the site owed; see borrowed.go.
+	Borrowed map[piece.Site]int64 `cbor:",omitempty"`
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
 	DroppedLoads []droppedLoad `cbor:",omitempty"`
 	Retention    Retention     `cbor:",omitzero"`
