@@ -18,8 +18,12 @@ import (
 
 // bring loads a new file into a partition of t. Its count of rows tells it apart.
 func (n night) bring(partition string, rows int64, intent ledger.Intent, v string) ledger.Load {
+	return n.bringFor(ledger.Run{}, partition, rows, intent, v)
+}
+
+func (n night) bringFor(run ledger.Run, partition string, rows int64, intent ledger.Intent, v string) ledger.Load {
 	id := piece.Name(partition, rows)
-	begun := sure(n.Ledger.BeginLoad(n.Context(), "t", "a/0", ledger.Offer{Intent: intent, Sources: []ledger.Source{{ID: id, Partition: partition}}}))
+	begun := sure(n.Ledger.BeginLoad(n.Context(), "t", "a/0", ledger.Offer{Run: run, Intent: intent, Sources: []ledger.Source{{ID: id, Partition: partition}}}))
 	split := piece.Split{File: piece.File{Hash: sha256.Sum256(id[:]), Size: 1}, Rows: rows, Partition: partition}
 	return sure(n.Ledger.CommitLoad(n.Context(), begun, []piece.Column{{Name: "p", Type: "INTEGER"}, {Name: "v", Type: v}}, []piece.Split{split}))
 }
@@ -245,5 +249,37 @@ func TestARevertAtASiteThatToldLateIsNoLoadThatAJobHasMissed(t *testing.T) {
 	n.bring("p=3", 10, ledger.Intent{}, "INTEGER")
 	if _, got := n.pinAgain(sure(n.Ledger.StartOver(ctx, j.Attempt, j.Epoch, "for a late load"))); got != "111 and 2" {
 		t.Errorf("having started again for a real load, it got %s", got)
+	}
+}
+
+func TestAJobThatStartsAgainOutlivesALaterReplacementAtTheLateSite(t *testing.T) {
+	replacing := ledger.Intent{Replace: []string{"p=1"}, DropUnmatched: true}
+	replace := func(n night) { n.bring("p=1", 100, replacing, "INTEGER") }
+	for name, c := range map[string]struct {
+		owed      string
+		meanwhile func(n night, early ledger.Run)
+		want      string
+	}{
+		"after the late load":                 {"p=3", func(n night, _ ledger.Run) { n.bring("p=3", 10, ledger.Intent{}, "INTEGER"); replace(n) }, "12 and 2"},
+		"while that is owed elsewhere":        {"p=3", func(n night, _ ledger.Run) { replace(n); n.bring("p=3", 10, ledger.Intent{}, "INTEGER") }, "12 and 2"},
+		"which may be its repeat":             {"p=1", func(n night, _ ledger.Run) { replace(n) }, "refused"},
+		"while any partition may be owed":     {"", func(n night, _ ledger.Run) { replace(n) }, "refused"},
+		"which is the late command's own one": {"p=1", func(n night, early ledger.Run) { n.bringFor(early, "p=1", 100, replacing, "INTEGER") }, "refused"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newNight(t), t.Context()
+			early := ledger.Run{Announcement: n.Ledger.NewRun(ctx, "t")}
+			j, _ := n.run("FROM t, u")
+			notice := ledger.Notice{Run: early, Table: "t", Loader: "a/0", Delayed: true, Stage: ledger.Found}
+			notice.Found = []ledger.Finding{{Partition: c.owed, Files: []uint32{1}}}
+			sure(0, n.Ledger.Announce(ctx, notice))
+			j = sure(n.Ledger.StartOver(ctx, j.Attempt, j.Epoch, "for a late load"))
+			c.meanwhile(n, early)
+			notice.Delayed, notice.Stage = false, ledger.Loaded
+			sure(0, n.Ledger.Announce(ctx, notice))
+			if _, got := n.pinAgain(j); got != c.want {
+				t.Errorf("got %s, want %s", got, c.want)
+			}
+		})
 	}
 }

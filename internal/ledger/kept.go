@@ -92,14 +92,16 @@ func (l *Ledger) Extend(ctx context.Context, kept Table, sites []piece.Site) (ta
 		if err != nil {
 			return Table{}, err
 		}
-		var late []piece.Site
+		late := map[piece.Site]int64{}
 		for _, site := range sites {
 			var delays []delay
 			if _, err := t.get(delayedKey(h.id, site), &delays); err != nil {
 				return Table{}, err
 			}
-			if h.Delayed[site] > kept.Version || slices.ContainsFunc(delays, func(d delay) bool { return d.spans(kept.Version) }) {
-				late = append(late, site)
+			for _, d := range append(delays, delay{Told: h.Delayed[site]}) {
+				if d.spans(kept.Version) {
+					late[site] = max(late[site], d.Told)
+				}
 			}
 		}
 		var table Table
@@ -110,8 +112,8 @@ func (l *Ledger) Extend(ctx context.Context, kept Table, sites []piece.Site) (ta
 	return table, short, err
 }
 
-// extended is told which sites may have begun a load before the pin without its showing.
-func (h history) extended(kept Table, late []piece.Site) (table Table, short []string) {
+// extended is told which sites may have begun a load before the pin without its showing, and for each a version that has all those notices.
+func (h history) extended(kept Table, late map[piece.Site]int64) (table Table, short []string) {
 	now, addition := h.latest(), Addition{Version: h.Version}
 	kept.Loading, kept.Seals, kept.Declaration = now.Loading, slices.Clip(now.Seals), now.Declaration
 	kept.Setbacks = slices.DeleteFunc(now.OpenSetbacks(), func(s Setback) bool { return s.Dropped })
@@ -137,9 +139,6 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 		return load.first() > kept.Version && !load.isAttached() && !load.notesRevert() &&
 			!slices.ContainsFunc(kept.Loads, func(l Load) bool { return load.AnswersTo(l.ID) })
 	}
-	mayBeOwed := func(load Load) bool {
-		return slices.ContainsFunc(late, func(site piece.Site) bool { return site == load.Origin() || load.first() <= h.Borrowed[site] })
-	}
 	var brought, withheld []string
 	withholding := map[piece.Site]bool{}
 	for _, load := range now.Loads {
@@ -149,7 +148,7 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 		switch rivals := slices.DeleteFunc(slices.Clone(lost), func(old Load) bool { return !load.mayStandFor(old) }); {
 		case len(rivals) == 0 && keepsTypes(kept.Columns, h.columnsAt(load.first())):
 			addition.Loads, brought = append(addition.Loads, load.ID), append(brought, namesIn(load)...)
-		case mayBeOwed(load):
+		case h.mayBeLate(load, late):
 			short = append(short, namesIn(append(rivals, load)...)...)
 		default:
 			withheld, withholding[load.Origin()] = append(withheld, namesIn(load)...), true
@@ -159,14 +158,25 @@ func (h history) extended(kept Table, late []piece.Site) (table Table, short []s
 	had := namesIn(kept.Loads...)
 	short = append(short, slices.DeleteFunc(withheld, func(name string) bool { return slices.Contains(had, name) || !slices.Contains(brought, name) })...)
 	// Nor may a late load have gone with a partition that the job keeps, or have given way to a load that it leaves out.
-	for _, load := range now.lostLoads(slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !mayBeOwed(load) })) {
+	for _, load := range now.lostLoads(slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !h.mayBeLate(load, late) })) {
 		short = append(short, slices.DeleteFunc(namesIn(load), func(name string) bool { return !slices.Contains(gone, name) && !withholding[load.Origin()] })...)
 	}
 	// Attached files are never added, and a site makes good a failed load by attaching its folder.
-	if slices.ContainsFunc(now.Attachments, func(a Attachment) bool { return a.Since > kept.Version && slices.Contains(late, a.Site) }) {
+	if slices.ContainsFunc(now.Attachments, func(a Attachment) bool { return a.Since > kept.Version && late[a.Site] > 0 }) {
 		short = append(short, "")
 	}
 	return h.withAdded(kept, []Addition{addition}), slices.Compact(slices.Sorted(slices.Values(short)))
+}
+
+// mayBeLate reports whether a load may have the files of a late command. One that was asked for after its site had told of those
+// has seen them all when it was committed, and says whether it may repeat one.
+func (h history) mayBeLate(load Load, late map[piece.Site]int64) bool {
+	for site, told := range late {
+		if site == load.Origin() && load.Asked < told || load.first() <= h.Borrowed[site] {
+			return true
+		}
+	}
+	return false
 }
 
 // owesUnder reports whether a seal would hide a load that has failed or is still open.

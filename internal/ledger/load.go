@@ -434,7 +434,11 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 	}
 	load.Since, load.Pending, load.Replacing = h.Version+1, nil, len(p.Replace) > 0
 	t.delete(rivalPrefix + string(load.ID))
-	borrowing := borrowers(h.owedBeside(open), load, begun.Sources)
+	owed := h.owedBeside(open)
+	if !load.Healed && !slices.ContainsFunc(owed, func(s Setback) bool { return s.mayBeRepeatedBy(load) }) {
+		load.Asked = min(p.Checked, versionIn(open.Announcement))
+	}
+	borrowing := borrowers(owed, load, begun.Sources)
 	for _, site := range borrowing {
 		h.head = h.borrowing(site, load.Since)
 	}

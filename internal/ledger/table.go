@@ -94,6 +94,8 @@ type Load struct {
 	RowMarks []uint32 `cbor:",omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
 	Replacing bool `cbor:",omitempty"`
+	// Asked is a version that the table had before its command began. It is 0 if the load may repeat another command of its site.
+	Asked int64 `cbor:",omitempty"`
 	// Names has the lowest few hashes of its files' names, once it is committed.
 	Names []uint32 `cbor:",omitempty"`
 	// Command has only its files' digests by then.

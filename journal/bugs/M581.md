@@ -1,16 +1,23 @@
 # M581: A job that starts again for a site's late load fails if that same site replaces pinned rows
 
 Kind: broken promise (the job fails with a reason)
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
-The engineer who fixed [M325](M325.md) found it as the remainder of that fix. A committed load does not say when its command began, nor which failed load it repeats. So any replacement or reload by a site that was late may be the load that the job should have waited for, and the job fails rather than miss it.
+The engineer who fixed [M325](M325.md) found it as the remainder of that fix. A committed load did not say when its command began, nor which failed load it repeated. So any replacement or reload by a site that was late might be the load that the job should have waited for, and the job failed rather than miss it.
 
 ## The fix
 
-None yet. A committed load would have to keep its command's beginning, and that of any failure which it makes good.
+A committed load keeps a version that the table had before its command began, unless a failed or open load of its site may have had files of its partitions (`Load.Asked`).
+If that version already had the site's delayed notices, the load is neither a late command nor a repeat of one. The job then leaves it out, as it does another site's.
+Every doubt still fails the job, which is [M721](M721.md). [M720](M720.md) covers a late load's bytes that come in another partition.
+
+## What it cost
+
+A load's record has the new field `Asked`, of a few bytes; the disk format is still 4. A load without it counts as possibly late.
 
 ## The test
 
-`check/bugs/testdata/internal/driver/bug_M581_test.go` is expected to fail.
+`TestAJobThatStartsAgainOutlivesALaterReplacementAtTheLateSite` in `internal/driver`. Its two sound cases failed without the fix, and its three others did when every load was taken for a later one.
+The first reproduction passed with the fix, and is now that test's first case. It was not played on real processes.
