@@ -309,7 +309,7 @@ func (l *Ledger) settle(ctx context.Context, table Table, n Notice) error {
 		var left []Setback
 		for _, s := range now.unsettled() {
 			if s.Site == done.site {
-				s = s.withoutRun(n.Run)
+				s = s.withoutRun(done)
 			}
 			if s.Partitions = done.leaves(s); len(s.Partitions) > 0 && !slices.ContainsFunc(arrived, s.isSame) {
 				left = append(left, s)

@@ -497,3 +497,25 @@ func TestALateNoticeStillOwesWhatNoRepeatHasMadeGood(t *testing.T) {
 	f.command(1).tell(ledger.GaveUp, "day=7")
 	f.same([][]string{f.owed("a"), f.owed("b")}, [][]string{{"day=3", "day=4", "day=5", "day=7"}, {"day=6"}})
 }
+
+func TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=0"})
+	early := f.command(1)
+	f.command(1).tell(ledger.GaveUp, "day=1", "day=99")
+	for i := uint32(2); i <= 40; i++ {
+		f.command(i).tell(ledger.GaveUp, fmt.Sprint("day=", i))
+	}
+	for i := uint32(2); i <= 40; i++ {
+		f.command(i).tell(ledger.Loaded, fmt.Sprint("day=", i))
+	}
+	otherSite := f.command(1)
+	otherSite.notice.Loader = "b/0"
+	for _, c := range []command{early, otherSite, f.command(41)} {
+		c.tell(ledger.Loaded, "day=1", "day=99")
+	}
+	f.command(1).tell(ledger.Loaded, "day=1")
+	f.same(slices.Contains(f.owed("a"), "day=99"), true)
+	f.command(1).tell(ledger.Loaded, "day=1", "day=99")
+	f.same(len(f.owed("a")), 0)
+}

@@ -56,6 +56,8 @@ type Setback struct {
 	Since int64 `cbor:",omitempty"`
 	// Runs has a hash of each command's id if it stands for several, and those are all known. Each may yet tell of its success.
 	Runs []uint64 `cbor:",omitempty"`
+	// Needs has, for each of those, a needMark for each of its partitions, by which its repeat is known. It has all of them or none.
+	Needs map[uint64][]uint32 `cbor:",omitempty"`
 	// Command is that of the failed load. At is when that began or, if it got so far, no earlier than the end of its search.
 	Command
 }
@@ -458,7 +460,7 @@ func namesBytes(setbacks []Setback) (size int) {
 	return size
 }
 
-// joined stands for two of a kind. Only one command for the files of both makes good such a failure, or the late success of both commands.
+// joined stands for two of a kind. Only one command for the files of both makes good such a failure, or the late success or the repeat of each.
 func joined(a, b Setback) Setback {
 	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent)}
 	both.Roots = fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
@@ -467,9 +469,35 @@ func joined(a, b Setback) Setback {
 	}
 	s := Setback{Site: a.Site, Heir: a.Heir, At: laterOf(a.At, b.At), Dropped: a.Dropped, Since: max(a.Since, b.Since), Partitions: slices.Concat(a.Partitions, b.Partitions), Command: both}.shortened()
 	if first, second := a.runs(), b.runs(); first != nil && second != nil && len(first)+len(second) <= setbackRuns {
-		s.Runs = slices.Concat(first, second)
+		s.Runs, s.Needs = slices.Concat(first, second), joinedNeeds(a.needs(), b.needs())
 	}
 	return s
+}
+
+func needMark(r Run, partition string) uint32 { return nameMark(partition, uint64(r.Arguments)) }
+
+func (s Setback) needs() map[uint64][]uint32 {
+	if s.Announcement == "" || s.Arguments == 0 {
+		return s.Needs
+	}
+	var marks []uint32
+	for _, name := range s.Partitions {
+		marks = append(marks, needMark(s.Run, name))
+	}
+	return map[uint64][]uint32{s.Run.hash(): marks}
+}
+
+func joinedNeeds(a, b map[uint64][]uint32) map[uint64][]uint32 {
+	both, count := map[uint64][]uint32{}, 0
+	for _, needs := range []map[uint64][]uint32{a, b} {
+		for run, marks := range needs {
+			both[run], count = slices.Concat(both[run], marks), count+len(marks)
+		}
+	}
+	if a == nil || b == nil || count > setbackRuns {
+		return nil
+	}
+	return both
 }
 
 func (s Setback) runs() []uint64 {
@@ -481,10 +509,20 @@ func (s Setback) runs() []uint64 {
 
 func (r Run) hash() uint64 { return xxh3.HashString(string(r.Announcement)) }
 
-// withoutRun takes a command that has succeeded after all out of a joined setback. Nothing is owed once the last has.
-func (s Setback) withoutRun(r Run) Setback {
-	if own := r.hash(); slices.Contains(s.Runs, own) {
-		if s.Runs = slices.DeleteFunc(slices.Clone(s.Runs), func(hash uint64) bool { return hash == own }); len(s.Runs) == 0 {
+// withoutRun takes a command that has succeeded after all out of a joined setback, and those that it repeats: it had their arguments,
+// began once the table had their failures, and found files in all their partitions. Nothing is owed once the last has gone.
+func (s Setback) withoutRun(r repeat) Setback {
+	found := map[uint32]bool{}
+	if len(s.Needs) > 0 && r.Announcement != "" && s.isIn(versionIn(r.Announcement)) {
+		for _, partition := range r.found {
+			for _, name := range append(lineage(partition), "") {
+				found[needMark(r.Run, name)] = true
+			}
+		}
+	}
+	isDone := func(run uint64) bool { return run == r.hash() || isSubset(s.Needs[run], found) }
+	if slices.ContainsFunc(s.Runs, isDone) {
+		if s.Runs = slices.DeleteFunc(slices.Clone(s.Runs), isDone); len(s.Runs) == 0 {
 			s.Partitions = nil
 		}
 	}

@@ -21,7 +21,7 @@ The other idea was that a command which began before a drop owes nothing to the 
 ## What it cost
 
 The ledger has the new keys `loaded/<table>/<site>/<slot>`, at most 16 for each table and site. The disk format is still 4, and the protocol has not changed. A success writes one more key in the same transaction, and a notice reads one more. Neither was measured.
-The record is bounded like a failure's, and errs the same way: a late notice is owed if the repeat had other arguments, if its partition is not among the 16, or if another success has taken the slot. The job's reason then names the remedy, one more repeat or `braid forgo`.
+The record is bounded like a failure's, and errs the same way: a late notice is owed if the repeat had other arguments, if its partition is not among the 16, or if another success has taken the slot. The job's reason then names the remedy, one more repeat or `braid forgo` ([M723](M723.md)).
 
 ## The test
 

@@ -22,4 +22,4 @@ A table's head grows by up to 4.5 KB for each site with so many failures. Beyond
 
 ## Attempts to break it
 
-An independent tester paused 36 real loaders of one table until all were given up, and let them go on: all succeeded, and a job then had every row with no `forgo`. With the oldest of another 36 killed, jobs rightly stayed held. They stayed so after that one command had been repeated with success, since the joined failure names five partitions; the status offers `forgo`.
+An independent tester paused 36 real loaders of one table until all were given up, and let them go on: all succeeded, and a job then had every row with no `forgo`. With the oldest of another 36 killed, jobs rightly stayed held. They stayed so after that one command had been repeated with success, since the joined failure names five partitions; the status offers `forgo`. [M722](M722.md) has since fixed that.
