@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"strings"
 
@@ -12,7 +11,7 @@ import (
 
 func declareVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "declare TABLE [--sites SITE,... [--seal-by COLUMN,...]] [--irregular]",
+		Use:   "declare TABLE [--sites SITE,... [--seal-by COLUMN,...]] [--irregular] | TABLE --end",
 		Short: "Say which sites a table has, so that jobs wait for late logs",
 		Long: `Say which sites a table has. With --seal-by, a job on the table waits until each
 of them has sealed every partition that the job's filter names, or that any site
@@ -23,7 +22,7 @@ that loads it and lacks a date. --sites limits that to the sites named,
 and extends it to one that has never loaded. --irregular ends it, for a table
 that sites do not load date by date; jobs then wait only for loads under way.
 
-A new declaration replaces the old one, and --sites '' ends it.`,
+A new declaration replaces the old one, and --end ends it.`,
 		Example: "  braid declare scans --sites hamburg,lagos,osaka --seal-by day",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -34,15 +33,28 @@ A new declaration replaces the old one, and --sites '' ends it.`,
 	// is late, so turn it on only for a table that is not loaded date by date. The gain was not measured. See
 	// journal/late-sites.md.
 	cmd.Flags().BoolVar(&req.Irregular, "irregular", false, "a site that lacks a date is not late")
-	cmd.MarkFlagsOneRequired("sites", "irregular")
+	end := cmd.Flags().Bool("end", false, "end the table's declaration")
+	cmd.MarkFlagsOneRequired("sites", "irregular", "end")
+	for _, other := range []string{"sites", "seal-by", "irregular"} {
+		cmd.MarkFlagsMutuallyExclusive("end", other)
+	}
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		req.Table = args[0]
+		// A script's unset variable must not end the wait for sites or for seals.
+		switch {
+		case cmd.Flags().Changed("seal-by") && len(req.SealBy) == 0:
+			return usageError("--seal-by is empty; name the columns, or leave it out")
+		case len(req.Sites) == 0 && (cmd.Flags().Changed("sites") || !req.Irregular && !*end):
+			return usageError("--sites is empty; name the sites, or end the declaration with --end")
+		}
 		if err := s.Declare(ctx, &req); err != nil {
 			return err
 		}
-		if req.Irregular {
+		if *end {
+			return s.say(&req, "ended the declaration of %s", req.Table)
+		} else if req.Irregular {
 			return s.say(&req, "declared %s irregular: no job will wait for a site that lacks a date", req.Table)
 		}
-		return s.say(&req, "declared %s at %s", req.Table, cmp.Or(strings.Join(req.Sites, ", "), "no site"))
+		return s.say(&req, "declared %s at %s", req.Table, strings.Join(req.Sites, ", "))
 	})
 }

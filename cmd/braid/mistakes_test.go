@@ -306,6 +306,27 @@ var mistakes = map[string]func(o operator){
 			o.says("get by_sql -", "has no output, since it is failed")
 		}
 	},
+	"a named job with a flag whose value is bad": func(o operator) {
+		o.write("jobs/by_flag.sql", "SELECT 1 AS n")
+		for _, mistake := range []string{
+			"sql --deadline= --name by_flag ./jobs/by_flag.sql", "submit ./jobs/by_flag.sql --priority high", "submit --max-time=x ./jobs",
+			"submit --name by_flag --deadline 6 t --mapper cat --reducer cat",
+		} {
+			o.says("submit --wait ./jobs/by_flag.sql", "finished")
+			o.says(mistake, "invalid argument")
+			o.says("get by_flag -", "has no output, since it is failed")
+		}
+	},
+	"a declaration with an unset variable": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1))
+		o.says("load unset ./in", "^loaded 1 row")
+		o.says("declare unset --sites c --seal-by day", "^declared")
+		for _, mistake := range []string{"--sites=", "--sites c --seal-by=", "--sites= --irregular", "--irregular=false"} {
+			o.says("declare unset "+mistake, "is empty|name the sites")
+		}
+		o.says("declare unset --end", "^ended")
+		o.answer("SELECT n FROM unset", "1") // without a seal
+	},
 	"a seal after a failed load": func(o operator) {
 		o.write("ok/day=2024-02-29/a.csv", numbers(1, 1), "bad/"+firstDay+"/a.csv", "n\n1,2\n", "stray/day=2024-03-02/notes.txt", "")
 		o.says("load failed ./ok", "^loaded 1 row")

@@ -29,6 +29,8 @@ type jobFlags struct {
 	limits                     piece.Limits
 	allowPartial               bool
 	params
+	// badValue is why a flag's value could not be read. Every job is refused for it.
+	badValue error
 }
 
 func addJobFlags(cmd *cobra.Command) *jobFlags {
@@ -43,7 +45,31 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	addLimitFlags(flags, &f.limits)
 	addPartialFlag(flags, &f.allowPartial)
 	f.params.addFlag(cmd)
+	cmd.SetFlagErrorFunc(f.refuseForBadValue)
 	return f
+}
+
+// refuseForBadValue runs the verb all the same, so that the names of its jobs do not go on giving last night's rows.
+// It does not if a flag is unknown, for that may be a mistyped --profile or --name, and another's output would be lost.
+func (f *jobFlags) refuseForBadValue(cmd *cobra.Command, why error) error {
+	_, line, _ := cmd.Root().Find(os.Args[1:]) // it has been found once
+	unparsed := cmd.Flags().ParseAll(line, func(flag *pflag.Flag, value string) error {
+		_ = cmd.Flags().Set(flag.Name, value) // the first error is the one to report
+		return nil
+	})
+	if args := cmd.Flags().Args(); unparsed == nil && cmd.ValidateArgs(args) == nil && (len(args) > 0 || f.name != "" && !isTerminal(os.Stdin)) {
+		f.badValue = why
+		_ = cmd.RunE(cmd, args) // it can only repeat the error
+	}
+	return why
+}
+
+// bind gives the SQL its parameters' values. No query is submitted or explained without it.
+func (f *jobFlags) bind(sql string) (string, error) {
+	if f.badValue != nil {
+		return "", f.badValue
+	}
+	return f.params.bind(sql)
 }
 
 // request is the job for a query, whose name is used unless a flag gave one.

@@ -34,6 +34,9 @@ func (f *programFlags) given() bool {
 }
 
 func (f *programFlags) request(job *jobFlags, table string) (*api.SubmitRequest, error) {
+	if job.badValue != nil {
+		return nil, job.badValue
+	}
 	if f.mapper == "" || f.reducer == "" {
 		return nil, usageError("a program needs --mapper and --reducer; cat passes lines on")
 	}
