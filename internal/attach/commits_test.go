@@ -51,3 +51,34 @@ func TestFilesThatDatabricksHasNotCommittedOrHasRemovedAreNotRead(t *testing.T) 
 		}
 	}
 }
+
+func TestAFolderThatLacksAFileWhichDatabricksCommittedIsNotRead(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const first, second, only = "part-0-tid-11-a-1-c000.csv", "part-1-tid-11-a-2-c000.csv", "part-0-tid-11-a-3-c000.csv"
+	folder := filepath.Join(w.shared, "t")
+	refused := func(name string) {
+		t.Helper()
+		w.refused("a", name+" is missing", "attach", "other", "s3://logs/t")
+		w.refused("b", name+" is missing", "attach", "other", folder)
+		w.refused("b", name+" is missing", "load", "other", folder)
+	}
+	// A VACUUM has deleted this file, and has yet to delete its marker.
+	w.write("t/day=1/_committed_5", `{"added":["part-0-tid-5-z-1-c000.csv"],"removed":[]}`)
+	w.write("t/day=1/_committed_vacuum7", `{"added":[],"removed":["_committed_5"]}`)
+	w.write("t/day=1/_committed_11", `{"added":["`+first+`","`+second+`"],"removed":[]}`)
+	w.write("t/day=1/"+first, "kg\n1\n")
+	refused(second)
+	w.refused("b", second+" is missing", "load", "other", filepath.Join(folder, "day=1", "_committed_11"), filepath.Join(folder, "day=1", first))
+	w.write("t/day=1/"+second, "kg\n2\n")
+	w.write("t/day=2/_committed_11", `{"added":["`+only+`"],"removed":[]}`)
+	refused(only)
+	w.write("t/day=2/"+only, "kg\n4\n")
+	w.Do("a", "attach", "stored", "s3://logs/t")
+	w.Do("b", "load", "loaded", folder)
+	for _, table := range []string{"stored", "loaded"} {
+		if got := w.Do("c", "sql", "SELECT sum(kg) AS kg FROM "+table); got != "kg\n7\n" {
+			t.Errorf("%s sums to %q, want 7", table, got)
+		}
+	}
+}

@@ -114,12 +114,12 @@ func hidesArgument(path string, alone bool) bool {
 		IsHidden(filepath.Base(path)) && !(alone && info.IsDir()))
 }
 
-// passOver notes something hidden, unless it is only a marker such as _SUCCESS. It fails for the folder of an unfinished job.
+// passOver notes something hidden, unless it is only a marker such as _SUCCESS. It fails for the folder of an unfinished job, and for a commit that lacks a file.
 func (f *finder) passOver(path string) error {
 	if info, err := os.Stat(path); kernel.Loadable(path) || err == nil && info.IsDir() {
 		f.hidden = append(f.hidden, path)
 	}
-	return origin.CheckFinished(path)
+	return cmp.Or(origin.CheckFinished(path), f.commits.CheckHidden(path))
 }
 
 // partitionsAbove lists the column=value folders that lead straight to a path.

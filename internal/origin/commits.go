@@ -33,14 +33,15 @@ type commits struct {
 	folder string // with its final slash
 	// read gives ErrChanged or fs.ErrNotExist if there is no such file.
 	read           func(name string) ([]byte, error)
-	added, removed map[string]bool // by file
-	committed      map[string]bool // by transaction
-	unmarked       map[string]bool // by transaction
+	added, removed map[string]bool     // by file
+	addedBy        map[string][]string // by marker
+	committed      map[string]bool     // by transaction
+	unmarked       map[string]bool     // by transaction
 	err            error
 }
 
 func readCommits(folder string, markers []string, read func(string) ([]byte, error)) *commits {
-	c := &commits{folder: folder, read: read, added: map[string]bool{}, removed: map[string]bool{}, committed: map[string]bool{}, unmarked: map[string]bool{}}
+	c := &commits{folder: folder, read: read, added: map[string]bool{}, removed: map[string]bool{}, addedBy: map[string][]string{}, committed: map[string]bool{}, unmarked: map[string]bool{}}
 	for _, marker := range markers {
 		var changes struct{ Added, Removed []string }
 		text, err := read(folder + marker)
@@ -53,7 +54,7 @@ func readCommits(folder string, markers []string, read func(string) ([]byte, err
 			c.err = fmt.Errorf("%s%s says which files Databricks has committed, but cannot be read (%v); let the write end, or restore that file", folder, marker, err)
 			break
 		}
-		c.committed[strings.TrimPrefix(marker, committedPrefix)] = true
+		c.committed[strings.TrimPrefix(marker, committedPrefix)], c.addedBy[marker] = true, changes.Added
 		for _, name := range changes.Added {
 			c.added[name] = true
 		}
@@ -87,8 +88,22 @@ func (c *commits) check(name string) error {
 	return fmt.Errorf("%s%s is not committed: Databricks is still writing it, or its task has crashed; let the write end, or run VACUUM on its folder, or delete the file", c.folder, name)
 }
 
-// A CommitGuard refuses local files that are uncommitted or removed. It reads each folder's markers once.
-type CommitGuard struct{ byFolder map[string]*commits }
+// checkWhole fails if the folder lacks a file that a marker has added, and none has removed. A VACUUM may have removed the marker itself.
+// A name such as _metadata is hidden from listings, and has no rows.
+func (c *commits) checkWhole(marker string, has map[string]bool) error {
+	for _, name := range c.addedBy[marker] {
+		if c.err == nil && !has[name] && !strings.HasPrefix(name, "_") && !c.removed[name] && !c.removed[marker] {
+			return fmt.Errorf("%s%s is missing, though Databricks committed it; let the folder's copy end, or restore the file, or delete %s if its rows are not wanted", c.folder, name, marker)
+		}
+	}
+	return c.err
+}
+
+// A CommitGuard refuses local files that are uncommitted or removed, and markers whose files are missing. It reads each folder's markers once.
+type CommitGuard struct {
+	byFolder map[string]*commits
+	listings map[string]map[string]bool // of the folders that have markers
+}
 
 // Listed takes a folder's markers from the same listing as its files. A later one could show a write as committed of which
 // the first had only some files.
@@ -100,22 +115,40 @@ func (g *CommitGuard) Listed(folder string, entries []fs.DirEntry) {
 		}
 	}
 	if g.byFolder == nil {
-		g.byFolder = map[string]*commits{}
+		g.byFolder, g.listings = map[string]*commits{}, map[string]map[string]bool{}
+	}
+	if len(markers) > 0 {
+		g.listings[folder] = map[string]bool{}
+		for _, entry := range entries {
+			g.listings[folder][entry.Name()] = true
+		}
 	}
 	g.byFolder[folder] = readCommits(strings.TrimSuffix(folder, "/")+"/", markers, os.ReadFile)
 }
 
 // Check is given a file's clean, absolute path.
 func (g *CommitGuard) Check(file string) error {
-	folder := path.Dir(file)
+	return g.commitsOf(path.Dir(file)).check(path.Base(file))
+}
+
+// CheckHidden is given that of a hidden file, which may be a marker.
+func (g *CommitGuard) CheckHidden(file string) error {
+	if !commitMarker.MatchString(path.Base(file)) {
+		return nil
+	}
+	c := g.commitsOf(path.Dir(file))
+	return c.checkWhole(path.Base(file), g.listings[path.Dir(file)])
+}
+
+func (g *CommitGuard) commitsOf(folder string) *commits {
 	if g.byFolder[folder] == nil {
 		entries, _ := os.ReadDir(folder) // a file may be named in a folder that cannot be listed
 		g.Listed(folder, entries)
 	}
-	return g.byFolder[folder].check(path.Base(file))
+	return g.byFolder[folder]
 }
 
-// listCommitted is a place's list, which fails if a file is uncommitted or removed.
+// listCommitted is a place's list, which fails if a file is uncommitted, removed or missing.
 func listCommitted(ctx context.Context, from place, location string, hidden func(string) bool) (files []File, err error) {
 	const foldersAtOnce = 16 // each takes a request or more, and a table may have thousands
 	all, err := from.list(ctx, location, func(name string) bool { return hidden(name) && !commitMarker.MatchString(name) })
@@ -126,6 +159,9 @@ func listCommitted(ctx context.Context, from place, location string, hidden func
 	for _, f := range all {
 		if folder, name := path.Split(f.Name); commitMarker.MatchString(name) {
 			markers[folder] = append(markers[folder], name)
+			if names[folder] == nil { // a folder is checked even if it has no other file
+				names[folder] = []string{}
+			}
 		} else if !slices.ContainsFunc(strings.Split(strings.TrimPrefix(folder, location), "/"), commitMarker.MatchString) { // such a folder stays hidden
 			files, names[folder] = append(files, f), append(names[folder], name)
 		}
@@ -139,9 +175,15 @@ func listCommitted(ctx context.Context, from place, location string, hidden func
 	}
 	for folder, names := range names {
 		checks.Go(func() error {
-			c := readCommits(folder, markers[folder], read)
+			c, has := readCommits(folder, markers[folder], read), map[string]bool{}
 			for _, name := range names {
 				if err := c.check(name); err != nil {
+					return err
+				}
+				has[name] = true
+			}
+			for _, marker := range markers[folder] {
+				if err := c.checkWhole(marker, has); err != nil {
 					return err
 				}
 			}
