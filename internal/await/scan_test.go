@@ -40,6 +40,26 @@ func TestAFilterNamesIcebergsDayByOneSecondInAnySpelling(t *testing.T) {
 	judgeIn(t, "Asia/Kathmandu", stories[:1], waits)
 }
 
+func TestAFilterNamesIcebergsDayByAFractionOfASecond(t *testing.T) {
+	const milli = "strftime(seen, '%d.%m.%Y %H.%M.%S.%g')"
+	late, sound := map[string]string{}, map[string]string{}
+	for _, filter := range []string{
+		milli + " = '04.01.2027 12.34.56.789'", milli + " IN ('03.01.2027 12.00.00.000', '04.01.2027 23.59.59.999')", "strftime(seen, '%f%S%M%H%d%m%y') = '000001563412040127'",
+		"seen::VARCHAR LIKE '2027-01-04 12:34:56.789%'",
+	} {
+		late[filter], sound[filter] = bothLackYesterday, ""
+	}
+	for _, namesNoDay := range []string{"strftime(seen, '%S.%g') = '56.789'", "seen::VARCHAR LIKE '%12:34:56.789%'", milli + " = 'never'"} {
+		late[namesNoDay], sound[namesNoDay] = "", ""
+	}
+	lateSite, soundSite, monthly := loaded(days(icebergDay, -9, 3)), loaded(days(icebergDay, -9, 4)), loaded(only("seen_month=2026-11", "seen_month=2026-12"))
+	judge(t, []story{
+		{"nobody has yesterday", lateSite, lateSite, late},
+		{"a sound night", soundSite, soundSite, sound},
+		{"by months", monthly, monthly, map[string]string{"strftime(seen, '%d.%m.%Y %H.%M.%S') = '04.01.2027 12.34.56'": "a: seen_month=2027-01; c: seen_month=2027-01"}},
+	}, waits)
+}
+
 func TestAFilterNamesIcebergsHourOrMonthByOneMinuteInAnySpelling(t *testing.T) {
 	const filter = "strftime(seen, '%d.%m.%Y %H.%M') = '04.01.2027 12.34'"
 	hourly, monthly := loaded(only("seen_hour=2027-01-04-09", "seen_hour=2027-01-04-10", "seen_hour=2027-01-04-11")), loaded(only("seen_month=2026-11", "seen_month=2026-12"))

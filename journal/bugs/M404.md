@@ -5,8 +5,9 @@ Status: open
 
 ## How it showed, and its cause
 
-The engineer who fixed [M290](M290.md) found that this is left. While every site lacks yesterday, a job with `strftime(ts, '%d.%m.%Y %H.%M.%S.%g') = '04.01.2027 12.34.56.789'` finishes at once, as a job without a filter does.
-The search tries whole seconds. It is also bounded, at 1.5 million calls for the seconds and as many for the minutes. So a single second is missed too in a month's partition, on a day that is over a week late,
+The engineer who fixed [M290](M290.md) found that this is left. While every site lacks yesterday, a job with `replace(ts::VARCHAR, ':', '') = '2027-01-04 123456.789'` finishes at once, as a job without a filter does.
+[M703](M703.md) mended the filters whose time can be parsed by their own `strftime` format, or has DuckDB's spelling, up to four such times in a condition.
+The search tries whole seconds. It is also bounded, at 1.5 million calls for the seconds and as many for the minutes. So a single second that cannot be parsed is missed too in a month's partition, on a day that is over a week late,
 or among many such conditions; and a single minute where there are hundreds of them. A day that some site has is awaited rightly in every case.
 
 ## Why no fix is possible without holding sound nights

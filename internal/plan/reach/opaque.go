@@ -25,12 +25,15 @@ const (
 	mostScannedRows, mostScannedTimes = mostConstantRows, 4
 	// These bound the calls of functions in a filter's scan, and in each search of the ranges that are due, to a few seconds of the planner's 30.
 	mostScanCalls, mostSearchCalls = 4_000_000, 1_500_000
+	// A shift of a scan's steps is in microseconds, of which a second has this many.
+	perSecond = 1_000_000
 	// instant is the number of the sample that stands for each step of a scan.
 	instant = 3
 )
 
 var (
-	minutesAndSeconds = regexp.MustCompile(`\d:(\d\d?)(?::(\d\d?))?`)
+	minutesAndSeconds = regexp.MustCompile(`\d:(\d\d?)(?::(\d\d?)(?:\.(\d{1,6}))?)?`)
+	quoted            = regexp.MustCompile(`'([^']*)'`)
 	// A sample that is drawn by a hash holds at a few steps by chance, and would seem to name their days.
 	hashes = syntax.Set("hash md5 md5_number md5_number_lower md5_number_upper sha1 sha256")
 )
@@ -158,7 +161,7 @@ func (t trial) mayHoldWithin(cond syntax.Node, column string, usable func(test s
 	shifts := shiftsIn(sql)
 	test := t.atSteps(sql, column, shifts)
 	failing, err := t.evaluate(test)
-	if found := rel.Without(t.search(sql, column, failing), shifts); len(found) > 0 {
+	if found := rel.Without(rel.Merge(append(t.search(sql, column, failing), t.parsedShifts(sql)...)), shifts); len(found) > 0 {
 		test = t.atSteps(sql, column, append(shifts, found[:min(len(found), mostScannedTimes)]...))
 		failing, err = t.evaluate(test)
 	}
@@ -170,10 +173,10 @@ func (t trial) mayHoldWithin(cond syntax.Node, column string, usable func(test s
 	return test
 }
 
-// atSteps tries a condition so many seconds after each step of a scan.
+// atSteps tries a condition so many microseconds after each step of a scan.
 func (t trial) atSteps(sql, column string, shifts []int) string {
 	return "(" + strings.Join(rel.Each(shifts, func(shift int) string {
-		at := fmt.Sprintf("TRY_CAST(%s + to_seconds(%d) AS %s)", sample(column, instant), shift, t.facts[column].column.Type)
+		at := fmt.Sprintf("TRY_CAST(%s + to_microseconds(%d) AS %s)", sample(column, instant), shift, t.facts[column].column.Type)
 		return strings.ReplaceAll(sql, sample(column, 0), at)
 	}), " OR ") + ")"
 }
@@ -204,19 +207,36 @@ func (t trial) search(sql, column string, failing [][]string) (shifts []int) {
 		for _, row := range found {
 			i, _ := strconv.Atoi(row[0])
 			shift, _ := strconv.Atoi(row[1])
-			isOpen[some.places[i-1]], shifts = false, append(shifts, shift)
+			isOpen[some.places[i-1]], shifts = false, append(shifts, shift*perSecond)
 		}
 	}
 	return rel.Merge(shifts)
 }
 
-// shiftsIn gives the seconds by which the steps must be shifted to meet each time of day that some SQL spells, whole or in part.
+// parsedShifts gives the shifts to the latest times that a condition's strings spell in its own formats. No search could try every fraction of a second.
+func (t trial) parsedShifts(sql string) (shifts []int) {
+	texts := rel.Each(quoted.FindAllStringSubmatch(sql, -1), func(match []string) string { return match[1] })
+	formats := rel.Merge(rel.Keep(texts, func(text string) bool { return strings.Contains(text, "%S") }))
+	for _, format := range formats[:min(len(formats), mostScannedTimes)] {
+		// A text that is no format gives an error, and no rows.
+		rows, _ := t.ask(fmt.Sprintf(`SELECT (minute(parsed) * 60 %% %d * %d + microsecond(parsed))::VARCHAR FROM (SELECT try_strptime(unnest(%s), %s) AS parsed)
+			WHERE parsed IS NOT NULL ORDER BY parsed DESC LIMIT %d`, scanStep, perSecond, sqltext.List(texts), sqltext.Quote(format), mostScannedTimes))
+		for _, row := range rows {
+			shift, _ := strconv.Atoi(row[0])
+			shifts = append(shifts, shift)
+		}
+	}
+	return shifts
+}
+
+// shiftsIn gives the microseconds by which the steps must be shifted to meet each time of day that some SQL spells, whole or in part.
 func shiftsIn(sql string) []int {
 	shifts := []int{0}
 	for _, match := range minutesAndSeconds.FindAllStringSubmatch(sql, -1) {
 		minutes, _ := strconv.Atoi((match[1] + "0")[:2])
 		seconds, _ := strconv.Atoi((match[2] + "00")[:2])
-		if shift := (60*minutes + seconds) % scanStep; !slices.Contains(shifts, shift) && len(shifts) <= mostScannedTimes {
+		fraction, _ := strconv.Atoi((match[3] + "000000")[:6])
+		if shift := (60*minutes+seconds)%scanStep*perSecond + fraction; !slices.Contains(shifts, shift) && len(shifts) <= mostScannedTimes {
 			shifts = append(shifts, shift)
 		}
 	}

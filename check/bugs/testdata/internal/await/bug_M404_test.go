@@ -6,7 +6,7 @@ import "testing"
 func TestBugM404(t *testing.T) {
 	site := loaded(days(icebergDay, 0, 3))
 	judge(t, []story{{"nobody has yesterday", site, site, map[string]string{
-		"strftime(seen, '%d.%m.%Y %H.%M.%S.%g') = '04.01.2027 12.34.56.000'": bothLackYesterday,
-		"strftime(seen, '%d.%m.%Y %H.%M.%S.%g') = '04.01.2027 12.34.56.789'": bothLackYesterday,
+		"replace(seen::VARCHAR, ':', '') = '2027-01-04 123456'":     bothLackYesterday,
+		"replace(seen::VARCHAR, ':', '') = '2027-01-04 123456.789'": bothLackYesterday,
 	}}}, waits)
 }

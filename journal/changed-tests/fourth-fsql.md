@@ -1,0 +1,4 @@
+# Tests that were changed with M612 and M703
+
+- `TestBugM404`, which is expected to fail, has a new filter. [M703](../bugs/M703.md) mended the old one, which is now in `TestAFilterNamesIcebergsDayByAFractionOfASecond` and must wait as before. The new one shows what is left of [M404](../bugs/M404.md).
+- The loop of `TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten` moved into `wantNamed`, so that M612's test can share it. Its cases and checks are the same.
