@@ -313,6 +313,9 @@ var mistakes = map[string]func(o operator){
 			"submit --name by_flag --deadline 6 t --mapper cat --reducer cat",
 		} {
 			o.says("submit --wait ./jobs/by_flag.sql", "finished")
+			o.says("submit ./jobs/by_flag.sql --deadline --name=another", "invalid argument")
+			o.says("submit ./jobs/by_flag.sql --deadline= --profil=another", "invalid argument")
+			o.answer("FROM by_flag", "1")
 			o.says(mistake, "invalid argument")
 			o.says("get by_flag -", "has no output, since it is failed")
 		}

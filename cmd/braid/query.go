@@ -54,7 +54,10 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 func (f *jobFlags) refuseForBadValue(cmd *cobra.Command, why error) error {
 	_, line, _ := cmd.Root().Find(os.Args[1:]) // it has been found once
 	unparsed := cmd.Flags().ParseAll(line, func(flag *pflag.Flag, value string) error {
-		_ = cmd.Flags().Set(flag.Name, value) // the first error is the one to report
+		// After an unset variable, --deadline --profile=x takes one flag for another's value.
+		if err := cmd.Flags().Set(flag.Name, value); flag.Name == "help" || err != nil && strings.HasPrefix(value, "--") {
+			return why
+		}
 		return nil
 	})
 	if args := cmd.Flags().Args(); unparsed == nil && cmd.ValidateArgs(args) == nil && (len(args) > 0 || f.name != "" && !isTerminal(os.Stdin)) {

@@ -10,7 +10,7 @@ The tester who attacked the fix of [M450](M450.md) found it. `braid sql --name r
 ## The fix
 
 If every flag is known but a value cannot be read, the command parses the rest, and tells the cluster that each of its jobs was refused. It still exits with 2.
-A command line with an unknown flag, or the wrong number of arguments, is no submission, as docs/analysts.md says. It does not show which name or cluster was meant: after a mistyped `--profile`, a guess would take a sound output's name in another cluster.
+A command line with an unknown flag, a flag without a value, or the wrong number of arguments, is no submission, as docs/analysts.md says. It does not show which name or cluster was meant: after a mistyped `--profile`, a guess would take a sound output's name in another cluster.
 
 ## What it cost
 
