@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,4 +103,19 @@ func TestWorkForAForgottenPinDoesNotCount(t *testing.T) {
 	c.Data = c.Data[:backedUp]
 	c.Load("b", "t/day="+today, rows(1000, 4))
 	c.Check(job)
+}
+
+func TestARestoreRefusesTheBackupOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	other, c := labtest.Start(t, labtest.Sites(1, 1)), labtest.Start(t, labtest.Sites(1, 1))
+	other.Load("a", "t", "SELECT 1 AS k")
+	c.Load("a", "t", "SELECT 2 AS k")
+	backup, node := filepath.Join(t.TempDir(), "backup"), c.Nodes("a")[0]
+	other.Do("a", "backup", backup)
+	c.Must(node.Kill())
+	if said, err := exec.Command(labtest.Program(t), "restore", backup, "--config", node.Config()).CombinedOutput(); err == nil || !strings.Contains(string(said), "another cluster") {
+		t.Fatalf("the restore gave %v: %s", err, said)
+	}
+	c.Must(node.Restart())
+	c.Check(c.Submit("a", "SELECT k FROM t"))
 }

@@ -375,8 +375,8 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 		record, _ := h.load(load.ID)
 		t.dropFrom(h, record, func(p Partition) bool { return load.has(p.Name) })
 		if real := slices.DeleteFunc(partitionNames(load.Partitions), mistyped()); len(real) > 0 {
-			h.LastDropped[load.Site] = max(h.LastDropped[load.Site], slices.Max(real))
-			h.Retention = h.Retention.withBegan(load.Site, h.Retention.datesOf(real))
+			h.LastDropped[load.Origin()] = max(h.LastDropped[load.Origin()], slices.Max(real))
+			h.Retention = h.Retention.withBegan(load.Origin(), h.Retention.datesOf(real))
 		}
 		h.Retention = h.Retention.without(load, h.latest().Columns, h.Version)
 		if begun := versionIn(load.ID); begun < h.Version { // or else the id is forged

@@ -136,6 +136,13 @@ func TestAMonthThatIsNamedByItsFirstDayExpiresByItsLast(t *testing.T) {
 		{"month=2023-11-01", "month=2023-12-01", "month=2024-01-01"}, {"week=2023-12-11", "week=2023-12-25", "week=2024-01-01"},
 		{"quarter=2023-07-01", "quarter=2023-10-01", "quarter=2024-01-01"}, {"quarter=202303", "quarter=202304", "quarter=202401"},
 		{"year=2022-01-01", "year=2023-01-01", "year=2024-01-01"},
+		{"year=2023/month=2023-11-01", "year=2023/month=2023-12-01", "year=2024/month=2024-01-01"},
+		{"year=2023/week=2023-12-11", "year=2023/week=2023-12-25", "year=2024/week=2024-01-01"},
+		{"first_day_of_month=2023-11-01", "first_day_of_month=2023-12-01", "first_day_of_month=2024-01-01"},
+		{"week_monday=2023-12-11", "week_monday=2023-12-25", "week_monday=2024-01-01"},
+		{"week=2023-12-11/hour=5", "week=2023-12-25/hour=5", "week=2024-01-01/hour=0"},
+		{"ym=2023-11-01", "ym=2023-12-01", "ym=2024-01-01"},
+		{"year=2023/month=12/week_start_day=11", "year=2023/month=12/week_start_day=25", "year=2024/month=1/week_start_day=1"},
 	} {
 		table := fmt.Sprint("t", i)
 		f.load(table, "a", file{"kept", names[1]})
@@ -144,4 +151,34 @@ func TestAMonthThatIsNamedByItsFirstDayExpiresByItsLast(t *testing.T) {
 		ok(f.Expire(f.ctx, time.Date(2024, 1, 2, 1, 0, 0, 0, time.UTC)))
 		f.same([]any{ok(f.Table(f.ctx, table)).PartitionsAt("a"), ok(f.Table(f.ctx, table)).PartitionsAt("b")}, "[["+names[1]+"] ["+names[2]+"]]")
 	}
+}
+
+func TestAPartitionWhoseSecondDateIsTheEndOfTimeIsKept(t *testing.T) {
+	f := setUp(t)
+	for i, end := range []string{"9999-12-31", "99991231", "2999-12-31", "29991231", "2262-04-11", "9999-12-31 23%3A59%3A59.999", "9999-12", "infinity"} {
+		table, kept := fmt.Sprint("t", i), "valid_from=2024-01-02/valid_to="+end
+		f.load(table, "a", file{"kept", kept})
+		f.load(table, "b", file{"newest", "valid_from=2024-03-10/valid_to=" + end}, file{"old", "valid_from=2024-01-02/valid_to=2024-01-03"})
+		ok(0, f.Retain(f.ctx, table, 30, true))
+		f.same(ok(f.Expire(f.ctx, time.Now()))[table].Rows, 1)
+		f.same(ok(f.Table(f.ctx, table)).PartitionsAt("a"), "["+kept+"]")
+	}
+}
+
+func TestAnIDThatBeginsLikeAFarYearKeepsNoPartition(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"newest", "day=2024-03-10/run=24031002"}, file{"run", "day=2024-01-02/run=24010202"}, file{"part", "day=2024-01-02/run=4500-12"})
+	ok(0, f.Retain(f.ctx, "t", 30, true))
+	f.same(ok(f.Expire(f.ctx, time.Now()))["t"].Rows, 2)
+}
+
+func TestRowsThatExpireAtAnHeirStayInTheHistoryOfTheSiteThatLoadedThem(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "c", file{"old", "day=2024-01-02"})
+	f.load("t", "a", file{"newest", "day=2024-03-10"})
+	f.handOverAll("c", "b", 1)
+	ok(0, f.Retain(f.ctx, "t", 30, true))
+	ok(f.Expire(f.ctx, time.Now()))
+	table := ok(f.Table(f.ctx, "t"))
+	f.same([]any{table.LastDropped, table.Retention.Began}, "[map[c:day=2024-01-02] map[c:day=2024-01-02]]")
 }

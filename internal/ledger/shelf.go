@@ -20,6 +20,12 @@ func NewShelf[T any](l *Ledger, kind string) Shelf[T] {
 	return Shelf[T]{l, kind, shelfPrefix + kind + "/"}
 }
 
+// Shelved reads a record as a backup stores it, if it is on the shelf of a kind.
+func Shelved[T any](kind string, stored, value []byte) (key string, v T, found bool) {
+	key, found = strings.CutPrefix(string(stored), shelfPrefix+kind+"/")
+	return key, v, found && decode(value, &v) == nil
+}
+
 // Get reads a record, or gives ErrNotFound.
 func (s Shelf[T]) Get(ctx context.Context, key string) (T, error) {
 	return view(ctx, s.ledger, func(t *txn) (v T, err error) {

@@ -106,3 +106,15 @@ func TestADrainWaitsForTheSuccessorOfTheSecondSitesLearner(t *testing.T) {
 		}
 	}
 }
+
+// The mesh remembers the undoing of a drain that a restored ledger still shows.
+func TestADrainThatWasUndoneAfterTheBackupCanBeginAgain(t *testing.T) {
+	d, _ := openDesk(t)
+	if _, err := d.Drain(t.Context(), "b", ""); err != nil {
+		t.Fatal(err)
+	}
+	d.Mesh.Enact(mesh.Decree{Name: "b", Standing: mesh.Serving, Count: 7})
+	if _, err := d.Drain(t.Context(), "b", ""); err != nil || d.Mesh.SiteStanding("b") != mesh.Draining {
+		t.Errorf("the drain gave %v, and the site is %v", err, d.Mesh.SiteStanding("b"))
+	}
+}

@@ -78,7 +78,7 @@ func Open(config Config) (*Desk, error) {
 		Config: config, authority: authority, strangers: rate.NewLimiter(joinsPerSecond, joinsPerSecond),
 		writes:  semaphore.NewWeighted(writesAtOnce),
 		fills:   semaphore.NewWeighted(fillsAtOnce),
-		signers: ledger.NewShelf[pki.Warrant](config.Ledger.Local(), "signer"),
+		signers: ledger.NewShelf[pki.Warrant](config.Ledger.Local(), signerShelf),
 		joined:  ledger.NewShelf[joined](config.Ledger, "joined"),
 		decrees: ledger.NewShelf[decree](config.Ledger, ledger.DecreeShelf),
 	}

@@ -52,7 +52,11 @@ func (d *Desk) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return nil, err
 	}
-	if last.Standing != mesh.Draining || heir != "" && heir != last.Heir {
+	// A ledger that was restored from a backup may show a drain that the mesh knows to have been undone.
+	undone := slices.ContainsFunc(d.Mesh.Decrees(), func(e mesh.Decree) bool {
+		return e.Name == string(name) && e.Standing == mesh.Serving && e.Count >= last.Count
+	})
+	if last.Standing != mesh.Draining || undone || heir != "" && heir != last.Heir {
 		if heir != "" && (!name.isSite() || !slices.Contains(d.otherSites(name.site()), heir)) {
 			return nil, refuse("only a site can have an heir, which must be one of %v", d.otherSites(name.site()))
 		}

@@ -11,6 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/internal/auth"
+	"braid/internal/ledger"
+	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/pki"
@@ -62,6 +64,24 @@ func (d *Desk) Warrant(ctx context.Context, s pki.Statement) (pki.Warrant, error
 
 // Signers are shown tokens, so each proves that it is one.
 func isSigner(node piece.Node) pki.Statement { return pki.State("signer", string(node)) }
+
+const signerShelf = "signer"
+
+// CheckIsOurs refuses a copy of the ledger whose signers only another authority has vouched for. By
+// another cluster's records, the nodes would delete the files of this one's tables that have the same names.
+func CheckIsOurs(id *pki.Identity, records voter.Records) error {
+	var own, foreign bool
+	err := records(func(key, value []byte) {
+		if node, warrant, found := ledger.Shelved[pki.Warrant](signerShelf, key, value); found {
+			warranted := id.Warranted(isSigner(piece.Node(node)), warrant)
+			own, foreign = own || warranted, foreign || !warranted
+		}
+	})
+	if err == nil && foreign && !own {
+		return errors.New("this is the ledger of another cluster, and nothing was changed: name a backup that was made in this one")
+	}
+	return err
+}
 
 // announce tells the ledger whether this node is a signer. It may have been one before it was restarted.
 func (d *Desk) announce(ctx context.Context) {

@@ -2,9 +2,12 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"braid/internal/ledger/voter"
+	"braid/internal/membership"
+	"braid/internal/pki"
 )
 
 // Restore makes a stopped node the one voter of a ledger with a backup's records,
@@ -13,10 +16,14 @@ func Restore(c Config, backup io.Reader) error {
 	if err := errors.Join(c.Check(), checkOwner(c.Data)); err != nil {
 		return err
 	}
+	identity, err := pki.LoadIdentity(c.Identity)
+	if err != nil {
+		return fmt.Errorf("identity: %w: restore at a node that has joined the cluster", err)
+	}
 	lock, err := c.claimData()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	return voter.Restore(c.LedgerDir(), c.Identity, c.Name, backup)
+	return voter.Restore(c.LedgerDir(), c.Identity, c.Name, backup, func(r voter.Records) error { return membership.CheckIsOurs(identity, r) })
 }

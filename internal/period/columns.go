@@ -3,6 +3,7 @@ package period
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -87,40 +88,58 @@ func (t term) isField() bool {
 // part of the date is no other date, and nor is a year alone, such as model_year=2027, beside a day.
 func (c Columns) LatestEnd(partition string) (end time.Time, dated bool) {
 	p, dated := c.Parse(partition)
-	end = p.endByName()
-	for _, other := range readings(Columns(nil).termsOf(partition)) {
-		if other.endByName().After(end) && !other.Contains(p) && (other.unit > year || p.unit < day) {
-			end = other.endByName()
+	terms, ends := Columns(nil).termsOf(partition), []time.Time{p.End}
+	for _, other := range readings(terms) {
+		if !other.Contains(p) && (other.unit > year || p.unit < day) {
+			ends = append(ends, other.End)
 		}
 	}
-	return end, dated
+	for _, t := range terms {
+		if at, s, whole := t.date(); whole {
+			ends = append(ends, t.endByName(at, s.unit))
+		} else if _, _, isDay := t.field(day); isDay && namesWeek.MatchString(t.column) {
+			ends = append(ends, t.endByName(p.Start, day))
+		} else if t.isFarOff() {
+			ends = append(ends, never)
+		}
+	}
+	return slices.MaxFunc(ends, time.Time.Compare), dated
 }
 
-// endByName is later than End if a column's name says that its value stands for a longer time, as in month=2026-12-01.
-func (p Period) endByName() time.Time {
-	name := ""
-	for _, t := range p.terms {
-		if _, s, whole := t.date(); t.layout != "" && (whole && s.unit == p.unit || !whole && t.isField()) {
-			name += strings.ToLower(t.column) + "/"
-		}
-	}
-	end, names := p.End, func(word string) bool { return strings.Contains(name, word) }
+var (
+	never = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
+
+	namesWeek    = regexp.MustCompile(`(?i)week|wk`)
+	namesMonth   = regexp.MustCompile(`(?i)month|mth|(^|_)(mon|ym|yyyymm)(_|$)`)
+	namesQuarter = regexp.MustCompile(`(?i)quarter|qtr`)
+	namesYear    = regexp.MustCompile(`(?i)year|(^|_)(yr|fy)(_|$)`)
+
+	// Without separators most such values are ids, so only the last day of a year counts there.
+	farOff = regexp.MustCompile(`(?i)^\+?(infinity$|(2[2-9]\d\d|[3-9]\d{3}|[1-9]\d{4,5})[-_./]\d\d?[-_./]\d\d?($|[-T ])|[2-9]\d{3}1231(\d\d){0,3}$|9999([-_./]?\d\d){1,2}$)`)
+)
+
+// isFarOff reports whether a value that is read as no date is one all the same, as valid_to=9999-12-31 is for rows that are still in force.
+func (t term) isFarOff() bool { return farOff.MatchString(unescaper.Replace(t.value)) }
+
+// endByName is zero unless a column's name says that its value stands for a longer time than it spells, as in month=2026-12-01.
+func (t term) endByName(start time.Time, spelled unit) (end time.Time) {
 	switch {
-	case names("day") || names("hour") || strings.Count(name, "/") > 1:
-	case names("week") || names("wk"):
-		end = p.Start.AddDate(0, 0, 7)
-	case names("month"):
-		end = p.Start.AddDate(0, 1, 0)
-	case names("quarter") || names("qtr"):
-		months := 3
-		if p.unit == month && p.Start.Month() <= 4 { // quarter=202604 may be the fourth
-			months = max(3, 2*int(p.Start.Month())+1)
+	case namesWeek.MatchString(t.column):
+		return start.AddDate(0, 0, 7)
+	case namesMonth.MatchString(t.column):
+		if spelled > month {
+			return start.AddDate(0, 1, 0)
 		}
-		end = p.Start.AddDate(0, months, 0)
-	case names("year"):
-		end = p.Start.AddDate(1, 0, 0)
+	case namesQuarter.MatchString(t.column):
+		months := 3
+		if spelled == month && start.Month() <= 4 { // quarter=202604 may be the fourth
+			months = max(3, 2*int(start.Month())+1)
+		}
+		return start.AddDate(0, months, 0)
+	case namesYear.MatchString(t.column):
+		return start.AddDate(1, 0, 0)
 	}
-	return slices.MaxFunc([]time.Time{p.End, end}, time.Time.Compare)
+	return end
 }
 
 // HasColumnsOf reports whether two periods are named by the same columns.

@@ -26,6 +26,10 @@ const (
 // AnnounceLoad records how far a loader's command has come. Neither a full ledger nor a drain refuses that: the
 // record is small, and those are just when a load fails and jobs must hear of it.
 func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
+	// BeginLoad refuses a loader of an earlier release, which sends no time. Jobs must still hear that it has failed.
+	if req.Command.GetId() != "" && req.Command.Began == nil && req.Stage != api.LoadStage_LOADED {
+		req.Command.Began = timestamppb.New(s.Outbox.Now(ctx))
+	}
 	run, badRun := parseRun(req.Table, req.Command)
 	found, badFinding := parseAll(req.Found, parseFinding)
 	if err := cmp.Or(s.checkSite(req.Site), checkName("table", req.Table), badRun, badFinding); err != nil {

@@ -255,3 +255,19 @@ func TestALoaderThatWasAnsweredInAHurryRecordsTheSitesTimeBeforeItSearches(t *te
 		return seen
 	})
 }
+
+func TestALoaderOfAnEarlierReleaseIsRefusedAndStillOwed(t *testing.T) {
+	c := start(t, "a/0")
+	must(c.load("a", "t", days(t, 1)))
+	command := c.darkCommand("a/0", c.ledger.NewRun(c.ctx, "t"))
+	command.Began = nil
+	c.tell("a/0", command, api.LoadStage_SEARCHING)
+	c.tell("a/0", command, api.LoadStage_GAVE_UP)
+	ctx, at := c.direct("a/0")
+	if _, err := at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: api.LoadStage_LOADED}); err == nil {
+		t.Error("a success that cannot be ordered against failures was taken")
+	}
+	if c.deliver(); c.owing() != 1 {
+		t.Error("the failure is not owed")
+	}
+}

@@ -18,12 +18,14 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/protobuf/proto"
 
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -90,8 +92,8 @@ func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 // Restore makes a stopped node the one voter of a ledger with a backup's records,
 // or, if that is nil, with those of its own copy. Other nodes give up their seats
 // when they hear of it, and are given new ones. A copy that is not whole, or has a corrupt record,
-// changes nothing. The folders are those of its Config.
-func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
+// changes nothing, and nor does one that fails a check. The folders are those of its Config.
+func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...func(Records) error) error {
 	_ = os.Rename(dir+replacedSuffix, dir)                // it is there if an earlier try was cut short; this never takes the place of a folder
 	work := filepath.Join(filepath.Dir(dir), "restoring") // a fixed name, so that what an earlier try has left is cleared away
 	if err := errors.Join(os.RemoveAll(work), os.Mkdir(work, 0o700)); err != nil {
@@ -101,6 +103,11 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader) error {
 	database, err := soundCopy(dir, backup, work)
 	if err != nil {
 		return err
+	}
+	for _, check := range checks {
+		if err := check(recordsIn(database)); err != nil {
+			return err
+		}
 	}
 	member, restored := Member{Seat: newSeat(), Node: self}, filepath.Join(work, "ledger")
 	log := zap.NewNop().WithOptions(zap.WithFatalHook(zapcore.WriteThenPanic)) // or etcd would end the process without a word
@@ -187,6 +194,23 @@ func viewDatabase(path string, read func(*bbolt.Tx) error) error {
 		defer database.Close()
 		return database.View(read)
 	})
+}
+
+// Records shows each record that a copy of the ledger has, with those of its earlier values that it still holds.
+type Records func(each func(key, value []byte)) error
+
+func recordsIn(path string) Records {
+	return func(each func(key, value []byte)) error {
+		return viewDatabase(path, func(tx *bbolt.Tx) error {
+			return tx.Bucket(schema.Key.Name()).ForEach(func(_, entry []byte) error {
+				var kv mvccpb.KeyValue
+				if proto.Unmarshal(entry, &kv) == nil && ledger.Intact(kv.Key, kv.Value) {
+					each(kv.Key, kv.Value)
+				}
+				return nil
+			})
+		})
+	}
 }
 
 // membersIn names the nodes that were members by a database's account, as Origin.Former does.
