@@ -1,6 +1,6 @@
 # M300: A job hangs if a map crashes after a node has been cleared for its combine
 
-Kind: hang
+Kind: crash or hang
 Status: fixed
 
 ## How it showed, and its cause
