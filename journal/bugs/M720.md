@@ -20,4 +20,4 @@ A table's head has the new field `Borrowed`; the disk format is still 4. A load 
 
 ## The test
 
-`TestAJobThatStartsAgainFailsIfTheOwedFilesAreInALoadThatItLeavesOut` in `internal/ledger`. Each of its seven cases that must fail the job was seen to go wrong without its part of the fix. It was not played on real processes.
+`TestAJobThatStartsAgainFailsIfTheOwedFilesAreInALoadThatItLeavesOut` in `internal/ledger`. Each of its seven cases that must fail the job was seen to go wrong without its part of the fix. On three real sites, with the fix, a job failed with the reason when another site's replacement had the owed file, and gave its pinned rows plus the late load's when it had not.
