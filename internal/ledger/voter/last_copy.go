@@ -20,18 +20,40 @@ import (
 // These are on the names of files beside the ledger's folder.
 const (
 	lastCopySuffix   = ".last"
-	lastDigestSuffix = ".last-digest" // that of the copy's last scrub
+	lastDigestSuffix = ".last-digest"     // that of the copy's last scrub
+	overruledSuffix  = ".before-restore-" // and the era of that restore
 )
 
 func databaseIn(dir string) string { return filepath.Join(dir, etcdDir, "member", "snap", "db") }
 
 // giveUpSeat empties the ledger's folder.
 func (v *Voter) giveUpSeat() error {
+	roll, _ := v.known()
+	if err := v.keepOverruled(roll.Era); err != nil {
+		return err
+	}
 	if err := keepLastCopy(v.config.Dir); err != nil && !v.superseded() {
 		return fmt.Errorf("set the ledger's database aside, which needs room in %s: %w", filepath.Dir(v.config.Dir), err)
 	}
 	v.spawn(v.expireLastCopy)
 	return vacate(v.config.Dir)
+}
+
+// keepOverruled keeps the node's database for good, if it is from before the restore that began an era. That restore may have been
+// made from an older copy, which nobody can tell at a stopped node, and then this one has acknowledged writes that no other has.
+func (v *Voter) keepOverruled(era uint64) error {
+	dir := v.config.Dir
+	_, own, unseated := readSeat(dir, v.mesh.Self())
+	database, _, none := ownCopy(dir)
+	kept := fmt.Sprint(dir, overruledSuffix, era)
+	if unseated != nil || none != nil || own.Era >= era || exists(kept) {
+		return nil
+	}
+	if err := unlessAbsent(linkOrCopy(database, kept)); err != nil {
+		return fmt.Errorf("keep the ledger's database from before the restore, which needs room in %s: %w", filepath.Dir(dir), err)
+	}
+	v.config.Log.Warn("ledger: a restore has replaced this node's copy, which may be newer; delete it once you know that nothing is missing (see docs/ledger.md)", "copy", kept)
+	return syncPath(filepath.Dir(dir))
 }
 
 func keepLastCopy(dir string) error {

@@ -150,3 +150,31 @@ func folderOnAnotherFileSystem(t *testing.T, than string) string {
 	t.Skip("no second file system can be written")
 	return ""
 }
+
+func TestANewerCopyOutlivesARestoreFromAnOldOne(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "b/0", "c/0"}
+	c := startCluster(t, nodes...)
+	c.write("a/0", "early")
+	c.awaitDatabase("c/0")
+	c.kill("c/0")
+	c.write("a/0", "acknowledged")
+	c.until("b/0 has it in its database", func() bool {
+		return bytes.Contains(must(os.ReadFile(databaseIn(c.data("b/0")))), []byte("acknowledged"))
+	})
+	c.kill("a/0", "b/0")
+	c.check(Restore(c.data("c/0"), "", "c/0", nil))
+	c.start(nodes...)
+	c.settle("c/0", 3)
+	c.until("b/0 has no last copy", func() bool { return !hasLastCopy(c.data("b/0")) })
+	c.kill(nodes...)
+
+	kept := must(filepath.Glob(c.data("b/0") + ".before-restore-*"))
+	if len(kept) != 1 {
+		t.Fatalf("b/0 has these copies of the ledger that was replaced: %q", kept)
+	}
+	c.check(os.Rename(kept[0], c.data("b/0")+lastCopySuffix))
+	c.check(Restore(c.data("b/0"), "", "b/0", nil))
+	c.start("b/0")
+	c.read("b/0", "acknowledged")
+}

@@ -336,6 +336,9 @@ func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 		}
 		old.end()
 	}
+	if err := v.keepOverruled(in.Roll.Era); err != nil { // the invitation may be the first that it hears of a restore
+		return nil, err
+	}
 	if err := v.giveUpSeat(); err != nil {
 		return nil, err
 	}
