@@ -50,19 +50,20 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 		return nil, err
 	}
 	defer input.Close()
-	output := lane.NewWriter(t.programRows(), nil)
+	output, given := lane.NewWriter(t.programRows(), nil), xxh3.New()
+	lines := io.TeeReader(input, given) // the very bytes that the command gets are checked, as a disk may garble one read and not the next
 	read := func(lines io.Reader) error { return readLines(lines, output) }
 	if st.command == "" {
-		err = read(input)
+		err = read(lines)
 	} else {
 		box := confine.Box{
 			Command: st.command, Files: t.Stage.Program.Files, Hidden: s.engine.hidden, Spare: s.engine.shared, Memory: s.engine.memory / 2,
 			Patience: cmp.Or(t.Stage.Program.Patience, defaultPatience), Output: max(outputFloor+outputFactor*size, t.ProgramOutput),
 		}
-		err = box.Run(input, read)
+		err = box.Run(lines, read)
 	}
 	// This comes before the command's error, which a bad line may have caused.
-	if err := checkLines(io.NewSectionReader(input, 0, size+1), written.Sum64()); err != nil {
+	if err := checkLines(lines, given, written.Sum64()); err != nil {
 		return nil, err
 	}
 	if _, own := errors.AsType[*confine.Failure](err); own {
@@ -80,9 +81,9 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 	return after, after.defineRows(st.view, ProgramColumns(), blocks)
 }
 
-func checkLines(lines io.Reader, written uint64) error {
-	sum := xxh3.New()
-	_, err := io.Copy(sum, lines)
+// checkLines reads those that the command has left, which go into the sum too.
+func checkLines(rest io.Reader, sum *xxh3.Hasher, written uint64) error {
+	_, err := io.Copy(io.Discard, rest)
 	if err == nil && sum.Sum64() != written {
 		return fmt.Errorf("read a command's input: %w", lane.ErrAltered)
 	}

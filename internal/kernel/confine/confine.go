@@ -8,12 +8,14 @@
 package confine
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -54,11 +56,24 @@ func (f *Failure) Error() string {
 	return f.Reason + "; its standard error ends:\n" + f.Stderr
 }
 
-// Run feeds the command a file, and gives its output to read, which returns a
-// *Failure if the output is at fault.
-func (b *Box) Run(stdin *os.File, read func(stdout io.Reader) error) error {
-	w := &watch{Box: b, stdin: stdin}
-	err := w.run(read)
+// Run feeds the command its input through a pipe, and gives its output to read, which returns a
+// *Failure if the output is at fault. It reads no more of the input once it has returned.
+func (b *Box) Run(input io.Reader, read func(stdout io.Reader) error) error {
+	stdin, feed, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer stdin.Close()
+	if err := stdin.Chmod(0o444); err != nil { // a command that runs as another user may open /dev/stdin
+		return errors.Join(err, feed.Close())
+	}
+	w, unread := &watch{Box: b, stdin: stdin}, make(chan error)
+	go func() { unread <- w.feed(feed, input) }()
+	err = w.run(read)
+	feed.Close() // the command may have left some of its input
+	if problem := <-unread; problem != nil {
+		return fmt.Errorf("read a command's input: %w", problem)
+	}
 	if failure, ok := errors.AsType[*Failure](err); ok {
 		failure.Stderr = strings.ToValidUTF8(strings.TrimSpace(string(w.stderr)), "?")
 	}
@@ -69,12 +84,28 @@ func (b *Box) Run(stdin *os.File, read func(stdout io.Reader) error) error {
 type watch struct {
 	*Box
 	stdin *os.File
+	fed   atomic.Int64 // bytes that have gone into stdin
 	kill  func()
 
 	mu      sync.Mutex
 	written int64
 	stderr  []byte
 	verdict error
+}
+
+// feed closes the pipe at the input's end. Only an error in reading the input is returned.
+func (w *watch) feed(pipe *os.File, input io.Reader) error {
+	defer pipe.Close()
+	var page [4096]byte // a pipe takes this much whole or not at all, so the count of what is in it stays true
+	for from := bufio.NewReaderSize(input, 64<<10); ; {
+		n, err := from.Read(page[:])
+		if _, closed := pipe.Write(page[:n]); closed != nil || err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		w.fed.Add(int64(n))
+	}
 }
 
 // condemn kills the command. The first reason stands.
@@ -112,7 +143,7 @@ func (w *watch) keep(p []byte) {
 }
 
 func (w *watch) progress() int64 {
-	read, _ := w.stdin.Seek(0, io.SeekCurrent) // the command shares this offset
+	read := w.fed.Load() - queued(w.stdin)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return read + w.written

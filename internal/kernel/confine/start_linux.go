@@ -125,6 +125,17 @@ func (w *watch) follow(cmd *exec.Cmd, stdout, stderr io.Reader, read func(io.Rea
 	return err
 }
 
+// queued is how many bytes wait in a pipe.
+func queued(pipe *os.File) (bytes int64) {
+	if conn, err := pipe.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { // fails once the run is over
+			n, _ := unix.IoctlGetUint32(int(fd), unix.TIOCINQ) // FIONREAD, which no pipe refuses
+			bytes = int64(n)
+		})
+	}
+	return bytes
+}
+
 // checkFolder condemns a command whose files have taken all their room. Left to
 // itself, it might go on failing to write for ever, or end well with rows missing.
 func (w *watch) checkFolder(folder *os.File) {
