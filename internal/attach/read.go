@@ -187,12 +187,10 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	}); err != nil {
 		return y, err
 	}
-	y, err = r.readCopies(ctx)
-	for i, local := range r.sources { // before the error, which a bad copy may have caused
-		if err := kernel.CheckFile(local.Path, r.fetched[i], nil); err != nil {
-			return yield{}, err
-		}
-	}
+	err = kernel.WithChecked(ctx, load.ByPath(r.sources, r.fetched), func(ctx context.Context) (err error) {
+		y, err = r.readCopies(ctx)
+		return err
+	})
 	return y, err
 }
 

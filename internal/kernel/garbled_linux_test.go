@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"braid/internal/piece"
@@ -74,4 +75,34 @@ func TestAWrongByteAmongATablesDeletedRowsIsSeenInTheReads(t *testing.T) {
 		}
 		return fmt.Sprint(result.Outputs[0].Sum)
 	})
+}
+
+func TestEveryWrongByteThatChangesAConversionIsSeenInItsReads(t *testing.T) {
+	r := newRig(t, Config{})
+	const rows = "SELECT range * 7919 AS n FROM range(300)"
+	for _, name := range []string{"n.csv", "n.jsonl", "n.parquet"} {
+		path := filepath.Join(r.dir, name)
+		check(t, r.db.Exec(fmt.Sprintf("COPY (%s) TO '%s'", rows, path)))
+		r.requireGarblesAreSeen(path, func(ctx context.Context) string {
+			splits, err := r.pool.Convert(ctx, Conversion{Sources: []Source{{Path: path}}, Columns: r.columns(rows), Dir: r.folder()})
+			if err != nil || len(splits) == 0 {
+				return "failed"
+			}
+			return splits[0].File.Hash.String()
+		})
+	}
+}
+
+func TestAFileThatIsWrongOnlyWhileItIsConvertedFailsTheCheck(t *testing.T) {
+	r := newRig(t, Config{})
+	const text = "kg\n12\n"
+	source := r.source("kg.csv", text)
+	files := map[string]piece.File{source.Path: {Hash: sha256.Sum256([]byte(text)), Size: int64(len(text))}}
+	requireAltered(t, WithChecked(t.Context(), files, func(ctx context.Context) error {
+		flip(t, source.Path, 4)
+		defer flip(t, source.Path, 4)
+		_, err := r.pool.Convert(ctx, Conversion{Sources: []Source{source}, Columns: []piece.Column{{Name: "kg", Type: "BIGINT"}}, Dir: r.folder()})
+		check(t, err)
+		return nil
+	}))
 }

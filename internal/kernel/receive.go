@@ -5,13 +5,16 @@ package kernel
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -129,6 +132,22 @@ func (r *splitReceiver) end() (*os.File, error) {
 	defer r.mu.Unlock()
 	r.ended = true
 	return os.OpenFile(r.pipe(r.awaited), os.O_RDWR, 0)
+}
+
+// WithChecked has use read some files, by their paths, and fails unless the pool's children got the bytes that have those hashes. So does
+// use itself, if it opens them through its context's log. That comes before its own error, which a bad read may have caused.
+func WithChecked(ctx context.Context, files map[string]piece.File, use func(context.Context) error) error {
+	reads := readsum.NewLog(slices.Sorted(maps.Keys(files))...)
+	err := use(readsum.With(ctx, reads))
+	for _, path := range reads.Paths() {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := CheckFile(path, files[path], reads); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // CheckFile reads a file again that was hashed as it was written. Call it after the file has been used, with

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"braid/internal/piece"
+	"braid/internal/readsum"
 	"braid/internal/sqltext"
 )
 
@@ -18,11 +19,12 @@ const maxStatLength = 48
 
 func (c clerk) measureAll(written []Converted, columns []piece.Column) (splits []Converted, err error) {
 	for _, w := range written {
+		reads := readsum.Process.Load()
+		reads.Watch(w.Path, w.Path) // bounds from a garbled read would have jobs skip rows
 		split, err := c.measure(w.Path, columns, nil)
-		if err != nil || split.Rows == 0 { // nobody else will check it
-			if err := cmp.Or(CheckFile(w.Path, w.File, nil), err); err != nil {
-				return nil, err
-			}
+		if err := cmp.Or(CheckFile(w.Path, w.File, reads), err); err != nil {
+			return nil, err
+		} else if split.Rows == 0 {
 			continue
 		}
 		split.File = w.File

@@ -24,6 +24,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/readsum"
 	"braid/internal/textfile"
 )
 
@@ -49,7 +50,7 @@ func (u undecodable) Unwrap() error { return u.error }
 
 // fingerprint gives a file's SHA-256, and as much of its fingerprint as comes from its bytes.
 func fingerprint(ctx context.Context, pool *kernel.Pool, path string, header bool) (hash []byte, f *api.Fingerprint, err error) {
-	file, err := os.Open(path)
+	file, err := readsum.From(ctx).Open(path)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"braid/api"
 	"braid/internal/kernel"
 	"braid/internal/lab/oracle"
+	"braid/internal/piece"
 )
 
 func onePool(t testing.TB) *kernel.Pool {
@@ -108,5 +109,21 @@ func BenchmarkIdentify(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheLoaderConvertsOnlyTheBytesThatNamedAFile(t *testing.T) {
+	folder(t, "a.csv")
+	sources, err := new(finder).find([]string{"a.csv"})
+	must(t, err)
+	pool, s := onePool(t), sources[0]
+	must(t, s.identify(t.Context(), pool, true))
+	conversion := kernel.Conversion{Sources: forKernel(sources), Columns: []piece.Column{{Name: "kg", Type: "BIGINT"}}, Dir: t.TempDir()}
+	_, err = convertChecked(t.Context(), pool, conversion, sources)
+	must(t, err)
+	must(t, os.WriteFile(s.path, []byte("kg\n3\n"), 0o600))
+	must(t, os.Chtimes(s.path, s.info.ModTime(), s.info.ModTime()))
+	if _, err := convertChecked(t.Context(), pool, conversion, sources); kernel.ClassOf(err) != kernel.Altered {
+		t.Errorf("a file that read otherwise the second time gave %v", err)
 	}
 }

@@ -395,6 +395,27 @@ func (l *loader) record(b *batch, count func(*Progress)) {
 	})
 }
 
+// convertChecked fails unless the rows come from the very bytes that the sources were named by. Otherwise the
+// receipt would vouch for rows that its ids do not name.
+func convertChecked(ctx context.Context, pool *kernel.Pool, conversion kernel.Conversion, sources []*source) (converted []kernel.Converted, err error) {
+	files := map[string]piece.File{}
+	for _, s := range sources {
+		file := piece.File{Size: s.info.Size()}
+		copy(file.Hash[:], s.hash)
+		files[s.path] = file
+	}
+	err = kernel.WithChecked(ctx, files, func(ctx context.Context) (err error) {
+		converted, err = pool.Convert(ctx, conversion)
+		return err
+	})
+	for _, s := range sources { // a file that is still being written is the likelier cause
+		if err := s.unchanged(); err != nil {
+			return nil, err
+		}
+	}
+	return converted, err
+}
+
 // convert does a batch in this process.
 func (l *loader) convert(ctx context.Context, b *batch) error {
 	dir, err := os.MkdirTemp("", "braid-load-")
@@ -404,14 +425,9 @@ func (l *loader) convert(ctx context.Context, b *batch) error {
 	defer os.RemoveAll(dir)
 	conversion := l.target().Conversion(forKernel(b.sources), l.chosen, dir)
 	conversion.SplitBytes = b.splitBytes
-	converted, err := l.pool.Convert(ctx, conversion)
+	converted, err := convertChecked(ctx, l.pool, conversion, b.sources)
 	if err != nil {
 		return err
-	}
-	for _, s := range b.sources { // or the receipt would vouch for rows that its ids do not name
-		if err := s.unchanged(); err != nil {
-			return err
-		}
 	}
 	for _, c := range converted {
 		stored, err := l.put(ctx, c)

@@ -63,20 +63,29 @@ func (r *Reader) Read(ctx context.Context, req *api.ReadFilesRequest) (*api.Read
 		return nil, err
 	}
 	res := new(api.ReadFilesResponse)
-	if req.Conversion != nil {
-		res.Splits, err = r.convert(ctx, req, copies, dir)
-	} else {
-		res.Files, err = r.describe(ctx, req, copies, fetched)
-	}
-	for i, local := range copies { // before the error, which a bad copy may have caused
-		if err := kernel.CheckFile(local.Path, fetched[i], nil); err != nil {
-			return nil, err
+	err = kernel.WithChecked(ctx, ByPath(copies, fetched), func(ctx context.Context) (err error) {
+		if req.Conversion != nil {
+			res.Splits, err = r.convert(ctx, req, copies, dir)
+		} else {
+			res.Files, err = r.describe(ctx, req, copies, fetched)
 		}
-	}
+		return err
+	})
 	if isFilesFault(err) {
 		return &api.ReadFilesResponse{Malformed: true}, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return res, err
+	return res, nil
+}
+
+// ByPath pairs local copies with their hashes.
+func ByPath(copies []kernel.Source, fetched []piece.File) map[string]piece.File {
+	files := map[string]piece.File{}
+	for i, local := range copies {
+		files[local.Path] = fetched[i]
+	}
+	return files
 }
 
 func isFilesFault(err error) bool {

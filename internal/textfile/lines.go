@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +15,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
+
+	"braid/internal/readsum"
 )
 
 const (
@@ -84,7 +85,7 @@ func openLines(path string, options Options) (*lines, error) {
 	if err := options.Check(); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(path)
+	file, err := readsum.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +97,7 @@ func openLines(path string, options Options) (*lines, error) {
 	return l, nil
 }
 
-func (l *lines) start(file *os.File, options Options) error {
+func (l *lines) start(file *readsum.File, options Options) error {
 	plain, err := l.decompress(file)
 	if err != nil {
 		return l.unreadable(err)
@@ -124,7 +125,7 @@ func (l *lines) start(file *os.File, options Options) error {
 	return nil
 }
 
-func (l *lines) decompress(file *os.File) (io.Reader, error) {
+func (l *lines) decompress(file *readsum.File) (io.Reader, error) {
 	compression := strings.ToLower(filepath.Ext(l.path))
 	if compression != ".gz" && compression != ".zst" {
 		return file, nil
@@ -227,7 +228,7 @@ func IsUnended(path string) bool {
 	if ext := strings.ToLower(filepath.Ext(path)); ext != ".csv" && ext != ".tsv" {
 		return false
 	}
-	file, err := os.Open(path)
+	file, err := readsum.Open(path)
 	if err != nil {
 		return false // whoever reads it has the error
 	}
