@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"os"
 	"testing"
@@ -94,4 +95,26 @@ func TestEachSplitComesWithTheHashOfWhatWasWritten(t *testing.T) {
 		rows += split.Rows
 	}
 	equal(t, rows, int64(400000))
+}
+
+func TestAPartOrACheckpointThatTheDiskHasChangedIsNotPassedOn(t *testing.T) {
+	r := newRig(t, Config{})
+	const rows = "SELECT 'right' AS tag, 'nan'::DOUBLE AS kg"
+	path, columns, to := r.dir+"/part.parquet", r.columns(rows), r.folder()
+	check(t, r.db.Exec("COPY ("+rows+") TO '"+path+"' (COMPRESSION uncompressed)"))
+	data := r.read(path)
+	file := piece.File{Hash: sha256.Sum256(data), Size: int64(len(data))}
+	for _, some := range [][]string{{"tag", "kg"}, {"absent"}} {
+		written, err := r.pool.Transcribe(t.Context(), path, file, to+"/lines", some)
+		check(t, err)
+		equal(t, written, piece.Hash(sha256.Sum256(r.read(to+"/lines"))))
+	}
+	_, err := r.pool.Spool(t.Context(), path, file, columns, columns, to+"/sound")
+	check(t, err)
+
+	flip(t, path, int64(bytes.Index(data, []byte("right"))))
+	_, err = r.pool.Transcribe(t.Context(), path, file, to+"/lines", []string{"tag"})
+	requireAltered(t, err)
+	_, err = r.pool.Spool(t.Context(), path, file, columns, columns, to+"/rotten")
+	requireAltered(t, err)
 }

@@ -46,10 +46,10 @@ func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column,
 	return err
 }
 
-// Spool writes the rows of published parts as a file of lanes, cast from the columns' types to others. Unlike
+// Spool writes the rows of a published part, which must have the given hash, as a file of lanes, cast from the columns' types to others. Unlike
 // Read, it holds a slot only for as long as DuckDB needs, however slowly the rows are then taken.
-func (p *Pool) Spool(ctx context.Context, parts []string, columns, as []piece.Column, path string) (*lane.File, error) {
-	rep, err := p.ask(ctx, request{Spool: &export{Parts: parts, Columns: columns, Path: path, As: as}}, nil)
+func (p *Pool) Spool(ctx context.Context, part string, file piece.File, columns, as []piece.Column, path string) (*lane.File, error) {
+	rep, err := p.askChecked(ctx, part, file, request{Spool: &export{Parts: []string{part}, Columns: columns, Path: path, As: as}})
 	if err != nil {
 		return nil, err
 	}

@@ -150,6 +150,15 @@ func WithChecked(ctx context.Context, files map[string]piece.File, use func(cont
 	return err
 }
 
+// askChecked is ask for a request that reads one file.
+func (p *Pool) askChecked(ctx context.Context, path string, file piece.File, req request) (rep *reply, err error) {
+	err = WithChecked(ctx, map[string]piece.File{path: file}, func(ctx context.Context) (err error) {
+		rep, err = p.ask(ctx, req, nil)
+		return err
+	})
+	return rep, err
+}
+
 // CheckFile reads a file again that was hashed as it was written. Call it after the file has been used, with
 // the log of those reads, which are compared with the bytes that match the hash.
 func CheckFile(path string, written piece.File, reads *readsum.Log) error {

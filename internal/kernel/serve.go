@@ -15,6 +15,7 @@ import (
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/kernel/proctree"
+	"braid/internal/piece"
 	"braid/internal/readsum"
 	"braid/internal/sqltext"
 )
@@ -41,17 +42,18 @@ type request struct {
 }
 
 type reply struct {
-	Err      *Error
-	More     bool // another reply follows
-	Rows     [][]string
-	Splits   []Converted
-	Block    *lane.Block
-	Returned []byte   // by a Function
-	Spooled  []uint64 // the checksums of the blocks
-	Result   Result
-	Found    *Findings
-	Inferred *Inference
-	Reads    map[string][]readsum.Read // also if the request failed, which a bad read may have caused
+	Err         *Error
+	More        bool // another reply follows
+	Rows        [][]string
+	Splits      []Converted
+	Block       *lane.Block
+	Returned    []byte   // by a Function
+	Spooled     []uint64 // the checksums of the blocks
+	Transcribed piece.Hash
+	Result      Result
+	Found       *Findings
+	Inferred    *Inference
+	Reads       map[string][]readsum.Read // also if the request failed, which a bad read may have caused
 }
 
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
@@ -154,7 +156,7 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	case req.FirstRows != "":
 		return w.withClerk(func(c clerk) error { rep.Rows, err = c.firstRows(req.FirstRows); return err })
 	case req.Transcribe != nil:
-		return w.withClerk(func(c clerk) error { return c.transcribe(req.Transcribe) })
+		return w.withClerk(func(c clerk) error { rep.Transcribed, err = c.transcribe(req.Transcribe); return err })
 	case req.Export != nil:
 		return w.withClerk(func(c clerk) error { return c.export(req.Export) })
 	}

@@ -8,12 +8,16 @@ package kernel
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"io"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
 )
@@ -58,16 +62,20 @@ type transcription struct {
 }
 
 // Transcribe writes some columns of a Parquet file as JSON lines. It leaves out those that the file
-// lacks, and the rows that have none of them. That is how a Delta checkpoint is read.
-func (p *Pool) Transcribe(ctx context.Context, from, to string, columns []string) error {
-	_, err := p.ask(ctx, request{Transcribe: &transcription{from, to, columns}}, nil)
-	return err
+// lacks, and the rows that have none of them. That is how a Delta checkpoint is read. The Parquet file must have
+// the given hash. It returns that of the lines, taken before they reached the disk.
+func (p *Pool) Transcribe(ctx context.Context, from string, file piece.File, to string, columns []string) (piece.Hash, error) {
+	rep, err := p.askChecked(ctx, from, file, request{Transcribe: &transcription{from, to, columns}})
+	if err != nil {
+		return piece.Hash{}, err
+	}
+	return rep.Transcribed, nil
 }
 
-func (c clerk) transcribe(t *transcription) error {
+func (c clerk) transcribe(t *transcription) (written piece.Hash, err error) {
 	own, err := c.describe(ownRows(t.From))
 	if err := cmp.Or(err, checkPages(c.db, t.From, Query)); err != nil {
-		return err
+		return written, err
 	}
 	selected, present := []string{"NULL AS nothing"}, []string{"false"}
 	for _, column := range own {
@@ -75,11 +83,22 @@ func (c clerk) transcribe(t *transcription) error {
 			selected, present = append(selected, name), append(present, name+" IS NOT NULL")
 		}
 	}
-	err = c.db.Exec(fmt.Sprintf("COPY (SELECT %s %s WHERE %s) TO %s (FORMAT json)", strings.Join(selected, ", "), ownRows(t.From), strings.Join(present, " OR "), sqltext.Quote(t.To)))
-	if err != nil || !mayHoldFloats(own) {
-		return err
+	pipe, sum := t.To+".pipe", sha256.New()
+	defer os.Remove(pipe)
+	err = receive(pipe, t.To, sum, func() error {
+		return c.db.Exec(fmt.Sprintf("COPY (SELECT %s %s WHERE %s) TO %s (FORMAT json, USE_TMP_FILE false)", strings.Join(selected, ", "), ownRows(t.From), strings.Join(present, " OR "), sqltext.Quote(pipe)))
+	})
+	if written = piece.Hash(sum.Sum(nil)); err != nil || !mayHoldFloats(own) {
+		return written, err
 	}
-	return rewrite(t.To, quoteNonFinite)
+	read, quoted := sha256.New(), sha256.New()
+	err = rewrite(t.To, func(to io.Writer, from io.Reader) error {
+		return quoteNonFinite(io.MultiWriter(to, quoted), io.TeeReader(from, read))
+	})
+	if err == nil && piece.Hash(read.Sum(nil)) != written {
+		err = fmt.Errorf("read %s: %w", t.To, lane.ErrAltered)
+	}
+	return piece.Hash(quoted.Sum(nil)), err
 }
 
 // readTableFiles gives queries for the rows of those files that belong to tables. Neighbours that are read alike share one.

@@ -85,19 +85,21 @@ type (
 		Verb     verb
 		Name, To string
 		Most     int64
+		Copied   piece.File
 		Columns  []string
 		Snapshot *Snapshot
 		Files    []File
 		Stats    [][]piece.Stats
 	}
 	answer = struct {
-		Failure    failure
-		Entries    []origin.Entry
-		File       origin.File
-		Metadata   []byte
-		Copied     piece.File
-		WantsFiles bool
-		Known      []bool
+		Failure     failure
+		Entries     []origin.Entry
+		File        origin.File
+		Metadata    []byte
+		Copied      piece.File
+		Transcribed piece.Hash
+		WantsFiles  bool
+		Known       []bool
 	}
 )
 
@@ -204,9 +206,9 @@ func (n nodeClient) Copy(_ context.Context, name, to string, most int64) (piece.
 	return a.Copied, err
 }
 
-func (n nodeClient) Transcribe(_ context.Context, from, to string, columns []string) error {
-	_, err := n.ask(question{Verb: askTranscribe, Name: from, To: to, Columns: columns})
-	return err
+func (n nodeClient) Transcribe(_ context.Context, from string, file piece.File, to string, columns []string) (piece.Hash, error) {
+	a, err := n.ask(question{Verb: askTranscribe, Name: from, Copied: file, To: to, Columns: columns})
+	return a.Transcribed, err
 }
 
 // thisNode is the outside, as the node has it.
@@ -317,7 +319,7 @@ func (g *reading) Answer(q question, a *answer) error {
 		g.lastCopied.Store(q.Name)
 		a.Copied, err = g.node.Copy(g.ctx, q.Name, q.To, q.Most)
 	case askTranscribe:
-		err = g.node.Transcribe(g.ctx, q.Name, q.To, q.Columns)
+		a.Transcribed, err = g.node.Transcribe(g.ctx, q.Name, q.Copied, q.To, q.Columns)
 	case tellSnapshot:
 		if err = send(g.ctx, g.opened, q.Snapshot); err == nil {
 			a.WantsFiles, err = receive(g.ctx, g.wantsFiles)

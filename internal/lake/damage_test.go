@@ -294,3 +294,25 @@ func TestADeltaCommitThatIsCutAtTheEndOfALineIsNotRead(t *testing.T) {
 		}
 	}
 }
+
+// A rottenDisk changes the bounds in each copy once that has been hashed.
+type rottenDisk struct{ thisNode }
+
+func (d rottenDisk) Copy(ctx context.Context, name, to string, most int64) (piece.File, error) {
+	copied, err := d.thisNode.Copy(ctx, name, to, most)
+	if err != nil {
+		return copied, err
+	}
+	return copied, os.WriteFile(to, bytes.Replace(must(os.ReadFile(to)), []byte(`\"k\": 1`), []byte(`\"k\": 0`), 2), 0o600)
+}
+
+func TestACheckpointThatTheNodesDiskHasChangedFailsTheListing(t *testing.T) {
+	table, places := writeLog(t, map[string]string{firstCommit: "{}", jsonCheckpoint: deltaCommit(`"long"`)})
+	s, err := decoder{outside: rottenDisk{thisNode{Places: places}}, dir: t.TempDir()}.open(t.Context(), origin.Delta, table)
+	if err == nil {
+		err = s.Files(t.Context(), func(File) error { return nil })
+	}
+	if err == nil || !strings.Contains(err.Error(), "disk has changed its copy") {
+		t.Errorf("the listing gave %v", err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -250,19 +251,19 @@ func readActions(name string, lines io.Reader, each func(action) error) error {
 	}
 }
 
-// fetchCheckpoint gives the path of a copy of one of a checkpoint's files.
-func (l *deltaLog) fetchCheckpoint(ctx context.Context, name string) (string, error) {
+// fetchCheckpoint gives the path and the hash of a copy of one of a checkpoint's files.
+func (l *deltaLog) fetchCheckpoint(ctx context.Context, name string) (string, piece.File, error) {
 	local := filepath.Join(l.dir, "checkpoint")
 	copied, err := l.outside.Copy(ctx, name, local, mostFetched+1)
 	if err == nil {
 		err = (&allowance{of: "one file of a checkpoint; write it in parts", limit: mostFetched}).spend(name, int(copied.Size))
 	}
 	if err != nil {
-		return "", err
+		return "", copied, err
 	}
 	file, err := os.Open(local)
 	if err != nil {
-		return "", err
+		return "", copied, err
 	}
 	defer file.Close()
 	end := make([]byte, 4)
@@ -270,17 +271,17 @@ func (l *deltaLog) fetchCheckpoint(ctx context.Context, name string) (string, er
 		_, _ = file.ReadAt(end, size-int64(len(end)))
 	}
 	if path.Ext(name) != ".json" && !bytes.HasPrefix(end, []byte("PAR")) { // Parquet ends with PAR1, or PARE if it is encrypted
-		return "", cutShort(name)
+		return "", copied, cutShort(name)
 	}
 	l.whole = append(l.whole, name)
-	return local, nil
+	return local, copied, nil
 }
 
 // checkCheckpoint fetches the checkpoint's files that have not been seen yet, to find any that is cut short.
 func (l *deltaLog) checkCheckpoint(ctx context.Context) (err error) {
 	for _, name := range l.checkpoint {
 		if err == nil && !slices.Contains(l.whole, name) {
-			_, err = l.fetchCheckpoint(ctx, name)
+			_, _, err = l.fetchCheckpoint(ctx, name)
 		}
 	}
 	return err
@@ -288,12 +289,13 @@ func (l *deltaLog) checkCheckpoint(ctx context.Context) (err error) {
 
 // readCheckpoint gives at least the actions of the named kinds that one file has.
 func (l *deltaLog) readCheckpoint(ctx context.Context, name string, kinds []string, each func(action) error) error {
-	local, err := l.fetchCheckpoint(ctx, name)
+	local, copied, err := l.fetchCheckpoint(ctx, name)
 	if err != nil {
 		return err
 	}
+	want := copied.Hash
 	if path.Ext(name) != ".json" {
-		if err := l.outside.Transcribe(ctx, local, local+".json", kinds); err != nil {
+		if want, err = l.outside.Transcribe(ctx, local, copied, local+".json", kinds); err != nil {
 			return fmt.Errorf("read %s: %v", name, err) // without its class, since it may be half written
 		}
 		local += ".json"
@@ -303,7 +305,11 @@ func (l *deltaLog) readCheckpoint(ctx context.Context, name string, kinds []stri
 		return err
 	}
 	defer lines.Close()
-	return readActions(name, bufio.NewReader(lines), each)
+	got := sha256.New()
+	if err = readActions(name, bufio.NewReader(io.TeeReader(lines, got)), each); err == nil && piece.Hash(got.Sum(nil)) != want {
+		return fmt.Errorf("this node's disk has changed its copy of %s; have the disk checked", name)
+	}
+	return err
 }
 
 // files goes from the newest action to the oldest, so that it remembers only those of the commits.

@@ -95,7 +95,7 @@ type outside interface {
 	LoadTable(ctx context.Context, location string) ([]byte, error)
 	// Copy writes a file to a local path, and stops after so many bytes.
 	Copy(ctx context.Context, name, to string, most int64) (piece.File, error)
-	Transcribe(ctx context.Context, from, to string, columns []string) error
+	Transcribe(ctx context.Context, from string, file piece.File, to string, columns []string) (piece.Hash, error)
 }
 
 func (r decoder) open(ctx context.Context, format origin.Format, location string) (s *Snapshot, err error) {

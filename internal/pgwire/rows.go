@@ -168,7 +168,8 @@ func (d *download) fetchAhead() (err error) {
 			defer close(part.ready)
 			parquet := part.path + ".parquet"
 			if part.err = d.client.SavePart(d.life, d.out, index, parquet); part.err == nil {
-				part.file, part.err = d.pool.Spool(d.life, []string{parquet}, api.Columns(d.out.Columns), d.columns, part.path)
+				saved := d.out.Parts[index].File // SavePart has found that to be its SHA-256
+				part.file, part.err = d.pool.Spool(d.life, parquet, piece.File{Hash: piece.Hash(saved.Hash), Size: saved.Size}, api.Columns(d.out.Columns), d.columns, part.path)
 				part.err = errors.Join(part.err, os.Remove(parquet))
 			}
 		})
