@@ -88,11 +88,14 @@ type Outbox struct {
 	dir    string
 	record func(context.Context, Letter) error
 	clock  *clock
+	opened time.Time
 	// delivering has a token for each letter that is being written to the ledger.
 	delivering chan struct{}
 
 	mu      sync.Mutex
 	letters map[string]Letter // by fileName
+	// scarce has, by fileName, the nodes that keep each letter which this one could not give all its copies.
+	scarce map[string][]piece.Node
 
 	// One survey of the site's nodes runs at a time, and answers all who asked before it began.
 	surveying sync.Mutex
@@ -104,6 +107,7 @@ type Outbox struct {
 // Open reads the letters that an earlier run of the node has left in a folder.
 func Open(m *mesh.Mesh, dir string) *Outbox {
 	o := &Outbox{mesh: m, dir: dir, clock: openClock(filepath.Join(dir, "time")), delivering: make(chan struct{}, lettersAtOnce), letters: map[string]Letter{}}
+	o.opened, o.scarce = time.Now(), map[string][]piece.Node{}
 	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
 	for _, path := range paths {
 		if letter, err := read(path); err != nil {
@@ -156,22 +160,50 @@ func (o *Outbox) Serve(record func(context.Context, Letter) error) {
 	})
 }
 
-// Keep syncs a letter on three of the site's nodes, or on as many as can take it.
+// Keep syncs a letter on three of the site's nodes, or on as many as can take it. Run makes up the rest when it can.
 func (o *Outbox) Keep(ctx context.Context, letter Letter) error {
 	letter.Delayed = true
-	others := slices.DeleteFunc(o.mesh.Live(), func(node piece.Node) bool { return node == o.mesh.Self() })
-	kept, failure := 0, error(nil)
-	for _, node := range append([]piece.Node{o.mesh.Self()}, others...) {
-		if _, err := call[Letter, bool](ctx, o.mesh, node, keepMethod, &letter); err != nil {
-			failure = err
-		} else if kept++; kept == copies {
-			break
-		}
-	}
-	if kept == 0 {
-		return fmt.Errorf("the ledger is out of reach, and no node can note the load meanwhile: %w", failure)
+	if keepers, err := o.copyOut(ctx, letter, nil); len(keepers) == 0 {
+		return fmt.Errorf("the ledger is out of reach, and no node can note the load meanwhile: %w", err)
 	}
 	return nil
+}
+
+// copyOut adds live nodes to those that keep a letter, this one first. It also gives the last failure.
+func (o *Outbox) copyOut(ctx context.Context, letter Letter, keepers []piece.Node) (_ []piece.Node, failure error) {
+	others := slices.DeleteFunc(o.mesh.Live(), func(node piece.Node) bool { return node == o.mesh.Self() })
+	for _, node := range append([]piece.Node{o.mesh.Self()}, others...) {
+		if len(keepers) == copies || slices.Contains(keepers, node) {
+			continue
+		}
+		if _, err := call[Letter, bool](ctx, o.mesh, node, keepMethod, &letter); err != nil {
+			failure = err
+		} else {
+			keepers = append(slices.Clip(keepers), node)
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.scarce, letter.fileName())
+	if _, kept := o.letters[letter.fileName()]; kept && len(keepers) < copies {
+		o.scarce[letter.fileName()] = keepers
+	}
+	return keepers, failure
+}
+
+// spread copies letters to nodes that were down, or not yet known to be up, when they were kept. Otherwise a site
+// whose nodes restart one after another would say that it keeps nothing while the only keeper is down.
+func (o *Outbox) spread(ctx context.Context) {
+	for pause(ctx) {
+		for _, letter := range o.waiting() {
+			o.mu.Lock()
+			keepers, scarce := o.scarce[letter.fileName()]
+			o.mu.Unlock()
+			if scarce {
+				_, _ = o.copyOut(ctx, letter, keepers) // the next round tries again
+			}
+		}
+	}
 }
 
 func call[Req, Res any](ctx context.Context, m *mesh.Mesh, node piece.Node, method string, req *Req) (*Res, error) {
@@ -257,6 +289,9 @@ func (o *Outbox) MayOwe(table string) bool {
 // Run writes the letters to the ledger whenever it can, until the context ends. Each takes round trips, and jobs wait
 // for it. Only those of one table must keep their order, so no table waits for another's backlog to end.
 func (o *Outbox) Run(ctx context.Context) {
+	var spreading sync.WaitGroup
+	defer spreading.Wait()
+	spreading.Go(func() { o.spread(ctx) })
 	busy, done := map[string]bool{}, make(chan string)
 	defer func() {
 		for range busy {
@@ -341,6 +376,7 @@ func (o *Outbox) deliver(ctx context.Context, letter Letter) error {
 	}
 	o.mu.Lock()
 	delete(o.letters, letter.fileName())
+	delete(o.scarce, letter.fileName())
 	o.mu.Unlock()
 	return os.Remove(letter.path) // or else it is delivered again after a restart, to no effect
 }
@@ -366,32 +402,40 @@ func (o *Outbox) siteBacklog() (backlog, error) {
 	return o.survey, o.surveyErr
 }
 
-// askNodes can do without the answers of fewer nodes than a letter has copies.
+// askNodes can do without the answers of fewer nodes than a letter has copies. But a node that has just started was down, so at a
+// small site another may have the only copy. It waits for those that it has not seen go down, which may be up or about to be.
 func (o *Outbox) askNodes() (backlog, error) {
 	var mu sync.Mutex
 	var asking errgroup.Group
-	kept, silent, live := o.backlog(), 0, o.mesh.Live()
+	away := o.mesh.Away() // before Live, so that a node which comes up meanwhile is in one of the two
+	kept, live, answered := o.backlog(), o.mesh.Live(), 1
+	var silent []piece.Node
 	for _, node := range slices.DeleteFunc(live, func(node piece.Node) bool { return node == o.mesh.Self() }) {
 		asking.Go(func() error {
 			theirs, err := call[bool, backlog](context.Background(), o.mesh, node, listMethod, new(true))
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				silent++
+				silent = append(silent, node)
 				return err
 			}
 			kept.add(*theirs)
+			answered++
 			return nil
 		})
 	}
 	_ = asking.Wait() // they are counted
-	for _, away := range o.mesh.Away() {
-		if away < restartWithin {
-			silent++
+	maps.Copy(away, o.mesh.Away())
+	for node, length := range away {
+		if length < restartWithin && !slices.Contains(silent, node) && node != o.mesh.Self() {
+			silent = append(silent, node)
 		}
 	}
-	if silent >= copies {
-		return backlog{}, fmt.Errorf("%d of its nodes have just stopped answering", silent)
+	if len(silent) >= copies {
+		return backlog{}, fmt.Errorf("%d of its nodes have just stopped answering", len(silent))
+	}
+	if unseen := slices.DeleteFunc(silent, o.mesh.WentDown); len(unseen) > 0 && answered < copies && time.Since(o.opened) < restartWithin {
+		return backlog{}, fmt.Errorf("%s has just started, and waits up to %v to hear from %s", o.mesh.Self(), restartWithin, unseen[0])
 	}
 	return kept, nil
 }

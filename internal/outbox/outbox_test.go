@@ -306,3 +306,36 @@ func TestASecondNoticeOfASearchOutlivesTheDeliveryOfTheFirst(t *testing.T) {
 		t.Errorf("the disk has %+v", left)
 	}
 }
+
+// startSmall gives site c only two nodes, and has c/0 keep a letter while c/1 is down.
+func startSmall(t *testing.T) *world {
+	t.Parallel()
+	w := &world{Cluster: meshtest.Start(t, "c/0", "c/1"), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: ledger.ErrUnavailable}
+	w.open("c/0")
+	meshtest.Eventually(t, "c/1 knows c/0", func() bool { return len(w.Mesh("c/1").Live()) == 2 })
+	w.Stop("c/1")
+	if keepers := w.keep(ledger.GaveUp); len(keepers) != 1 {
+		t.Fatalf("the letter is on %v", keepers)
+	}
+	return w
+}
+
+func TestANodeThatHasJustStartedDoesNotAnswerForASmallSiteAlone(t *testing.T) {
+	w := startSmall(t)
+	w.Isolate("c/0")
+	w.Restart("c/1")
+	w.open("c/1")
+	if err := Ask(t.Context(), w.Mesh("c/1"), "c", "t"); err == nil {
+		t.Error("it says that the site keeps nothing, without having heard from the node that was up while it was down")
+	}
+}
+
+func TestALetterIsCopiedToANodeThatComesBack(t *testing.T) {
+	w := startSmall(t)
+	ended := make(chan bool)
+	go func(box *Outbox) { box.Run(t.Context()); close(ended) }(w.boxes["c/0"])
+	t.Cleanup(func() { <-ended })
+	w.Restart("c/1")
+	w.open("c/1")
+	meshtest.Eventually(t, "c/1 has the letter, so that c/0 may restart in turn", func() bool { return len(w.boxes["c/1"].waiting()) == 1 })
+}
