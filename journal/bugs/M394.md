@@ -29,6 +29,9 @@ It kept it owed just the same when the clocks were right and the repeat was soun
 The restarts showed a bug of their own, which is fixed. The last row is why the attempt was undone. Disks that are busy with loads can be that slow, and a sound repeat at a cut-off site would then leave jobs waiting for an operator, with every node up and every clock right.
 A loader could wait for the syncs however long they take, but one that is killed meanwhile leaves no sign at all. By reading, the attempt also left holes: a node that has lost its disk keeps its name but not the time, and the record of a dismissed search has no list.
 
+Since [M590](M590.md), a loader is recorded before it waits for the time, so it could now wait for those syncs. The second attempt has not been repeated with that, and its other holes would remain.
+A loader that is killed while it still has only a hurried time is a case of this bug, since no other node may have answered it.
+
 Nothing was built for the pin. It would have to count as later than a load unless a node that knew the load's time has been up ever since. A node's restart could then bring back M323's needless restarts of jobs, which can fail them.
 
 ## The test
