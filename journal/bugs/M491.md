@@ -26,4 +26,4 @@ An aggregation on three sites with 30 MB free on each node, like the one that hu
 ## Attempts to break it
 
 An independent tester ran the first case again, and the job failed with the right reason. Then another program filled the disks while a job ran, in 15 runs that were watched for half a minute or more; in 14 the job stayed open.
-In one, on a busy node with five slots, a job that fits failed after about 30 s as too large, though it had not been short of space before the disk was filled. That did not repeat, so it has no test; in four such runs without the fix the job waited.
+In one, on a busy node with five slots, a job that fits failed after about 30 s as too large, though it had not been short of space before the disk was filled. That did not repeat; in four such runs without the fix the job waited. It is now [M735](M735.md).
