@@ -42,3 +42,6 @@ A node takes one inotify instance, and a watch for each file that its tasks are 
 Every task that the kernel's tests run through their rig is checked for a false alarm.
 
 `TestAMapWhoseSplitIsMendedBeforeTheCheckIsDoneAgain` failed without the first fix. With a real node and the split of seed 9321, inverting that byte before a slow map and again during it gave one wrong row before that fix, and the right answer after it.
+
+Seed 9321 was played again with the second fix and its first options, on a very busy machine. It passed, with 56 faults and 356 outputs compared with DuckDB; whether any read was garbled in it is not known.
+With no options it gave no wrong answer in 192 outputs, but the judge failed it for two jobs that had to start again after their pinned rows had been replaced. That build lacked the later fix of [M581](M581.md).
