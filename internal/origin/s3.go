@@ -194,8 +194,36 @@ func (b *Bucket) read(ctx context.Context, name, version string, to io.Writer) e
 	n, err := io.Copy(to, body)
 	if err != nil && n == object.Size { // all the bytes came, and do not have the checksum that the store kept
 		return ErrChanged
+	} else if err == nil && object.Size < 0 {
+		return b.checkLength(ctx, name, object.ETag, n)
 	}
 	return err
+}
+
+// checkLength is for an answer that did not say its length, as from a proxy that streams. If that is cut, it just ends.
+func (b *Bucket) checkLength(ctx context.Context, name, version string, came int64) error {
+	switch object, err := b.lookUp(ctx, name); {
+	case err != nil:
+		return err
+	case object.ETag != version:
+		return ErrChanged
+	case object.Size != came:
+		return fmt.Errorf("%d of its %d bytes came; look at the store, and at any proxy before it", came, object.Size)
+	}
+	return nil
+}
+
+// lookUp gives what a listing says of an object, which is nothing if there is none.
+func (b *Bucket) lookUp(ctx context.Context, name string) (minio.ObjectInfo, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, stallLimit, errStalled)
+	defer cancel()
+	bucket, key := bucketAndKey(name)
+	for object := range b.objects(ctx, bucket, minio.ListObjectsOptions{Prefix: key}) {
+		if object.Err != nil || object.Key == key {
+			return object, object.Err
+		}
+	}
+	return minio.ObjectInfo{}, context.Cause(ctx)
 }
 
 // PutFile makes a local file the object that the bucket was opened at. A store
