@@ -136,6 +136,8 @@ func (l *lister) files(ctx context.Context, location string) ([]file, error) {
 	for _, f := range found {
 		if folder, name := path.Split(f.Name); name == marker {
 			l.marked[folder] = true
+		} else if load.IsHiddenFile(name) {
+			continue
 		} else if !kernel.Loadable(f.Name) {
 			return nil, refusal{load.Unloadable(f.Name)}
 		} else {

@@ -208,7 +208,7 @@ func partitionsOf(path string, above []string) []string {
 // attemptedIn lists the partitions, below the folder of its output, that an unfinished job was writing.
 func attemptedIn(attempts string) (all [][]string) {
 	_ = fs.WalkDir(os.DirFS(attempts), ".", func(below string, entry fs.DirEntry, err error) error { // it is given no error to return
-		if err != nil || !entry.IsDir() && !IsHidden(entry.Name()) {
+		if err != nil || !entry.IsDir() && !IsHiddenFile(entry.Name()) {
 			all = append(all, slices.DeleteFunc(strings.Split(filepath.Dir(below), "/"), func(name string) bool { return !IsPartition(name) }))
 		}
 		return nil
@@ -264,7 +264,7 @@ func filledBy(paths []string) (folders []string) {
 		for folder := range above {
 			leftOut := func(entry fs.DirEntry) bool {
 				path := filepath.Join(folder, entry.Name())
-				return !filled[path] && (!IsHidden(entry.Name()) || origin.CheckFinished(path) != nil)
+				return !filled[path] && (!isHiddenAt(path) || origin.CheckFinished(path) != nil)
 			}
 			if entries, err := os.ReadDir(folder); err == nil && !filled[folder] && !slices.ContainsFunc(entries, leftOut) {
 				paths = append(paths, folder)

@@ -82,7 +82,7 @@ func (c *crew) slots() int {
 
 // isShared reports whether a source lies in one of the folders, under a name that a node will accept and that gives the same format.
 func (s *source) isShared(folders []string) bool {
-	return origin.InAny(s.real, folders) && formatSuffix(s.real) == formatSuffix(s.path) && !IsHidden(filepath.Base(s.real)) && utf8.ValidString(s.real)
+	return origin.InAny(s.real, folders) && formatSuffix(s.real) == formatSuffix(s.path) && !IsHiddenFile(filepath.Base(s.real)) && utf8.ValidString(s.real)
 }
 
 func (s *source) takeStamp() error {

@@ -56,7 +56,7 @@ func (s *source) hasLeft(partition string, paths []uint64) bool {
 // hasFiles reports whether there is any file to load in a folder, or below it, apart from one.
 func hasFiles(folder, except string) (found bool) {
 	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		if found = err == nil && !entry.IsDir() && !IsHidden(entry.Name()) && kernel.Loadable(path) && path != except; found {
+		if found = err == nil && !entry.IsDir() && !IsHiddenFile(entry.Name()) && kernel.Loadable(path) && path != except; found {
 			return fs.SkipAll
 		}
 		return nil

@@ -106,7 +106,7 @@ func (r *Reader) fetch(ctx context.Context, files []*api.SharedFile, dir string)
 			return nil, nil, Unloadable(f.Path)
 		}
 		local := filepath.Join(dir, fmt.Sprint(i, formatSuffix(f.Path)))
-		fetched, err := r.places.FetchShared(ctx, f.Path, f.Stamp, IsHidden, local)
+		fetched, err := r.places.FetchShared(ctx, f.Path, f.Stamp, IsHiddenFile, local)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -111,7 +111,7 @@ func (f *finder) visit(path string, partitions []string, err error) {
 func hidesArgument(path string, alone bool) bool {
 	info, err := os.Stat(path)
 	return err == nil && (slices.Contains(strings.Split(path, string(filepath.Separator)), origin.Attempts) ||
-		IsHidden(filepath.Base(path)) && !(alone && info.IsDir()))
+		isHiddenAt(path) && !(alone && info.IsDir()))
 }
 
 // passOver notes something hidden, unless it is only a marker such as _SUCCESS. It fails for the folder of an unfinished job, and for a commit that lacks a file.
@@ -135,9 +135,23 @@ func partitionsAbove(path string) []string {
 // IsPartition reports whether a folder's name is of the form column=value.
 func IsPartition(name string) bool { return strings.Index(name, "=") > 0 }
 
-// IsHidden reports whether a name is, as in Hadoop, that of a marker or of work in progress.
+// IsHiddenFile reports whether a file's name is, as in Hadoop, that of a marker or of work in progress.
+func IsHiddenFile(name string) bool {
+	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "_")
+}
+
+// IsHidden reports whether a name hides even a folder. That of a partition, such as _zone=eu, does not.
 func IsHidden(name string) bool {
-	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "_") && !IsPartition(name)
+	return strings.HasPrefix(name, ".") || IsHiddenFile(name) && !IsPartition(name)
+}
+
+// isHiddenAt finds out whether a path is a folder, if that matters. A file may have been renamed since it was listed.
+func isHiddenAt(path string) bool {
+	if name := filepath.Base(path); IsHidden(name) == IsHiddenFile(name) {
+		return IsHidden(name)
+	}
+	info, err := os.Stat(path)
+	return err == nil && !info.IsDir() || err != nil && kernel.Loadable(path)
 }
 
 // Unloadable refuses a file of no known format. Passing over it in silence would lose its rows.
@@ -206,7 +220,7 @@ func (f *finder) addFolder(path string, partitions []string) error {
 	}
 	f.commits.Listed(path, entries)
 	for _, entry := range entries {
-		if below := filepath.Join(path, entry.Name()); IsHidden(entry.Name()) {
+		if below := filepath.Join(path, entry.Name()); isHiddenAt(below) {
 			f.visit(below, partitions, f.passOver(below))
 		} else {
 			f.visit(below, partitions, f.add(below, partitions))
