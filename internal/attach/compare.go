@@ -25,6 +25,28 @@ func (f file) source() ledger.Source {
 
 func sourceID(name, version string) piece.ID { return piece.Name(name, version) }
 
+// asRecorded leaves a file the version, without its inode, that an earlier release recorded. Or else an upgrade would
+// have every file read again, and taken for a new one that may be a copy or may make up for a lost one.
+func asRecorded(listed []file, records []record) []file {
+	known := knownIDs(records)
+	for i, f := range listed {
+		if version := origin.WithoutInode(f.Version); known[sourceID(f.Name, version)] && !origin.InStore(f.Name) {
+			listed[i].Version = version
+		}
+	}
+	return listed
+}
+
+func knownIDs(records []record) map[piece.ID]bool {
+	known := map[piece.ID]bool{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			known[s.ID] = true
+		}
+	}
+	return known
+}
+
 // sourceOf finds a split's source. That of an Iceberg or Delta table's file has the split's own name for its version.
 func sourceOf(s piece.Split) piece.ID {
 	if s.Origin.Table != nil {
@@ -50,12 +72,7 @@ func (l *lister) refuseDoubles(listed []file, records []record) error {
 	if err := refuseTwins(sources); err != nil || l.Append {
 		return err
 	}
-	known := map[piece.ID]bool{}
-	for _, r := range records {
-		for _, s := range r.sources {
-			known[s.ID] = true
-		}
-	}
+	known := knownIDs(records)
 	for _, s := range sources {
 		if known[s.ID] {
 			l.Old = append(l.Old, s)

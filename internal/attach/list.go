@@ -88,7 +88,10 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	if err != nil {
 		return Answer{}, err
 	}
-	if listed, err = settle(at.Location, listed, records, func() ([]file, error) { return l.files(ctx, at.Location) }); err != nil {
+	if listed, err = settle(at.Location, asRecorded(listed, records), records, func() ([]file, error) {
+		again, err := l.files(ctx, at.Location)
+		return asRecorded(again, records), err
+	}); err != nil {
 		return Answer{}, err
 	}
 	// A share that is not mounted looks empty, and so does a folder that is about to be written anew. The site would then

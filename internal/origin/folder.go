@@ -42,6 +42,30 @@ func stamp(file *os.File) (File, error) {
 	return File{Version: fmt.Sprintf("%d@%d", stat.Size, stat.Ctim.Nano()), Size: stat.Size}, err
 }
 
+// inodeMark follows the stamp in the version of a listed file.
+const inodeMark = "#"
+
+// inodeOf tells apart two files that were written within one tick of the clock, and have changed places by the
+// renaming of a folder. It is empty where each machine may make up its own numbers.
+func inodeOf(file *os.File) (string, error) {
+	var stat unix.Stat_t
+	var system unix.Statfs_t
+	if err := errors.Join(unix.Fstat(int(file.Fd()), &stat), unix.Fstatfs(int(file.Fd()), &system)); err != nil {
+		return "", err
+	}
+	switch uint32(system.Type) {
+	case unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.V9FS_MAGIC:
+		return "", nil
+	}
+	return fmt.Sprint(inodeMark, stat.Ino), nil
+}
+
+// WithoutInode gives the version of a folder's file as earlier releases listed it.
+func WithoutInode(version string) string {
+	stamp, _, _ := strings.Cut(version, inodeMark)
+	return stamp
+}
+
 func (f folder) read(_ context.Context, name, version string, to io.Writer) error {
 	root, err := os.OpenRoot(string(f))
 	if err != nil {
@@ -55,7 +79,13 @@ func (f folder) read(_ context.Context, name, version string, to io.Writer) erro
 		return err
 	}
 	defer file.Close()
-	if before.Version != version && version != Latest {
+	inode, err := inodeOf(file)
+	if err != nil {
+		return err
+	} else if inode == "" {
+		version = WithoutInode(version)
+	}
+	if version != Latest && version != before.Version && version != before.Version+inode {
 		return ErrChanged
 	}
 	if _, err := io.Copy(to, file); err != nil {

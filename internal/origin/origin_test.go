@@ -62,3 +62,35 @@ func TestAFolderGivesOnlyTheVersionThatWasListed(t *testing.T) {
 		t.Errorf("a removed file gives %v", err)
 	}
 }
+
+// To rename a folder changes no time of its files, and files that are written within one tick of the clock have the same.
+func TestAFileOfTheSameSizeAndTimeInASwappedFolderIsAnotherVersion(t *testing.T) {
+	top := t.TempDir()
+	live, next, name := top+"/live", top+"/next", top+"/live/a.csv"
+	must(t, errors.Join(os.Mkdir(live, 0o700), os.Mkdir(next, 0o700)))
+	places, err := Open(Config{Folders: []string{top}})
+	must(t, err)
+	var one, other File
+	for try := 0; try == 0 || one.Version != other.Version; try++ {
+		if try == 100_000 {
+			t.Skip("this file system gives no two files the same time")
+		}
+		must(t, errors.Join(os.RemoveAll(name), os.RemoveAll(next+"/a.csv"), os.WriteFile(name, []byte("old"), 0o600), os.WriteFile(next+"/a.csv", []byte("new"), 0o600)))
+		one, _ = places.Stat(t.Context(), name)
+		other, _ = places.Stat(t.Context(), next+"/a.csv")
+	}
+	version := func() string {
+		files, err := places.List(t.Context(), live, func(string) bool { return false })
+		must(t, err)
+		return files[0].Version
+	}
+	old := version()
+	must(t, errors.Join(os.Rename(live, top+"/old"), os.Rename(next, live)))
+	if _, err := places.Fetch(t.Context(), name, old, top+"/copy"); !errors.Is(err, ErrChanged) || version() == old {
+		t.Errorf("the versions are %s and %s, and a read of the first gives %v", old, version(), err)
+	}
+	for _, asked := range []string{version(), other.Version} { // the second is as an earlier release listed it
+		_, err = places.Fetch(t.Context(), name, asked, top+"/copy")
+		must(t, err)
+	}
+}

@@ -132,8 +132,9 @@ func (w *walker) meet(at string) (walked, error) {
 	if err != nil {
 		return walked{}, err
 	}
-	listed.Name = name
-	return walked{file: listed}, file.Close()
+	inode, err := inodeOf(file)
+	listed.Name, listed.Version = name, listed.Version+inode
+	return walked{file: listed}, cmp.Or(err, file.Close())
 }
 
 // readNames gives a directory's sorted names, and the time of its last change before they were read.
