@@ -2,7 +2,6 @@ package attach_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 )
