@@ -542,9 +542,13 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 	for _, load := range awaited {
 		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
 		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Brings(load.Files) && loadedAt(l) == load.Site }
+		// A job that first looked during the search knows only the announcement, which leaves no failure once its real load has begun.
+		began := func(l ledger.Load) bool {
+			return l.Announcement == load.ID && !slices.ContainsFunc(table.Loads, func(rerun ledger.Load) bool { return rerun.Brings(l.Files) && loadedAt(rerun) == load.Site })
+		}
 		var owed []string // a search may since have shown that it has nothing which the job reads, or it may have been forgone
 		for _, now := range v.open {
-			if slices.ContainsFunc(table.Loading, func(l ledger.Load) bool { return l.ID == now.ID && same(l) }) {
+			if slices.ContainsFunc(table.Loading, func(l ledger.Load) bool { return l.ID == now.ID && (same(l) || began(l)) }) {
 				owed = append(owed, now.Partitions...)
 			}
 		}

@@ -115,3 +115,27 @@ func TestADropWarnsForAsLongAsASiteCouldEndTheWarning(t *testing.T) {
 		}
 	}
 }
+
+// A killed loader's announcement may expire before its real load, and then leaves no failure.
+func TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan(t *testing.T) {
+	const day = "day=2027-01-04"
+	awaited := []ledger.AwaitedLoad{{Table: "t", Site: "c", ID: "announcement", Files: piece.Name("announcement"), Partitions: []string{day}}}
+	for name, c := range map[string]struct {
+		command   piece.Owner
+		committed ledger.Load
+		waits     bool
+	}{
+		"it is open":              {"announcement", ledger.Load{Site: "c"}, true},
+		"another site has a copy": {"announcement", ledger.Load{Site: "d", Files: piece.Name("files")}, true},
+		"a rerun has its files":   {"announcement", ledger.Load{Site: "c", Files: piece.Name("files")}, false},
+		"it is a later command's": {"later", ledger.Load{Site: "c"}, false},
+	} {
+		open := ledger.Load{ID: "real", Site: "c", Files: piece.Name("files"), Partitions: []ledger.Partition{{Name: day}}}
+		open.Announcement = c.command
+		table := ledger.Table{Name: "t", Loading: []ledger.Load{open}, Loads: []ledger.Load{c.committed}}
+		v := Verdict{open: openLoads(table, [][]string{{day}})}.withLoads(awaited, []ledger.Table{table}, func(piece.Site) mesh.Standing { return mesh.Serving })
+		if (v.Why() != "") != c.waits {
+			t.Errorf("%s: the job waits for %q", name, v.Why())
+		}
+	}
+}
