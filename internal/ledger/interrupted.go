@@ -21,16 +21,8 @@ import (
 type interruption struct {
 	Site piece.Site
 	At   time.Time
-	// These recognise its rerun; see retry.go.
-	Files   piece.ID
-	Checked int64
-	Sample  []uint32
 
 	key string
-}
-
-func interruptionOf(open Load) interruption {
-	return interruption{Site: open.Site, Files: open.Files, Checked: open.Pending.Checked, Sample: open.Pending.Sample}
 }
 
 func interruptedKey(table string, load piece.Owner) string {
@@ -78,7 +70,7 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep, silent bool) 
 			return nil
 		}
 		if keep && load.Pending != nil && load.Pending.Resumable {
-			kept := interruptionOf(load)
+			kept := interruption{Site: load.Site}
 			if kept.At, err = t.stamp(time.Now()); err != nil {
 				return err
 			}

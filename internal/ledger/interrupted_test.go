@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,4 +81,28 @@ func TestWhatASlowClockInterruptsOrReplacesIsKeptForItsWholeTime(t *testing.T) {
 	f.is(f.ExpireInterrupted(f.ctx, now.Add(-time.Hour)), nil)
 	f.is(f.ReleaseReplaced(f.ctx, now.Add(-time.Hour)), nil)
 	f.same([]ledger.Life{f.life(killed.ID), f.life(old.ID)}, []ledger.Life{ledger.Alive, ledger.Kept})
+}
+
+func TestALoadOfAllButOneOfAKilledLoadsFilesIsNotItsRerun(t *testing.T) {
+	const first, second = "day=2027-01-03", "day=2027-01-04"
+	for _, count := range []uint64{31, 32, 500} {
+		for _, whole := range []bool{false, true} {
+			t.Run(fmt.Sprint(count, whole), func(t *testing.T) {
+				f := setUp(t)
+				var most []ledger.Source
+				for path := range count {
+					most = append(most, at(1+path, first, fmt.Sprint(path)))
+				}
+				killed := ok(f.offer("a", plainly, append(slices.Clone(most), at(1000, second, "last"))...))
+				want, sealing := []string{first, second}, ledger.ErrLoading
+				if whole {
+					most, want, sealing = append(most, at(1000, second, "corrected"), at(1001, second, "one more")), []string{}, nil
+				}
+				f.add("a", plainly, most...)
+				f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: second}), sealing)
+				ok(0, f.ExpireLoad(f.ctx, killed.ID))
+				f.same(f.owed("a"), want)
+			})
+		}
+	}
 }

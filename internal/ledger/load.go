@@ -347,6 +347,7 @@ func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed)
 	if err != nil {
 		return load, err
 	}
+	staged.Supersedes = l.superseded(ctx, h, open, begun.Sources)
 	rivals := l.rivalsOf(ctx, h, open, begun.Sources)
 	err = l.update(ctx, func(t *txn) (err error) {
 		if load, err = t.commitLoad(begun, staged, listed.columns, rivals); len(t.writes) > 0 {
@@ -427,9 +428,6 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 	}
 	shapes := len(h.Shapes)
 	if h.head, err = h.agreed(without(columns, load.hidden), load.Stats); err != nil {
-		return load, err
-	}
-	if load.Supersedes, err = t.superseded(h, load, begun.Sources); err != nil {
 		return load, err
 	}
 	load.Since, load.Pending, load.Replacing = h.Version+1, nil, len(p.Replace) > 0

@@ -4,8 +4,10 @@ package ledger
 // file recognises the rerun, even if the folder has gained a file or had one corrected since.
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -26,17 +28,17 @@ func retrySample(sources []Source, appending bool) (sample []uint32) {
 	return slices.Clone(sample[:min(len(sample), mostMarks)])
 }
 
-// superseded gives the Files of the site's earlier loads, open or interrupted, whose sampled files are all among a load's sources.
-func (t *txn) superseded(h history, load Load, sources []Source) (files []piece.ID, err error) {
-	tries, err := t.interruptions(h.id + "/")
-	for _, open := range h.loads {
-		if open.Pending != nil {
-			tries = append(tries, interruptionOf(open))
-		}
-	}
+// listPatience is how long a commit waits for the lists of earlier tries. A killed loader's may never have been stored.
+const listPatience = 3 * time.Second
+
+// superseded gives the Files of the site's earlier open loads whose files are all among a load's sources. A sample only saves
+// reading the lists of unrelated loads. A list that cannot be had proves nothing, so that load stays owed.
+func (l *Ledger) superseded(ctx context.Context, h history, load Load, sources []Source) (files []piece.ID) {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
 	var marks map[uint32]bool
-	for _, try := range tries {
-		if try.Site != load.Site || try.Checked >= load.Pending.Checked || len(try.Sample) == 0 {
+	for _, try := range h.loads {
+		if try.Pending == nil || try.Site != load.Site || try.Pending.Checked >= load.Pending.Checked || slices.Contains(files, try.Files) {
 			continue
 		}
 		if marks == nil {
@@ -45,11 +47,16 @@ func (t *txn) superseded(h history, load Load, sources []Source) (files []piece.
 				marks[retryMark(s, false)], marks[retryMark(s, true)] = true, true
 			}
 		}
-		if !slices.Contains(files, try.Files) && !slices.ContainsFunc(try.Sample, func(mark uint32) bool { return !marks[mark] }) {
+		hasAll := isSubset(try.Pending.Sample, marks)
+		if hasAll && len(try.Pending.Sample) == mostMarks && try.Files != load.Files {
+			all, err := l.readSources(ctx, try)
+			hasAll = err == nil && !slices.ContainsFunc(all, func(s Source) bool { return !marks[retryMark(s, try.Pending.Append)] })
+		}
+		if hasAll {
 			files = append(files, try.Files)
 		}
 	}
-	return files, err
+	return files
 }
 
 // Brings reports whether a load has the files of another, given that one's Files.

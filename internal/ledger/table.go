@@ -110,7 +110,7 @@ type Load struct {
 	Healed bool `cbor:",omitempty"`
 	// StandsFor is the replacement whose rows it healed, if that could be reverted then. It is reverted with it.
 	StandsFor piece.Owner `cbor:",omitempty"`
-	// Supersedes has the Files of loads that were open or interrupted when it was committed, and whose files it had too.
+	// Supersedes has the Files of loads that were open when it was committed, and whose files it had too.
 	Supersedes []piece.ID `cbor:",omitempty"`
 	// Announces says that it only tells of a load to come (see announce.go), and Searched that the loader has found its files.
 	Announces bool `cbor:",omitempty"`
