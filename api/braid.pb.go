@@ -4897,7 +4897,11 @@ type FoundPartition struct {
 	// Something in it has not been searched, or cannot be loaded.
 	Unsure bool `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// The lowest folder that holds them all.
-	Folder        string `protobuf:"bytes,5,opt,name=folder,proto3" json:"folder,omitempty"`
+	Folder string `protobuf:"bytes,5,opt,name=folder,proto3" json:"folder,omitempty"`
+	// For each of the files, a hash of its real path, and when it last changed, in nanoseconds since 1970.
+	// Without these, each counts as changed when the newest was written.
+	Paths         []uint32 `protobuf:"fixed32,6,rep,packed,name=paths,proto3" json:"paths,omitempty"`
+	Changed       []int64  `protobuf:"fixed64,7,rep,packed,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4965,6 +4969,20 @@ func (x *FoundPartition) GetFolder() string {
 		return x.Folder
 	}
 	return ""
+}
+
+func (x *FoundPartition) GetPaths() []uint32 {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *FoundPartition) GetChanged() []int64 {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
 }
 
 type ForgoRequest struct {
@@ -8182,13 +8200,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
 	"\targuments\x18\x03 \x01(\aR\targuments\x120\n" +
 	"\x05began\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x12=\n" +
-	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\"\xa0\x01\n" +
+	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\"\xd0\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +
 	"\awritten\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\awritten\x12\x16\n" +
 	"\x06unsure\x18\x04 \x01(\bR\x06unsure\x12\x16\n" +
-	"\x06folder\x18\x05 \x01(\tR\x06folder\"X\n" +
+	"\x06folder\x18\x05 \x01(\tR\x06folder\x12\x14\n" +
+	"\x05paths\x18\x06 \x03(\aR\x05paths\x12\x18\n" +
+	"\achanged\x18\a \x03(\x10R\achanged\"X\n" +
 	"\fForgoRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +

@@ -12,7 +12,7 @@ heard, that becomes a failure. Everything later only narrows it:
 | When | What is owed |
 |---|---|
 | Before the search | The partitions of the arguments. A plain folder stands for every partition. |
-| After the search | Partitions with a name that the site has not loaded, a file written since their last load, or a path that failed. |
+| After the search | Partitions with a file that the site has not loaded from that path, or that has changed since ([M623](bugs/M623.md)), or with a path that failed. |
 | Once the bytes are read | Exactly the files that `BeginLoad` finds new, or refuses although the table lacks them. |
 | After success, or a search that finds nothing | Nothing. |
 

@@ -143,6 +143,28 @@ var failedLoads = map[string]func(o operator){
 		o.says("load corrected --replace ./in", "b.txt")
 		o.owes("corrected", firstDay)
 	},
+	"the good file beside a rewritten one": func(o operator) {
+		day := "in/" + firstDay
+		o.write(day+"/old.csv", numbers(1, 1), day+"/latest.csv", numbers(2, 2))
+		o.says("load rewritten ./in", "^loaded 2 rows")
+		o.Must(os.Remove(o.dir + "/" + day + "/latest.csv"))
+		o.write(day+"/latest.csv.gz", "\x1f\x8b\x08")
+		for i, good := range []string{day + "/new.csv", day + "/newer.csv"} { // the second time, it is older than the partition's last load
+			o.write(good, numbers(3+i, 3+i))
+			o.says("load rewritten --append ./in", "latest.csv.gz")
+			o.says("load rewritten ./"+good, "^loaded 1 row")
+			o.owes("rewritten", firstDay)
+		}
+		o.write("mended/"+firstDay+"/latest.csv", numbers(5, 5), "mended/"+firstDay+"/newer.csv", numbers(6, 6))
+		o.says("load rewritten --append ./mended", "^loaded 2 rows")
+		o.seals("rewritten", firstDay)
+	},
+	"a truncated file with the name of another folder's loaded one": func(o operator) {
+		o.write("south/"+firstDay+"/scans.csv.gz", "\x1f\x8b\x08", "north/"+firstDay+"/scans.csv", numbers(1, 1))
+		o.says("load depots ./north", "^loaded 1 row")
+		o.says("load depots ./south", "scans.csv.gz")
+		o.owes("depots", firstDay)
+	},
 	"a day that is rotated away before the repeat": func(o operator) {
 		o.write("in/"+firstDay+"/a.csv", badRow, "in/"+secondDay+"/a.csv", numbers(2, 2))
 		o.says("load rotated ./in", "line 2")

@@ -60,6 +60,26 @@ type Finding struct {
 	Written time.Time
 	// Unsure says that something there has not been searched, or cannot be loaded.
 	Unsure bool
+	// Paths has a hash of each file's real path, and Changed its own time in nanoseconds. A loader of an earlier release sends neither.
+	Paths   []uint32
+	Changed []int64
+}
+
+// A fileKey is a file's OwedName and a hash of its path, or 0 for any path.
+type fileKey struct{ name, path uint32 }
+
+// lacked has the OwedName of each of its files that a site has not loaded as it is now, given when the site last loaded each.
+func (f Finding) lacked(loaded map[fileKey]time.Time) (names []uint32) {
+	for i, name := range f.Files {
+		key, changed, unsure := fileKey{name: name}, f.Written, f.Unsure
+		if len(f.Paths) == len(f.Files) && len(f.Changed) == len(f.Files) {
+			key.path, changed, unsure = f.Paths[i], time.Unix(0, f.Changed[i]), false
+		}
+		if at, found := loaded[key]; !found || unsure || changed.After(at) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // NewRun gives an id for a command's announcement, and writes nothing. It needs no voter,
@@ -219,35 +239,27 @@ func (h history) hasBegun(announcement Load) bool {
 }
 
 // lacking has a stand-in for each partition in which a notice may have files that the table lacks, and the names of those. No bytes
-// have been read, so it goes by the names. If a partition's files were written after its last load, it cannot tell which, and counts them all.
+// have been read, so it goes by each file's name, path and time.
 // Only the site's own loads count, wherever they lie now, since sites give their files the same names.
 func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Source, names []uint32, err error) {
-	lastLoaded := map[string]time.Time{}
+	found := map[string]bool{}
 	for _, f := range n.Found {
-		lastLoaded[f.Partition] = time.Time{}
+		found[f.Partition] = true
 	}
 	var beside []Load
 	for _, load := range table.Loads {
 		if n.Stage == Searching || load.Origin() != n.Loader.Site() || load.isAttached() {
 			continue
 		}
-		load = load.Only(func(p Partition) bool { _, found := lastLoaded[p.Name]; return found })
-		for _, p := range load.Partitions {
-			if !load.Healed && load.Began.After(lastLoaded[p.Name]) {
-				lastLoaded[p.Name] = load.Began
-			}
-		}
-		if len(load.Partitions) > 0 {
+		if load = load.Only(func(p Partition) bool { return found[p.Name] }); len(load.Partitions) > 0 {
 			beside = append(beside, load)
 		}
 	}
-	has, _, err := l.filesOf(ctx, beside)
+	lists, err := l.filesOf(ctx, beside)
+	loaded := lastLoaded(beside, lists)
 	byPartition := map[string][]uint32{}
 	for _, f := range n.Found {
-		lacked := slices.DeleteFunc(slices.Clone(f.Files), func(name uint32) bool { return has[name] })
-		if len(lacked) == 0 && (f.Unsure || f.Written.After(lastLoaded[f.Partition])) {
-			lacked = f.Files
-		}
+		lacked := f.lacked(loaded)
 		if len(lacked) > 0 {
 			owed, byPartition[f.Partition] = append(owed, Source{Partition: f.Partition, Path: f.Folder + "/"}), lacked
 		}
@@ -260,19 +272,30 @@ func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Sou
 	return owed, names, err
 }
 
-// filesOf gives the OwedName and the contentMark of each file of some loads. A list that cannot be had proves nothing, and is passed over.
-func (l *Ledger) filesOf(ctx context.Context, loads []Load) (names, contents map[uint32]bool, err error) {
-	lists, err := inParallel(ctx, loads, func(ctx context.Context, load Load) ([]Source, error) {
+// filesOf lists the files of each of some loads. A list that cannot be had proves nothing, and is passed over.
+func (l *Ledger) filesOf(ctx context.Context, loads []Load) ([][]Source, error) {
+	return inParallel(ctx, loads, func(ctx context.Context, load Load) ([]Source, error) {
 		sources, _ := l.Sources(ctx, load)
-		return sources, ctx.Err()
+		return slices.DeleteFunc(sources, func(s Source) bool { return s.Fingerprint.Tombstone }), ctx.Err()
 	})
-	names, contents = map[uint32]bool{}, map[uint32]bool{}
-	for _, s := range slices.Concat(lists...) {
-		if !s.Fingerprint.Tombstone {
-			names[s.owedName()], contents[s.contentMark()] = true, true
+}
+
+// lastLoaded says when the last load of each file began. A heal does not show that, since it has read only the old bytes.
+func lastLoaded(loads []Load, lists [][]Source) map[fileKey]time.Time {
+	loaded := map[fileKey]time.Time{}
+	for i, sources := range lists {
+		began := loads[i].Began
+		if loads[i].Healed {
+			began = time.Time{}
+		}
+		for _, s := range sources {
+			for _, path := range append([]uint64{0}, s.Fingerprint.Paths...) {
+				key := fileKey{s.owedName(), uint32(path)}
+				loaded[key] = laterOf(loaded[key], began)
+			}
 		}
 	}
-	return names, contents, err
+	return loaded
 }
 
 // settle ends the announcement of a command that has loaded all that it found, and whatever that makes good: the setbacks
@@ -335,9 +358,13 @@ func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arr
 		later := slices.DeleteFunc(slices.Clone(table.Loads), func(load Load) bool {
 			return load.Origin() != site || load.Healed || load.isAttached() || !s.precedes(load)
 		})
-		names, contents, err := l.filesOf(ctx, later[max(0, len(later)-loadsSearched):])
+		lists, err := l.filesOf(ctx, later[max(0, len(later)-loadsSearched):])
 		if err != nil {
 			return nil, err
+		}
+		names, contents := map[uint32]bool{}, map[uint32]bool{}
+		for _, file := range slices.Concat(lists...) {
+			names[file.owedName()], contents[file.contentMark()] = true, true
 		}
 		if s.ByContent.isAmong(contents) || s.Site == site && s.ByName.isAmong(names) {
 			arrived = append(arrived, s)

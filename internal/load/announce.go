@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,7 +150,7 @@ func (n *notice) insist(ctx context.Context, stage api.LoadStage) error {
 // findings are by partition.
 type findings map[string]*api.FoundPartition
 
-func (f findings) add(s *source) *api.FoundPartition {
+func (f findings) add(s *source, changed int64) *api.FoundPartition {
 	name := s.partition
 	if !validPartition(name) { // the site would refuse the notice, as it will the load
 		name = ""
@@ -159,17 +160,19 @@ func (f findings) add(s *source) *api.FoundPartition {
 	}
 	f[name].Folder = ledger.CommonFolder(f[name].Folder, strings.ToValidUTF8(s.path, "?"))
 	f[name].Files = append(f[name].Files, ledger.OwedName(s.partition, s.nameInPartition(), PathHash(s.real)))
+	f[name].Paths, f[name].Changed = append(f[name].Paths, uint32(PathHash(s.real))), append(f[name].Changed, changed)
 	return f[name]
 }
 
 // addUnsure stands for rows that no file accounts for, so that loading just the good files beside them makes up for nothing.
+// It is newer than any load.
 func (f findings) addUnsure(path string, partitions []string) {
-	f.add(&source{path: path, real: path, partition: strings.Join(partitions, "/")}).Unsure = true
+	f.add(&source{path: path, real: path, partition: strings.Join(partitions, "/")}, math.MaxInt64).Unsure = true
 }
 
 func (f findings) addSearch(found *finder) {
 	for _, s := range found.sources {
-		if p := f.add(s); p.Written == nil || s.changed().After(p.Written.AsTime()) {
+		if p := f.add(s, s.changed().UnixNano()); p.Written == nil || s.changed().After(p.Written.AsTime()) {
 			p.Written = timestamppb.New(s.changed())
 		}
 	}

@@ -124,5 +124,5 @@ func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
 }
 
 func parseFinding(f *api.FoundPartition) (ledger.Finding, error) {
-	return ledger.Finding{Partition: f.Name, Folder: f.Folder, Files: f.Files, Written: f.Written.AsTime(), Unsure: f.Unsure}, checkPartition(f.Name)
+	return ledger.Finding{Partition: f.Name, Folder: f.Folder, Files: f.Files, Written: f.Written.AsTime(), Unsure: f.Unsure, Paths: f.Paths, Changed: f.Changed}, checkPartition(f.Name)
 }
