@@ -165,6 +165,22 @@ var failedLoads = map[string]func(o operator){
 		o.says("load depots ./south", "scans.csv.gz")
 		o.owes("depots", firstDay)
 	},
+	"the good file beside its namesake": func(o operator) {
+		for i, bad := range []string{badRow, "\x1f\x8b\x08"} { // which fail after and before the load has begun
+			table := fmt.Sprint("namesakes", i)
+			north := table + "/north/" + firstDay + "/scans.csv"
+			o.write(north, numbers(1, 1), table+"/south/"+firstDay+"/scans.csv"+[]string{"", ".gz"}[i], bad)
+			o.says("load "+table+" ./"+table, "braid forgo")
+			o.says("load "+table+" ./"+table+"/north", "^loaded 1 row")
+			o.owes(table, firstDay)
+			o.write(north, numbers(2, 2))
+			o.says("load "+table+" --append ./"+table+"/north", "^loaded 1 row")
+			o.owes(table, firstDay)
+			o.write("mended/"+firstDay+"/scans.csv", numbers(3, 3))
+			o.says("load "+table+" --append ./mended", "^loaded 1 row")
+			o.seals(table, firstDay)
+		}
+	},
 	"a day that is rotated away before the repeat": func(o operator) {
 		o.write("in/"+firstDay+"/a.csv", badRow, "in/"+secondDay+"/a.csv", numbers(2, 2))
 		o.says("load rotated ./in", "line 2")

@@ -362,15 +362,27 @@ func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arr
 		if err != nil {
 			return nil, err
 		}
-		names, contents := map[uint32]bool{}, map[uint32]bool{}
-		for _, file := range slices.Concat(lists...) {
-			names[file.owedName()], contents[file.contentMark()] = true, true
-		}
+		names, contents := namesAndContents(slices.Concat(lists...))
 		if s.ByContent.isAmong(contents) || s.Site == site && s.ByName.isAmong(names) {
 			arrived = append(arrived, s)
 		}
 	}
 	return arrived, nil
+}
+
+// namesAndContents gives the OwedName and the contentMark of some files. Two versions of a file count as one name.
+func namesAndContents(files []Source) (names, contents []uint32) {
+	seen := map[fileKey]bool{}
+	for _, s := range files {
+		key := fileKey{name: s.owedName()}
+		if len(s.Fingerprint.Paths) > 0 {
+			key.path = uint32(s.Fingerprint.Paths[0])
+		}
+		if contents = append(contents, s.contentMark()); !seen[key] {
+			names, seen[key] = append(names, key.name), true
+		}
+	}
+	return names, contents
 }
 
 // loadsSearched keeps a failure that nobody attends to from making every later load read more lists.

@@ -103,8 +103,9 @@ type fileSet struct {
 	Hashes []uint32 `cbor:",omitempty"`
 }
 
+// setOf keeps repeats, since north/day=1/scans.csv and south/day=1/scans.csv have one name, and neither stands for the other.
 func setOf(hashes []uint32) (set fileSet) {
-	hashes = slices.Compact(slices.Sorted(slices.Values(hashes)))
+	hashes = slices.Sorted(slices.Values(hashes))
 	var all []byte
 	for _, hash := range hashes {
 		all = binary.BigEndian.AppendUint32(all, hash)
@@ -122,13 +123,24 @@ func (s fileSet) isListed() bool { return len(s.Hashes) > 0 }
 
 func (s fileSet) equals(other fileSet) bool { return s.Digest != 0 && s.Digest == other.Digest }
 
-func (s fileSet) isAmong(all map[uint32]bool) bool { return isSubset(s.Hashes, all) }
+func (s fileSet) isAmong(all []uint32) bool { return s.isListed() && len(s.less(all)) == 0 }
+
+// less gives the hashes that are left once each of some others has taken one that equals it.
+func (s fileSet) less(others []uint32) []uint32 {
+	left := slices.Clone(s.Hashes)
+	for _, hash := range others {
+		if i := slices.Index(left, hash); i >= 0 {
+			left = slices.Delete(left, i, i+1)
+		}
+	}
+	return left
+}
 
 func (s fileSet) plus(other fileSet) fileSet {
 	if !s.isListed() || !other.isListed() {
 		return fileSet{}
 	}
-	return setOf(slices.Concat(s.Hashes, other.Hashes))
+	return setOf(slices.Concat(s.less(other.Hashes), other.Hashes))
 }
 
 // isSubset is false for no hashes, which say that nothing is known.
@@ -193,7 +205,8 @@ func (o Offer) command(sources []Source) Command {
 			contents = append(contents, s.contentMark())
 		}
 	}
-	return Command{Run: o.Run, ByName: setOf(names), ByContent: setOf(contents), Folders: o.Run.foldersOf(sources)}
+	slices.Sort(contents)
+	return Command{Run: o.Run, ByName: setOf(names), ByContent: setOf(slices.Compact(contents)), Folders: o.Run.foldersOf(sources)}
 }
 
 // foldersOf gives Command.Folders for files, of which it needs the partitions and the paths. It names partitions as brief does.
