@@ -51,23 +51,33 @@ const (
 	stranger concern = iota
 	// A loader has loaded one of the tables, or is declared for it. It is waited for while it is in reach.
 	loader
-	// A debtor is waited for while it is dark too: it has rows that the job needs anyway, has yet to load a table for which it is
-	// declared, or has said that it keeps a notice.
+	// A debtor is waited for while it is dark too: it has rows that the job needs anyway, is expected to load one of the
+	// tables, or has said that it keeps a notice.
 	debtor
 )
 
 // concernOf is what one table makes of a site. One that has answered an earlier driver may have done its part too, and is not waited for if it goes dark.
-func concernOf(site piece.Site, table ledger.Table, j ledger.Job) concern {
+// Nor is one that is being drained and has handed its rows over, since its machines may have been switched off.
+func concernOf(site piece.Site, standing mesh.Standing, table ledger.Table, j ledger.Job) concern {
 	hasRows := slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Site == site })
 	declared := slices.Contains(table.Sites, site)
-	unheardOf := declared && !hasRows && !j.AllowPartial && !slices.ContainsFunc(table.Seals, func(s ledger.Seal) bool { return s.Site == site })
+	sealed := slices.ContainsFunc(table.Seals, func(s ledger.Seal) bool { return s.Site == site })
+	expected := declared || len(table.Sites) == 0 && (sealed || hasLoaded(site, table))
+	owes := hasRows || expected && !j.AllowPartial && (standing == mesh.Serving || declared && !sealed)
 	switch {
-	case (hasRows || unheardOf) && !slices.Contains(j.Heard, site):
+	case owes && !slices.Contains(j.Heard, site):
 		return debtor
-	case hasRows, declared:
+	case hasRows, expected:
 		return loader
 	}
 	return stranger
+}
+
+// hasLoaded also finds rows that lie at an heir, or have been dropped or have expired.
+func hasLoaded(site piece.Site, table ledger.Table) bool {
+	return table.LastDropped[site] != "" || table.Retention.Began[site] != "" ||
+		slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Origin() == site }) ||
+		slices.ContainsFunc(table.Setbacks, func(s ledger.Setback) bool { return s.Site == site })
 }
 
 // inquire begins to ask.
@@ -80,7 +90,7 @@ func (a *attempt) inquire(pinned []ledger.Table) *inquiry {
 		}
 		q.tables, names = append(q.tables, table), append(names, table.Name)
 		for _, site := range q.mesh.Sites() {
-			q.unheard[site] = max(q.unheard[site], concernOf(site, table, a.record))
+			q.unheard[site] = max(q.unheard[site], concernOf(site, q.mesh.SiteStanding(site), table, a.record))
 		}
 	}
 	answered, sites := make(chan piece.Site, len(q.unheard)), q.left()

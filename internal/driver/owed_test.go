@@ -7,6 +7,7 @@ import (
 
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/piece"
 )
@@ -30,11 +31,35 @@ func TestANewDriverWaitsForADarkSiteUnlessTheLastOneHadItsAnswer(t *testing.T) {
 
 	j = must(book.Claim(ctx, j.ID, j.Epoch, "d"))
 	table := ledger.Table{Loads: []ledger.Load{{Site: "b"}, {Site: "c"}}}
-	concerns := func(j ledger.Job) []concern { return []concern{concernOf("b", table, j), concernOf("c", table, j)} }
+	concerns := func(j ledger.Job) []concern {
+		return []concern{concernOf("b", mesh.Serving, table, j), concernOf("c", mesh.Serving, table, j)}
+	}
 	if got := concerns(j); !slices.Equal(got, []concern{loader, debtor}) {
 		t.Errorf("the site that has answered and the one that has not are of concern %v", got)
 	}
 	if got := concerns(must(book.StartOver(ctx, j.Attempt, j.Epoch, "for a new pin"))); !slices.Equal(got, []concern{debtor, debtor}) {
 		t.Errorf("for another pin, they are of concern %v", got)
+	}
+}
+
+func TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows(t *testing.T) {
+	for name, table := range map[string]ledger.Table{
+		"it is declared, and has sealed an empty partition": {Declaration: ledger.Declaration{Sites: []piece.Site{"b"}}, Seals: []ledger.Seal{{Site: "b"}}},
+		"its rows lie at an heir":                           {Loads: []ledger.Load{{Site: "a", Loader: "b/0"}}},
+		"its rows were dropped":                             {Setbacks: []ledger.Setback{{Site: "b", Dropped: true}}},
+		"its rows have expired":                             {LastDropped: map[piece.Site]string{"b": "day=2027-01-04"}},
+	} {
+		if got := concernOf("b", mesh.Serving, table, ledger.Job{}); got != debtor {
+			t.Errorf("%s, and it is of concern %v", name, got)
+		}
+		if concernOf("b", mesh.Serving, table, ledger.Job{Spec: ledger.Spec{AllowPartial: true}}) == debtor {
+			t.Errorf("%s, and it holds a job that may be partial", name)
+		}
+		if concernOf("b", mesh.Draining, table, ledger.Job{}) == debtor {
+			t.Errorf("%s, and it holds jobs after its drain", name)
+		}
+		if table.Sites = []piece.Site{"a"}; concernOf("b", mesh.Serving, table, ledger.Job{}) == debtor {
+			t.Errorf("%s, and it holds jobs though the table's sites leave it out", name)
+		}
 	}
 }

@@ -314,17 +314,27 @@ func (h history) names(site piece.Site) bool {
 
 // forgetSite reports whether there is more than one write could take.
 func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
-	size, counted := 0, 0
+	size, counted, inherited := 0, 0, losses{}
+	// The sites that handed rows to this one may be in service again, and their seals must not vouch for what has gone.
+	noteLosses := func() history {
+		if len(inherited) == 0 {
+			return h
+		}
+		return t.lose(h, Selection{Site: site}, inherited, func(Seal) bool { return false })
+	}
 	for _, load := range h.loads {
 		switch {
 		case load.Site != site:
 		case size > forgottenBytes || counted > buriedAtOnce:
-			t.advance(h.head)
+			t.advance(noteLosses().head)
 			return true
 		case load.Since == 0:
 			t.bury(h, load.ID)
 		default:
 			t.rewrite(load, func(p Partition) Partition {
+				if p.Until == 0 && load.Origin() != site {
+					inherited.add(load, p.Name)
+				}
 				p.Until, p.Replaced = cmp.Or(p.Until, h.Version+1), nil
 				return p
 			})
@@ -336,7 +346,7 @@ func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 	if _, attached := attachmentAt(h.Attachments, site); len(t.writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
 		return false
 	}
-	h.head = h.without(func(a Attachment) bool { return a.Site == site })
+	h.head = noteLosses().without(func(a Attachment) bool { return a.Site == site })
 	if h.Sites = slices.DeleteFunc(slices.Clone(h.Sites), func(s piece.Site) bool { return s == site }); len(h.Sites) == 0 {
 		h.SealBy = nil // nobody is left to seal
 	}

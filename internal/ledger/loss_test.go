@@ -109,3 +109,14 @@ func TestAnHeirMakesGoodTheDropOfRowsThatItInherited(t *testing.T) {
 	f.seal("b", days[1])
 	f.same(f.dropped("a"), days[2:])
 }
+
+func TestRowsThatAreLostWithAnHeirTakeTheSealsOfTheSiteThatLoadedThem(t *testing.T) {
+	f := setUp(t)
+	loaded := f.load("t", "a", file{"3", "day=2027-01-03"})
+	f.seal("a", "day=2027-01-03")
+	f.handOver(loaded, "b")
+	f.load("t", "a", file{"4", "day=2027-01-04"})
+	f.seal("a", "day=2027-01-04")
+	f.is(f.ForgetSite(f.ctx, "b"), nil)
+	f.same([]any{f.table().Seals, f.dropped("a")}, "[[{a day=2027-01-04}] [day=2027-01-03]]")
+}

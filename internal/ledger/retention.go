@@ -276,6 +276,20 @@ func (t Table) expiring(horizon time.Time) (loads []Load) {
 	return loads
 }
 
+// outlasting lists, by the site that loaded them, the partitions from before a horizon that a second date keeps.
+func (t Table) outlasting(horizon time.Time) map[piece.Site][]string {
+	t.Retention.By = t.DateColumns()
+	periods, kept := t.periods(), map[piece.Site][]string{}
+	for _, load := range t.Loads {
+		for _, p := range load.Partitions {
+			if at, dated := periods[p.Name]; dated && !at.End.After(horizon) && !t.Retention.endsBy(p.Name, horizon) {
+				kept[load.Origin()] = append(kept[load.Origin()], p.Name)
+			}
+		}
+	}
+	return kept
+}
+
 // wouldExpire gives the test of whether a partition would expire at once.
 func (t Table) wouldExpire(now time.Time) func(partition string) bool {
 	horizon := t.horizon(t.Retention.Days, now)
@@ -383,8 +397,9 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 			h.BegunBefore = max(h.BegunBefore, begun)
 		}
 	}
+	guardsRows := sync.OnceValue(func() func(Seal) bool { return h.coversAny(h.latest().outlasting(horizon)) })
 	for _, seal := range h.seals {
-		if len(t.writes) < 2*expiredAtOnce && h.Retention.endsBy(seal.Partition, horizon) && h.Retention.HasExpired(seal.Partition) {
+		if len(t.writes) < 2*expiredAtOnce && h.Retention.endsBy(seal.Partition, horizon) && h.Retention.HasExpired(seal.Partition) && !guardsRows()(seal) {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}

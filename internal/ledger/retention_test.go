@@ -182,3 +182,14 @@ func TestRowsThatExpireAtAnHeirStayInTheHistoryOfTheSiteThatLoadedThem(t *testin
 	table := ok(f.Table(f.ctx, "t"))
 	f.same([]any{table.LastDropped, table.Retention.Began}, "[map[c:day=2024-01-02] map[c:day=2024-01-02]]")
 }
+
+func TestASealStaysWhileASecondDateKeepsSomeOfItsRows(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"old", "day=2024-01-02/billed=2024-01-03"}, file{"kept", "day=2024-01-02/billed=2024-03-09"},
+		file{"older", "day=2024-01-01/billed=2024-01-03"}, file{"newest", "day=2024-03-10/billed=2024-03-10"})
+	f.seal("a", "day=2024-01-01")
+	f.seal("a", "day=2024-01-02")
+	ok(0, f.Retain(f.ctx, "t", 30, true))
+	f.same(ok(f.Expire(f.ctx, time.Now()))["t"].Rows, 2)
+	f.same(f.table().Seals, "[{a day=2024-01-02}]")
+}

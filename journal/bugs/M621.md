@@ -1,0 +1,22 @@
+# M621: A job does not wait for a cut-off site that holds none of the table's rows just now
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester of the core found it on real processes. A load failed at a site that was cut off, and a job elsewhere finished without it. The site was declared and had sealed only an empty partition, or its rows had been dropped, or lay at an heir after an undone drain.
+A job waited for the answer of a dark site only if that held rows of the table, or was declared and had sealed nothing.
+
+## The fix
+
+It waits for every site in service that is declared or, if none is, that has loaded or sealed the table (`concernOf` in `driver/owed.go`). A site that is still drained and holds no rows is not awaited while dark,
+since a drain promises that it can be switched off, and it can load nothing.
+
+## What it cost
+
+Such a site now delays the table's jobs while it is dark. `--allow-partial`, or a declaration that leaves it out, ends that.
+
+## The test
+
+`TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows` in `internal/driver`. It failed without the fix. The tester's script then passed.
