@@ -41,7 +41,7 @@ The job's record says which sites have answered, for a driver that takes over ([
 
 ## What cannot be known
 
-- A loader that reaches no node of its own site, or is killed before it has announced its command ([M590](bugs/M590.md)), leaves no sign. In the first case its error says so.
+- A loader that reaches no node of its own site, or is killed before it has announced its command ([M590](bugs/M590.md)), leaves no sign. In the first case its error says so. So does that of a loader which reaches only a node that is cut off from its own site ([M620](bugs/M620.md)).
 - A notice is lost if all three nodes that kept it lose their disks, and is late if they stay down for over 30 s while the rest of the site serves. One that fewer nodes could take is late whenever those are down, until the node that took it has copied it to others ([M710](bugs/M710.md)).
 - A job does not wait for a dark site that has never loaded the table and is not declared for it. Seen from outside, such a site is the same whether or not a first load has failed there,
   and to wait would let any dark site stop every job. `braid declare --sites` closes this.

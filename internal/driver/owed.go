@@ -75,9 +75,8 @@ func concernOf(site piece.Site, standing mesh.Standing, table ledger.Table, j le
 
 // hasLoaded also finds rows that lie at an heir, or have been dropped or have expired.
 func hasLoaded(site piece.Site, table ledger.Table) bool {
-	return table.LastDropped[site] != "" || table.Retention.Began[site] != "" ||
-		slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Origin() == site }) ||
-		slices.ContainsFunc(table.Setbacks, func(s ledger.Setback) bool { return s.Site == site })
+	return table.LastDropped[site] != "" || table.Retention.Began[site] != "" || slices.Contains(table.Losers, site) ||
+		slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Origin() == site })
 }
 
 // inquire begins to ask.

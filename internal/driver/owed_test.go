@@ -46,7 +46,7 @@ func TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows(t *testing.
 	for name, table := range map[string]ledger.Table{
 		"it is declared, and has sealed an empty partition": {Declaration: ledger.Declaration{Sites: []piece.Site{"b"}}, Seals: []ledger.Seal{{Site: "b"}}},
 		"its rows lie at an heir":                           {Loads: []ledger.Load{{Site: "a", Loader: "b/0"}}},
-		"its rows were dropped":                             {Setbacks: []ledger.Setback{{Site: "b", Dropped: true}}},
+		"its rows were dropped":                             {Losers: []piece.Site{"b"}},
 		"its rows have expired":                             {LastDropped: map[piece.Site]string{"b": "day=2027-01-04"}},
 	} {
 		if got := concernOf("b", mesh.Serving, table, ledger.Job{}); got != debtor {

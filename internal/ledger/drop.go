@@ -203,7 +203,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		h.DroppedAt = h.Version + 1
 	}
 	if whole && h.latest().exists() {
-		h.Declaration, h.LastDropped, h.Setbacks, h.Retention = Declaration{}, nil, nil, Retention{}
+		h.Declaration, h.LastDropped, h.Losers, h.Setbacks, h.Retention = Declaration{}, nil, nil, nil, Retention{}
 		t.advance(h.reshaped(nil))
 	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
 		t.advance(h.head)

@@ -48,6 +48,9 @@ func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) h
 	everywhere, by := s.Site == "" && s.Load == "", now.DateColumns()
 	isPart := func(partition string) bool { return !takesWholeDate(s.Partition, partition, by) }
 	for _, who := range slices.SortedFunc(maps.Keys(lost), func(a, b loser) int { return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.heir, b.heir)) }) {
+		if !slices.Contains(h.Losers, who.origin) {
+			h.Losers = append(slices.Clip(h.Losers), who.origin)
+		}
 		if everywhere {
 			if real := slices.DeleteFunc(slices.Clone(bySite[who.origin]), now.mistypedAt(who.origin)); len(real) > 0 {
 				h.LastDropped, h.Retention = maps.Collect(maps.All(h.LastDropped)), h.Retention.withBegan(who.origin, real) // a copy, even of none

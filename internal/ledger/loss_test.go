@@ -120,3 +120,14 @@ func TestRowsThatAreLostWithAnHeirTakeTheSealsOfTheSiteThatLoadedThem(t *testing
 	f.is(f.ForgetSite(f.ctx, "b"), nil)
 	f.same([]any{f.table().Seals, f.dropped("a")}, "[[{a day=2027-01-04}] [day=2027-01-03]]")
 }
+
+func TestASiteWhoseUndatedRowsAreDroppedIsKnownToLoadTheTableUntilThatIsDropped(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"a", "batch=1"})
+	f.load("t", "b", file{"b", "batch=1"})
+	f.dropRows(ledger.Selection{Site: "b"})
+	f.same(f.table().Losers, "[b]")
+	f.dropRows(ledger.Selection{})
+	f.load("t", "a", file{"a", "batch=1"})
+	f.same(f.table().Losers, "[]")
+}

@@ -24,6 +24,8 @@ type Table struct {
 	// LastDropped has one of the partitions that each site lost when partitions were last dropped
 	// at all sites. It shows that the site loads the table, however few days are kept.
 	LastDropped map[piece.Site]string
+	// Losers are the sites that have lost rows by any drop or revert. They too load the table, though they may have no rows left.
+	Losers []piece.Site
 	// Replaced lists the partitions that were replaced or reverted in the last day, by load. They are in no later version.
 	Replaced []Load
 	// Attachments are the present ones, whatever the version.
@@ -276,6 +278,7 @@ type head struct {
 	Attachments    []Attachment          `cbor:",omitempty"`
 	DroppedColumns []droppedColumn       `cbor:",omitempty"`
 	LastDropped    map[piece.Site]string `cbor:",omitempty"`
+	Losers         []piece.Site          `cbor:",omitempty"`
 	Setbacks       []Setback             `cbor:"Lacks,omitempty"` // "Setbacks" had one for each site
 	Removals       []Removal             `cbor:",omitempty"`      // the oldest first
 	// Delayed is from earlier releases, which kept only the version after each site's last delayed notice; see overlooked.go.
@@ -322,7 +325,7 @@ func (h history) at(version int64) Table {
 	} else {
 		t = h.loadsAt(version)
 	}
-	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
+	t.Name, t.Declaration, t.Seals, t.Attachments, t.Losers = h.Name, h.Declaration, h.seals, h.Attachments, h.Losers
 	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.Setbacks, h.Removals, h.sums
 	t.Columns = h.columnsAt(version)
 	return t

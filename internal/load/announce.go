@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"braid/api"
@@ -125,7 +126,9 @@ func (n *notice) end(ctx context.Context, failure error) error {
 		_ = n.insist(ctx, api.LoadStage_LOADED) // the rows are in, and at worst a job asks for the command to be repeated
 		return failure
 	}
-	if n.insist(ctx, api.LoadStage_GAVE_UP) != nil {
+	if err := n.insist(ctx, api.LoadStage_GAVE_UP); connect.CodeOf(err) == connect.CodeDataLoss {
+		failure = fmt.Errorf("%w\n%v", failure, err) // the exit code is the failure's
+	} else if err != nil {
 		failure = fmt.Errorf("%w\nthe site could not be told, so it counts this load as open until it is forgone, or the policy's idle-load has passed", failure)
 	}
 	return fmt.Errorf("%w\nif table %s lacks any of these files, jobs that may read them wait until this command succeeds, or until `braid forgo %[2]s` is run here;\n"+

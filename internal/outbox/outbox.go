@@ -169,6 +169,16 @@ func (o *Outbox) Keep(ctx context.Context, letter Letter) error {
 	return nil
 }
 
+// IsScarce reports whether this node keeps a letter of which the site could keep more copies, were all its nodes in reach.
+// The site's other nodes do without a few answers, so they may say that it keeps nothing.
+func (o *Outbox) IsScarce(letter Letter) bool {
+	nodes := len(o.mesh.Live()) + len(o.mesh.Away())
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	keepers, scarce := o.scarce[letter.fileName()]
+	return scarce && len(keepers) < nodes
+}
+
 // copyOut adds live nodes to those that keep a letter, this one first. It also gives the last failure.
 func (o *Outbox) copyOut(ctx context.Context, letter Letter, keepers []piece.Node) (_ []piece.Node, failure error) {
 	others := slices.DeleteFunc(o.mesh.Live(), func(node piece.Node) bool { return node == o.mesh.Self() })

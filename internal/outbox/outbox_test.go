@@ -339,3 +339,14 @@ func TestALetterIsCopiedToANodeThatComesBack(t *testing.T) {
 	w.open("c/1")
 	meshtest.Eventually(t, "c/1 has the letter, so that c/0 may restart in turn", func() bool { return len(w.boxes["c/1"].waiting()) == 1 })
 }
+
+func TestALetterIsScarceOnlyIfMoreOfTheSitesNodesCouldKeepIt(t *testing.T) {
+	letter := Letter{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Stage: ledger.GaveUp}}
+	w := startSmall(t)
+	if !w.boxes["c/0"].IsScarce(letter) {
+		t.Error("one copy at a site of two nodes passes for enough")
+	}
+	w.Restart("c/1")
+	w.open("c/1")
+	meshtest.Eventually(t, "two copies are all that it can have", func() bool { return len(w.keep(ledger.GaveUp)) == 2 && !w.boxes["c/0"].IsScarce(letter) })
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -57,6 +58,10 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	}
 	if refusal, refused := errors.AsType[outbox.Refusal](err); refused {
 		err = refusal.Err
+	}
+	if err == nil && req.Stage == api.LoadStage_GAVE_UP && s.Outbox.IsScarce(letter) {
+		err = connect.NewError(connect.CodeDataLoss, fmt.Errorf("this failure could not be recorded on enough of the site's nodes, so while %s "+
+			"is out of their reach it may hold no job and stop no seal; hold both back until this command has succeeded", s.Mesh.Self()))
 	}
 	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site}, err
 }

@@ -15,8 +15,8 @@ since a drain promises that it can be switched off, and it can load nothing.
 
 ## What it cost
 
-Such a site now delays the table's jobs while it is dark. `--allow-partial`, or a declaration that leaves it out, ends that.
+Such a site now delays the table's jobs while it is dark. `--allow-partial`, or a declaration that leaves it out, ends that. A table's record has a new optional field, `Losers`.
 
 ## The test
 
-`TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows` in `internal/driver`. It failed without the fix. The tester's script then passed.
+`TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows` in `internal/driver`, which failed without the fix. A first fix missed dropped rows that have no date, as the tester's script showed; a test in `ledger/loss_test.go` guards the record of those. The tester's script then passed.
