@@ -230,16 +230,20 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		if err != nil || !slices.ContainsFunc(h.Attachments, ended) {
 			return err
 		}
-		var lost []string
+		var removed []string
+		lost, at := losses{}, h.Attachments[slices.IndexFunc(h.Attachments, ended)]
 		for _, load := range h.loads {
 			if load.Attached == since {
 				t.dropLoad(h, load)
 				for _, p := range load.Partitions {
-					lost = append(lost, p.Name)
+					if removed = append(removed, p.Name); p.Until == 0 && load.Since != 0 {
+						lost.add(load, p.Name)
+					}
 				}
 			}
 		}
-		h.head = h.withRemoval(lost).without(ended)
+		h = t.lose(h, Selection{Site: at.Site}, lost, func(Seal) bool { return false })
+		h.head = h.withRemoval(removed).without(ended)
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
 			h.head = h.reshaped(nil)

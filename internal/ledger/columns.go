@@ -21,6 +21,10 @@ func Agree(table, load []piece.Column) ([]piece.Column, error) {
 	for _, c := range load {
 		i := slices.IndexFunc(agreed, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) })
 		if i < 0 {
+			// Bounds and drops go by lower case, in which a few more names are one, such as İl and il.
+			if j := slices.IndexFunc(agreed, func(d piece.Column) bool { return lowerAlike(c.Name, d.Name) }); j >= 0 {
+				return nil, fmt.Errorf("%w: the columns %q and %q have one name in lower case; rename one of them", ErrInvalid, agreed[j].Name, c.Name)
+			}
 			agreed = append(agreed, c)
 			continue
 		}
@@ -32,6 +36,11 @@ func Agree(table, load []piece.Column) ([]piece.Column, error) {
 		agreed[i].Type = wide
 	}
 	return agreed, nil
+}
+
+func lowerAlike(a, b string) bool {
+	a, b = strings.ToLower(a), strings.ToLower(b)
+	return a == b
 }
 
 // agreed is the head once the table has taken in splits with these columns.

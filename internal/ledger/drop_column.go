@@ -40,6 +40,8 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 			return nil
 		case len(left) == len(now.Columns):
 			return fmt.Errorf("column %q of table %s: %w; `braid tables %[2]s` lists its columns", column, table, ErrNotFound)
+		case len(left) < len(now.Columns)-1: // an earlier release let a table gain both
+			return fmt.Errorf("%w: table %s has another column that is named like %q in lower case, and both would go; load its files into a new table without one of them", ErrInvalid, table, column)
 		case len(left) == 0:
 			return fmt.Errorf("%w: %q is the only column of table %s; drop the table instead", ErrInvalid, column, table)
 		case len(h.Attachments) > 0:

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -130,4 +131,10 @@ func TestASiteWhoseUndatedRowsAreDroppedIsKnownToLoadTheTableUntilThatIsDropped(
 	f.dropRows(ledger.Selection{})
 	f.load("t", "a", file{"a", "batch=1"})
 	f.same(f.table().Losers, "[]")
+}
+
+func TestNoTableGainsAColumnThatTheDropOfAnotherWouldTake(t *testing.T) {
+	if _, err := ledger.Agree([]piece.Column{{Name: "il", Type: "VARCHAR"}}, []piece.Column{{Name: "İl", Type: "VARCHAR"}}); !errors.Is(err, ledger.ErrInvalid) {
+		t.Errorf("the load gave %v", err)
+	}
 }

@@ -169,14 +169,15 @@ func (o *Outbox) Keep(ctx context.Context, letter Letter) error {
 	return nil
 }
 
-// IsScarce reports whether this node keeps a letter of which the site could keep more copies, were all its nodes in reach.
-// The site's other nodes do without a few answers, so they may say that it keeps nothing.
+// IsScarce reports whether this node keeps a letter that lacks copies since nodes are out of reach, or whose copies may all be on
+// the smaller side of a cut. The site's other nodes do without those answers, so they may say that it keeps nothing.
 func (o *Outbox) IsScarce(letter Letter) bool {
-	nodes := len(o.mesh.Live()) + len(o.mesh.Away())
+	live, away := len(o.mesh.Live()), len(o.mesh.Away())
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	_, kept := o.letters[letter.fileName()]
 	keepers, scarce := o.scarce[letter.fileName()]
-	return scarce && len(keepers) < nodes
+	return kept && (away >= live || scarce && len(keepers) < live+away)
 }
 
 // copyOut adds live nodes to those that keep a letter, this one first. It also gives the last failure.

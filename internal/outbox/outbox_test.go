@@ -350,3 +350,15 @@ func TestALetterIsScarceOnlyIfMoreOfTheSitesNodesCouldKeepIt(t *testing.T) {
 	w.open("c/1")
 	meshtest.Eventually(t, "two copies are all that it can have", func() bool { return len(w.keep(ledger.GaveUp)) == 2 && !w.boxes["c/0"].IsScarce(letter) })
 }
+
+func TestALetterIsScarceIfItsCopiesAreAllInHalfOfTheSite(t *testing.T) {
+	t.Parallel()
+	w := &world{Cluster: meshtest.Start(t, "c/0", "c/1", "c/2", "c/3", "c/4", "c/5"), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: ledger.ErrUnavailable}
+	meshtest.Eventually(t, "c/0 knows the others", func() bool { return len(w.Mesh("c/0").Live()) == 6 })
+	for i := range 3 {
+		w.open(piece.Node(fmt.Sprint("c/", i)))
+		w.Stop(piece.Node(fmt.Sprint("c/", i+3)))
+	}
+	letter := Letter{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Stage: ledger.GaveUp}}
+	meshtest.Eventually(t, "three copies on one side of a cut are too few", func() bool { return len(w.keep(ledger.GaveUp)) == 3 && w.boxes["c/0"].IsScarce(letter) })
+}

@@ -207,6 +207,22 @@ func TestAConditionDoesNotFailOnRowsThatWereDroppedBelowIt(t *testing.T) {
 		"SELECT count(*) FROM (SELECT k FROM (FROM u WHERE k = length(val) + 1000 ORDER BY k) WHERE union_value(a := k) OFFSET 2)")
 }
 
+func TestAJoinThatAConstantRulesOutComputesNoKey(t *testing.T) {
+	agreeOn(t, `CREATE TABLE u AS SELECT range AS k, if(range < 2, range::VARCHAR, 'n/a') AS val FROM range(6);
+		CREATE TABLE w AS SELECT range AS k FROM range(2)`,
+		"SELECT u.k, w.k FROM u LEFT JOIN w ON false AND u.val = w.k",
+		"SELECT u.k, w.k FROM u RIGHT JOIN w ON u.val = w.k AND 2 IN ('9', '10')",
+		"SELECT u.k, w.k FROM u FULL JOIN w ON u.k = w.k AND NULL",
+		"SELECT count(*) FROM u JOIN w ON u.val = w.k AND 1 = 0 AND u.k IN (FROM w)",
+		"SELECT k FROM u ANTI JOIN w ON u.k = w.k AND 1 = 0",
+		"SELECT u.k, w.k FROM u LEFT JOIN w ON 1 = 1 AND u.k = w.k")
+}
+
+func TestASemiJoinThatRepeatsAnAliasIsReadAsDuckDBReadsIt(t *testing.T) {
+	agreeOn(t, "CREATE TABLE u AS SELECT range AS k FROM range(3); CREATE TABLE w AS SELECT range + 2 AS k FROM range(3)",
+		"SELECT k FROM u FULL JOIN w AS more USING (k) SEMI JOIN w AS more USING (k)")
+}
+
 func TestAConditionStillFailsOnRowsThatReachIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2, "CREATE TABLE u AS SELECT range AS k, if(range < 2, range::VARCHAR, 'n/a') AS val FROM range(4)")

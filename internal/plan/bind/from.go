@@ -2,6 +2,7 @@ package bind
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -106,6 +107,12 @@ func (b *binder) join(ref syntax.Node, ctes *cte) relation {
 	if condition := ref.Child("condition"); condition != nil {
 		conds = rel.Conjuncts(on.expr(condition))
 	}
+	if i := slices.IndexFunc(conds, b.neverHolds); i >= 0 && form != "ASOF" { // DuckDB then computes no key, and so none can fail
+		conds = conds[i : i+1]
+	}
+	if kind.Tests() && slices.ContainsFunc(left.fields, func(f field) bool { return f.using != nil }) && sharesAlias(left, right) {
+		giveUp("a semi-join or anti-join that repeats an alias after USING") // DuckDB then forgets that the first was merged
+	}
 	if how == "RIGHT" {
 		left, right = right, left
 	}
@@ -123,6 +130,20 @@ func (b *binder) join(ref syntax.Node, ctes *cte) relation {
 		on.mergeUsing(pair, how)
 	}
 	return relation{on.node, on.fields}
+}
+
+func (b *binder) neverHolds(cond *rel.Expr) bool {
+	if !cond.IsConstant() {
+		return false
+	}
+	rows, err := b.Ask(fmt.Sprintf("SELECT 1 WHERE %s", cond))
+	return err == nil && len(rows) == 0
+}
+
+func sharesAlias(left, right relation) bool {
+	return slices.ContainsFunc(right.fields, func(r field) bool {
+		return r.table != "" && slices.ContainsFunc(left.fields, func(l field) bool { return l.isUnder(r.table) })
+	})
 }
 
 // using gives the conditions of USING or NATURAL, and the places of the fields
