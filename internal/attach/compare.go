@@ -17,10 +17,16 @@ type file struct {
 	origin.File
 	Partition string
 	markers   uint8
+	markedIn  uint64
 }
 
 func (f file) source() ledger.Source {
-	return ledger.Source{ID: sourceID(f.Name, f.Version), Partition: f.Partition, Fingerprint: ledger.Fingerprint{Markers: f.markers}}
+	return ledger.Source{ID: sourceID(f.Name, f.Version), Partition: f.Partition, Fingerprint: ledger.Fingerprint{Markers: f.markers, MarkedIn: f.markedIn}}
+}
+
+// remarks reports whether a file's markers are to replace those that were recorded of it.
+func (f file) remarks(was ledger.Fingerprint, noteLost bool) bool {
+	return (f.markers != was.Markers || f.markedIn != was.MarkedIn) && (f.markers >= was.Markers || noteLost)
 }
 
 func sourceID(name, version string) piece.ID { return piece.Name(name, version) }
@@ -90,7 +96,7 @@ func (l *lister) refuseDoubles(listed []file, records []record) error {
 func (l *lister) withContents(listed []file, records []record) (all []ledger.Source) {
 	for i, s := range l.Sources {
 		if found, ok := l.contents[s.ID]; ok {
-			found.Markers = s.Fingerprint.Markers
+			found.Markers, found.MarkedIn = s.Fingerprint.Markers, s.Fingerprint.MarkedIn
 			l.Sources[i].Fingerprint = found
 		}
 	}
@@ -144,10 +150,10 @@ func (r record) isLost(holders map[piece.Hash][]piece.Node) bool {
 // A partition is also retired to note that it has gained a marker or, if the user says that this is meant, lost one.
 func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node, noteLostMarkers bool) (change ledger.Listing, kept map[piece.Owner]map[piece.ID]bool, unread []file) {
 	present, known := map[piece.ID]bool{}, map[piece.ID]bool{}
-	markers := map[piece.ID]uint8{}
+	byID := map[piece.ID]file{}
 	for _, f := range listed {
 		id := f.source().ID
-		present[id], markers[id] = true, f.markers
+		present[id], byID[id] = true, f
 	}
 	change.Retired, kept = map[piece.Owner][]string{}, map[piece.Owner]map[piece.ID]bool{}
 	for _, r := range records {
@@ -169,7 +175,7 @@ func compare(listed []file, records []record, holders map[piece.Hash][]piece.Nod
 			}
 		}
 		for _, s := range r.sources {
-			remarked := markers[s.ID] > s.Fingerprint.Markers || noteLostMarkers && markers[s.ID] < s.Fingerprint.Markers
+			remarked := byID[s.ID].remarks(s.Fingerprint, noteLostMarkers)
 			if known[s.ID] = present[s.ID] && !lost[s.ID]; (!known[s.ID] || remarked) && !retired[s.Partition] {
 				retired[s.Partition], change.Retired[id] = true, append(change.Retired[id], s.Partition)
 			}
@@ -177,8 +183,8 @@ func compare(listed []file, records []record, holders map[piece.Hash][]piece.Nod
 		kept[id] = map[piece.ID]bool{}
 		for _, s := range r.sources {
 			if retired[s.Partition] && known[s.ID] {
-				if noteLostMarkers || markers[s.ID] > s.Fingerprint.Markers {
-					s.Fingerprint.Markers = markers[s.ID]
+				if f := byID[s.ID]; f.remarks(s.Fingerprint, noteLostMarkers) {
+					s.Fingerprint.Markers, s.Fingerprint.MarkedIn = f.markers, f.markedIn
 				}
 				change.Sources, kept[id][s.ID] = append(change.Sources, s), true
 			}

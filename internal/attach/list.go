@@ -99,17 +99,17 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	if len(listed) == 0 && len(records)+len(at.Unfinished)+len(at.Vanished) > 0 && q.New == nil {
 		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, table.Name)
 	}
-	before := at
+	before, all := at, listed
 	if q.New == nil {
 		noteVanished(&at, table, listed, records)
 		l.noteHad(&at, before, table, records)
-		noteThinned(&at, table, listed, records)
+		at.Thinned = l.thinned(before, table, listed, records)
 		listed = noteMarkers(&at, listed, records)
 	} else { // the user says that the files are as they should be
-		at.Unfinished, at.Emptied, at.Vanished, at.Thinned, at.Had = nil, nil, nil, nil, nil
+		at.Unfinished, at.Awaited, at.Emptied, at.Vanished, at.Thinned, at.Had = nil, nil, nil, nil, nil, nil
 	}
 	change, kept, unread := compare(listed, records, l.holders, q.New != nil)
-	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !slices.Equal(before.Vanished, at.Vanished) || !maps.Equal(before.Thinned, at.Thinned) || !maps.Equal(before.Had, at.Had)
+	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !maps.Equal(before.Awaited, at.Awaited) || !slices.Equal(before.Vanished, at.Vanished) || !maps.Equal(before.Thinned, at.Thinned) || !maps.Equal(before.Had, at.Had)
 	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || remarked {
 		if err := l.addKeptSplits(ctx, records, kept); err != nil {
 			return Answer{}, err
@@ -117,6 +117,9 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		at.Append = at.Append || q.Append
 		l.Attachment, l.Columns, l.partitionedBy = at, table.Columns, l.partitionColumns(table, listed)
 		at, err = l.record(ctx, q.Table, unread, func() error {
+			if q.New == nil { // only now is it known what the new files hold
+				l.Thinned = l.thinned(before, table, all, records)
+			}
 			return l.refuseDoubles(listed, records)
 		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
@@ -133,9 +136,22 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 
 func (l *lister) files(ctx context.Context, location string) ([]file, error) {
 	l.tell("listing " + location)
+	before, err := l.Places.LookAbove(ctx, location)
+	if err != nil {
+		return nil, err
+	}
 	found, err := l.Places.List(ctx, location, func(name string) bool { return name != marker && load.IsHidden(name) })
+	if err != nil {
+		return nil, err
+	}
+	after, err := l.Places.LookAbove(ctx, location) // a write may have begun or ended meanwhile
 	var listed []file
 	l.marked = map[string]bool{}
+	for _, folder := range after {
+		if slices.Contains(before, folder) {
+			l.marked[folder+"/"] = true
+		}
+	}
 	for _, f := range found {
 		if folder, name := path.Split(f.Name); name == marker {
 			l.marked[folder] = true
@@ -148,7 +164,7 @@ func (l *lister) files(ctx context.Context, location string) ([]file, error) {
 		}
 	}
 	for i := range listed {
-		listed[i].markers = markersAbove(listed[i].Name, l.marked)
+		listed[i].markers, listed[i].markedIn = markersAbove(listed[i].Name, l.marked)
 	}
 	return listed, err
 }

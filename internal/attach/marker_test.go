@@ -2,6 +2,7 @@ package attach_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 )
@@ -27,4 +28,121 @@ func TestAHiddenFileIsPassedOverThoughItsNameHasAnEqualsSign(t *testing.T) {
 	w.Must(err)
 	w.Do("b", append([]string{"load", "named"}, named...)...)
 	w.counts("SELECT count(*) AS n FROM named", 1)
+}
+
+func TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack(t *testing.T) {
+	t.Parallel()
+	const day = "day=2024-03-01"
+	for name, c := range map[string]struct{ location, other, marker, folder, again string }{
+		"below another marker":      {"", "", "/" + day, "/" + day, "/" + day},
+		"beside another marker":     {"", "/north/" + day, "/south/" + day, "/south/" + day, "/south/" + day},
+		"without partitions":        {"", "/north", "/south", "/south/run1", "/south/run2"},
+		"marked above the location": {"/region=north", "/region=south/" + day, "", "/region=north/" + day, "/region=north/" + day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, others := start(t), 0
+			if w.rewrite("scans"+c.other, "_SUCCESS"); c.other != "" && c.location == "" {
+				w.rewrite("scans"+c.other, "other.csv", "_SUCCESS")
+				others = 1
+			}
+			w.rewrite("scans"+c.folder, "0.csv")
+			w.write("scans"+c.marker+"/_SUCCESS", "")
+			w.Do("b", "attach", "scans", w.shared+"/scans"+c.location)
+			w.Must(os.RemoveAll(w.shared + "/scans" + c.marker))
+			w.rewrite("scans"+c.again, "1.csv")
+			w.holds(countScans, lostItsMarker)
+			w.holds(countScans, lostItsMarker) // by now the ledger has none of the old files
+			w.rewrite("scans"+c.again, "1.csv", "2.csv")
+			w.write("scans"+c.marker+"/_SUCCESS", "")
+			w.counts(countScans, others+2)
+		})
+	}
+}
+
+func TestEveryPartitionOfALargeRewriteWaitsForTheMarker(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	for n := range 70 {
+		w.rewrite(fmt.Sprintf("scans/batch=%02d", n), "0.csv")
+	}
+	w.write("scans/_SUCCESS", "")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	w.rewrite("scans")
+	w.rewrite("scans/batch=00", "1.csv")
+	w.holds(countScans, "site b")
+	w.rewrite("scans/batch=01", "1.csv")
+	const second = countScans + " WHERE batch::INT = 1"
+	w.holds(second, lostItsMarker)
+	w.write("scans/_SUCCESS", "")
+	w.counts(second, 1)
+}
+
+func TestTheMarkerOfOneFolderDoesNotBringBackAnother(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const north, south = "scans/north/day=2024-03-02", "scans/south/day=2024-03-02"
+	w.rewrite("scans/north/day=2024-03-01", "0.csv")
+	w.rewrite(north, "0.csv", "_SUCCESS")
+	w.rewrite(south, "0.csv", "_SUCCESS")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	w.rewrite(north)
+	w.rewrite(south)
+	w.holds(countScans, "no longer has the files of day=2024-03-02")
+	w.rewrite(north, "1.csv", "_SUCCESS")
+	w.holds(countScans, "has lost some of the files of day=2024-03-02")
+	w.rewrite(south, "1.csv", "_SUCCESS")
+	w.counts(countScans, 3)
+}
+
+func TestNeitherAFileWithoutRowsNorANewModeHidesTheLossOfAFile(t *testing.T) {
+	t.Parallel()
+	for _, beside := range []string{"an empty file", "a new empty file", "a new mode"} {
+		t.Run(beside, func(t *testing.T) {
+			t.Parallel()
+			w := start(t)
+			const day = "scans/day=2024-03-01"
+			w.rewrite(day, "1.csv", "2.csv", "_SUCCESS")
+			if beside == "an empty file" {
+				w.write(day+"/0.csv", "note\n")
+			}
+			w.Do("b", "attach", "scans", w.shared+"/scans")
+			w.Must(os.Remove(filepath.Join(w.shared, day, "2.csv")))
+			if beside == "a new empty file" {
+				w.write(day+"/0.csv", "note\n")
+			} else if beside == "a new mode" {
+				w.Must(os.Chmod(filepath.Join(w.shared, day, "1.csv"), 0o640))
+			}
+			w.holds(countScans, "has lost some of the files")
+			w.holds(countScans, "has lost some of the files")
+			w.write(day+"/1.csv", "note\nwritten\nagain\nunder one of its names\n")
+			w.Must(os.RemoveAll(filepath.Join(w.shared, day, "0.csv")))
+			w.counts(countScans, 3)
+		})
+	}
+}
+
+func TestAPartOfAnUnfinishedSparkOutputIsNotReadByItself(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const why = "_temporary has files of a Spark or Hadoop job"
+	for _, top := range []string{"scans", "stored"} {
+		w.write(top+"/day=2024-03-01/0.csv", "note\nwhole\n")
+		w.write(top+"/day=2024-03-02/depot=1/0.csv", "note\nmoved\n")
+		w.write(top+"/_temporary/0/task_1/day=2024-03-02/depot=1/1.csv", "note\nleft\n")
+	}
+	for _, below := range []string{"/day=2024-03-02", "/day=2024-03-02/depot=1"} {
+		w.refused("b", why, "attach", "scans", w.shared+"/scans"+below)
+		w.refused("a", why, "attach", "scans", "s3://logs/stored"+below)
+		w.refused("b", why, "load", "half", w.shared+"/scans"+below)
+	}
+	w.refused("b", why, "load", "half", w.shared+"/scans/day=2024-03-02/depot=1/0.csv")
+	w.write("scans/flat/0.csv", "note\nmoved\n")
+	w.write("scans/flat/_temporary/0/task_1/1.csv", "note\nleft\n")
+	w.refused("b", why, "load", "half", w.shared+"/scans/flat/0.csv")
+
+	w.Do("b", "load", "loaded", w.shared+"/scans/day=2024-03-01")
+	w.Do("a", "attach", "stored", "s3://logs/stored/day=2024-03-01")
+	w.Do("b", "attach", "scans", w.shared+"/scans/day=2024-03-01")
+	w.counts(countScans, 1)
 }

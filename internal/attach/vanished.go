@@ -5,9 +5,9 @@ package attach
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"braid/internal/ledger"
 	"braid/internal/period"
@@ -64,18 +64,7 @@ func noteVanished(at *ledger.Attachment, table ledger.Table, listed []file, reco
 // noteHad sets the attachment's Had, once Vanished is set, so that files which come back one by one are waited for. That is needless
 // where a marker has gone with the files, since its return will say when they are whole.
 func (l *lister) noteHad(at *ledger.Attachment, before ledger.Attachment, table ledger.Table, records []record) {
-	markers := map[string]uint8{}
-	for _, r := range records {
-		for _, s := range r.sources {
-			markers[s.Partition] = max(markers[s.Partition], s.Fingerprint.Markers)
-		}
-	}
-	lostMarker := map[string]bool{}
-	for partition, count := range markers {
-		if count > markersAbove(strings.TrimSuffix(at.Location, "/")+"/"+partition+"/", l.marked) {
-			lostMarker[partition], lostMarker[dateOf(partition)] = true, true
-		}
-	}
+	lostMarker := l.lostTheirMarker(records)
 	at.Had = map[string]ledger.Partition{}
 	short := slices.Concat(table.PartlyBack(before), before.Vanished)
 	for _, name := range slices.Concat(at.Vanished, short) {
@@ -89,39 +78,74 @@ func (l *lister) noteHad(at *ledger.Attachment, before ledger.Attachment, table 
 	}
 }
 
-// noteThinned sets the attachment's Thinned. To take a file away is an ordinary correction, unless a seal or a marker has
-// said that its partition was complete, and no file has come in its place. Such a partition is whole again once it has as many
-// files as before, or has been written anew.
-func noteThinned(at *ledger.Attachment, table ledger.Table, listed []file, records []record) {
-	if at.Thinned[""] == anyThinned {
-		return
+// lostTheirMarker has the partitions and dates whose files all had the same nearest marker, which has gone. Where there
+// were several, the first that is back says nothing of the others.
+func (l *lister) lostTheirMarker(records []record) map[string]bool {
+	stays, folders, lost := map[uint64]bool{}, map[string]uint64{}, map[string]bool{}
+	for folder := range l.marked {
+		stays[keyOf(folder)] = true
 	}
-	had, marked, known := map[string]int{}, map[string]bool{}, map[piece.ID]bool{}
 	for _, r := range records {
 		for _, s := range r.sources {
-			if known[s.ID] = true; !s.Fingerprint.Empty {
+			for _, name := range []string{s.Partition, dateOf(s.Partition)} {
+				if folder, seen := folders[name]; !seen {
+					folders[name], lost[name] = s.Fingerprint.MarkedIn, s.Fingerprint.MarkedIn != 0 && !stays[s.Fingerprint.MarkedIn]
+				} else if folder != s.Fingerprint.MarkedIn {
+					lost[name] = false
+				}
+			}
+		}
+	}
+	return lost
+}
+
+// thinned gives the attachment's next Thinned. To take a file away is an ordinary correction, unless a seal or a marker has
+// said that its partition was complete, and no file has come in its place. Such a partition is whole again once it has as many
+// files as before, or has been written anew. Only files with rows count, and one that has an old file's bytes is that file.
+func (l *lister) thinned(at ledger.Attachment, table ledger.Table, listed []file, records []record) map[string]int {
+	if at.Thinned[""] == anyThinned {
+		return at.Thinned
+	}
+	type content struct {
+		partition string
+		bytes     piece.ID
+	}
+	had, marked, known, contents := map[string]int{}, map[string]bool{}, map[piece.ID]ledger.Fingerprint{}, map[content]bool{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			if known[s.ID] = s.Fingerprint; !s.Fingerprint.Empty {
 				had[s.Partition]++
+				contents[content{s.Partition, s.Fingerprint.Content}] = s.Fingerprint.Content != piece.ID{}
 			}
 			marked[s.Partition] = marked[s.Partition] || s.Fingerprint.Markers > 0
 		}
 	}
-	has, old := map[string]int{}, map[string]int{}
+	has, old, stays := map[string]int{}, map[string]int{}, map[string]bool{}
 	for _, f := range listed {
-		if has[f.Partition]++; known[f.source().ID] {
-			old[f.Partition]++
+		found, isOld := known[f.source().ID]
+		if !isOld {
+			found = l.contents[f.source().ID]
+			isOld = contents[content{f.Partition, found.Content}]
+		}
+		if stays[f.Partition] = stays[f.Partition] || isOld; !found.Empty {
+			if has[f.Partition]++; isOld {
+				old[f.Partition]++
+			}
 		}
 	}
+	maps.DeleteFunc(stays, func(_ string, some bool) bool { return !some })
 	thinned, sealed := map[string]int{}, table.SealedAt(at.Site)
-	for partition, kept := range old {
-		if count := at.Thinned[partition]; has[partition] < count {
+	for partition := range stays {
+		if count, kept := at.Thinned[partition], old[partition]; has[partition] < count {
 			thinned[partition] = count
 		} else if kept == has[partition] && kept < had[partition] && (marked[partition] || sealed(partition)) {
 			thinned[partition] = had[partition]
 		}
 	}
-	if at.Thinned = thinned; len(thinned) > mostVanished {
-		at.Thinned = map[string]int{"": anyThinned}
+	if len(thinned) > mostVanished {
+		return map[string]int{"": anyThinned}
 	}
+	return thinned
 }
 
 // anyThinned is a number of files that never comes back, and stands for more partitions than a record can name.

@@ -36,7 +36,10 @@ type Attachment struct {
 	// Unfinished are the partitions that had a _SUCCESS file, and at the last listing had files but not that. Jobs that may
 	// read them wait. The one without a name stands for all.
 	Unfinished []string `cbor:",omitempty"`
-	// Emptied are the newest few that had one, and have no files now. They are unfinished if files come without it.
+	// Awaited has the number of _SUCCESS files that a partition or a folder had in or above it, by a hash of its name, while it has
+	// fewer or has no files. Files that come with fewer are unfinished.
+	Awaited map[uint64]uint8 `cbor:",omitempty"`
+	// Emptied is what earlier releases kept in its place: some partitions that had one, and have no files now.
 	Emptied []string `cbor:",omitempty"`
 	// Vanished are the partitions, or whole dates, that had rows and have no files now. The one without a name stands for all.
 	Vanished []string `cbor:",omitempty"`

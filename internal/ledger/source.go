@@ -43,6 +43,8 @@ type Fingerprint struct {
 	Branch uint32 `cbor:"11,keyasint,omitempty"`
 	// Markers counts the _SUCCESS files in the folders above an attached file.
 	Markers uint8 `cbor:"10,keyasint,omitempty"`
+	// MarkedIn is a hash of the nearest of those folders. Earlier releases kept none.
+	MarkedIn uint64 `cbor:"12,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
 	Narrower []uint64 `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.

@@ -79,6 +79,7 @@ type route struct {
 // find lists the files that the paths name or hold.
 func (f *finder) find(paths []string) ([]*source, error) {
 	f.seen = map[string]route{}
+	unfinished := map[string]error{} // by folder, since a shell may name thousands of files in one
 	for _, path := range paths {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -87,7 +88,8 @@ func (f *finder) find(paths []string) ([]*source, error) {
 		if hidesArgument(path, len(paths) == 1) {
 			f.visit(path, partitionsAbove(path), f.passOver(path))
 		} else {
-			f.visit(path, partitionsAbove(path), f.add(path, partitionsAbove(path)))
+			before := checkOutputOf(path, unfinished) // first, or else a job could end between the search and the check
+			f.visit(path, partitionsAbove(path), cmp.Or(f.add(path, partitionsAbove(path)), before))
 		}
 	}
 	if f.err != nil {
@@ -97,6 +99,31 @@ func (f *finder) find(paths []string) ([]*source, error) {
 		return nil, noFiles{errors.New(strings.Join(append([]string{"there are no files in " + strings.Join(paths, ", ")}, f.notes()...), "; "))}
 	}
 	return f.sources, nil
+}
+
+// checkOutputOf fails if a path is a part of a Spark job's unfinished output, whose attempts lie beside or above it.
+func checkOutputOf(path string, checked map[string]error) error {
+	real, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil // the search says so
+	}
+	info, err := os.Stat(real)
+	for _, folder := range []string{path, real} {
+		if err == nil && info.IsDir() { // the search meets what lies in it
+			if err := origin.CheckFinishedAbove(folder); err != nil {
+				return err
+			}
+			continue
+		}
+		folder = filepath.Dir(folder)
+		if _, done := checked[folder]; !done {
+			checked[folder] = cmp.Or(origin.CheckFinished(filepath.Join(folder, origin.Attempts)), origin.CheckFinishedAbove(folder))
+		}
+		if checked[folder] != nil {
+			return checked[folder]
+		}
+	}
+	return nil
 }
 
 // visit notes how the search of a path went, given the partitions above it.

@@ -111,6 +111,8 @@ type place interface {
 	list(ctx context.Context, location string, hidden func(string) bool) ([]File, error)
 	// read takes the version Latest too.
 	read(ctx context.Context, name, version string, to io.Writer) error
+	// lookAtOutput reports whether a folder has a marker, and fails if its attempts have a file for the partition.
+	lookAtOutput(ctx context.Context, top, partition string) (bool, error)
 	// These are for the logs of tables, and refuse none. Stat gives ErrChanged if there is no such file.
 	stat(ctx context.Context, name string) (File, error)
 	entries(ctx context.Context, location string) ([]Entry, error)
