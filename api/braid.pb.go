@@ -4814,8 +4814,11 @@ type LoadCommand struct {
 	// One hash of all the paths that it was given.
 	Arguments uint32 `protobuf:"fixed32,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	// The times that AnnounceLoad gave before it searched for files and, once it has, after that.
-	Began         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=began,proto3" json:"began,omitempty"`
-	SearchEnded   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=search_ended,json=searchEnded,proto3" json:"search_ended,omitempty"`
+	Began       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=began,proto3" json:"began,omitempty"`
+	SearchEnded *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=search_ended,json=searchEnded,proto3" json:"search_ended,omitempty"`
+	// At most 3 hashes of where its paths lead, such as its volumes and its machine. Commands with one in common see the same
+	// files at the same paths. None means that every machine does.
+	Places        []uint32 `protobuf:"fixed32,6,rep,packed,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4881,6 +4884,13 @@ func (x *LoadCommand) GetBegan() *timestamppb.Timestamp {
 func (x *LoadCommand) GetSearchEnded() *timestamppb.Timestamp {
 	if x != nil {
 		return x.SearchEnded
+	}
+	return nil
+}
+
+func (x *LoadCommand) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
 	}
 	return nil
 }
@@ -8194,13 +8204,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x05stage\x18\a \x01(\x0e2\x13.braid.v1.LoadStageR\x05stage\x12.\n" +
 	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x1a\n" +
 	"\bsearched\x18\t \x03(\aR\bsearchedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\v\"\xc2\x01\n" +
+	"\x10\v\"\xda\x01\n" +
 	"\vLoadCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
 	"\targuments\x18\x03 \x01(\aR\targuments\x120\n" +
 	"\x05began\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x12=\n" +
-	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\"\xd0\x01\n" +
+	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\x12\x16\n" +
+	"\x06places\x18\x06 \x03(\aR\x06places\"\xd0\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +

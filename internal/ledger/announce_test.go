@@ -519,3 +519,50 @@ func TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated(t *testing.T) {
 	f.command(1).tell(ledger.Loaded, "day=1", "day=99")
 	f.same(len(f.owed("a")), 0)
 }
+
+func TestOnlyARepeatThatSeesTheSameDiskMakesGoodAFailure(t *testing.T) {
+	const day = "day=2027-01-04"
+	on := func(f fixture, places []uint32) command {
+		c := f.command(1)
+		c.notice.Places = places
+		return c
+	}
+	dock := []uint32{1, 2, 3}
+	stories := map[string]func(f fixture, failing command, succeed func()){
+		"it failed": func(_ fixture, failing command, succeed func()) { failing.tell(ledger.GaveUp, day); succeed() },
+		"it was killed": func(f fixture, failing command, succeed func()) {
+			failing.tell(ledger.Found, day)
+			succeed()
+			ok(0, f.ExpireLoad(f.ctx, failing.notice.Announcement))
+		},
+		"its notice was late": func(_ fixture, failing command, succeed func()) { succeed(); failing.tell(ledger.GaveUp, day) },
+		"so many failed that they were joined": func(f fixture, failing command, succeed func()) {
+			failing.tell(ledger.GaveUp, day)
+			var others []command
+			for i := range uint32(34) {
+				c := on(f, []uint32{100 + i})
+				c.notice.Found = []ledger.Finding{{Partition: day, Files: []uint32{i}}}
+				c.tell(ledger.GaveUp)
+				others = append(others, c)
+			}
+			for _, c := range others {
+				on(f, c.notice.Places).tell(ledger.Loaded, day)
+			}
+			f.same(len(f.owed("a")), 1)
+			succeed()
+		},
+	}
+	for name, story := range stories {
+		for where, c := range map[string]struct {
+			places []uint32
+			owed   int
+		}{"another machine": {[]uint32{4, 5, 6}, 1}, "a new container": {[]uint32{1, 5, 6}, 0}} {
+			t.Run(name+", "+where, func(t *testing.T) {
+				f := setUp(t)
+				f.load("t", "a", file{"x", "day=2027-01-01"})
+				story(f, on(f, dock), func() { on(f, c.places).tell(ledger.Loaded, day) })
+				f.same(len(f.owed("a")), c.owed)
+			})
+		}
+	}
+}

@@ -27,8 +27,8 @@ import (
 const (
 	// LongestPartition is in bytes.
 	LongestPartition = 1 << 10
-	// MostRoots is how many paths a Run may have.
-	MostRoots = 32
+	// MostRoots is how many paths a Run may have, and MostPlaces how many places.
+	MostRoots, MostPlaces = 32, 3
 	// setbackFiles is how many files a setback knows one by one.
 	setbackFiles = 32
 	// setbackPartitions is how many partitions it names one by one. With more, it names their dates.
@@ -70,10 +70,21 @@ type Run struct {
 	Roots []uint32 `cbor:",omitempty"`
 	// Arguments is one hash of all the paths. That of a single path is its root.
 	Arguments uint32 `cbor:",omitempty"`
+	// Places has hashes of where the paths lead, of which the first is that of their volumes. It is empty if they lead to the same files on any machine.
+	Places []uint32 `cbor:",omitempty"`
 }
 
 func (r Run) isOf(other Run) bool {
 	return r.Announcement != "" && r.Announcement == other.Announcement
+}
+
+// sharedPlaces gives the places that two commands have in common, and reports whether a path means the same to both.
+func (r Run) sharedPlaces(other Run) ([]uint32, bool) {
+	if len(r.Places) == 0 || len(other.Places) == 0 {
+		return slices.Concat(r.Places, other.Places), true
+	}
+	shared := slices.DeleteFunc(slices.Clone(r.Places), func(place uint32) bool { return !slices.Contains(other.Places, place) })
+	return shared, len(shared) > 0
 }
 
 // soleRoot has the command's path, if it was given just one. Roots alone does not show what it searched, since it may have
@@ -346,7 +357,8 @@ func (r repeat) covers(s Setback, partition string) bool {
 	if version := versionIn(r.Announcement); r.Announcement != "" && version > 0 { // 0 may mean that its node could not read the table
 		later = later && !s.beganAfter(version) || s.isIn(version)
 	}
-	return s.Site == r.site && !s.Dropped && samePaths && later
+	_, samePlace := r.sharedPlaces(s.Run)
+	return s.Site == r.site && !s.Dropped && samePaths && samePlace && later
 }
 
 // leaves lists the partitions of a setback that a successful command has not made good. It must have found
@@ -476,9 +488,11 @@ func namesBytes(setbacks []Setback) (size int) {
 // joined stands for two of a kind. Only one command for the files of both makes good such a failure, or the late success or the repeat of each.
 func joined(a, b Setback) Setback {
 	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent)}
-	both.Roots = fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
-	if a.Arguments == b.Arguments {
-		both.Arguments = a.Arguments
+	if places, samePlace := a.sharedPlaces(b.Run); samePlace {
+		both.Places, both.Roots = places, fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
+		if a.Arguments == b.Arguments {
+			both.Arguments = a.Arguments
+		}
 	}
 	s := Setback{Site: a.Site, Heir: a.Heir, At: laterOf(a.At, b.At), Dropped: a.Dropped, Since: max(a.Since, b.Since), Partitions: slices.Concat(a.Partitions, b.Partitions), Command: both}.shortened()
 	if first, second := a.runs(), b.runs(); first != nil && second != nil && len(first)+len(second) <= setbackRuns {
@@ -487,7 +501,10 @@ func joined(a, b Setback) Setback {
 	return s
 }
 
-func needMark(r Run, partition string) uint32 { return nameMark(partition, uint64(r.Arguments)) }
+// needMark is given the first of a command's Places, or 0 if it has none.
+func needMark(r Run, place uint32, partition string) uint32 {
+	return nameMark(partition, uint64(place)<<32|uint64(r.Arguments))
+}
 
 func (s Setback) needs() map[uint64][]uint32 {
 	if s.Announcement == "" || s.Arguments == 0 {
@@ -495,7 +512,7 @@ func (s Setback) needs() map[uint64][]uint32 {
 	}
 	var marks []uint32
 	for _, name := range s.Partitions {
-		marks = append(marks, needMark(s.Run, name))
+		marks = append(marks, needMark(s.Run, cmp.Or(s.Places...), name))
 	}
 	return map[uint64][]uint32{s.Run.hash(): marks}
 }
@@ -529,7 +546,7 @@ func (s Setback) withoutRun(r repeat) Setback {
 	if len(s.Needs) > 0 && r.Announcement != "" && s.isIn(versionIn(r.Announcement)) {
 		for _, partition := range r.found {
 			for _, name := range append(lineage(partition), "") {
-				found[needMark(r.Run, name)] = true
+				found[needMark(r.Run, 0, name)], found[needMark(r.Run, cmp.Or(r.Places...), name)] = true, true
 			}
 		}
 	}

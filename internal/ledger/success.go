@@ -30,7 +30,7 @@ func successKey(table string, site piece.Site, r Run) string {
 
 func (t *txn) noteSuccess(h history, r repeat) {
 	if len(r.found) > 0 {
-		run := Run{Announcement: r.Announcement, Arguments: r.Arguments}
+		run := Run{Announcement: r.Announcement, Arguments: r.Arguments, Places: r.Places}
 		t.put(successKey(h.id, r.site, run), success{run, r.began, r.found[max(0, len(r.found)-setbackPartitions):]})
 	}
 }

@@ -52,9 +52,10 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 		n.paths = append(n.paths, path)
 	}
 	n.paths = slices.Compact(slices.Sorted(slices.Values(n.paths)))
+	places := placesOf(rootsOf(n.paths))
 	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table})
 	if err == nil {
-		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Roots: hashPaths(rootsOf(n.paths)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
+		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Places: places, Roots: hashPaths(rootsOf(n.paths)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
 		err = n.tell(ctx, api.LoadStage_SEARCHING)
 	}
 	if client.IsUnavailable(err) {

@@ -118,9 +118,9 @@ func (s *Service) recordNotice(ctx context.Context, letter outbox.Letter) error 
 }
 
 func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
-	run := ledger.Run{Announcement: piece.Owner(command.GetId()), Roots: command.GetRoots(), Arguments: command.GetArguments()}
-	if len(run.Roots) > ledger.MostRoots || run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
-		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table, and at most %d roots", ledger.MostRoots)
+	run := ledger.Run{Announcement: piece.Owner(command.GetId()), Roots: command.GetRoots(), Arguments: command.GetArguments(), Places: command.GetPlaces()}
+	if len(run.Roots) > ledger.MostRoots || len(run.Places) > ledger.MostPlaces || run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
+		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table, and at most %d roots and %d places", ledger.MostRoots, ledger.MostPlaces)
 	}
 	if run.Announcement != "" && !command.Began.IsValid() {
 		return run, invalid("a load's command needs the time that AnnounceLoad gave with its id; load with the same release of braid as the nodes run")

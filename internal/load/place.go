@@ -1,0 +1,94 @@
+package load
+
+// This file says where a command's paths lead. Each machine of a site may run the same command on a disk of its own,
+// and one's success says nothing of another's files. Yet a true repeat may come from a new container, or through a shared mount.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// networked has the types of the file systems that several machines mount. Their numbers for a device or an inode may differ on each.
+var networked = []uint32{
+	unix.NFS_SUPER_MAGIC, unix.SMB_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC,
+	unix.FUSE_SUPER_MAGIC, unix.V9FS_MAGIC, unix.AFS_SUPER_MAGIC, unix.AFS_FS_MAGIC, unix.OCFS2_SUPER_MAGIC,
+	0x0bd00bd0, // Lustre
+	0x47504653, // GPFS
+	0x19830326, // BeeGFS
+	0x01161970, // GFS2
+	0x18031977, // WekaFS
+	0xaad7aaea, // PanFS
+}
+
+// placesOf gives a command's Run.Places: hashes of its volumes, which may move between machines; of its folders, which containers
+// on one machine may mount in different ways; and of its machine, whose disks may be mounted anew. It gives none if all the paths are on the network.
+func placesOf(paths []string) []uint32 {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without any of these, the rest tell machines apart
+	machine, _ := os.ReadFile("/etc/machine-id")
+	host, _ := os.Hostname()
+	var volumes, folders []string
+	for _, path := range paths {
+		folder := nearestFolder(path)
+		var disk unix.Statfs_t
+		if unix.Statfs(folder, &disk) == nil && slices.Contains(networked, uint32(disk.Type)) {
+			continue
+		}
+		top := mountOf(folder)
+		volume := identity(top)
+		if top == "/" { // machines that were made from one image have the same
+			volume += string(boot)
+		}
+		volumes, folders = append(volumes, volume), append(folders, identity(folder)+string(boot))
+	}
+	if len(volumes) == 0 {
+		return nil
+	}
+	hash := func(kind string, all ...string) uint32 {
+		return uint32(xxh3.HashString(fmt.Sprintf("%s %q", kind, slices.Compact(slices.Sorted(slices.Values(all))))))
+	}
+	return []uint32{hash("volumes", volumes...), hash("folders", folders...), hash("machine", host+" "+string(machine))}
+}
+
+// nearestFolder gives the real path of a folder or, for a file or something that is missing, of the nearest one above it.
+func nearestFolder(path string) string {
+	if real, err := filepath.EvalSymlinks(path); err == nil {
+		path = real
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() || path == filepath.Dir(path) {
+		return path
+	}
+	return nearestFolder(filepath.Dir(path))
+}
+
+// mountOf gives the point at which a folder's file system is mounted. Kernels before 5.8 show only a change of device.
+func mountOf(folder string) string {
+	for ; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+		own, above := statx(folder), statx(filepath.Dir(folder))
+		if own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != above.Dev_major || own.Dev_minor != above.Dev_minor {
+			break
+		}
+	}
+	return folder
+}
+
+// identity goes by when a folder was made, if that is kept, since a volume's device, and the id that XFS makes of it, change when it is attached elsewhere.
+func identity(folder string) string {
+	info := statx(folder)
+	if info.Mask&unix.STATX_BTIME != 0 && info.Btime.Sec != 0 {
+		return fmt.Sprint(info.Ino, info.Btime)
+	}
+	var disk unix.Statfs_t
+	_ = unix.Statfs(folder, &disk) // a folder that cannot be examined cannot be loaded either
+	return fmt.Sprint(info.Ino, disk.Fsid)
+}
+
+// statx gives zeros for a folder that cannot be examined.
+func statx(folder string) (info unix.Statx_t) {
+	_ = unix.Statx(unix.AT_FDCWD, folder, 0, unix.STATX_INO|unix.STATX_BTIME, &info)
+	return info
+}

@@ -1,0 +1,24 @@
+# M625: Another machine's load of the same local path makes good a failed load
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester of the core found it. Two machines of a site ran the same command, each on its own `/var/log/scans`. The first failed on a bad row. The second loaded its own file of that day, and jobs then finished without the first's rows.
+A command was known only by hashes of its paths, so the second counted as a repeat of the first.
+
+## The fix
+
+A command also says where its paths lead (`load/place.go`), with three hashes: of the volumes, by the inode and the time of birth of their mount points; of the folders themselves, on this boot of the machine; and of the machine's name and id.
+One command stands for another only if they have one of those in common. That goes for a success, a later failure, a late notice and failures that were joined. A new container has a new name, but the same volume.
+Paths on a network file system have no hashes, and match any machine's, as before. The other ways to make a failure good, by the files' names or bytes, are the same from anywhere, as [sql.md](../../docs/sql.md) says.
+
+## What it cost
+
+If the files are fetched anew into another machine's disk or a new container's scratch space, and the bad one is left out, jobs wait for `braid forgo`. From outside, that is the same as the bug.
+The clients' protocol gains `LoadCommand.places`, and the ledger's records an optional field. Failures and loaders of earlier releases have none, and match any.
+
+## The test
+
+`TestOnlyARepeatThatSeesTheSameDiskMakesGoodAFailure` in `internal/ledger`, and [the tester's case](../../check/bugs/M625_another_machines_load_makes_good_a_failure.py), which now also repeats the command under a new host name. Both were seen to fail without the fix. No real network file system was tried.
