@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"braid/internal/crash"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
+	"braid/internal/lab/s3test"
 )
 
 const (
@@ -170,5 +174,30 @@ func TestConvertedTextOutlivesItsCopies(t *testing.T) {
 	w.Check(job)
 	if warnings := fmt.Sprint(w.Wait(job).Warnings); !strings.Contains(warnings, "started again") {
 		t.Errorf("the job does not say that it read a later listing: %s", warnings)
+	}
+}
+
+// A proxy that buffers gives a cut answer the length that came, so that only the listing shows it to be short.
+func TestAFileThatComesShorterThanItWasListedIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	w.write("scans/first.csv", "kg\n0\n")
+	w.Do("a", "attach", "scans", "s3://logs/scans")
+	w.write("scans/second.csv", "kg\n1\n2\n")
+	var cut atomic.Bool
+	w.s3.Intercept(func(to http.ResponseWriter, r *http.Request, pass http.Handler) {
+		if s3test.KeyOf(r) != "scans/second.csv" || cut.Swap(true) {
+			pass.ServeHTTP(to, r)
+			return
+		}
+		whole := httptest.NewRecorder()
+		pass.ServeHTTP(whole, r)
+		for _, name := range []string{"ETag", "Last-Modified"} {
+			to.Header().Set(name, whole.Header().Get(name))
+		}
+		fmt.Fprint(to, "kg\n1\n")
+	})
+	if w.counts(countScans, 3); !cut.Load() {
+		t.Error("no answer was cut")
 	}
 }

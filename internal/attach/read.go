@@ -183,6 +183,9 @@ var suffix = regexp.MustCompile(`(\.[A-Za-z]{1,8}){1,3}$`)
 func (r reader) run(ctx context.Context) (y yield, err error) {
 	if err := r.each(ctx, func(ctx context.Context, i int) (err error) {
 		r.fetched[i], err = r.Places.Fetch(ctx, r.Files[i].Name, r.Files[i].Version, r.sources[i].Path)
+		if err == nil && r.fetched[i].Size != r.Files[i].Size {
+			return fmt.Errorf("read %s: %d bytes came, and it was listed with %d; look at the store, and at any proxy before it", r.Files[i].Name, r.fetched[i].Size, r.Files[i].Size)
+		}
 		return err
 	}); err != nil {
 		return y, err

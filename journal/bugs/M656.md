@@ -9,7 +9,7 @@ A tester of the clients found it, at c0ecb245. The answer to a GET had no Conten
 
 ## The fix
 
-If an answer does not say its length, the bytes that came are compared with the size that the store lists for that ETag. A short one is an ordinary failure to read, and is tried again. That is done in the one function that reads objects, so it covers the logs of Delta and Iceberg tables and Databricks' markers too.
+If an answer does not say its length, the bytes that came are compared with the size that the store lists for that ETag. A short one is an ordinary failure to read, and is tried again. That is done in the one function that reads objects, so it covers the logs of Delta and Iceberg tables and Databricks' markers too. A plain file's copy is also compared with the size that was listed, whatever the answer says.
 
 ## What it cost
 
@@ -17,4 +17,4 @@ One more request for each object whose answer has no Content-Length.
 
 ## The test
 
-`TestAnObjectThatIsCutInTransitIsNotTakenForWhole` in `internal/origin`, which failed before the fix, for a listed file and for a log. The tester's script was run again, and was right.
+`TestAnObjectThatIsCutInTransitIsNotTakenForWhole` in `internal/origin`, which failed before the fix, for a listed file and for a log. So did `TestAFileThatComesShorterThanItWasListedIsFetchedAgain` in `internal/attach`. The tester's script was run again, and was right.
