@@ -30,6 +30,8 @@ const (
 	lookAgainSoonest, lookAgainLatest = 2 * time.Second, time.Minute
 	// goneLooks in a row must find a part nowhere, since a node that has just started may not have listed its files.
 	goneLooks = 3
+	// namedWithin is ample for the sites that stay to name copies which a ledger from an old backup does not know.
+	namedWithin = 30 * time.Second
 	// overviewLimit is how long a lead may take to say which of its nodes are down.
 	overviewLimit = 5 * time.Second
 )
@@ -132,7 +134,7 @@ func (a *attempt) rereadIfDue() {
 	}
 	r.looking = true
 	a.term.work.Go(func() {
-		gone, err := a.reread(trouble)
+		gone, err := a.reread(trouble, waited)
 		if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
 			slog.Warn("find other copies of a job's input; will try again", "job", a.record.ID, "err", err)
 		}
@@ -153,7 +155,7 @@ func (a *attempt) rereadIfDue() {
 
 // reread starts the job again if all of its input can be had, and some of it at other sites
 // than now. It reports whether the part that the job waits for is at no site.
-func (a *attempt) reread(trouble trouble) (gone bool, err error) {
+func (a *attempt) reread(trouble trouble, waited time.Duration) (gone bool, err error) {
 	book := a.term.Ledger
 	j, err := book.Job(a.ctx, a.record.ID)
 	if err != nil {
@@ -177,6 +179,13 @@ func (a *attempt) reread(trouble trouble) (gone bool, err error) {
 		s, err := a.term.takeStock(a.ctx, maker)
 		if err != nil {
 			return false, err
+		}
+		isOrphan := func(p piece.Part) bool {
+			return !slices.ContainsFunc(p.Sites, func(at piece.Site) bool { return !a.term.isRemoved(at) })
+		}
+		if i := slices.IndexFunc(s.parts, isOrphan); i >= 0 && waited >= namedWithin { // such a site never says that it lacks a part
+			a.fail(fmt.Sprintf("a part of %s was only at the sites %v, which have been removed; run the SQL of job %s again, then submit this job again", pin.Table, s.parts[i].Sites, maker.ID))
+			return false, nil
 		}
 		gone = gone || trouble.missing != nil && trouble.missing.Table == pin.Table && s.isGone(trouble.missing.Split)
 		avoid, except, found := s.choose(a.term.isLeaving)

@@ -5,9 +5,11 @@ package kernel
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"math"
 
 	"braid/internal/kernel/duck"
 	"braid/internal/readsum"
@@ -26,12 +28,30 @@ func checkPages(db *duck.DB, path string, class Class) error {
 		return err
 	}
 	defer file.Close()
+	var end int64
 	for _, chunk := range chunks {
+		end = max(end, number(chunk[0])+number(chunk[1]))
 		if hasBadPage(io.NewSectionReader(file, number(chunk[0]), number(chunk[1]))) {
 			return errorf(class, "a page of its column %q does not match its checksum; restore the file as it was written", chunk[2])
 		}
 	}
+	if end > 0 && hasSeam(io.NewSectionReader(file, end, math.MaxInt64-end)) {
+		return errorf(class, "it is several Parquet files that were joined end to end, as by cat; keep them apart")
+	}
 	return nil
+}
+
+// hasSeam finds the end of one file and the start of another, in what follows the last page. The length of a footer comes before
+// that, and its highest byte is zero, which tells it from text in a column's bounds.
+func hasSeam(tail io.Reader) bool {
+	seam := []byte("\x00PAR1PAR1")
+	for blocks := bufio.NewReaderSize(tail, 1<<16); ; {
+		block, err := blocks.Peek(blocks.Size())
+		if found := bytes.Contains(block, seam); found || err != nil {
+			return found
+		}
+		_, _ = blocks.Discard(len(block) - len(seam)) // they are in the buffer
+	}
 }
 
 // hasBadPage reads those of a column's pages that have CRCs, and skips the others. What it cannot parse, it leaves to DuckDB.

@@ -440,6 +440,15 @@ func TestAParquetPageThatDoesNotMatchItsCRCIsRefused(t *testing.T) {
 	})
 }
 
+func TestParquetFilesThatWereJoinedEndToEndAreRefused(t *testing.T) {
+	t.Parallel()
+	sound, err := os.ReadFile("testdata/crc.parquet")
+	must(t, err)
+	newBench(t).check(t, map[string]reading{
+		"joined": {files: []string{"a.parquet", string(sound) + string(sound)}, want: "a.parquet: it is several Parquet files"},
+	})
+}
+
 func TestAnExponentCostsAnExactNumberNoDigits(t *testing.T) {
 	t.Parallel()
 	newBench(t).check(t, map[string]reading{

@@ -3,6 +3,8 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -92,4 +94,38 @@ func TestAJobFailsWithTheRightRemedyOnlyWhenNoSiteHasAPart(t *testing.T) {
 		}
 	}
 	wantFailure(t, c.Wait(c.Submit("a", "SELECT sum(n) FROM made")), "at every site that held it", "run the SQL of job")
+}
+
+func TestAJobFailsWhenBothSitesOfAnOutputHaveBeenRemoved(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(5, 1))
+	first, second := madeAt(c)
+	stays := piece.Site("a")
+	labtest.Eventually(t, func() error { // until then the two may have most of the ledger's votes
+		if nodes := c.Do(stays, "nodes"); strings.Count(nodes, "voter") < 5 {
+			return errors.New(nodes)
+		}
+		return nil
+	})
+	labtest.Eventually(t, func() error { // a slow job may have left a third copy, which is then given up
+		var holders []piece.Site
+		for _, n := range c.Nodes("") {
+			if parts, _ := filepath.Glob(filepath.Join(n.Data, "store", "kept", "job-*", "*")); len(parts) > 0 {
+				holders = append(holders, n.Name.Site())
+			}
+		}
+		if len(holders) != 2 {
+			return fmt.Errorf("the part is at %v", holders)
+		}
+		first, second = holders[0], holders[1]
+		stays = slices.DeleteFunc([]piece.Site{"a", "b", "c"}, func(site piece.Site) bool { return slices.Contains(holders, site) })[0]
+		return nil
+	})
+	for _, site := range []piece.Site{first, second} {
+		c.Must(c.Nodes(string(site))[0].Kill())
+	}
+	for _, site := range []piece.Site{first, second} {
+		labtest.Eventually(t, func() error { _, err := c.Braid(c.Context(), stays, "remove", string(site), "--force"); return err })
+	}
+	wantFailure(t, c.Wait(c.Submit(stays, "SELECT sum(n) FROM made")), "have been removed", "run the SQL of job")
 }
