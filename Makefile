@@ -2,6 +2,7 @@
 
 # Many tests start a cluster of processes, so fewer run at once than there are cores.
 AT_ONCE := $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+PACKAGES_AT_ONCE := $(shell echo $$(( ($$(nproc) + 5) / 6 )))
 
 .PHONY: build demo test reproduce lint clean
 
@@ -15,7 +16,7 @@ demo: build
 # -count=1, because the test cache cannot see what goes into the binary that clusters run.
 # The slowest packages are named first, so that none of them is left to run alone at the end.
 test: lint
-	go test -race -count=1 -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./internal/sim ./internal/node ./internal/plan ./...
+	go test -race -count=1 -timeout 60m -p $(PACKAGES_AT_ONCE) -parallel $(AT_ONCE) ./internal/sim ./internal/node ./internal/plan ./...
 
 # Plays every known bug's reproduction on real processes or, for small disks, in the simulator, and tests the recorded check's judge. It needs root.
 reproduce: build
