@@ -256,6 +256,18 @@ type reading struct {
 
 // Open reads which snapshot is the present one.
 func (r Reader) Open(ctx context.Context, format origin.Format, location string) (*Snapshot, error) {
+	s, err := r.open(ctx, format, location)
+	if err != nil || s.WritesIceberg {
+		return s, err
+	}
+	if err := r.Places.RefuseOtherLog(ctx, location, format); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (r Reader) open(ctx context.Context, format origin.Format, location string) (*Snapshot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	g := &reading{
 		ctx: ctx, node: thisNode{r.Places, r.Pool},

@@ -75,3 +75,30 @@ func TestAFewFilesCannotMakeAListingKeepMuch(t *testing.T) {
 		t.Errorf("got %.300v", err)
 	}
 }
+
+func TestAFolderWithTheLogsOfTwoFormatsIsRefusedUnlessDeltaWritesBoth(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	const metadata = "metadata/v1.metadata.json"
+	iceberg, delta := `{"format-version": 2, "location": "TABLE", "schema": {"type": "struct", "fields": [{"id": 1, "name": "k", "required": false, "type": "long"}]}}`, deltaCommit(`"long"`)
+	uniForm := strings.Replace(delta, `"format":`, `"configuration": {"delta.universalFormat.enabledFormats": "iceberg"}, "format":`, 1)
+	for name, c := range map[string]struct {
+		format  origin.Format
+		log     map[string]string
+		refused bool
+	}{
+		"attached as Delta":   {origin.Delta, map[string]string{firstCommit: delta, metadata: iceberg}, true},
+		"attached as Iceberg": {origin.Iceberg, map[string]string{firstCommit: delta, metadata: iceberg}, true},
+		"UniForm":             {origin.Delta, map[string]string{firstCommit: uniForm, metadata: iceberg}, false},
+		"other metadata":      {origin.Delta, map[string]string{firstCommit: delta, "metadata/owners.json": "{}"}, false},
+	} {
+		table, places := writeLog(t, c.log)
+		s, err := Reader{Places: places, Pool: pool, Dir: t.TempDir()}.Open(t.Context(), c.format, table)
+		if err == nil {
+			s.Close()
+		}
+		if (err != nil) != c.refused || c.refused && (!errors.Is(err, origin.ErrRefused) || !strings.Contains(err.Error(), "has the logs of both")) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

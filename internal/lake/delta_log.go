@@ -113,7 +113,8 @@ func (r decoder) openDelta(ctx context.Context, location string) (*Snapshot, err
 	head, err := r.outside.Stat(ctx, l.head)
 	return &Snapshot{
 		Table: last.MetaData.ID, Name: fmt.Sprint("version ", l.version), ID: piece.Name(head, table.schema.Version), Schema: table.schema,
-		Files: func(ctx context.Context, each func(File) error) error { return l.files(ctx, table, each) },
+		WritesIceberg: strings.Contains(last.MetaData.Configuration["delta.universalFormat.enabledFormats"], "iceberg"),
+		Files:         func(ctx context.Context, each func(File) error) error { return l.files(ctx, table, each) },
 	}, err
 }
 

@@ -40,6 +40,8 @@ type Snapshot struct {
 	// ID differs between snapshots with other files, or another schema.
 	ID     piece.ID
 	Schema *piece.Schema
+	// WritesIceberg says that a Delta table has UniForm, so that Iceberg's log in its folder is only a copy.
+	WritesIceberg bool
 	// Files calls back with each data file that has rows, until that gives an error. It may be called once.
 	Files func(ctx context.Context, each func(File) error) error
 	// IsKnown may be set before that, to say of which files no statistics are needed.

@@ -49,6 +49,30 @@ func (p *Places) FormatAt(ctx context.Context, location string) (Format, error) 
 	return "", nil
 }
 
+// RefuseOtherLog refuses a table's folder that has the logs of both Delta and Iceberg. One is left from
+// a migration or is a copy that lags, and nothing says which. A table in a catalog is the one that was meant.
+func (p *Places) RefuseOtherLog(ctx context.Context, location string, own Format) error {
+	if InCatalog(location) {
+		return nil
+	}
+	place, err := p.find(location)
+	if err != nil {
+		return err
+	}
+	for _, format := range tableFormats {
+		if format.kind == own || !format.isReadable() {
+			continue
+		}
+		if found, err := place.hasLog(ctx, location, format); err != nil {
+			return fmt.Errorf("list %s: %w", location, err)
+		} else if found {
+			return fmt.Errorf("%s %w: it has the logs of both Delta (_delta_log/) and Iceberg (metadata/), and one may be outdated; "+
+				"move the one that its writers do not use out of the folder, or attach the Iceberg table by its catalog, as iceberg://CATALOG/NAMESPACE/TABLE", location, ErrRefused)
+		}
+	}
+	return nil
+}
+
 // Entries lists the files that lie directly in a folder.
 func (p *Places) Entries(ctx context.Context, location string) ([]Entry, error) {
 	place, err := p.find(location)

@@ -36,7 +36,7 @@ type tableFormat struct {
 }
 
 // A table may have several logs, of which one is the writers' and the others are copies that lag behind. Delta's UniForm
-// and Apache XTable make such copies. The order is that of the likeliest original.
+// and Apache XTable make such copies. The first that is found is opened, and RefuseOtherLog then has its say.
 var tableFormats = []tableFormat{
 	{Hudi, "a Hudi", ".hoodie", nil},
 	{Delta, "a Delta Lake", "_delta_log", nil},
