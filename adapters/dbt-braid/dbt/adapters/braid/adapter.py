@@ -18,6 +18,11 @@ class BraidAdapter(SQLAdapter):
     def convert_integer_type(cls, agate_table, col_idx):
         return "bigint"
 
+    @classmethod
+    def convert_datetime_type(cls, agate_table, col_idx):
+        has_offsets = any(value.utcoffset() is not None for value in agate_table.columns[col_idx].values_without_nulls())
+        return "timestamp with time zone" if has_offsets else "timestamp without time zone"
+
     @available
     def undo_on_failure(self, statements, caller):
         """Runs the body of a call block, and the statements if that fails. Jinja cannot catch an error."""
@@ -59,11 +64,20 @@ NUMBER = re.compile(r"(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:[eE][+-]?\d{1,3})?")
 EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.])")
 # This finds the integers and decimals in a type as DuckDB spells it, and a decimal's places.
 ROUNDING = re.compile(r"\b(?:U?(?:TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|BIGNUM|DECIMAL\(\d+,(\d+)\))(?=[\[,)]|$)")
+ZONELESS = re.compile(r"\bTIME(?:STAMP)?(?:_\w+)?(?=[\[,)]|$)")
+# This finds a time with an offset other than zero.
+OFFSET = re.compile(r"\d:\d\d(?:\.\d+)? ?[+-][0:]*[1-9]")
+HEX_BYTES = re.compile(r"\\x(?:[0-9a-fA-F]{2})*")
 
 
 def exact_column(column, type_, spelled, values):
     """Gives a type and values with which a seed's numbers stay as they are, or refuses them. DuckDB's cast would round them, its
-    numeric has three places where Postgres's has any number, and its float has four bytes where Postgres's has eight."""
+    numeric has three places where Postgres's has any number, and its float has four bytes where Postgres's has eight.
+    The cast would also drop a time's offset, and take only the first two digits of Postgres's \\x00ff for a byte."""
+    if spelled == "BLOB":
+        return type_, [re.sub("(..)", r"\\x\1", value[2:]) if HEX_BYTES.fullmatch(str(value)) else value for value in values]
+    if ZONELESS.search(spelled) and (shifted := next(filter(OFFSET.search, map(str, values)), None)):
+        raise DbtRuntimeError(f"{shifted} in the column {column} would lose its offset in its type, {type_}; remove the offset, or give the column a type with a time zone in column_types")
     element, bracket, rest = spelled.partition("[")
     if element == "FLOAT" and re.fullmatch(r"float\b[^(]*", type_.lower().strip()):
         return "double" + bracket + rest, values
