@@ -85,7 +85,7 @@ func become(control *os.File, asNobody bool) error {
 			return errNoBash
 		}
 	}
-	scripts[lateShell] = lateShellScript
+	scripts[lateShell], scripts[lateSh] = lateShellScript, "#!/bin/sh\nexec "+bashAsSh+` "$@"`
 	for path, script := range scripts {
 		if err := os.WriteFile(path, []byte(script), 0o777); err != nil {
 			return fmt.Errorf("have its scripts judged: %w", err)

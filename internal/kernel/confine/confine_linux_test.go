@@ -138,6 +138,40 @@ func TestFailureInAScriptsPipelineFailsTheCommand(t *testing.T) {
 	}
 }
 
+// requireJudged runs commands that must fail with the status 3, and others that must print what is given. In them, @ is a program that fails so.
+func requireJudged(t *testing.T, files map[string][]byte, failing []string, sound map[string]string) {
+	t.Helper()
+	try := func(command string) (string, error) {
+		return run(t, Box{Command: strings.ReplaceAll(command, "@", "awk BEGIN{exit+3}"), Files: files, Patience: time.Minute})
+	}
+	for _, command := range failing {
+		if out, err := try(command); err == nil || !strings.Contains(err.Error(), "exit status 3") {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+	for command, want := range sound {
+		if out, err := try(command); out != want || err != nil {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+}
+
+func TestAShellBehindALauncherIsJudged(t *testing.T) {
+	var failing []string
+	sound := map[string]string{
+		`echo sh -c 'a | b'; /bin/echo sh -c 'a | b'`: "sh -c a | b\nsh -c a | b\n", `echo sh > 'a|b'; x='a|b'; grep sh -c 'a|b'; says sh -c "$x"`: "1\nsh -c a|b\n",
+		`flock lock wc -c /dev/null`: "0 /dev/null\n",
+	}
+	for _, shape := range []string{
+		`/usr/bin/env sh -c '%s'`, `/usr/bin/timeout 60 sh -c '%s'`, `flock lock sh -c '%s'`, `flock -w 60 lock -c '%s'`, `retry sh -c '%s'`,
+		`again() { "$1" "$2" "$3"; }; again sh -c '%s'`, `x='%s'; /usr/bin/nice sh -c "$x"`, `echo '%s' > made; flock lock sh made`,
+		`echo '%s' | /usr/bin/xargs -I_ sh -c _`, `x='%s'; /usr/bin/env $BASH -c "$x"`,
+	} {
+		failing, sound[fmt.Sprintf(shape, "yes | head -1")] = append(failing, fmt.Sprintf(shape, "@ | sort")), "y\n"
+	}
+	requireJudged(t, map[string][]byte{"retry": []byte("#!/bin/sh\n\"$@\""), "says": []byte("#!/bin/sh\necho \"$@\"")}, failing, sound)
+}
+
 // lateScripts are the ways to run the text in $line, which is not known before the command starts.
 var lateScripts = []string{
 	`eval "$line"`, `eval $line`, `X=1 eval "$line"`, `command eval "$line" 2>&1`, "x=`eval \"$line\"`; echo $x", `eval 'eval "$line"'`,

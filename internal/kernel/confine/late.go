@@ -27,6 +27,8 @@ const (
 	lateJudge = "/dev/.judge"
 	// lateShell takes a shell and its arguments.
 	lateShell = "/dev/.shell"
+	// lateSh is bashAsSh in one word, for a program that may count its arguments.
+	lateSh = "/dev/.sh"
 	// copyPrefix begins the path of a script's judged copy.
 	copyPrefix = "/dev/.judged"
 )

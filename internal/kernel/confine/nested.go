@@ -33,9 +33,9 @@ var (
 	oneVariable   = regexp.MustCompile(`^"?\$(\w+|\{\w+(:?-[\w/]*)?\})"?$`)
 	shellVariable = regexp.MustCompile(`(?i)[^a-z](shell|bash|sh)\b`)
 	// mayNamePlaceholder matches -I, -i and --replace among the arguments of xargs, and any that are not plainly written.
-	mayNamePlaceholder = regexp.MustCompile(`^-\w*[Ii]|^--r|^[^\w-]`)
+	mayNamePlaceholder = regexp.MustCompile(`^-\w*[Ii]|^--r|^[^\w/-]`)
 	// launchers run the command that their later arguments make up.
-	launchers = []string{"exec", "env", "nice", "timeout", "stdbuf", "setsid", "nohup", "xargs", "find"}
+	launchers = []string{"exec", "env", "nice", "timeout", "stdbuf", "setsid", "nohup", "xargs", "find", "time", "flock", "ionice", "taskset", "chrt", "prlimit", "setpriv"}
 )
 
 // judgedFiles gives what to write, by path, so that the job's shell scripts are judged.
@@ -116,6 +116,7 @@ func (j *judging) judgeScriptIn(s *syntax.Stmt) {
 	shell := shellIn(args)
 	switch {
 	case slices.Contains(j.functions, name) && len(args) == len(call.Args):
+		j.judgeWrapped(args)
 	case name == "eval" && len(args) > 1:
 		j.judgeEval(s, args)
 	case (name == "." || name == "source") && len(args) > 1:
@@ -127,22 +128,70 @@ func (j *judging) judgeScriptIn(s *syntax.Stmt) {
 	case j.variableShellIn(args) != nil:
 		word := j.variableShellIn(args)
 		j.enclose(word.Pos().Offset(), word.End().Offset(), "$(braid_shell "+j.written(word)+") ", "")
+	case flockOption(args) != nil:
+		j.replace(flockOption(args), lateShell+" sh -c")
 	case j.mayBeUnjudged(name):
 		j.enclose(args[0].Pos().Offset(), args[0].End().Offset(), lateJudge+" run ", "")
+		fallthrough
+	default:
+		j.judgeWrapped(args)
 	}
+}
+
+// judgeWrapped is for a program that is not known to be a launcher, as in retry sh -c 'a | b'. Its arguments
+// may be anything, so they are changed only if they spell out a shell and a script with something to judge.
+func (j *judging) judgeWrapped(args []*syntax.Word) {
+	words := programsIn(args)
+	if slices.Contains(questions, words[0]) || slices.Contains(trivial, words[0]) {
+		return
+	}
+	for i := 1; i+2 < len(args); i++ {
+		if isShell(words[i]) && scriptOption.MatchString(words[i+1]) {
+			if _, changed := j.judgeWord(args[i+2], true); changed && words[i] != "bash" {
+				j.replace(args[i], lateSh)
+			}
+			return
+		}
+	}
+}
+
+// programsIn gives a call's constant words, without the folders of those that may name programs.
+func programsIn(args []*syntax.Word) []string {
+	words := make([]string, len(args))
+	for i, arg := range args {
+		if words[i], _ = constant(arg); programName.MatchString(words[i]) {
+			words[i] = path.Base(words[i])
+		}
+	}
+	return words
+}
+
+// flockOption finds the -c with which flock starts a shell by itself. It comes just after the lock's file.
+func flockOption(args []*syntax.Word) *syntax.Word {
+	words := programsIn(args)
+	option := len(words) - 2
+	if words[0] == "flock" && option > 1 && (words[option] == "-c" || words[option] == "--command") && !slices.ContainsFunc(afterLock(words[:option]), isOtherProgram) {
+		return args[option]
+	}
+	return nil
+}
+
+// afterLock leaves out the file that flock takes before its command, since that looks like a program.
+func afterLock(words []string) []string {
+	if file := slices.IndexFunc(words, isOtherProgram); file > 0 && slices.Contains(words[:file], "flock") {
+		return words[file+1:]
+	}
+	return words
 }
 
 // shellIn gives the place of the shell that a call starts, or -1. A launcher's other arguments can have a shell's name too, as in xargs grep sh.
 func shellIn(args []*syntax.Word) int {
-	words := make([]string, len(args))
-	for i, arg := range args {
-		words[i], _ = constant(arg)
-	}
+	words := programsIn(args)
 	shell := slices.IndexFunc(words, func(word string) bool { return isShell(word) && !strings.Contains(word, "=") })
 	if shell <= 0 {
 		return shell
 	}
-	isFirst := words[0] != "find" && !slices.ContainsFunc(words[:shell], isOtherProgram)
+	isFirst := words[0] != "find" && !slices.ContainsFunc(afterLock(words[:shell]), isOtherProgram)
 	if slices.Contains(launchers, words[0]) && (isFirst || words[shell-1] == "-exec" || shell+1 < len(words) && scriptOption.MatchString(words[shell+1])) {
 		return shell
 	}
@@ -156,12 +205,13 @@ func isOtherProgram(word string) bool {
 // variableShellIn gives the variable that names a call's program, if its name or the option after it suggests a shell.
 // To ask about every such program would cost a process for each call.
 func (j *judging) variableShellIn(args []*syntax.Word) *syntax.Word {
+	words := programsIn(args)
 	for i, arg := range args {
 		written := j.written(arg)
 		if oneVariable.MatchString(written) && (shellVariable.MatchString(written) || i+1 < len(args) && scriptOption.MatchString(args[i+1].Lit())) {
 			return arg
 		}
-		if word, _ := constant(arg); isOtherProgram(word) || word == "find" || i == 0 && !slices.Contains(launchers, word) {
+		if word := words[i]; slices.ContainsFunc(afterLock(words[:i+1]), isOtherProgram) || word == "find" || i == 0 && !slices.Contains(launchers, word) {
 			break
 		}
 	}
@@ -173,10 +223,10 @@ func (j *judging) fillsIn(before, shell []*syntax.Word) bool {
 	has := func(words []*syntax.Word, test func(string) bool) bool {
 		return slices.ContainsFunc(words, func(word *syntax.Word) bool { return test(j.written(word)) })
 	}
-	if has(before, func(word string) bool { return word == "find" }) {
+	if slices.Contains(programsIn(before), "find") {
 		return has(shell[:min(3, len(shell))], func(word string) bool { return strings.Contains(word, "{}") }) || len(shell) > 1 && !scriptOption.MatchString(shell[1].Lit())
 	}
-	return has(before, func(word string) bool { return word == "xargs" }) && has(before, mayNamePlaceholder.MatchString)
+	return slices.Contains(programsIn(before), "xargs") && has(before, mayNamePlaceholder.MatchString)
 }
 
 func (j *judging) written(word *syntax.Word) string {

@@ -1,0 +1,20 @@
+# M644: A pipeline fails unseen in a shell behind a launcher
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester of the clients found it. `/usr/bin/env sh -c "crash | sort"` finished with rows missing, as did the same after `/usr/bin/timeout`, `flock` and `ionice`. Braid compared the whole first word with a short list of launchers.
+
+## The fix
+
+A launcher is known by its base name, the list is longer, and `flock FILE -c` counts as a shell. After any other program or function, except those such as `echo` and `grep`, a constant `sh -c SCRIPT` is judged too. A script that such a program puts together is that program's to check, as the manual says of `os.system`. The text of a `trap` stays outside the promise, and the manual now says so: sound scripts clean up there with pipelines that fail, such as `jobs -p | xargs kill`.
+
+## What it cost
+
+A program that takes the words `sh -c 'a | b'` as data gets the judged text.
+
+## The test
+
+`TestAShellBehindALauncherIsJudged` in `internal/kernel/confine`, seen to fail without the fix.
