@@ -143,8 +143,12 @@ func (e *engine) spool(x *export) (sums []uint64, err error) {
 		return nil, err
 	}
 	file, block := lane.NewWriter(x.Path, nil), lane.NewBlock(duck.Kinds(types...))
-	err = (&scope{engine: e}).fill(shaped(x.As, InMicroseconds(x.Columns, rows)), types, block, func() error {
+	rows, nested := withNestedJSON(x.Columns, x.As, inMicroseconds(x.Columns, rows))
+	err = (&scope{engine: e}).fill(shaped(x.As, rows), types, block, func() error {
 		defer block.Reset()
+		if err := nested.mend(block, types); err != nil {
+			return err
+		}
 		return file.Write(0, block, lane.Quick)
 	})
 	if err != nil {
@@ -155,8 +159,8 @@ func (e *engine) spool(x *export) (sums []uint64, err error) {
 
 var inNanoseconds = regexp.MustCompile(`^(TIME|TIMESTAMP|TIMESTAMPTZ)_NS(\[\d*\])?$`)
 
-// InMicroseconds cuts the nanoseconds off a query's times, and its lists of times. A cast would round them, perhaps into the next day.
-func InMicroseconds(columns []piece.Column, query string) string {
+// inMicroseconds cuts the nanoseconds off a query's times, and its lists of times. A cast would round them, perhaps into the next day.
+func inMicroseconds(columns []piece.Column, query string) string {
 	if !slices.ContainsFunc(columns, func(c piece.Column) bool { return inNanoseconds.MatchString(c.Type) }) {
 		return query
 	}
@@ -165,9 +169,14 @@ func InMicroseconds(columns []piece.Column, query string) string {
 		if !inNanoseconds.MatchString(c.Type) {
 			return fmt.Sprint("c", i)
 		}
-		return cast(fmt.Sprintf(`regexp_replace(c%d::VARCHAR, '(\.\d{6})\d+', '\1', 'g')`, i), inNanoseconds.ReplaceAllString(c.Type, "$1$2"))
+		return cast(withoutNanoseconds(fmt.Sprint("c", i)), inNanoseconds.ReplaceAllString(c.Type, "$1$2"))
 	})
 	return fmt.Sprintf("SELECT %s FROM (%s\n) AS exact(%s)", cut, query, positions)
+}
+
+// withoutNanoseconds gives the text of a value, with each of its times cut to microseconds.
+func withoutNanoseconds(sql string) string {
+	return "regexp_replace(" + cast(sql, "VARCHAR") + `, '(\.\d{6})\d+', '\1', 'g')`
 }
 
 // admitParts gives a query for the parts' rows. Instants that it casts to text are in UTC.

@@ -21,6 +21,8 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
 )
@@ -58,6 +60,54 @@ func (c clerk) exportJSON(rows string, columns []piece.Column, path string) erro
 		err = rewrite(path, quoteNonFinite)
 	}
 	return err
+}
+
+// nestedJSON has the places of the lists, structs and maps that are read as JSON and may need mending.
+type nestedJSON struct {
+	tag    string
+	places []int
+}
+
+// withNestedJSON prepares a query's columns for a cast to other types. The blocks that are read then must be mended.
+func withNestedJSON(columns, as []piece.Column, query string) (string, nestedJSON) {
+	n := nestedJSON{tag: "json" + rand.Text()}
+	json, text, wrapped := withJSONAs(columns, "JSON"), withJSONAs(columns, "VARCHAR"), withJSONAs(columns, "UNION("+n.tag+" VARCHAR)")
+	selected := join(columns, func(i int, c piece.Column) string {
+		value, hasJSON := fmt.Sprint("c", i), wrapped[i] != c
+		if as[i].Type != "JSON" || c.Type == "JSON" || !hasJSON && !mayHoldFloats(columns[i:i+1]) {
+			return value
+		}
+		if n.places = append(n.places, i); !hasJSON {
+			return value
+		}
+		return cast(cast(cast(value, json[i].Type), text[i].Type), wrapped[i].Type)
+	})
+	if len(n.places) == 0 {
+		return query, n
+	}
+	positions := join(columns, func(i int, _ piece.Column) string { return fmt.Sprint("c", i) })
+	return fmt.Sprintf("SELECT %s FROM (%s\n) AS nested(%s)", selected, query, positions), n
+}
+
+// mend passes those columns of a block through the filters of exportJSON, a value to a line.
+func (n nestedJSON) mend(block *lane.Block, types []*duck.Type) error {
+	for _, place := range n.places {
+		values := &block.Lanes[len(duck.Kinds(types[:place+1]...))-1]
+		var lines, unwrapped, quoted bytes.Buffer
+		for row := range block.Rows {
+			lines.Write(values.At(row))
+			lines.WriteByte('\n')
+		}
+		if err := errors.Join(unwrapJSON(&unwrapped, &lines, n.tag), quoteNonFinite(&quoted, &unwrapped)); err != nil {
+			return err
+		}
+		values.Data, values.Ends = values.Data[:0], values.Ends[:0]
+		for line := range bytes.Lines(quoted.Bytes()) {
+			values.Data = append(values.Data, line[:len(line)-1]...)
+			values.Ends = append(values.Ends, uint32(len(values.Data)))
+		}
+	}
+	return nil
 }
 
 func mayHoldFloats(columns []piece.Column) bool {

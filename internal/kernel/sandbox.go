@@ -38,15 +38,16 @@ func (s *Sandbox) ParameterTypes(query string) (map[string]string, error) {
 	return types, classified(err)
 }
 
-// Rows runs a query, and casts its columns, by position, to the given types. It
+// Rows runs a query, and casts its columns, by position, from their own types to others, as Spool does. It
 // stops once the rows take more than so many bytes, and then gives no block.
-func (s *Sandbox) Rows(query string, columns []piece.Column, maxBytes int) (*lane.Block, error) {
-	types, err := typesOf(s.db, columns)
+func (s *Sandbox) Rows(query string, columns, as []piece.Column, maxBytes int) (*lane.Block, error) {
+	types, err := typesOf(s.db, as)
 	if err != nil {
 		return nil, classified(err)
 	}
 	block := lane.NewBlock(duck.Kinds(types...))
-	err = s.db.Stream(shaped(columns, query), nil, types, block, func() error {
+	query, nested := withNestedJSON(columns, as, inMicroseconds(columns, query))
+	err = s.db.Stream(shaped(as, query), nil, types, block, func() error {
 		if block.Size() > maxBytes {
 			return lane.ErrTooWide
 		}
@@ -54,6 +55,9 @@ func (s *Sandbox) Rows(query string, columns []piece.Column, maxBytes int) (*lan
 	})
 	if block.Size() > maxBytes {
 		return nil, nil
+	}
+	if err == nil {
+		err = nested.mend(block, types)
 	}
 	return block, classified(err)
 }

@@ -301,6 +301,9 @@ var promotion = regexp.MustCompile(`^(U?(TINYINT|SMALLINT|INTEGER|BIGINT)>(TINYI
 	`(DATE|TIMESTAMP(_MS|_NS)?)>TIMESTAMP(_NS)?|BLOB>UUID|JSON>VARCHAR|"NULL">.*)$`)
 
 func (p *projection) leaf(f piece.Field, s storedField, sql string) string {
+	if s.typ == "TIMESTAMP_NS" && f.Type != s.typ { // the formats' libraries cut, and so do the bounds in the log; a cast would round
+		sql = withoutNanoseconds(sql)
+	}
 	switch pair := s.typ + ">" + f.Type; {
 	case s.typ == f.Type:
 		return sql

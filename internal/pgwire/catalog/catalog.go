@@ -169,7 +169,7 @@ func answer(db *kernel.Database, q Query) (a Answer, err error) {
 	if a.Columns, err = p.columns(described); err != nil {
 		return a, err
 	}
-	a.Rows, err = p.Rows(kernel.InMicroseconds(a.Columns, sql), value.ReadAs(value.Columns(a.Columns)), MaxBytes)
+	a.Rows, err = p.Rows(sql, a.Columns, value.ReadAs(value.Columns(a.Columns)), MaxBytes)
 	return a, err
 }
 
