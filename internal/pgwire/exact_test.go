@@ -27,6 +27,8 @@ func TestClientsGetWhatPostgresWouldGiveOrAnError(t *testing.T) {
 		"nor is it by way of a column or a macro":                indirectValues,
 		"nor by a cast to numeric, nor to microseconds":          castValues,
 		"a result's values are those of its own types":           convertedValues,
+		"nested JSON is valid, and keeps its numbers":            nestedJSON,
+		"a string is not rounded beside a decimal of 38 digits":  wideDecimals,
 		"a value keeps its spaces":                               unusualSpaces,
 		"a cursor that has lost rows to an error gives no other": interruptedCursors,
 	} {
@@ -320,6 +322,49 @@ func convertedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 			if got, err := send(c, conn, "SELECT "+column+from); got != want {
 				t.Errorf("%s%s: got %s, %v, want %s", column, from, got, err, want)
 			}
+		}
+	}
+}
+
+func nestedJSON(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	const long = "12345678901234567890.12"
+	for _, from := range []string{"", " FROM crates"} {
+		for column, want := range map[string]string{
+			"{'j': @}":                             `{"j":@}`,
+			"MAP {'j': [@]}":                       `{"j":[@]}`,
+			"[@, NULL, '\"a\"', '[1,\n 2]']":       `[@,null,"a",[1,2]]`,
+			"{'x': '-inf'::DOUBLE, 'NaN': 'NaN'}":  `{"x":"-Infinity","NaN":"NaN"}`,
+			"[[1.5::DOUBLE, 'nan'::DOUBLE], NULL]": `[[1.5,"NaN"],null]`,
+			"'[1,  2]'::JSON":                      "[1,  2]",
+		} {
+			// The other columns and rows are there to be confused with it.
+			column = strings.ReplaceAll(column, "@", "'"+long+"'::JSON")
+			result := conn.PgConn().ExecParams(c.Context(), "SELECT [1], INTERVAL 1 DAY, CASE WHEN n > 1 THEN "+column+" END FROM (SELECT unnest([1, 2, 3]) AS n"+from+") ORDER BY n", nil, nil, nil, nil).Read()
+			if want = strings.ReplaceAll(want, "@", long); len(result.Rows) != 3 || result.Rows[0][2] != nil || string(result.Rows[1][2]) != want || string(result.Rows[2][2]) != want {
+				t.Errorf("%s%s: got %s, %v, want %s", column, from, result.Rows, result.Err, want)
+			}
+		}
+	}
+}
+
+func wideDecimals(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	for _, condition := range []string{
+		"sum(price) = ANY(['0.251'::DECIMAL(3,3)])", "greatest(sum(price), '0.251') = 0.25", "coalesce(sum(price) FILTER (WHERE kg < 0), '0.251') = 0.25",
+		"CASE WHEN count(*) = 0 THEN sum(price) ELSE '0.251' END = 0.25", "list_contains([sum(price)], '0.251')",
+	} {
+		if got, err := send(c, conn, "SELECT 1 FROM crates HAVING "+condition); got != "" || err != nil && !strings.Contains(err.Error(), "would be rounded") {
+			t.Errorf("%s: got %q, %v", condition, got, err)
+		}
+	}
+	for _, query := range []string{
+		"SELECT 1 FROM crates HAVING sum(price) < @", "SELECT 1 FROM crates HAVING greatest(max(price), @) = @", "SELECT 1 FROM crates HAVING sum(price) = @::DECIMAL(9,2)",
+		"SELECT 1 FROM crates HAVING greatest(sum(price), '0.250') = 0.25", "SELECT 1 FROM crates HAVING sum(price * @) BETWEEN 0 AND @", "SELECT 1 FROM crates HAVING sum(price) NOT IN (@, 1)",
+		"SELECT 1 FROM crates WHERE price < @ AND kg < 'inf'::DOUBLE QUALIFY sum(price) OVER () < @", "SELECT 1 FROM crates HAVING round(sum(price) / @, 2) > 0",
+		"WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r WHERE n > @) FROM r", "SELECT n FROM (SELECT kg FROM crates WHERE price < @) PIVOT (count(*) FOR kg IN (3 AS n))",
+		"SELECT 1 FROM pg_class WHERE relname = 'crates' AND oid > @", "SELECT 1 FROM crates, range(1), unnest([1]) WHERE price < @ AND now() > '2000-01-01'",
+	} {
+		if got, err := send(c, conn, strings.ReplaceAll(query, "@", "'0.251'::DECIMAL(3,3)")); got != "1" {
+			t.Errorf("%s: got %q, %v", query, got, err)
 		}
 	}
 }

@@ -135,11 +135,11 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 	return err
 }
 
-// hasFraction reports whether a query has a string with a fraction in it, other than a typed parameter's.
+// hasFraction reports whether a query has a string with a fraction in it, other than a float's.
 func hasFraction(query string) bool {
 	for p := newParser(query); !p.done(); {
 		text := unquoted(p.words[0].text)
-		if p.words = p.words[1:]; value.NeedsPlaces(text, 0) && !p.take(": : double", ": : float", ": : decimal") {
+		if p.words = p.words[1:]; value.NeedsPlaces(text, 0) && !p.take(": : double", ": : float") {
 			return true
 		}
 	}

@@ -29,7 +29,11 @@ var refuseRounding = kernel.Define("catalog.RefuseRounding", func(db *kernel.Dat
 func (p prepared) refuseRounding() error {
 	// The plan does not tell the casts that a user wrote from those that DuckDB added, so the former become TRY_CAST.
 	// One of a string to an integer stays, since that is how $1::int looks by now.
+	var decimals []string // the strings that have that type
 	p.tree.Walk(func(n syntax.Node) bool {
+		if n.Text("class") == "CAST" && n.Child("child").Text("class") == "CONSTANT" && castType(n) == "decimal" && n.Child("child").Child("literal").Text("kind") == "STRING" {
+			decimals = append(decimals, constant(n.Child("child")))
+		}
 		if n.Text("class") == "CAST" && (n.Child("child").Text("class") != "CONSTANT" || castType(n) == "decimal") {
 			n["try_cast"] = true
 		}
@@ -60,6 +64,9 @@ func (p prepared) refuseRounding() error {
 				err = checkConversion(from.Child("type"), n.Child("return_type"), from)
 			} else if isOID := p.source == Catalog && n.Child("return_type").Text("id") == "UINTEGER"; inColumns && !isOID {
 				err = checkConversion(from.Child("return_type"), n.Child("return_type"), nil)
+			}
+			if err == nil {
+				err = checkNarrowing(from.Child("return_type"), n.Child("return_type"), decimals)
 			}
 		}
 		return err != nil
@@ -132,6 +139,28 @@ func checkConversion(from, to, constant syntax.Node) error {
 		if value.NeedsPlaces(text, int(places)) {
 			return refuse("Conversion Error: %.40q would be rounded to %d places as it is converted to %s; write it as a number, or give it a type such as DOUBLE",
 				text, int(places), to.Text("id"))
+		}
+	}
+	return nil
+}
+
+// checkNarrowing refuses a conversion that takes places from a decimal, if one of the query's strings needs them. DuckDB makes
+// one where two decimals have no common type of 38 digits, as in greatest(sum(price), $1). The string may be in a column by then.
+func checkNarrowing(from, to syntax.Node, decimals []string) error {
+	into := parts(to)
+	for i, part := range parts(from) {
+		if i < len(into) {
+			if err := checkNarrowing(part, into[i], decimals); err != nil {
+				return err
+			}
+		}
+	}
+	had, _ := from.Child("type_info")["scale"].(float64) // only a decimal has one
+	places, _ := to.Child("type_info")["scale"].(float64)
+	for _, text := range decimals {
+		if exactTypes[to.Text("id")] && places < had && value.NeedsPlaces(text, int(places)) {
+			return refuse("Conversion Error: %.40q would be rounded to %d places beside a number of 38 digits, such as a sum; "+
+				"cast that number to a type with more places, as in sum(price)::DECIMAL(38, 10)", text, int(places))
 		}
 	}
 	return nil
