@@ -172,6 +172,32 @@ func TestAShellBehindALauncherIsJudged(t *testing.T) {
 	requireJudged(t, map[string][]byte{"retry": []byte("#!/bin/sh\n\"$@\""), "says": []byte("#!/bin/sh\necho \"$@\"")}, failing, sound)
 }
 
+func TestAPipelineThatEndsAFunctionOrScriptFailsUnlessItsCallerTestsIt(t *testing.T) {
+	const pipeline = "echo a | awk BEGIN{exit+3}"
+	files := map[string][]byte{
+		"step": []byte("#!/bin/sh\n" + pipeline), "passes": []byte("#!/bin/sh\nstep"), "library.sh": []byte("shared() { " + pipeline + "; }"),
+		"cleans": []byte("#!/bin/sh\ncleanup() { jobs -p | xargs kill; }\ntrap cleanup EXIT"),
+		"asks":   []byte("#!/bin/sh\nif step; then :; else echo no; fi"), "finds": []byte("#!/bin/sh\necho a | grep b"),
+	}
+	var failing []string
+	sound := map[string]string{
+		"cleans; echo end": "end\n", "false; eval 'echo $? | cat'": "1\n",
+		"asks; finds; echo end": "no\nend\n", "f() { : | @; }; g() { f || echo no; x=f; $x || echo no; }; g; echo end": "no\nno\nend\n",
+		"f() { yes | head -1; }; f; f; echo end": "y\ny\nend\n", "f() { : | cat; [ a = b ] && echo no; }; f; echo end": "end\n",
+		"f() { : | @; }; g() { f; return $?; }; h() { f; local s=$?; echo $s; }; g || h": "3\n", "step & wait $! || echo no": "no\n",
+		"f() { : | cat; v=$1; cd /tmp; }; f a; eval 'w=b'; . ./library.sh; echo $v$w$PWD": "ab/tmp\n", "if time step; then :; fi; echo end": "end\n",
+	}
+	for _, call := range []string{
+		"./step", "passes", "sh step", "timeout 60 step", "f", "g", "x=$(f)", "x=`f`", "$name", "shared", ". ./step",
+		"bash -c ': | @'", "sh -c ': | @'", "eval ': | @'", `eval "$line"`, `sh -c "$line"`, "./made",
+	} {
+		before := `. ./library.sh; f() { : | @; }; g() { true && f; }; name=f line=': | @'; echo "$line" > made; chmod +x made; `
+		failing = append(failing, before+call+" > out; cat out")
+		sound[before+call+" || echo no"], sound[before+"h() { "+call+"; }; i() { if h; then :; else echo no; fi; }; i; :"] = "no\n", "no\n"
+	}
+	requireJudged(t, files, append(failing, "./step > out; cat out"), sound)
+}
+
 // lateScripts are the ways to run the text in $line, which is not known before the command starts.
 var lateScripts = []string{
 	`eval "$line"`, `eval $line`, `X=1 eval "$line"`, `command eval "$line" 2>&1`, "x=`eval \"$line\"`; echo $x", `eval 'eval "$line"'`,

@@ -113,12 +113,17 @@ func (j *judging) judgeScriptIn(s *syntax.Stmt) {
 		args = args[1:]
 	}
 	name, _ := constant(args[0])
-	shell := shellIn(args)
-	switch {
-	case slices.Contains(j.functions, name) && len(args) == len(call.Args):
-		j.judgeWrapped(args)
-	case name == "eval" && len(args) > 1:
+	shell, isFunction := shellIn(args), slices.Contains(j.functions, name) && len(args) == len(call.Args)
+	if name == "eval" && len(args) > 1 && !isFunction {
 		j.judgeEval(s, args)
+		return
+	}
+	if isFunction || shell >= 0 || j.mayEndInPipeline(args) {
+		j.tellCallee(s, call.Args[0])
+	}
+	switch {
+	case isFunction:
+		j.judgeWrapped(args)
 	case (name == "." || name == "source") && len(args) > 1:
 		if !j.isSettled(args[1]) {
 			j.enclose(args[1].Pos().Offset(), args[1].End().Offset(), `"$(`+lateJudge+" sourced ", `)"`)
@@ -147,7 +152,7 @@ func (j *judging) judgeWrapped(args []*syntax.Word) {
 	}
 	for i := 1; i+2 < len(args); i++ {
 		if isShell(words[i]) && scriptOption.MatchString(words[i+1]) {
-			if _, changed := j.judgeWord(args[i+2], true); changed && words[i] != "bash" {
+			if _, changed := j.judgeWord(args[i+2], true, ""); changed && words[i] != "bash" {
 				j.replace(args[i], lateSh)
 			}
 			return
@@ -251,14 +256,17 @@ func (j *judging) mayBeUnjudged(name string) bool {
 }
 
 func (j *judging) judgeEval(s *syntax.Stmt, args []*syntax.Word) {
-	if known, _ := j.judgeWord(args[1], len(args) == 2); known {
+	first := s.Cmd.(*syntax.CallExpr).Args[0]
+	if known, _ := j.judgeWord(args[1], len(args) == 2, prelude); known {
+		j.tellCallee(s, first)
 		return
 	}
 	from, to := args[1].Pos().Offset(), args[len(args)-1].End().Offset()
 	if startOf(s) == args[0].Pos().Offset() && from >= j.noSemicolonsBefore && (len(s.Redirs) == 0 || s.Redirs[0].Pos().Offset() >= to) {
-		j.enclose(startOf(s), to, "{ ", ` && :; eval "$braid_text"; }`)
+		j.enclose(startOf(s), to, "{ ", " && :; "+j.assignmentFor(s)+`eval "$braid_text"; }`)
 		j.replace(args[0], "braid_prepare")
 	} else { // this can stand anywhere, but starts a process
+		j.tellCallee(s, first)
 		j.enclose(from, to, `"$(braid_prepare `, ` && :; printf %s "$braid_text")"`)
 	}
 }
@@ -270,7 +278,7 @@ func (j *judging) judgeShell(args []*syntax.Word, asWritten bool) {
 	}
 	option := slices.IndexFunc(args, func(w *syntax.Word) bool { return scriptOption.MatchString(w.Lit()) })
 	if option > 0 && option+1 < len(args) {
-		if known, changed := j.judgeWord(args[option+1], asWritten); known {
+		if known, changed := j.judgeWord(args[option+1], asWritten, ""); known {
 			if name, _ := constant(args[0]); changed && path.Base(name) != "bash" {
 				j.replace(args[0], bashAsSh)
 			}
@@ -302,7 +310,8 @@ func constant(word *syntax.Word) (text string, ok bool) {
 }
 
 // judgeWord reports whether the word is a whole script that is known now, and whether that had something to judge.
-func (j *judging) judgeWord(word *syntax.Word, whole bool) (known, changed bool) {
+// It leaves out the definitions that the script's shell has already, since making them again would reset $?.
+func (j *judging) judgeWord(word *syntax.Word, whole bool, defined string) (known, changed bool) {
 	written := j.written(word)
 	text, ok := constant(word)
 	if !ok || !whole || masked(written) != written || word.Pos().Offset() < j.noQuotingBefore {
@@ -312,7 +321,7 @@ func (j *judging) judgeWord(word *syntax.Word, whole bool) (known, changed bool)
 	if script == text {
 		return true, false
 	}
-	quoted, err := syntax.Quote(script, syntax.LangBash)
+	quoted, err := syntax.Quote(strings.TrimPrefix(script, defined), syntax.LangBash)
 	if err == nil {
 		j.replace(word, quoted)
 	}

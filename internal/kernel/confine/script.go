@@ -52,8 +52,9 @@ func withJudges(command string, files map[string][]byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	j := judging{heeded: map[*syntax.Stmt]bool{}, command: command, files: files}
-	j.heedLast(file.Stmts...)
+	j := judging{heed: map[*syntax.Stmt]heed{}, command: command, files: files}
+	j.noteFiles()
+	j.heedLast(leftToCaller, file.Stmts...)
 	inner := map[*syntax.Stmt]bool{} // a | b | c is parsed as two pipelines, one inside the other
 	syntax.Walk(file, func(node syntax.Node) bool {
 		j.noteHeeded(node)
@@ -129,14 +130,36 @@ func masked(script string) string {
 	return string(text)
 }
 
+// A heed says what becomes of a statement's status.
+type heed int
+
+const (
+	unheeded heed = iota
+	// heeded is for a failure that the script acts on, as it does on a condition's.
+	heeded
+	// leftToCaller is for the last statement of a function or a script.
+	leftToCaller
+)
+
+// callerVariable has the heed of the call of the function or script that is running. The node heeds the command line itself.
+const callerVariable = "braid_caller"
+
+// String gives judge's first argument.
+func (h heed) String() string {
+	return [...]string{"unheeded", "heeded", `"${` + callerVariable + `-heeded}"`}[h]
+}
+
 type judging struct {
 	command string
 	files   map[string][]byte
-	// heeded has the statements whose failure the script acts on, as it does on a condition's.
-	heeded map[*syntax.Stmt]bool
-	edits  []edit
+	heed    map[*syntax.Stmt]heed
+	edits   []edit
 	// functions has the names that the command defines, which hide any script or shell.
 	functions []string
+	// library has those that the job's scripts define.
+	library []string
+	// hasPipes says whether the command or one of the job's scripts may have a pipeline.
+	hasPipes bool
 	// noSemicolonsBefore is the end of the last substitution that was seen to have a here-document.
 	noSemicolonsBefore uint
 	// noQuotingBefore is the end of the last backquotes that were seen, which would take the backslashes out of a script that is quoted anew.
@@ -190,46 +213,59 @@ func endOf(s *syntax.Stmt) (end uint) {
 	return end
 }
 
-func (j *judging) heedLast(list ...*syntax.Stmt) {
+func (j *judging) heedLast(h heed, list ...*syntax.Stmt) {
 	if len(list) > 0 {
-		j.heeded[list[len(list)-1]] = true
+		j.heed[list[len(list)-1]] = h
 	}
 }
 
 // statusIsRead matches what follows a statement, if the next one saves its status or tests it.
-var statusIsRead = regexp.MustCompile(`^[\s;]*(\w+=|case +|(if +)?(\[\[?|test|\(\() *)"?\$(\?|\{\?\})`)
+var statusIsRead = regexp.MustCompile(`^[\s;]*((local +)?\w+(\[[^]]*\])?\+?=\(?|case +|(if +)?(\[\[?|test|\(\() *)"?\$(\?|\{\?\})`)
+
+func (j *judging) after(s *syntax.Stmt) string {
+	return j.command[min(int(s.End().Offset()), len(j.command)):]
+}
 
 // noteHeeded must see a node before those inside it.
 func (j *judging) noteHeeded(node syntax.Node) {
 	switch n := node.(type) {
 	case *syntax.IfClause:
-		j.heedLast(n.Cond...)
+		j.heedLast(heeded, n.Cond...)
 	case *syntax.WhileClause:
-		j.heedLast(n.Cond...)
-	case *syntax.FuncDecl: // its status is its caller's business
-		j.heedLast(n.Body)
+		j.heedLast(heeded, n.Cond...)
+	case *syntax.FuncDecl:
+		j.heedLast(leftToCaller, n.Body)
+		if regexp.MustCompile(`\btrap .*\b` + regexp.QuoteMeta(n.Name.Value) + `\b`).MatchString(j.command) { // cleaning up may fail, and its caller is not told
+			j.heedLast(heeded, n.Body)
+		}
 	case *syntax.BinaryCmd:
 		if !isPipe(n) {
-			j.heedLast(n.X)
+			j.heedLast(heeded, n.X)
 		}
 	case *syntax.Stmt:
-		if j.heeded[n] = j.heeded[n] || n.Negated || statusIsRead.MatchString(j.command[min(int(n.End().Offset()), len(j.command)):]); !j.heeded[n] {
+		if n.Negated || statusIsRead.MatchString(j.after(n)) {
+			j.heed[n] = heeded
+		}
+		h := j.heed[n]
+		if h == unheeded {
 			return
 		}
 		switch c := n.Cmd.(type) { // its status is that of the last statement in it
 		case *syntax.Block:
-			j.heedLast(c.Stmts...)
+			j.heedLast(h, c.Stmts...)
 		case *syntax.Subshell:
-			j.heedLast(c.Stmts...)
+			j.heedLast(h, c.Stmts...)
 		case *syntax.BinaryCmd:
-			j.heedLast(c.Y)
+			j.heedLast(h, c.Y)
+		case *syntax.TimeClause:
+			j.heedLast(h, c.Stmt)
 		case *syntax.CallExpr, *syntax.TestClause:
 			if call, ok := c.(*syntax.CallExpr); ok && len(call.Args) > 0 && !slices.Contains(questions, call.Args[0].Lit()) {
 				return // unlike an assignment, it drops the status of what it substitutes
 			}
 			syntax.Walk(c, func(inside syntax.Node) bool {
 				if substitution, ok := inside.(*syntax.CmdSubst); ok {
-					j.heedLast(substitution.Stmts...)
+					j.heedLast(h, substitution.Stmts...)
 				}
 				return true
 			})
@@ -301,8 +337,8 @@ func (j *judging) judgeStatement(s *syntax.Stmt, inner map[*syntax.Stmt]bool) {
 		return
 	}
 	call := "braid_judge unheeded "
-	if j.heeded[s] && !s.Background {
-		call = "braid_judge heeded "
+	if !s.Background {
+		call = fmt.Sprint("braid_judge ", j.heed[s], " ")
 	}
 	exits := make([]string, len(commands))
 	for i, command := range commands {
