@@ -12,18 +12,18 @@ import (
 )
 
 var (
-	onePipe      = regexp.MustCompile(`[^|]\|[^|]`)
-	functionName = regexp.MustCompile(`(?m)^\s*(?:function\s+([\w.:-]+)|([\w.:-]+)\s*\(\s*\))`)
+	pipeOrProcessID = regexp.MustCompile(`[^|]\|[^|]|\$!`)
+	functionName    = regexp.MustCompile(`(?m)^\s*(?:function\s+([\w.:-]+)|([\w.:-]+)\s*\(\s*\))`)
 	// statusIsPassedOn matches what follows a statement, if the next one ends a function or a script with its status.
 	statusIsPassedOn = regexp.MustCompile(`^[\s;]*(return|exit) +"?\$\?`)
 )
 
 // noteFiles learns what the command and the job's scripts may call.
 func (j *judging) noteFiles() {
-	j.hasPipes = onePipe.MatchString(j.command)
+	j.heedMatters = pipeOrProcessID.MatchString(j.command)
 	for name, text := range j.files {
 		if isScript(name, text) {
-			j.hasPipes = j.hasPipes || onePipe.Match(text)
+			j.heedMatters = j.heedMatters || pipeOrProcessID.Match(text)
 			for _, found := range functionName.FindAllStringSubmatch(string(text), -1) {
 				j.library = append(j.library, found[1]+found[2])
 			}
@@ -49,9 +49,9 @@ func (j *judging) mayEndInPipeline(args []*syntax.Word) bool {
 	return false
 }
 
-// tellCallee takes a call and its first word. A script in a job without pipelines is left as it is, and so needs no bash.
+// tellCallee takes a call and its first word. If the heed does not matter, the script is left as it is, and so needs no bash.
 func (j *judging) tellCallee(s *syntax.Stmt, first *syntax.Word) {
-	if assignment := j.assignmentFor(s); assignment != "" && j.hasPipes {
+	if assignment := j.assignmentFor(s); assignment != "" && j.heedMatters {
 		j.enclose(first.Pos().Offset(), first.End().Offset(), assignment, "")
 	}
 }

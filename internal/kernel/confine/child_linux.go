@@ -91,7 +91,7 @@ func become(control *os.File, asNobody bool) error {
 			return fmt.Errorf("have its scripts judged: %w", err)
 		}
 	}
-	return unix.Exec("/bin/sh", slices.Concat([]string{"sh", "-c", keeper, "sh"}, strings.Fields(shell), []string{"-c", command}), environment)
+	return unix.Exec("/bin/sh", slices.Concat([]string{"sh", "-c", keeper, "sh"}, strings.Fields(shell), []string{"-c", withEnding(b.Command, command)}), environment)
 }
 
 // keeper is the first process of the namespace, whose end kills all the others. It runs its arguments, and then stays until

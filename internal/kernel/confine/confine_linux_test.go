@@ -198,6 +198,38 @@ func TestAPipelineThatEndsAFunctionOrScriptFailsUnlessItsCallerTestsIt(t *testin
 	requireJudged(t, files, append(failing, "./step > out; cat out"), sound)
 }
 
+func TestABackgroundFailureIsSeenThoughTheScriptKeepsProcessIDs(t *testing.T) {
+	const ended = "while kill -0 $p 2> /dev/null; do sleep 0.01; done; "
+	files := map[string][]byte{"polls": []byte("#!/bin/sh -eu\n$1 & p=$!\n" + ended + "echo end")}
+	requireJudged(t, files, []string{
+		"polls '@'", "@ & p=$!; : & q=$!; wait $p $q && echo end", "@ & p=$!; wait; echo end", "@ & p=$!; wait $p; echo end",
+		"sleep 1000 & timer=$!; @ & p=$!; " + ended + "kill $timer", "@ & p=$!; " + ended + "exit 0", "@ & p=$!; " + ended + "kill $p 2> /dev/null; :",
+		"trap 'echo end' EXIT; @ & p=$!; " + ended + ":", "@ & p=$!; trap 'echo end' 0; " + ended + ":", "(@ & p=$!; wait); :", "x=$(@ & p=$!; wait); :",
+		`for i in 1 2; do @ & all="$all $!"; done; for p in $all; do wait $p; done; :`, "f() { @ & wait $!; }; f; :", "@ & p=$!; wait -n; wait",
+		`x='@ & p=$!; wait'; eval "$x"`, `sh -c '@ & p=$!; wait'; :`, "@ & p=$!; : & wait $! || :; wait", "@ & p=$!; wait %1; :",
+	}, map[string]string{
+		"for i in $(seq 200); do sleep 1000 & kill $!; done; wait; echo end": "end\n",
+		"polls true": "end\n", "( : & p=$!; (exit 4) || exit ) || echo $?": "4\n",
+		"@ & wait $! || echo no; wait":                                                               "no\n",
+		`@ & p=$!; wait $p; echo "status $?"`:                                                        "status 3\n",
+		"set -eu; @ & p=$!; s=0; wait $p || s=$?; echo $s":                                           "3\n",
+		"f() { @ & wait $!; }; f || echo no":                                                         "no\n",
+		"@ & p=$!; wait -n || echo no; wait":                                                         "no\n",
+		"@ & p=$!; wait %1 || echo no; wait":                                                         "no\n",
+		"@ & p=$!; x='wait $p || echo no'; eval \"$x\"":                                              "no\n",
+		"sleep 1000 & p=$!; kill $p; wait $p; echo $?; wait":                                         "143\n",
+		"sleep 1000 & p=$!; kill -9 %1; wait; echo end":                                              "end\n",
+		"sleep 1000 & p=$!; trap 'kill $p; wait; echo end' EXIT":                                     "end\n",
+		"sleep 1000 > /dev/null & p=$!; echo left":                                                   "left\n",
+		"grep x /dev/null & p=$!; wait; echo end":                                                    "end\n",
+		": & p=$!; builtin wait; (wait); wait; echo end":                                             "end\n",
+		"set -e; IFS=0; cat <<E & p=$!\na\nE\ncase x in x) : & ;; esac; { : & }; wait \"$p\" \"$!\"": "a\n",
+		"echo $(cat <<E & p=$!\na\nE\nwait)":                                                         "a\n",
+		"(set -e; trap 'echo $?' EXIT; : & p=$!; exit 4) || :":                                       "4\n",
+		"(trap 'exit 1' TERM; : > up; while :; do sleep 0.01; done) & p=$!; until [ -e up ]; do sleep 0.01; done; kill $p; wait; echo end": "end\n",
+	})
+}
+
 // lateScripts are the ways to run the text in $line, which is not known before the command starts.
 var lateScripts = []string{
 	`eval "$line"`, `eval $line`, `X=1 eval "$line"`, `command eval "$line" 2>&1`, "x=`eval \"$line\"`; echo $x", `eval 'eval "$line"'`,

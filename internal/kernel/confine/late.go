@@ -45,7 +45,7 @@ const (
 	// braid_prepare puts the judged form of eval's arguments in braid_text. It keeps the status, which that text may read.
 	// braid_shell prints lateShell if its argument names a shell, and keeps the status too.
 	// The functions are exported, since one of the command's own that calls them may be.
-	prelude = judge + `braid_prepare() {
+	prelude = judge + backgroundJudge + `braid_prepare() {
 	local status=$? IFS=' '
 	[ "${1-}" != -- ] || shift
 	braid_text="$*"

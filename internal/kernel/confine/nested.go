@@ -56,7 +56,7 @@ func judgedFiles(files map[string][]byte) map[string]string {
 		first, copied := len(beforeStatements.FindString(text)), fmt.Sprint(copyPrefix, len(judged))
 		judged[copied] = script
 		judged[path.Join(workDir, path.Clean("/"+name))] = text[:first] + fmt.Sprintf(`[ -n "${BASH_VERSION-}" ] || exec %s ${-:+-$-} "$0" "$@"; `+
-			`eval "$(<%s)"; braid_status=$?; [ "${BASH_SOURCE-}" = "$0" ] || return "$braid_status"; exit "$braid_status"; `, bashAsSh, copied) + text[first:]
+			`eval "$(<%s)"; braid_status=$?; [ "${BASH_SOURCE-}" = "$0" ] || return "$braid_status"; [ -z "${braid_jobs[*]-}" ] || braid_ended || :; exit "$braid_status"; `, bashAsSh, copied) + text[first:]
 	}
 	return judged
 }

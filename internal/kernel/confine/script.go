@@ -77,6 +77,7 @@ func withJudges(command string, files map[string][]byte) (string, error) {
 			j.noQuotingBefore = max(j.noQuotingBefore, c.End().Offset())
 		} else if s, ok := node.(*syntax.Stmt); ok {
 			j.judgeScriptIn(s)
+			j.judgeWaiting(s)
 		}
 		return true
 	})
@@ -158,8 +159,8 @@ type judging struct {
 	functions []string
 	// library has those that the job's scripts define.
 	library []string
-	// hasPipes says whether the command or one of the job's scripts may have a pipeline.
-	hasPipes bool
+	// heedMatters says whether the command or one of the job's scripts may end in a pipeline or a wait.
+	heedMatters bool
 	// noSemicolonsBefore is the end of the last substitution that was seen to have a here-document.
 	noSemicolonsBefore uint
 	// noQuotingBefore is the end of the last backquotes that were seen, which would take the backslashes out of a script that is quoted anew.
@@ -377,9 +378,11 @@ func (j *judging) judgeInBackground(s *syntax.Stmt, isPipeline bool) {
 	case isPipeline, slices.ContainsFunc(s.Redirs, func(r *syntax.Redirect) bool { return r.Op == syntax.RdrIn || r.Op == syntax.DplIn }):
 		input = " <&0" // bash lets these read the standard input, and would give the braces an empty one
 	}
-	if !strings.Contains(j.command, "$!") { // with that, its author waits for it, or kills it
+	if !j.keepsProcessIDs() {
 		j.judgeAtExit(from, to, input, s)
-	} else if isPipeline {
+		return
+	}
+	if j.noteStarted(s); isPipeline {
 		j.enclose(from, to, "{ ", "; }"+input)
 	}
 }
