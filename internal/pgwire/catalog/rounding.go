@@ -59,14 +59,15 @@ func (p prepared) refuseRounding() error {
 	plan.Any(func(n syntax.Node) bool {
 		if n.Text("type") == "OPERATOR_CAST" && !n.Child("function_data").Flag("try_cast") && len(n.List("children")) == 1 {
 			from := n.Children("children")[0]
+			typ := from.Child("return_type")
 			if from.Text("type") == "VALUE_CONSTANT" {
-				from = from.Child("value")
-				err = checkConversion(from.Child("type"), n.Child("return_type"), from)
+				typ = from.Child("value").Child("type")
+				err = checkConversion(typ, n.Child("return_type"), from.Child("value"))
 			} else if isOID := p.source == Catalog && n.Child("return_type").Text("id") == "UINTEGER"; inColumns && !isOID {
-				err = checkConversion(from.Child("return_type"), n.Child("return_type"), nil)
+				err = checkConversion(typ, n.Child("return_type"), nil)
 			}
 			if err == nil {
-				err = checkNarrowing(from.Child("return_type"), n.Child("return_type"), decimals)
+				err = checkNarrowing(typ, n.Child("return_type"), decimals)
 			}
 		}
 		return err != nil
