@@ -9,7 +9,7 @@ A tester of the clients found it, at c0ecb245. After `mv live old; mv new live`,
 
 ## The fix
 
-The version of a listed file also has its inode, which a read checks too. FUSE, SMB and 9p mounts are left as they were, since each machine may make up its own numbers there, and no node could then read what another had listed.
+The version of a listed file also has its inode, which a read checks too. FUSE, SMB and 9p mounts are left as they were, since each machine may make up its own numbers there, and no node could then read what another had listed. What that leaves is [M750](M750.md).
 
 ## What it cost
 
