@@ -160,6 +160,9 @@ func (c clerk) inspect(lot *inspection) (*Findings, error) {
 			if err != nil {
 				return nil, blame([]string{path}, err, nil)
 			}
+			if _, err := c.footerOf(path); err != nil {
+				return nil, err
+			}
 			if err := refuseNamesakes(path, columns); err != nil {
 				return nil, err
 			}

@@ -2,7 +2,7 @@ package kernel
 
 // This file reads a Parquet file whose columns DuckDB would not find under the table's names. It would fill those with NULL.
 // That is so where a name differs in the case of a letter outside ASCII, and where DuckDB has made a name up, as it does
-// for one that is empty or is there twice.
+// for one that is empty.
 
 import (
 	"slices"
@@ -33,6 +33,35 @@ func refuseNamesakes(path string, columns []piece.Column) error {
 		seen[key] = c.Name
 	}
 	return nil
+}
+
+// footerOf lists the nodes of a Parquet file's schema, each before its children, as a name, a number of children, a precision and a type.
+// It refuses names such as id and ID side by side. DuckDB renames the second, so their order in each file would decide which is which.
+func (c clerk) footerOf(path string) (nodes [][]string, err error) {
+	nodes, err = c.db.Texts("SELECT name, num_children, precision, type FROM parquet_schema(" + sqltext.List(literally([]string{path})) + ")")
+	if err != nil || len(nodes) == 0 {
+		return nil, err
+	}
+	if _, pair := twinsBelow(nodes, ""); pair != nil {
+		return nil, errorf(Input, "%s: the columns %q and %q have one name, since case does not count in SQL; rename one of them", path, pair[0], pair[1])
+	}
+	return nodes[1:], nil // without the root
+}
+
+// twinsBelow passes over the first node and all below it, or else gives the paths of two siblings there that DuckDB would not tell apart.
+func twinsBelow(nodes [][]string, prefix string) (rest [][]string, pair []string) {
+	children, rest := number(nodes[0][1]), nodes[1:]
+	seen := map[string][]string{}
+	for ; children > 0 && len(rest) > 0 && pair == nil; children-- {
+		name, key := rest[0][0], strings.ToLower(rest[0][0])
+		// A column without a name is called after its place.
+		if i := slices.IndexFunc(seen[key], func(earlier string) bool { return sqltext.SameName(earlier, name) }); i >= 0 && (name != "" || prefix != "") {
+			return nil, []string{prefix + seen[key][i], prefix + name}
+		}
+		seen[key] = append(seen[key], name)
+		rest, pair = twinsBelow(rest, prefix+name+".")
+	}
+	return rest, pair
 }
 
 // readParquetFiles has queries for the kept columns of some Parquet files, which give their rows in order.

@@ -27,7 +27,10 @@ func (v converter) declare(column string) string {
 // It gives the columns' names as the file has them.
 func (v converter) checkStoredTypes(path string) (names []string, _ error) {
 	const maxDigits = 38
-	nodes, err := v.db.Texts("SELECT name, num_children, precision, type FROM parquet_schema(" + sqltext.List(literally([]string{path})) + ") OFFSET 1")
+	nodes, err := v.footerOf(path)
+	if err != nil {
+		return nil, err
+	}
 	var column string
 	var within int64 // how many of the next nodes are parts of that column
 	for _, node := range nodes {
@@ -46,7 +49,7 @@ func (v converter) checkStoredTypes(path string) (names []string, _ error) {
 			}
 		}
 	}
-	return names, err
+	return names, nil
 }
 
 // refuseNanoseconds looks at the values, since INT96 is also Spark's usual timestamp, and Spark has only microseconds.

@@ -345,8 +345,12 @@ func TestAFoldersValueIsKeptOrRefused(t *testing.T) {
 
 func TestAParquetColumnIsFoundHoweverItIsSpelled(t *testing.T) {
 	t.Parallel()
-	unnamed, err := os.ReadFile("testdata/unnamed.parquet") // pyarrow wrote it, with the columns "", "kg" and "KG"
-	must(t, err)
+	// These were written by pyarrow, since DuckDB cannot write such names.
+	foreign := func(name string) []string {
+		content, err := os.ReadFile("testdata/" + name + ".parquet")
+		must(t, err)
+		return []string{"a.parquet", string(content)}
+	}
 	newBench(t).check(t, map[string]reading{
 		"another case": {files: []string{"d=1/a.parquet", `SELECT 1 AS id, 5 AS "цена"`}, has: "id BIGINT; Цена BIGINT; d BIGINT", want: "id BIGINT, Цена BIGINT, d BIGINT / 1|5|1"},
 		"both cases": {files: []string{"a.parquet", `SELECT 1 AS "Ü"`, "b.parquet", `SELECT 2 AS "ü", 7 AS n`, "c.parquet", `SELECT 3 AS "Ü"`},
@@ -354,8 +358,13 @@ func TestAParquetColumnIsFoundHoweverItIsSpelled(t *testing.T) {
 		"both in a file": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, want: `a.parquet: the columns "Ü" and "ü" have one name`},
 		"both, and another case": {files: []string{"a.parquet", `SELECT 4 AS "Цена"`, "b.parquet", `SELECT 1 AS "Ü", 2 AS "ü", 5 AS "цена"`},
 			want: `b.parquet: the columns "Ü" and "ü" have one name`},
-		"both, in a table": {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, has: "Ü INTEGER; ü INTEGER", want: `a.parquet: the columns "Ü" and "ü" have one name`},
-		"made-up names":    {files: []string{"a.parquet", string(unnamed)}, want: "C0 BIGINT, kg BIGINT, KG_1 BIGINT / 77|5|6"},
+		"both, in a table":          {files: []string{"a.parquet", `SELECT 1 AS "Ü", 2 AS "ü"`}, has: "Ü INTEGER; ü INTEGER", want: `a.parquet: the columns "Ü" and "ü" have one name`},
+		"a made-up name":            {files: foreign("unnamed"), want: "C0 BIGINT, kg BIGINT / 77|5"},
+		"both in ASCII":             {files: foreign("namesakes"), want: `a.parquet: the columns "kg" and "KG" have one name`},
+		"both in ASCII, in a table": {files: foreign("namesakes"), has: "C0 BIGINT; kg BIGINT; KG_1 BIGINT", want: `a.parquet: the columns "kg" and "KG" have one name`},
+		"both in a struct":          {files: foreign("namesake_fields"), want: `a.parquet: the columns "s.list.element.a" and "s.list.element.A" have one name`},
+		"one name at several levels": {files: []string{"a.parquet", `SELECT {'a': {'A': 1}, 'b': {'a': 2}} AS a, 3 AS b`},
+			want: "a STRUCT(a STRUCT(A INTEGER), b STRUCT(a INTEGER)), b INTEGER / {'a': {'A': 1}, 'b': {'a': 2}}|3"},
 	})
 }
 
