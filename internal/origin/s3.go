@@ -246,18 +246,27 @@ func (b *Bucket) PutFolder(ctx context.Context, paths []string) error {
 		return fmt.Errorf("%s is not empty: first remove what is there, even if an interrupted get left it, or choose another prefix, so that two outputs cannot mix", b.top)
 	}
 	written := make([]string, len(paths))
+	put := func(ctx context.Context, i int) error {
+		options := minio.PutObjectOptions{SendContentMd5: true}
+		options.SetMatchETagExcept("*")
+		object, err := b.client.FPutObject(ctx, bucket, prefix+filepath.Base(paths[i]), paths[i], options)
+		written[i] = object.Key
+		return err
+	}
 	uploads, each := errgroup.WithContext(ctx)
 	uploads.SetLimit(uploadsAtOnce)
-	for i, path := range paths {
-		uploads.Go(func() error {
-			options := minio.PutObjectOptions{SendContentMd5: true}
-			options.SetMatchETagExcept("*") // another writer may have found the prefix empty too
-			object, err := b.client.FPutObject(each, bucket, prefix+filepath.Base(path), path, options)
-			written[i] = object.Key
-			return err
-		})
+	for i := range paths {
+		if i > 0 {
+			uploads.Go(func() error { return put(each, i) })
+		} else if err := put(ctx, 0); err != nil { // Another writer may have found the prefix empty too. Its first file has the same name, so only one goes on.
+			return fmt.Errorf("write to %s: %w", b.top, err)
+		}
 	}
-	if err := uploads.Wait(); err != nil {
+	err := uploads.Wait()
+	if err == nil {
+		err = b.refuseStrangers(ctx, paths)
+	}
+	if err != nil {
 		b.remove(ctx, bucket, written)
 		return fmt.Errorf("write to %s: %w", b.top, err)
 	}
@@ -268,10 +277,24 @@ func (b *Bucket) PutFolder(ctx context.Context, paths []string) error {
 	return nil
 }
 
+// refuseStrangers finds what another writer has put below the prefix meanwhile, such as an upload that landed after it was given up.
+func (b *Bucket) refuseStrangers(ctx context.Context, paths []string) error {
+	own := map[string]bool{}
+	for _, path := range paths {
+		own[b.top+"/"+filepath.Base(path)] = true
+	}
+	there, err := b.listBelow(ctx, b.top, func(string) bool { return false })
+	if i := slices.IndexFunc(there, func(f File) bool { return !own[f.Name] }); i >= 0 {
+		return fmt.Errorf("another writer has put %s there: remove it, or choose another prefix, so that two outputs cannot mix", there[i].Name)
+	}
+	return err
+}
+
+// remove takes the first key last, since it keeps other writers out.
 func (b *Bucket) remove(ctx context.Context, bucket string, keys []string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpLimit)
 	defer cancel()
-	for _, key := range keys {
+	for _, key := range slices.Backward(keys) {
 		if key != "" {
 			_ = b.client.RemoveObject(ctx, bucket, key, minio.RemoveObjectOptions{}) // what stays has no marker
 		}
