@@ -89,7 +89,7 @@ func (d *Desk) admit(ctx context.Context, a *application) (*admission, error) {
 	if standing := d.Mesh.Standing(node); standing != mesh.Serving {
 		return nil, refuse("%s or its site is %v: choose another name", node, standing)
 	}
-	peers, err := d.peersOf(ctx, node.Site())
+	peers, err := d.peersFor(ctx, node)
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +129,20 @@ func (d *Desk) takeName(ctx context.Context, a *application, peers []mesh.Member
 		return refuse("another machine has joined as %s: choose another name", node)
 	}
 	return err
+}
+
+// peersFor is peersOf a new node's site. That site must answer, or the node would start without its neighbours and lead
+// beside them. But once all of its nodes have been removed nobody can, and the node is like the first of a new site.
+func (d *Desk) peersFor(ctx context.Context, node piece.Node) ([]mesh.Member, error) {
+	members, err := d.joinedAt(ctx, node.Site())
+	if err != nil {
+		return nil, err
+	}
+	known := d.Mesh.Peers()
+	if slices.ContainsFunc(slices.Concat(members, known), func(m mesh.Member) bool { return m.Node.Site() == node.Site() && m.Node != node }) {
+		return d.peersOf(ctx, node.Site())
+	}
+	return known, nil
 }
 
 // peersOf returns a site's roster, and a few nodes of each other site.

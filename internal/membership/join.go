@@ -96,7 +96,8 @@ func (d *Desk) joinHandler() http.Handler {
 			// The caller may be anyone, so the names in the error go to the log.
 			slog.Warn("cannot admit a node", "name", request.Msg.Member.Node, "err", err)
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New(
-				"a join needs the ledger, the new node's site and a node that holds the authority's key; see this node's log, and try again"))
+				"a join needs the ledger, the new node's site and a node that holds the authority's key; see this node's log, and try again. "+
+					"If all of that site's nodes are gone for good, first run `braid remove NODE --force` for each"))
 		}
 		return connect.NewResponse(admitted), nil
 	}, connect.WithCodec(mesh.Codec{}), connect.WithReadMaxBytes(maxApplication))

@@ -251,3 +251,18 @@ func TestTheDoctorPassesAGrownClusterOnlyOnceItsOldOutputsAreAtTwoSites(t *testi
 		t.Errorf("the doctor finds nothing, and b has no file of the table (%v)", err)
 	}
 }
+
+func TestASiteWhoseNodesAreAllGoneTakesANewOneOnceTheyAreRemoved(t *testing.T) {
+	o := newOperator(t, 4)
+	join := o.init("a/1")
+	for _, node := range []piece.Node{"b/1", "c/1", "d/1"} {
+		o.join(join, node, false)
+	}
+	o.await("a", "nodes", `(?s)b/1 +up[^\n]*voter.*c/1 +up[^\n]*voter.*d/1 +up`)
+	o.stops["d/1"]()
+	o.refused("d", join+o.flags("d/3", false), "the new node's site")
+	o.await("a", "remove d/1 --force", "")
+	o.await("d", join+o.flags("d/2", false), "")
+	o.start("d/2")
+	o.await("a", "nodes", `d/2 +up`)
+}

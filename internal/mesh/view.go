@@ -145,11 +145,13 @@ func (v *view) putMember(member Member) {
 
 func (v *view) putNotice(n notice) {
 	old := v.notices[n.site()]
-	if !n.Version.after(old.Version) || v.removed(n.Lead.Node) || pki.CheckName(n.Lead.Node) != nil {
+	// Other sites keep a removed lead's last notice, so a successor that never knew it must still count on from there.
+	outbids, removed := n.site() == v.site && v.lead == v.self.Node, v.removed(n.Lead.Node)
+	if !n.Version.after(old.Version) || removed && !outbids || pki.CheckName(n.Lead.Node) != nil {
 		return
 	}
-	if n.site() == v.site && v.lead == v.self.Node {
-		if n.Lead.Node != v.self.Node {
+	if outbids {
+		if n.Lead.Node != v.self.Node && !removed {
 			v.rival = n
 		}
 		old.Version = n.Version.next()
