@@ -428,6 +428,11 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 			}
 		}
 	}
+	for i, site := range sites {
+		for _, partition := range table.BetweenCorrections(site.Name) {
+			sites[i].Loaded, sites[i].Arrived = append(sites[i].Loaded, partition), append(sites[i].Arrived, time.Time{})
+		}
+	}
 	for name, partition := range table.LastDropped {
 		site := at(name)
 		site.Empty = append(site.Empty, partition)

@@ -60,8 +60,10 @@ type pending struct {
 	// Sample has the lowest few of its files' retryMarks.
 	Sample []uint32 `cbor:",omitempty"`
 	// Relied is set if files were passed over because the table had them.
-	Relied    earlierRows `cbor:",omitzero"`
-	Resumable bool        `cbor:",omitempty"`
+	Relied earlierRows `cbor:",omitzero"`
+	// Inherits says that some of those were inherited from another site.
+	Inherits  bool `cbor:",omitempty"`
+	Resumable bool `cbor:",omitempty"`
 	// SearchEnded is its command's, by the site's time, which may be ahead of the node's that began the load.
 	SearchEnded time.Time `cbor:",omitzero"`
 }
@@ -123,7 +125,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
 	load.Command = offer.command(begun.Sources)
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append), Resumable: offer.Resumable}, begun.Heals
-	load.Pending.SearchEnded = offer.SearchEnded
+	load.Pending.SearchEnded, load.Pending.Inherits = offer.SearchEnded, c.offersInherited()
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
@@ -431,6 +433,9 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 		return load, err
 	}
 	load.Since, load.Pending, load.Replacing = h.Version+1, nil, len(p.Replace) > 0
+	if !load.Healed {
+		load.Corrects = h.latest().correctedBy(load, p)
+	}
 	t.delete(rivalPrefix + string(load.ID))
 	owed := h.owedBeside(open)
 	if !load.Healed && !slices.ContainsFunc(owed, func(s Setback) bool { return s.mayBeRepeatedBy(load) }) {

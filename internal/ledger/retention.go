@@ -349,7 +349,9 @@ func (t Table) passingOver(site piece.Site, partitions []string) (r Retention, c
 			unknown = append(unknown, Partition{Name: name})
 		}
 	}
-	r = r.withBegan(site, r.datesOf(slices.DeleteFunc(partitions, t.mistypedAt(site, offered...))))
+	if !t.offersInheritedHistory(site, offered) {
+		r = r.withBegan(site, r.datesOf(slices.DeleteFunc(partitions, t.mistypedAt(site, offered...))))
+	}
 	r.PassedOver = r.withDays(r.PassedOver, unknown)
 	return r.without(Load{Site: site, Partitions: unknown}, t.Columns, t.Version), len(unknown) > 0 || r.Began[site] != t.Retention.Began[site]
 }
@@ -388,7 +390,7 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 	for _, load := range loads {
 		record, _ := h.load(load.ID)
 		t.dropFrom(h, record, func(p Partition) bool { return load.has(p.Name) })
-		if real := slices.DeleteFunc(partitionNames(load.Partitions), mistyped()); len(real) > 0 {
+		if real := slices.DeleteFunc(load.uncorrected(), mistyped()); len(real) > 0 {
 			h.LastDropped[load.Origin()] = max(h.LastDropped[load.Origin()], slices.Max(real))
 			h.Retention = h.Retention.withBegan(load.Origin(), h.Retention.datesOf(real))
 		}

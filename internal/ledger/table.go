@@ -108,6 +108,8 @@ type Load struct {
 	Was []piece.Owner `cbor:",omitempty"`
 	// HeldBy has the heirs that held the rows on their way from the origin to Site.
 	HeldBy []piece.Site `cbor:",omitempty"`
+	// Corrects has those of its partitions that an heir loaded in the place of another site's rows which had been dropped or had expired.
+	Corrects []string `cbor:",omitempty"`
 	// Healed says that it stands for lost splits, and is no new data.
 	Healed bool `cbor:",omitempty"`
 	// StandsFor is the replacement whose rows it healed, if that could be reverted then. It is reverted with it.
