@@ -124,6 +124,10 @@ type healthQuestion struct {
 	Wants bool `cbor:",omitempty"`
 	// Doubt says that the node's knock has failed, and that the fault may be its own.
 	Doubt *doubt `cbor:",omitempty"`
+	// Padding asks only to be sent back, and may come from any site.
+	Padding []byte `cbor:",omitempty"`
+	// Vouch asks whether the node can exchange padding with some third node.
+	Vouch bool `cbor:",omitempty"`
 }
 
 type health struct {
@@ -132,7 +136,9 @@ type health struct {
 	Ailing  bool
 	Knocked bool
 	Exits   []piece.Site
-	Wants   bool `cbor:",omitempty"`
+	Wants   bool   `cbor:",omitempty"`
+	Padding []byte `cbor:",omitempty"`
+	Vouched bool   `cbor:",omitempty"`
 }
 
 func (m *Mesh) answerHealth(c *conn) {
@@ -141,10 +147,16 @@ func (m *Mesh) answerHealth(c *conn) {
 	defer cancel()
 	defer context.AfterFunc(ctx, c.socket.abort)()
 	var q healthQuestion
-	if readMessage(c, tunnelFrameLimit, &q) != nil || c.peer.Site() != m.Self().Site() {
+	if readMessage(c, 2*paddingBytes, &q) != nil {
 		return
 	}
-	h := health{Claim: m.claim()}
+	if len(q.Padding) > 0 && writeMessage(c, health{Padding: q.Padding}) == nil {
+		drain(c)
+	}
+	if len(q.Padding) > 0 || c.peer.Site() != m.Self().Site() {
+		return
+	}
+	h := health{Claim: m.claim(), Vouched: q.Vouch && m.padsWithAnother(ctx, c.peer)}
 	m.duty.mu.Lock()
 	if h.Ailing = m.duty.ailing; len(m.duty.troubles) > 0 {
 		h.Aside = m.duty.troubles[slices.Min(slices.Collect(maps.Keys(m.duty.troubles)))]

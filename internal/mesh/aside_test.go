@@ -285,3 +285,81 @@ func TestASlowNodeCannotBeSparedWhileItsLeadLacksAnything(t *testing.T) {
 	c.Mesh(others[4]).StandAside("disk", "its disk hangs")
 	await("it is wanted while another node is absent", false)
 }
+
+// A narrowConn stalls for good at its first write that would fill a packet while the fault is on.
+type narrowConn struct {
+	net.Conn
+	on      func() bool
+	stalled atomic.Bool
+}
+
+func (c *narrowConn) Write(b []byte) (int, error) {
+	if len(b) > 1400 && c.on() {
+		c.stalled.Store(true)
+	}
+	if c.stalled.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// startNarrow starts a cluster in which full packets are lost between the nodes that the rule names.
+func startNarrow(t *testing.T, rule func(from, to piece.Node) bool, nodes ...piece.Node) *meshtest.Cluster {
+	c, at := meshtest.New(t, nodes...), map[string]piece.Node{}
+	for _, node := range nodes {
+		at[c.Member(node).Addr], at[c.Member(node).WideAddr] = node, node
+	}
+	for _, node := range nodes {
+		c.Restart(node, func(config *mesh.Config) {
+			dial := config.DialTCP
+			config.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := dial(ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				return &narrowConn{Conn: conn, on: func() bool { return rule(node, at[addr]) }}, nil
+			}
+		})
+	}
+	c.Settle()
+	return c
+}
+
+func TestALeadThatGetsOnlySmallPacketsStandsAside(t *testing.T) {
+	t.Parallel()
+	for name, nodes := range map[string][]piece.Node{"a site of two": {"a/0", "a/1", "b/0"}, "a lone site of three": {"a/0", "a/1", "a/2"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var sick atomic.Value
+			c := startNarrow(t, func(from, to piece.Node) bool { return from == sick.Load() || to == sick.Load() }, nodes...)
+			lead, _ := c.Mesh("a/0").Lead("a")
+			well := c.Mesh(slices.DeleteFunc(c.Mesh(lead).Live(), func(n piece.Node) bool { return n == lead })[0])
+			sick.Store(lead)
+			for began := time.Now(); !strings.Contains(well.WhyAside(t.Context(), lead), "MTU"); time.Sleep(time.Second) {
+				if time.Since(began) > 2*time.Minute {
+					t.Fatal("the lead keeps its office")
+				}
+			}
+			meshtest.Eventually(t, "another leads", func() bool {
+				now, _ := well.Lead("a")
+				return now != lead
+			})
+			sick.Store(piece.Node("nobody"))
+			c.Settle()
+		})
+	}
+}
+
+func TestALeadStaysIfItsNeighbourIsTheOneThatGetsOnlySmallPackets(t *testing.T) {
+	t.Parallel()
+	var sick atomic.Value
+	c := startNarrow(t, func(from, to piece.Node) bool { return from == sick.Load() || to == sick.Load() }, "a/0", "a/1", "b/0")
+	first, _ := c.Mesh("a/0").Lead("a")
+	sick.Store(map[piece.Node]piece.Node{"a/0": "a/1", "a/1": "a/0"}[first])
+	for range 35 { // seconds, in which three checks in a row could fail
+		time.Sleep(time.Second)
+		if why := c.Mesh(first).WhyAside(t.Context(), first); strings.Contains(why, "MTU") {
+			t.Fatalf("the lead stands aside, since %s", why)
+		}
+	}
+}

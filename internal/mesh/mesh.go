@@ -139,6 +139,7 @@ func Start(config Config) (*Mesh, error) {
 	m.tasks.Go(m.checkDialling)
 	m.tasks.Go(m.checkRival)
 	m.tasks.Go(m.checkOwnPort)
+	m.tasks.Go(m.checkPacketSize)
 	m.tasks.Go(m.checkExits)
 	return m, nil
 }

@@ -24,8 +24,11 @@ const (
 	// uncalledLimit is how many checks in a row a node that cannot dial stands aside without a call from a neighbour. A lead calls
 	// its absent nodes all the time, so after that the node may be the last one, and could not learn that its fault is over.
 	uncalledLimit = 15
+	// paddingBytes fills a packet on any network, also on one with jumbo frames.
+	paddingBytes = 16 << 10
 
 	closedPort Trouble = "port"
+	narrow     Trouble = "packets"
 	mute       Trouble = "mute"
 	outcast    Trouble = "outcast"
 	unreached  Trouble = "self"
@@ -92,6 +95,70 @@ func (m *Mesh) knockAny(members []Member) bool {
 	}
 	knocking.Wait()
 	return ctx.Err() != nil
+}
+
+// checkPacketSize has a lead stand aside while only small packets pass between it and its neighbours, as with a wrong MTU at its
+// switch port. Heartbeats and handshakes are small, so it would keep its office, while its nodes' reports stall for good.
+func (m *Mesh) checkPacketSize() {
+	for failed, pause := 0, portEvery; sleep(m.ctx, pause); {
+		if failed == 0 && m.currentReign() == nil || !m.losesFullPackets() {
+			failed, pause = 0, portEvery
+			m.StandAside(narrow, "")
+		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
+			m.StandAside(narrow, "only small packets pass between it and its neighbours; check the MTU of its interface and of its switch port")
+		}
+	}
+}
+
+// losesFullPackets reports whether padding fails with each neighbour that is asked, though one of them then answers a small question in
+// half the time, and can exchange padding with a third node. A node that is merely busy is as slow with the one question as with the other.
+func (m *Mesh) losesFullPackets() bool {
+	neighbours := m.neighbours()
+	neighbours = neighbours[:min(consulted, len(neighbours))]
+	if m.padsWithAny(m.ctx, nodesOfMembers(neighbours)) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, healthLimit/2)
+	defer cancel()
+	return slices.ContainsFunc(m.consult(ctx, neighbours, healthQuestion{Vouch: true}), func(h health) bool { return h.Vouched && h.Aside == "" })
+}
+
+// padsWithAnother tries this node's other neighbours and, at a small site, the gateways of other sites.
+func (m *Mesh) padsWithAnother(ctx context.Context, caller piece.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, knockLimit)
+	defer cancel()
+	nodes := slices.DeleteFunc(nodesOfMembers(m.neighbours()), func(n piece.Node) bool { return n == caller })
+	for _, site := range m.Sites() {
+		if gateways := m.Gateways(site); site != m.Self().Site() && m.LinkUp(site) && len(gateways) > 0 {
+			nodes = append(nodes, gateways[0])
+		}
+	}
+	return m.padsWithAny(ctx, nodes[:min(consulted, len(nodes))])
+}
+
+// padsWithAny reports whether full packets pass both ways between this node and one of some others.
+func (m *Mesh) padsWithAny(ctx context.Context, nodes []piece.Node) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var passed atomic.Bool
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			if _, err := m.askHealth(ctx, path{node}, healthQuestion{Padding: make([]byte, paddingBytes)}); err == nil {
+				passed.Store(true)
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return passed.Load()
+}
+
+func nodesOfMembers(members []Member) (nodes []piece.Node) {
+	for _, member := range members {
+		nodes = append(nodes, member.Node)
+	}
+	return nodes
 }
 
 // A doubt comes from a neighbour that this node could not connect to, and that has a sign of its own health.
