@@ -64,7 +64,7 @@ func TestUnknownVersionsAndServicesAreRefusedByName(t *testing.T) {
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "b/0")
 	serveBytes(c.Mesh("a/0"))
-	protocol, said, _ := knock(c.Member("a/0").Addr, c.Mesh("b/0").Identity(), "braid/9/test.bytes", "braid/no-service", "braid/no-version")
+	protocol, said, _ := knock(c.Member("a/0").Addr, c.Mesh("b/0").Identity(), "braid/"+mesh.WireVersion+"0/test.bytes", "braid/no-service", "braid/no-version")
 	if protocol != "braid/no-version" || said != "" {
 		t.Errorf("a later version got %q and %q", protocol, said)
 	}

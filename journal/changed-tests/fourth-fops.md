@@ -4,3 +4,7 @@ The case "made-up names" of `TestAParquetColumnIsFoundHoweverItIsSpelled` loaded
 
 - **Why it was wrong.** docs/files.md says that a file with two names which differ only in case is refused. The renaming goes by their order, and so swaps values between files ([M658](../bugs/M658.md)).
 - **Why the new cases are as strict.** The same bytes, now `testdata/namesakes.parquet`, must be refused by name, in a new table and in one that has `KG_1`. A file with only `""` and `kg` must still give `C0` its value.
+
+## A later wire version that had become the present one
+
+`TestUnknownVersionsAndServicesAreRefusedByName` called with version 9 as "a later version", and failed once braid spoke 9 itself. It now calls with ten times the present version, and demands the same refusal.
