@@ -82,6 +82,8 @@ Seed 1002092839, one of 187,500, gave the right answer 7 s after the limit. Its 
 
 Replay it at `dfca528` and its parent: later changes to the deciders have shifted the draws, and the seed now has other jobs. `TestHashKeepsALoneGroupOffSlowLinks` keeps the case.
 
+Seed 1062013467 ended late for another reason, which was the router's fault: [M770](bugs/M770.md).
+
 Nothing proves that every job which a seed can draw fits in four minutes: a `Single` stage between two sites has no better place. `-first 2090000 -seeds 4000` passed at `2b7306e`.
 
 ## Mistakes of its own

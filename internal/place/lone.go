@@ -70,6 +70,9 @@ func (net *network) quickestTree(d *demand, root int) *tree {
 	return best
 }
 
+// unableSeconds puts a site that cannot reduce now behind any that can.
+const unableSeconds = 24 * 60 * 60
+
 // lone places a stage's only group for the least latency. With nobody to compete
 // with, every site has a seat for it.
 func (net *network) lone(d *demand) (way, *Market) {
@@ -82,6 +85,9 @@ func (net *network) lone(d *demand) (way, *Market) {
 	for s := range d.choices.all() {
 		ways[s] = net.withQuickestCopy(d, net.quickestTree(d, s))
 		cost[s] = net.latency(d, ways[s])
+		if net.Sites[s].Compute == 0 { // its pace says nothing against it for a group of few bytes, or none
+			cost[s] += unableSeconds
+		}
 	}
 	m.Bids[0].bid(0, d, cost)
 	return ways[m.Bids[0].Wishes[0]], m

@@ -285,6 +285,15 @@ func TestHashKeepsALoneGroupOffSlowLinks(t *testing.T) {
 	}
 }
 
+func TestAnEmptyLoneGroupAvoidsASiteThatCannotReduce(t *testing.T) {
+	p := even(Priced, 1, 0, 0)
+	p.Home, p.Copy, p.Sites[1].Compute = 1, false, 0
+	p.Links[0][1].Delay, p.Links[1][0].Delay = time.Second/10, time.Second/10
+	if got := Solve(p).Routes[0].Reducer; got != 0 {
+		t.Errorf("it went to site %d", got)
+	}
+}
+
 func TestYardsticksKeepTheirReducersWhileTheyAreUp(t *testing.T) {
 	for _, rule := range []Rule{Single, Hash} {
 		p := even(rule, 10, 1, 1, 0)
