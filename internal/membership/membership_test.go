@@ -255,10 +255,11 @@ func TestTheDoctorPassesAGrownClusterOnlyOnceItsOldOutputsAreAtTwoSites(t *testi
 func TestASiteWhoseNodesAreAllGoneTakesANewOneOnceTheyAreRemoved(t *testing.T) {
 	o := newOperator(t, 4)
 	join := o.init("a/1")
-	for _, node := range []piece.Node{"b/1", "c/1", "d/1"} {
-		o.join(join, node, false)
-	}
-	o.await("a", "nodes", `(?s)b/1 +up[^\n]*voter.*c/1 +up[^\n]*voter.*d/1 +up`)
+	o.join(join, "b/1", false)
+	o.join(join, "c/1", false)
+	o.await("a", "nodes", `(?s)b/1 +up[^\n]*voter.*c/1 +up[^\n]*voter`) // before a fourth site could be given one of the three votes
+	o.join(join, "d/1", false)
+	o.await("a", "nodes", `d/1 +up`)
 	o.stops["d/1"]()
 	o.refused("d", join+o.flags("d/3", false), "the new node's site")
 	o.await("a", "remove d/1 --force", "")
