@@ -25,7 +25,7 @@ move of a retired site's rows to its heir: make a new backup after a site has le
 
 With --own-copy, the ledger goes on from the copy that this node kept as a member.
 That is usually newer than any backup, but may lack the last writes. A node that
-was down or cut off has a copy as old as its outage. The other members keep theirs
+was down or cut off has a copy as old as its outage. Every old member keeps its own
 as ledger.before-restore-N, so a restore from too old a copy can be done again.
 
 Every record is checked first. A corrupt copy is refused, and nothing is changed.`,

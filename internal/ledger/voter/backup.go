@@ -130,6 +130,9 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, roll)); err != nil {
 		return err
 	}
+	if err := keepReplaced(dir, roll.Era, backup == nil); err != nil {
+		return fmt.Errorf("keep this node's copy of the ledger, which needs room in %s: %w; nothing was changed", filepath.Dir(dir), err)
+	}
 	return takePlace(restored, dir)
 }
 

@@ -56,6 +56,21 @@ func (v *Voter) keepOverruled(era uint64) error {
 	return syncPath(filepath.Dir(dir))
 }
 
+// keepReplaced is keepOverruled for the node at which a restore is run. If that goes on from the last copy, it is the member's database that would be lost.
+func keepReplaced(dir string, era uint64, fromOwn bool) error {
+	database, _, none := ownCopy(dir)
+	if none != nil {
+		return nil
+	}
+	if fromOwn && exists(databaseIn(dir)) && !exists(filepath.Join(dir, learningFile)) {
+		database = databaseIn(dir)
+	}
+	if err := linkOrCopy(database, fmt.Sprint(dir, overruledSuffix, era)); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(dir))
+}
+
 func keepLastCopy(dir string) error {
 	// If there is one already, the seat after it never served.
 	if hasLastCopy(dir) || exists(filepath.Join(dir, learningFile)) {

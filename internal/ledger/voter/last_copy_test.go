@@ -178,3 +178,35 @@ func TestANewerCopyOutlivesARestoreFromAnOldOne(t *testing.T) {
 	c.start("b/0")
 	c.read("b/0", "acknowledged")
 }
+
+func TestTheNodeThatRestoresAnOldBackupKeepsItsNewerCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	c.write("a/0", "early")
+	var backup bytes.Buffer
+	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
+	c.write("a/0", "acknowledged")
+	c.until("a/0 has it in its database", func() bool {
+		return bytes.Contains(must(os.ReadFile(databaseIn(c.data("a/0")))), []byte("acknowledged"))
+	})
+	c.kill("a/0")
+	c.check(Restore(c.data("a/0"), "", "a/0", &backup))
+	c.start("a/0")
+	c.write("a/0", "between")
+	c.until("a/0 has that in its database", func() bool {
+		return bytes.Contains(must(os.ReadFile(databaseIn(c.data("a/0")))), []byte("between"))
+	})
+	c.kill("a/0")
+
+	for _, key := range []string{"acknowledged", "between"} { // the second restore can be undone too
+		kept := must(filepath.Glob(c.data("a/0") + ".before-restore-*"))
+		if len(kept) != 1 {
+			t.Fatalf("the copy with %q should be kept, but there are %q", key, kept)
+		}
+		c.check(os.Rename(kept[0], c.data("a/0")+lastCopySuffix))
+		c.check(Restore(c.data("a/0"), "", "a/0", nil))
+		c.start("a/0")
+		c.read("a/0", key)
+		c.kill("a/0")
+	}
+}
