@@ -27,6 +27,7 @@ With --own-copy, the ledger goes on from the copy that this node kept as a membe
 That is usually newer than any backup, but may lack the last writes. A node that
 was down or cut off has a copy as old as its outage. Every old member keeps its own
 as ledger.before-restore-N, so a restore from too old a copy can be done again.
+Do that within a day, while the files that the newer copy names are still kept.
 
 Every record is checked first. A corrupt copy is refused, and nothing is changed.`,
 		Example: "  runuser -u braid -- braid restore /var/lib/braid/ledger-2027-01-04.backup",

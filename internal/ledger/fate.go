@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -21,6 +22,14 @@ const (
 	Dead
 )
 
+const (
+	// RevisionJump is added by a restore. It keeps revisions rising, and with them the order of jobs, however much was written after the backup.
+	RevisionJump = 1 << 32
+	// restoreGrace is how long an operator has to notice that a restore was from too old a copy. What this ledger calls
+	// dead may be an output or a load that a newer copy names: a job that it shows as open may have finished, or a move been committed.
+	restoreGrace = 24 * time.Hour
+)
+
 // A Fate says which of an owner's files may be deleted.
 type Fate struct {
 	Life  Life
@@ -33,12 +42,14 @@ type Fate struct {
 	Pinned bool
 	// Tallied says that a kept owner's files were not listed, and all must stay (FateOfStock).
 	Tallied bool
+	// SparedUntil, unless it is zero, says that all synced files must stay because of a recent restore, and when to ask again.
+	SparedUntil time.Time
 }
 
 // Keeps reports whether a file must stay at this node's site. Once it has been false, the file may
 // be deleted there at any later time.
 func (f Fate) Keeps(file piece.Hash) bool {
-	return f.Life == Unknown || f.Life == Alive || f.Tallied || f.Files[file]
+	return f.Life == Unknown || f.Life == Alive || f.Tallied || !f.SparedUntil.IsZero() || f.Files[file]
 }
 
 // Fate applies rule 6 to one owner. It asks the nearest voter: one that is behind can only
@@ -50,14 +61,34 @@ func (l *Ledger) Fate(ctx context.Context, owner piece.Owner) (Fate, error) {
 // FateOfStock is Fate for an owner of which the site has so many different files. If that is just
 // what the owner's record says that it should have, it reads no list or manifest, and keeps
 // all. So a stray file outlasts this only if another is missing at the same time.
-func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) (Fate, error) {
+func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) (fate Fate, err error) {
 	if job, ok := JobOf(owner); ok {
-		return l.attemptFate(ctx, job, owner, stock)
+		fate, err = l.attemptFate(ctx, job, owner, stock)
+	} else if table, ok := parseLoad(owner); ok {
+		fate, err = l.loadFate(ctx, table, owner, stock)
 	}
-	if table, ok := parseLoad(owner); ok {
-		return l.loadFate(ctx, table, owner, stock)
+	restored := l.voters.Restored() // if that is far ahead, a clock was wrong, and the disks must not fill until then
+	if err != nil || fate.Life <= Alive || time.Since(restored).Abs() >= restoreGrace {
+		return fate, err
 	}
-	return Fate{}, nil
+	isNew, err := l.beganSinceRestore(ctx, owner)
+	if !isNew {
+		fate.SparedUntil, fate.Surplus = restored.Add(restoreGrace), nil
+	}
+	return fate, err
+}
+
+// beganSinceRestore reports whether an owner is sure to be in no other copy of the ledger. Only a job's present attempt can be shown to be:
+// a request that is submitted again has the id of the job that the restore forgot, whose attempt then looks like one that has been replaced.
+func (l *Ledger) beganSinceRestore(ctx context.Context, owner piece.Owner) (bool, error) {
+	id, isAttempt := JobOf(owner)
+	if !isAttempt {
+		return false, nil
+	}
+	return view(ctx, l.Local(), func(t *txn) (bool, error) {
+		j, found, _, err := t.findJob(id)
+		return found && j.Attempt == owner && j.Seq/RevisionJump == t.revision/RevisionJump, err
+	})
 }
 
 func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner, stock int) (Fate, error) {

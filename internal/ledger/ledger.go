@@ -74,6 +74,8 @@ type Voters interface {
 	Lopsided() bool
 	// AwaitSecondSite returns once a member at one of those others has a revision, or the ledger is no longer lopsided.
 	AwaitSecondSite(ctx context.Context, revision int64) error
+	// Restored is when the ledger was last restored, or long ago if it never was.
+	Restored() time.Time
 }
 
 // A Ledger is one node's handle on the ledger. Its reads see every write that

@@ -20,6 +20,7 @@ type lopsided struct {
 
 func (l lopsided) Pick(context.Context) (*clientv3.Client, error) { return l.client, nil }
 func (lopsided) Urge()                                            {}
+func (lopsided) Restored() time.Time                              { return time.Time{} }
 func (lopsided) Lopsided() bool                                   { return true }
 
 func (l lopsided) AwaitSecondSite(ctx context.Context, _ int64) error {

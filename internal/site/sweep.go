@@ -160,6 +160,9 @@ func (t *term) judge(owner piece.Owner, files int) error {
 	if fate.Tallied {
 		return nil
 	}
+	if !fate.SparedUntil.IsZero() {
+		t.sweeper.askAfter(owner, time.Until(fate.SparedUntil))
+	}
 	if len(fate.Surplus) > 0 {
 		t.sweeper.noteSurplus(owner, fate.Surplus)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/url"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -47,6 +48,7 @@ func Client(t testing.TB) *clientv3.Client {
 type one struct{ client *clientv3.Client }
 
 func (o one) Pick(context.Context) (*clientv3.Client, error) { return o.client, nil }
+func (one) Restored() time.Time                              { return time.Time{} }
 func (one) Urge()                                            {}
 func (one) Lopsided() bool                                   { return false }
 func (one) AwaitSecondSite(context.Context, int64) error     { return nil }

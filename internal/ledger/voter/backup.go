@@ -34,10 +34,6 @@ import (
 // A backup is this line, then etcd's snapshot, compressed. That ends in its SHA-256.
 const backupHeader = "braid ledger backup 1\n"
 
-// revisionJump keeps revisions rising, and with them the order of jobs, however
-// much was written after the backup.
-const revisionJump = 1 << 32
-
 // Backup writes a copy of the ledger that has every write that ended before the call. The member that it comes from checks
 // every record, and ends if one is corrupt. The error is then ErrUnavailable, and another try will be at another member.
 func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
@@ -115,7 +111,7 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 		return snapshot.NewV3(log).Restore(snapshot.RestoreConfig{
 			SnapshotPath: database, OutputDataDir: filepath.Join(restored, etcdDir),
 			Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
-			RevisionBump: revisionJump, MarkCompacted: true, SkipHashCheck: true, // unpack has checked it
+			RevisionBump: ledger.RevisionJump, MarkCompacted: true, SkipHashCheck: true, // unpack has checked it
 		})
 	}); err != nil {
 		return fmt.Errorf("restore the ledger: %w", err)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 )
 
 // eraFile lies beside MemoFile, so that it outlives the node's data.
@@ -37,6 +38,12 @@ func (v *Voter) rememberEra(era uint64) {
 			v.config.Log.Warn("ledger: cannot remember that the ledger was restored", "err", err)
 		}
 	}
+}
+
+// Restored goes by the clock of the node that made the last restore. A node learns of that before it uses a member of the restored ledger.
+func (v *Voter) Restored() time.Time {
+	roll, _ := v.known()
+	return time.Unix(int64(roll.Era)*60, 0)
 }
 
 // checkRival refuses a ledger that would replace one which was restored at this node, and which it did not know of.

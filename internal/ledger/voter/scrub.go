@@ -144,7 +144,7 @@ func (w *entryWalk) check(place, entry []byte) error {
 	if err := w.compare(at.Main - 1); err != nil {
 		return err
 	}
-	if w.last = at; len(entry) == 0 && at.Main >= revisionJump && at.Main <= w.compacted { // a restore leaves this to raise the revision
+	if w.last = at; len(entry) == 0 && at.Main >= ledger.RevisionJump && at.Main <= w.compacted { // a restore leaves this to raise the revision
 		return nil
 	}
 	var kv mvccpb.KeyValue
