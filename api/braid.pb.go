@@ -4818,7 +4818,9 @@ type LoadCommand struct {
 	SearchEnded *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=search_ended,json=searchEnded,proto3" json:"search_ended,omitempty"`
 	// At most 3 hashes of where its paths lead, such as its volumes and its machine. Commands with one in common see the same
 	// files at the same paths. None means that every machine does.
-	Places        []uint32 `protobuf:"fixed32,6,rep,packed,name=places,proto3" json:"places,omitempty"`
+	Places []uint32 `protobuf:"fixed32,6,rep,packed,name=places,proto3" json:"places,omitempty"`
+	// It replaces the partitions that it loads.
+	Replaces      bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4893,6 +4895,13 @@ func (x *LoadCommand) GetPlaces() []uint32 {
 		return x.Places
 	}
 	return nil
+}
+
+func (x *LoadCommand) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
 }
 
 // A FoundPartition is what a loader knows of a partition before it has read any file.
@@ -8204,14 +8213,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x05stage\x18\a \x01(\x0e2\x13.braid.v1.LoadStageR\x05stage\x12.\n" +
 	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x1a\n" +
 	"\bsearched\x18\t \x03(\aR\bsearchedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\v\"\xda\x01\n" +
+	"\x10\v\"\xf6\x01\n" +
 	"\vLoadCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
 	"\targuments\x18\x03 \x01(\aR\targuments\x120\n" +
 	"\x05began\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x12=\n" +
 	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\x12\x16\n" +
-	"\x06places\x18\x06 \x03(\aR\x06places\"\xd0\x01\n" +
+	"\x06places\x18\x06 \x03(\aR\x06places\x12\x1a\n" +
+	"\breplaces\x18\a \x01(\bR\breplaces\"\xd0\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +

@@ -72,6 +72,8 @@ type Run struct {
 	Arguments uint32 `cbor:",omitempty"`
 	// Places has hashes of where the paths lead, of which the first is that of their volumes. It is empty if they lead to the same files on any machine.
 	Places []uint32 `cbor:",omitempty"`
+	// Replaces says that it was given --replace.
+	Replaces bool `cbor:",omitempty"`
 }
 
 func (r Run) isOf(other Run) bool {

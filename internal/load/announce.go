@@ -56,6 +56,7 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table})
 	if err == nil {
 		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Places: places, Roots: hashPaths(rootsOf(n.paths)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
+		n.command.Replaces = spec.Replace
 		err = n.tell(ctx, api.LoadStage_SEARCHING)
 	}
 	if client.IsUnavailable(err) {

@@ -50,7 +50,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	user := auth.From(ctx)
 	letter := outbox.Letter{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{
 		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: ledger.Stage(req.Stage),
-		Began: began, SearchEnded: searchEnded, Found: found, Searched: req.Searched,
+		Began: began, BeganBy: s.Outbox.Latest(), SearchEnded: searchEnded, Found: found, Searched: req.Searched,
 	}}
 	err := s.recordNotice(briefly, letter)
 	if (err != nil || overtakes) && !errors.As(err, new(outbox.Refusal)) {
@@ -118,7 +118,7 @@ func (s *Service) recordNotice(ctx context.Context, letter outbox.Letter) error 
 }
 
 func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
-	run := ledger.Run{Announcement: piece.Owner(command.GetId()), Roots: command.GetRoots(), Arguments: command.GetArguments(), Places: command.GetPlaces()}
+	run := ledger.Run{Announcement: piece.Owner(command.GetId()), Roots: command.GetRoots(), Arguments: command.GetArguments(), Places: command.GetPlaces(), Replaces: command.GetReplaces()}
 	if len(run.Roots) > ledger.MostRoots || len(run.Places) > ledger.MostPlaces || run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
 		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table, and at most %d roots and %d places", ledger.MostRoots, ledger.MostPlaces)
 	}
