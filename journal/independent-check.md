@@ -648,3 +648,38 @@ No job failed as in M325 or M326, but one failed by M330, and the check's own mi
 
 One more run is not in the tables above. The reviewer of the changed tests played seed 9330 once, on `6f2bb64b` ([the account](changed-tests/third-check.md)). It **failed** `failures_have_cause`, for a job that started again after a replacement.
 That looks like M326, but it was not traced, and the seed was not played again after that fix.
+
+## A fourth check: late replacements
+
+Each run had four cores of a very crowded machine, and the newest commit at its start. The first three were played before [four mistakes of the check were mended](changed-tests/fourth-check.md).
+Seeds 9320, 9321 and 9330 were played once more, since their bugs had been fixed, and the others are fresh. The first flags of seed 9330 were not recorded, so these may differ.
+
+| Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|---|
+| 9321 | `--heal --with faults,heir-tills,watch` | `c0ecb245` | 379 | 58 | 235 | **Failed** by the check's own mistake, before it was mended: a till reverted an inherited load |
+| 9320 | `--with requests,faults,heir-tills,watch` | `c0ecb245` | 382 | 50 | 290 | **Failed:** `work_goes_on`. A sort took over 90 s under a cut link; see below |
+| 9400 | `--long-cut --with requests,faults,sick,wipe-during-removal,heir-tills,watch` | `c0ecb245` | 281 | 56 | 617 | **Failed:** `work_goes_on`. Three sorts took over 90 s under a cut link; see below |
+| 9330 | `--with requests,faults,heir-tills,watch` | `2dc6f94e` | 207 | 55 | 340 | **Failed:** M680, for one job |
+| 9401 | `--heal --with faults,wipe-during-removal,heir-tills,watch` | `2dc6f94e` | 228 | 56 | 186 | Passed |
+| 9402 | `--with two-sites,faults,tills` | `7a5ad4d8` | 223 | 30 | 135 | Passed |
+| 9403 | `--heal --with requests,faults,heir-tills,watch` | `44f95b6e` | 176 | 61 | 420 | Passed |
+| 9404 | `--long-cut --with faults,heir-tills,watch` | `44f95b6e` | 196 | 55 | 251 | **Failed:** M680, for one job |
+| 9405 | `--with sick,tills,watch` | `b0c87b44` | 213 | 59 | 333 | Passed |
+| 9406 | `--with requests,faults,wipe-during-removal,heir-tills,watch` | `4ccd289a` | 153 | 56 | 312 | Passed |
+| 9407 | `--with two-sites,tills` | `4ccd289a` | 180 | 31 | 102 | Passed |
+| 9408 | `--only corrupt` | `a8eaaddb` | 143 | 53 | 150 | **Failed:** M680, for one job; and M681 |
+| 9409 | `--with faults,heir-tills,watch` | `a8eaaddb` | 151 | 56 | 220 | **Failed:** M680, for one job |
+| 9410 | `--heal` | `2bc61344` | 111 | 55 | 156 | Passed |
+| 9411 | `--with two-sites,faults,tills` | `0f97be98` | 151 | 32 | 142 | Passed |
+| 9412 | `--with two-sites,faults,tills` | `0f97be98` | 144 | 32 | 138 | Passed |
+
+- **M680: one replacement fails a job.** A site begins `braid load --replace` at about the time of a job's pin, and its notice reaches the ledger late. The job starts again for it, and then fails because the pinned rows have been replaced.
+  Unlike in [M721](bugs/M721.md), there is no second load. On a small cluster 6 of 6 jobs failed if the site was cut off, and none of 6 if the load began 8 s after the pin. With no fault but a loader that was killed and repeated, 17 of 97 failed, and none of 85 without the kill.
+  In seeds 9330 and 9408 a loader had been killed so. In seeds 9404 and 9409 the load began after the job was seen running, at a site that was cut off, and the driver then changed. Why it was taken for an earlier load was not traced.
+- **M681: a rotten copy that no manifest names is never deleted.** In seed 9408 five parts stayed at a third site for over six minutes. Only a sound copy is adopted, and only an adopted one can be given up.
+  With such a copy put on a stopped node's disk by hand, it was still there after 90 s in both tries, and a sound one went after 22 s.
+- **The sieges of seeds 9320 and 9400** failed in the same two minutes, while a night of 1,000 nodes ran on the same cores and the machine's load average was over 1,000. In both labs the ledger's reads timed out, and a status took up to 10 s at the median.
+  The logs show that the four jobs finished later, and no other siege failed. So the machine is the likely cause, but that is not proved, and both runs count as failed. Both skipped their last steps, so they do not show that every job ended.
+
+**Conclusion: the check does not pass yet.** Of these 16 runs, 9 passed. In 795 faults and 4,027 outputs compared, no answer was wrong and no confirmed data was lost. M327, M328 and M330 did not show again.
+No run was played after a fix for M680 or M681.
