@@ -45,3 +45,7 @@ Every task that the kernel's tests run through their rig is checked for a false 
 
 Seed 9321 was played again with the second fix and its first options, on a very busy machine. It passed, with 56 faults and 356 outputs compared with DuckDB; whether any read was garbled in it is not known.
 With no options it gave no wrong answer in 192 outputs, but the judge failed it for two jobs that had to start again after their pinned rows had been replaced. That build lacked the later fix of [M581](M581.md).
+
+## Attempts to break it
+
+An independent tester read the change, and looked for false alarms on a real node: a grouping, a join, windows and a union over 1.5 million rows, and a sort of 2 million that spilled. All were right, and the node logged no bad read. No read was garbled on purpose.

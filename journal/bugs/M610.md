@@ -21,3 +21,7 @@ A cast must state a width if a fraction stands in any `ORDER BY` or `GROUP BY` o
 ## The test
 
 `TestWhatOnlyLooksLikeAConditionIsNotRoundedByACastToNumeric` in `internal/pgwire`, seen to fail without the fix. `TestTheCastsToNumericThatReportsCommonlyHaveAreLeftAlone` guards the other side. The tester's `check/bugs/M610_fraction_within_group_is_rounded.py` now passes.
+
+## Attempts to break it
+
+An independent tester ran 48 queries with such casts on a real node, before and after the fix. None that ran both times changed its answer. Three with a fraction in an `ORDER BY` are now refused, which is the cost above.

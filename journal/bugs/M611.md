@@ -20,3 +20,7 @@ Those casts must state a width. So must a fraction that follows a word which is 
 ## The test
 
 `TestACastToNumericSeesAllOfItsOperand` in `internal/pgwire`, seen to fail without the fix. The tester's `check/bugs/M611_field_of_a_constant_struct_is_rounded.py` now passes.
+
+## Attempts to break it
+
+An independent tester ran the same 48 queries as for [M610](M610.md). Besides the cost above, `bytes / power(1024, 2)::numeric` is now refused, though that power is whole.

@@ -19,3 +19,7 @@ Such jobs now wait for the seals.
 ## The test
 
 `TestAFilterNamesAPartitionThatNoDoubleHoldsOrThatItDivides` in `internal/plan`, of which nine queries were seen to fail without the fix. The tester's `check/bugs/M612_sign_hides_a_very_large_partition.py` now passes.
+
+## Attempts to break it
+
+An independent tester ran ten filters on a real node, before and after the fix. The eight that name no unsealed batch ran, six of them with a division. The two that name one now waited.

@@ -18,3 +18,7 @@ One more system call or two for each file of a listing. A file that an earlier r
 ## The test
 
 `TestAFileOfTheSameSizeAndTimeInASwappedFolderIsAnotherVersion` in `internal/origin`, which failed before the fix. The tester's script was run again, and was right.
+
+## Attempts to break it
+
+An independent tester swapped a folder four times on a real node, and each job gave the new rows. Tables that c0ecb245 had listed gave the right sums after an upgrade. Only ext4 and tmpfs were used, and no network mount.

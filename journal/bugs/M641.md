@@ -18,3 +18,8 @@ Such files were read before, and are now passed over as the documents say, also 
 ## The test
 
 `TestAHiddenFileIsPassedOverThoughItsNameHasAnEqualsSign` in `internal/attach`, which failed before the fix. The tester's script was run again, and was right.
+
+## Attempts to break it
+
+An independent tester put `_a=1.csv` into a folder `_z=eu` on a real node. An attachment and two loads read the folder and passed over the file.
+If an earlier release had listed such a file in a partition with a `_SUCCESS`, jobs take it for lost after the upgrade, and wait.

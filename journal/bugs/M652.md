@@ -18,3 +18,7 @@ For a location that is a partition in a store, four more requests for each such 
 ## The test
 
 `TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack` in `internal/attach`, whose case "marked above the location" failed before the fix. The tester's script was run again, and was right.
+
+## Attempts to break it
+
+An independent tester attached a folder two levels below its marker on a real node, and a partition in a stand-in for a store. Jobs waited while the marker was gone. A store that denied every look above the location, with AccessDenied or a bare 403, held nothing.

@@ -18,3 +18,7 @@ One more request for each object whose answer has no Content-Length.
 ## The test
 
 `TestAnObjectThatIsCutInTransitIsNotTakenForWhole` in `internal/origin`, which failed before the fix, for a listed file and for a log. So did `TestAFileThatComesShorterThanItWasListedIsFetchedAgain` in `internal/attach`. The tester's script was run again, and was right.
+
+## Attempts to break it
+
+An independent tester served CSV files and a Delta table with no Content-Length to a real node, from a stand-in for a store. Whole objects were read, and two jobs were right although a log and each Parquet file were cut once.

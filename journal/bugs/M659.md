@@ -18,3 +18,7 @@ The indexes and the footer of each Parquet file are read once more.
 ## The test
 
 `TestParquetFilesThatWereJoinedEndToEndAreRefused` in `internal/load`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+An independent tester joined Parquet files for a real node. With an empty file first, the load was refused. With an empty file last, it succeeded with no rows, as it did before the fix (M831). A sound file of 2.5 million rows loaded.

@@ -19,3 +19,7 @@ The name has no output after such a mistake until its job is run again, and the 
 ## The test
 
 `TestOrdinaryMistakesGiveNoWrongAnswer` in `cmd/braid`, case "a named job with a flag whose value is bad", seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester tried six bad command lines on a real node. Two bad values took the name's output. An unknown flag, a swallowed flag, and a bad value beside `--help` or `--explain` left it. `braid submit` was not tried.

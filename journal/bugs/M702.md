@@ -18,3 +18,8 @@ Whoever deletes or moves committed files by hand must take their marker too. Unt
 ## The test
 
 `TestAFolderThatLacksAFileWhichDatabricksCommittedIsNotRead` in `internal/attach`, for a load, a shared folder and a store, seen to fail without the fix.
+
+## Attempts to break it
+
+An independent tester made such folders by hand for a real node. One that lacked a file was refused by a load and an attachment, and one that was overwritten and vacuumed was read.
+A folder whose only part was renamed to `report.csv` was refused too, which is the cost above.

@@ -21,3 +21,7 @@ The lines are copied once more, 4 KiB at a time, and a shell's `read` takes them
 ## The test
 
 `TestACommandThatGotAWrongByteFailsThoughItsFileIsSoundAgain` in `internal/kernel`, which failed without the fix.
+
+## Attempts to break it
+
+An independent tester ran 12 mappers over 1.5 million rows on a real node, before and after the fix, among them `sort`, `tac`, `head`, `tail`, `true` and readers of `/dev/stdin`. Each gave the same count of rows and the same first and last key. No read was garbled on purpose.

@@ -20,3 +20,7 @@ Each split is hashed once more, and so is each source that the loader converts i
 
 `TestEveryWrongByteThatChangesAConversionIsSeenInItsReads` and `TestAFileThatIsWrongOnlyWhileItIsConvertedFailsTheCheck` in `internal/kernel`, and `TestTheLoaderConvertsOnlyTheBytesThatNamedAFile` in `internal/load`.
 They call functions that the fix added, and were seen to fail with its checks taken out. No test garbles the reads that take a split's bounds.
+
+## Attempts to break it
+
+An independent tester looked for false alarms on a real node, with Parquet, CSV and JSON lines, gzip, zstd, UTF-16, hard and symbolic links, and empty files. All 20 loads and attachments had the right counts and sums. No read was garbled on purpose.

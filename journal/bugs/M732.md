@@ -19,3 +19,7 @@ Each of these files is hashed once more. That was not measured.
 ## The test
 
 `TestACheckpointThatTheNodesDiskHasChangedFailsTheListing` in `internal/lake`, and `TestAPartOrACheckpointThatTheDiskHasChangedIsNotPassedOn` in `internal/kernel`. Both were seen to fail with the fix's checks taken out.
+
+## Attempts to break it
+
+An independent tester looked for false alarms on a real node. A Delta table with a checkpoint was right from a folder and from a stand-in for a store, and a Postgres client got 600,000 rows with the right sum. No copy was damaged on purpose.

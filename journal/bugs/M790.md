@@ -18,3 +18,7 @@ One more question to DuckDB for each constant part of a join's condition.
 ## The test
 
 `TestAJoinThatAConstantRulesOutComputesNoKey` in `internal/plan`. It failed without the fix.
+
+## Attempts to break it
+
+An independent tester read the change, and ran nine joins with a constant or other unusual part in their condition on a real node. Each gave the same answer or refusal as before the fix. The seed was not played again.

@@ -19,3 +19,7 @@ It goes through one reducer.
 ## The test
 
 `TestASemiJoinThatRepeatsAnAliasIsReadAsDuckDBReadsIt` in `internal/plan`. It failed without the fix.
+
+## Attempts to break it
+
+An independent tester read the change, and ran one such join on a real node, whose answer was right. Both its sides had the same keys, so it could not have shown the bug. The seed was not played again.
