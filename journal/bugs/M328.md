@@ -26,3 +26,7 @@ The record is bounded like a failure's, and errs the same way: a late notice is 
 ## The test
 
 `TestANoticeThatComesAfterItsRepeatHasSucceededOwesNothing` and `TestALateNoticeStillOwesWhatNoRepeatHasMadeGood` in `internal/ledger`. Both were seen to fail without the fix. Seed 9320 was not played again.
+
+## Attempts to break it
+
+Another tester read the fix. In the run under faults in [M590](M590.md), no job stayed held after the repeats. Whether any notice came after its repeat there was not checked.

@@ -28,3 +28,8 @@ The clients' protocol gains `Load.hurried`. A loader of an older release ignores
 `TestALoaderIsRecordedBeforeItWaitsForASilentNodesTime` and `TestALoaderThatWasAnsweredInAHurryRecordsTheSitesTimeBeforeItSearches` in `internal/service`, and `TestASecondNoticeOfASearchOutlivesTheDeliveryOfTheFirst` in `internal/outbox`.
 Each was seen to fail with its part of the fix undone. The first [replaces](../changed-tests/fourth-fclock.md) the old reproduction. `TestALoaderDoesNotWaitOutItsPatienceForNodesThatWentDown` guards the first fix.
 The tester's case was played again on two real nodes, with each paused in turn just before the load, and the loader killed after 1 s or 1.5 s. A job waited both times, and a repeat released it.
+
+## Attempts to break it
+
+Another tester ran 208 loads at sites of two and three nodes, while nodes were paused 14 times and killed 13 times. After each of 106 bad files a job was still held 5 s later, and after the repeats all six tables' sums were exact.
+A repeat with either of two nodes paused released jobs, and took 4 to 5 s, where it had taken 4. With 340 ms between four sites, loads took as long as before. Nothing was found.

@@ -19,3 +19,7 @@ Nothing that was measured. If the rerun lacks one of the killed load's files, as
 ## The test
 
 `TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan` in `internal/driver`, which was seen to fail without the fix. The tester's case was played again on real nodes, and all six jobs went on waiting.
+
+## Attempts to break it
+
+Another tester read the fix and ran the first tester's case once more: all six jobs went on waiting. Three jobs that began after a kill finished within a second of the rerun, as before the fix. Nothing was found.

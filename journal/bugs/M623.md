@@ -20,3 +20,9 @@ Loaded files that have been moved or touched count as new until the bytes are re
 ## The test
 
 Two stories of `TestAFailedLoadOwesThePartitionsOfItsNewFilesAndNoOthers` in `cmd/braid`: "the good file beside a rewritten one" and "a truncated file with the name of another folder's loaded one". Both were seen to fail without the fix. The tester's case was played again, and the job waited.
+
+## Attempts to break it
+
+Another tester ran these on real nodes, before and after the fix. No short answer was found by reading, but jobs now stay held where they did not (M801).
+After a folder has been moved once, each early failure owes all its old days, and a repeat does not release one that has left the folder meanwhile.
+A loaded file that was compressed in place is owed beside a bad one too, so a mended copy of that from another folder is not enough.

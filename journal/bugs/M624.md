@@ -19,3 +19,8 @@ A failure with namesakes that an earlier release recorded still has the name onc
 ## The test
 
 The story "the good file beside its namesake" of `TestAFailedLoadOwesThePartitionsOfItsNewFilesAndNoOthers` in `cmd/braid`, which was seen to fail without the fix. The tester's case was played again, and the job waited.
+
+## Attempts to break it
+
+Another tester loaded the north, and then a mended south from a third folder, on real nodes. That released the job, with all the rows.
+But `a.csv` beside a half-written `a.csv.gz` now counts twice, so a load of `a.csv` by name leaves jobs held, as it did not before (M801).

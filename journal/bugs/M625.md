@@ -22,3 +22,9 @@ The clients' protocol gains `LoadCommand.places`, and the ledger's records an op
 ## The test
 
 `TestOnlyARepeatThatSeesTheSameDiskMakesGoodAFailure` in `internal/ledger`, and [the tester's case](../../check/bugs/M625_another_machines_load_makes_good_a_failure.py), which now also repeats the command under a new host name. Both were seen to fail without the fix. No real network file system was tried.
+
+## Attempts to break it
+
+Another tester ran these on real nodes, with mount and host name namespaces for containers. A new container's repeat released jobs if it mended the only new file.
+It did not, though it brought every file, if the first run had lacked its volume, or if its scratch space also had a loaded day, or 41 new files and then one more. All three were released before the fix (M800).
+The bug itself remained for two disks that were copied from one image (M802). By reading, it also remains where the machines give their files the same names.

@@ -20,3 +20,8 @@ The rerun of a killed load of 32 files or more reads one more list if its files 
 ## The test
 
 `TestALoadOfAllButOneOfAKilledLoadsFilesIsNotItsRerun` in `internal/ledger`, which was seen to fail without the fix. The tester's case was played again on real nodes, and all four jobs went on waiting.
+
+## Attempts to break it
+
+Another tester ran the first tester's case once more, and all four jobs went on waiting. A killed load of 101 files was rerun on real nodes as it was, with a file more, and with one changed.
+Each time a waiting job finished within a second, with all the rows, as before the fix. A list that cannot be read was not tried.

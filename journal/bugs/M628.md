@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestALetterIsScarceIfItsCopiesAreAllInHalfOfTheSite` in `internal/outbox`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Another tester read the rule for sites of one and two nodes, and ran the first tester's case once more, in which the loader gave the warning. Nothing was found.

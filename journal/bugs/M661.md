@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestALoaderOfAnEarlierReleaseIsRefusedAndStillOwed` in `internal/service`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Another tester ran a real loader of an earlier release. Its refused load held a job, an upgraded loader's repeat released one, and a load with nothing new held none.
+But if it finds an empty folder, it now holds the whole table and does not say so, since its last notice is still refused (M803).

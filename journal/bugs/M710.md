@@ -22,3 +22,8 @@ If a node starts while another stays down, and fewer than three of the site's no
 ## The test
 
 `TestANodeThatHasJustStartedDoesNotAnswerForASmallSiteAlone` and `TestALetterIsCopiedToANodeThatComesBack` in `internal/outbox`, both seen to fail without the fix. Neither runs a job, and the case was not played on real processes.
+
+## Attempts to break it
+
+Another tester restarted one of two real nodes while the other stayed down. A seal and a job each waited 27 s and then succeeded, where they had taken under a second, and a load did not wait.
+The run under faults in [M590](M590.md) found nothing either. It cut off no site, so the bug's own case has still not been played on real processes.

@@ -21,3 +21,8 @@ A table's head has the new field `Borrowed`; the disk format is still 4. A load 
 ## The test
 
 `TestAJobThatStartsAgainFailsIfTheOwedFilesAreInALoadThatItLeavesOut` in `internal/ledger`. Each of its seven cases that must fail the job was seen to go wrong without its part of the fix. On three real sites, with the fix, a job failed with the reason when another site's replacement had the owed file, and gave its pinned rows plus the late load's when it had not.
+
+## Attempts to break it
+
+Another tester read the fix, and tried on three real sites to make it fail a sound job. While a restarted job waited, another site replaced pinned rows, and the late site passed over a moved file with `--skip-loaded`.
+The job still gave its pinned rows plus the late load's. The cases that must fail a job were not played again.

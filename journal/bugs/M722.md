@@ -20,3 +20,7 @@ A setback has the new field `Needs`, of at most 512 hashes, which is up to 8 KB 
 ## The test
 
 `TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated` in `internal/ledger`, which was seen to fail without the fix. The tester's case was not played again on real nodes.
+
+## Attempts to break it
+
+Another tester let 36 commands fail on real nodes, and repeated each without its bad file, the newest first. A job waited while one was left, and one then gave the exact sum. Before the fix it stayed held.
