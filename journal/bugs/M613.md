@@ -24,3 +24,8 @@ Until now a first site with right clocks prevailed in that case, but so did one 
 
 `TestAFirstSiteIsNoLongerSureOfTheTimeOnceAnotherJoins` and two new layouts of `TestJobsGoByTheTimeOfMostClocks` in `internal/keep`, all seen to fail without the fix.
 `check/bugs/M613_first_sites_wrong_clocks_outvote_a_later_site.py` now asks site a as well, and passed. So did the reproductions of M322 and H4.
+
+## Attempts to break it
+
+A tester who did not write the fix timed submissions at a site of four nodes with right clocks, while a second site joined and died at once, a node was paused, and another was restarted.
+None was refused, and none was notably slower than without the fix. The reproduction passed. No other layout of wrong clocks was tried.

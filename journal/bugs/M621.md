@@ -20,3 +20,9 @@ Such a site now delays the table's jobs while it is dark. `--allow-partial`, or 
 ## The test
 
 `TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows` in `internal/driver`, which failed without the fix. A first fix missed dropped rows that have no date, as the tester's script showed; a test in `ledger/loss_test.go` guards the record of those. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix cut one site of three off by killing it. Jobs did not wait for it if it had never loaded the table, if a declaration left it out, if the table had been dropped and made anew,
+or with `--allow-partial`. They waited if its only load had been dropped, on an `--irregular` table too, until it was removed. A declaration frees only later jobs, and the waiting job's status does not name that remedy.
+A drained site that was switched off held no job on an undated or a sealed table. With the fix of M671, a detached site was awaited even by a later table of that name (M821).

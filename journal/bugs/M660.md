@@ -19,3 +19,8 @@ A partition with a column such as `month=2026-12-01` is always kept to that mont
 ## The test
 
 Seven more cases of `TestAMonthThatIsNamedByItsFirstDayExpiresByItsLast` in `internal/ledger`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix ran retention on twelve layouts of partitions. Days under `year=`, `month=` or `fy=`, or beside `weekday=`, still expired, and `year=2026/month=2026-12-01` stayed.
+A day under `year_start=2026-01-01` was kept too, by the rule that the cost describes. Nothing was found.

@@ -18,3 +18,8 @@ A partition with an id that looks like such a date never expires, and must be dr
 ## The test
 
 `TestAPartitionWhoseSecondDateIsTheEndOfTimeIsKept` in `internal/ledger`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix ran retention on it. `valid_to=9999-12-31` was kept, with a time of day too. So was `store=999999`, as the cost says.
+A partition with `valid_to=NULL` expired by its first date, since it has no second.

@@ -18,3 +18,8 @@ A restore reads the copy once more, and needs the node's certificate.
 ## The test
 
 `TestARestoreRefusesTheBackupOfAnotherCluster` in `internal/lab`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix tried to have a sound restore refused. A backup from before the fix, one from after it, and `--own-copy` were each restored at a node other than the first, and the table had the right count of rows each time.
+Nothing was found. No other cluster's backup was tried.

@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestADrainThatWasUndoneAfterTheBackupCanBeginAgain` in `internal/membership`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix read it and, after three restores, drained a site, repeated that and undid it, twice over. Each command ended. Nothing was found. None of those backups had a drain in it.

@@ -19,3 +19,7 @@ Nothing. A table that has already noted an heir goes on waiting for it, until `b
 ## The test
 
 `TestRowsThatExpireAtAnHeirStayInTheHistoryOfTheSiteThatLoadedThem` in `internal/ledger`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix read it, and found nothing. No trial was run of rows that expire at an heir.

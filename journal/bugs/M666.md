@@ -18,3 +18,7 @@ As for M621.
 ## The test
 
 That of M621. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+The trials were those of [M621](M621.md). The case of a drain that was undone was only read.

@@ -19,3 +19,8 @@ Jobs on a table that is declared with `--seal-by` wait until that site has loade
 ## The test
 
 `TestRowsThatAreLostWithAnHeirTakeTheSealsOfTheSiteThatLoadedThem` in `internal/ledger`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix handed a site's rows to an heir and then to a second one, removed both earlier sites, and then removed the last by force. On sealed, declared, undeclared and undated tables,
+jobs had all rows until that last step, and none waited for a removed site. Nothing was found. The case in which the first site is back in service was only read.

@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestASealStaysWhileASecondDateKeepsSomeOfItsRows` in `internal/ledger`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix ran expiry at two sites, of which only one had a partition that its second date kept. No job waited for the other's seal.
+But that seal still went, so a straggler could be loaded there into the kept partition, as before the fix (M822).

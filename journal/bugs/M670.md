@@ -18,3 +18,8 @@ Such a load must rename its column.
 ## The test
 
 `TestNoTableGainsAColumnThatTheDropOfAnotherWouldTake` in `internal/ledger`. It failed without the fix. The tester's script now stops at its second load, which is refused. No test makes a table that already has both.
+
+## Attempts to break it
+
+A tester who did not write the fix made a table with both columns before it, and then upgraded. Loads of either column went to the right one, the drop of each was refused, and that of a third worked.
+An attached folder whose files have both spellings, which used to be read as one column, failed its job with the new refusal once it gained a file.

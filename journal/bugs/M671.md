@@ -18,3 +18,9 @@ Whoever detaches to change a flag must seal those partitions again. Jobs on othe
 ## The test
 
 `TestADetachTakesTheSealsThatCoveredItsRows` in `internal/ledger`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix ran the same detaches with it and without it. Attaching again, or loading the files, ended the warning, with 600 days too. A sealed table waited for new seals, as the cost says.
+It found one regression, M821: a table whose last attachment was detached left its record to the next table of that name, whose jobs warned of the site and waited while it was dark.
+Jobs did the same after the folder had been attached at another site, while the first stayed in service.

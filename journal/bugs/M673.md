@@ -18,3 +18,8 @@ Nothing.
 ## The test
 
 `TestAJobFailsWhenBothSitesOfAnOutputHaveBeenRemoved` in `internal/node`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix held a job up with a dark site for over 30 s. One whose input was drained to another site meanwhile finished. One whose input's two sites were removed by force failed with the remedy,
+though only once the dark site was back; without the fix it went on waiting, even if it had mapped that input before. No job was found that fails now and finished before.

@@ -18,3 +18,7 @@ A script that ended a declaration with `--sites ''` now exits with 2, and is tol
 ## The test
 
 `TestOrdinaryMistakesGiveNoWrongAnswer` in `cmd/braid`, case "a declaration with an unset variable", seen to fail without the fix.
+
+## Attempts to break it
+
+A tester who did not write the fix tried eleven command lines. `--sites` with nothing, a comma or a space was refused, and so was `--end=false`. `--irregular`, with sites or without, and a repeated `--end` worked. Nothing was found.
