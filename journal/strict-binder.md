@@ -161,3 +161,12 @@ An independent reader replayed seeds 20034, 32026 and 34017, which still report 
 - In 32026 the cast is in the WHERE of a correlated `count(*)`, which the query as written computes for each row. DuckDB is spared because `typeof` needs no value. The document also allows a correlated aggregate for all keys.
 - In 34017 a filter reads a column that has `'k'::DOUBLE` in it, and braid tries the filter before a join that keeps no row. That is the very case that the document allows. The fix of [B11](bugs/B11.md) has since promised more,
   but not of constants, which fail on any row at all; docs/sql.md now says so.
+
+## A third twenty thousand
+
+`go test ./internal/plan -run Mutated -seed 41000 -worlds 220 -timeout 0 -v` at `c0ecb245`: of 20,381 queries, 18,936 were equal, 1,372 had several right answers, 40 failed as DuckDB can, 29 were refused, and four differed.
+
+- Seeds 41204 and 41085 were [M790](bugs/M790.md) and [M791](bugs/M791.md), which are fixed.
+- Seed 41211 groups by a `DOUBLE` that is `0.0` in some rows and `-0.0` in others, and prints it inside JSON. DuckDB itself gives whichever it meets first, so both answers are right. The comparison does not look inside text for that.
+- Seed 41011 has `FROM t1, (SELECT max(m) FROM t2 WHERE (id < 0) = t1.m ORDER BY ALL)`. Braid gives a row for each of the 90 in `t1`, and so does DuckDB without the `ORDER BY`. With it DuckDB gives eight.
+  Sorting one row cannot remove it, so that is DuckDB's mistake, and braid does not copy it.

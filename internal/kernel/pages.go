@@ -35,7 +35,7 @@ func checkPages(db *duck.DB, path string, class Class) error {
 			return errorf(class, "a page of its column %q does not match its checksum; restore the file as it was written", chunk[2])
 		}
 	}
-	if end > 0 && hasSeam(io.NewSectionReader(file, end, math.MaxInt64-end)) {
+	if hasSeam(io.NewSectionReader(file, end, math.MaxInt64-end)) {
 		return errorf(class, "it is several Parquet files that were joined end to end, as by cat; keep them apart")
 	}
 	return nil

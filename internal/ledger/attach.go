@@ -250,6 +250,9 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
 			h.head = h.reshaped(nil)
+			if len(h.Sites) == 0 { // the table is gone, so no drop could clear these, and the next of its name would inherit them
+				h.Losers, h.Setbacks = nil, slices.DeleteFunc(slices.Clone(h.Setbacks), func(s Setback) bool { return s.Dropped })
+			}
 		} else if h.hasOnlySnapshots(h.Attachments) {
 			h.head, _ = h.shapedBy(h.Attachments) // if they disagree, the columns stay, and their next listing says so
 		}

@@ -102,3 +102,13 @@ func TestADetachTakesTheSealsThatCoveredItsRows(t *testing.T) {
 	f.is(f.Detach(f.ctx, "t", f.table().Attachments[0].Since), nil)
 	f.same([]any{f.table().Seals, f.dropped("a")}, "[[{b day=2027-01-04}] [day=2027-01-04]]")
 }
+
+func TestATableThatEndsWithItsDetachLeavesNothingToTheNextOfItsName(t *testing.T) {
+	f := setUp(t)
+	listing := ledger.Listing{Attachment: ledger.Attachment{Site: "a", Location: "/lake"}, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: numbers}
+	listing.Sources = []ledger.Source{{ID: piece.Name("x"), Partition: "day=2027-01-04"}}
+	listing.Splits = []piece.Split{{File: piece.File{Hash: splitOf("x")}, Partition: "day=2027-01-04", Rows: 1}}
+	f.is(f.Detach(f.ctx, "t", ok(f.CommitListing(f.ctx, listing)).Since), nil)
+	f.load("t", "b", file{"y", "day=2027-01-04"})
+	f.same([]any{f.table().Losers, f.dropped("a")}, "[[] []]")
+}

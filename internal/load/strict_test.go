@@ -453,8 +453,11 @@ func TestParquetFilesThatWereJoinedEndToEndAreRefused(t *testing.T) {
 	t.Parallel()
 	sound, err := os.ReadFile("testdata/crc.parquet")
 	must(t, err)
+	empty, err := os.ReadFile("testdata/no_rows.parquet") // it has no row group
+	must(t, err)
 	newBench(t).check(t, map[string]reading{
-		"joined": {files: []string{"a.parquet", string(sound) + string(sound)}, want: "a.parquet: it is several Parquet files"},
+		"the last is empty": {files: []string{"a.parquet", string(sound) + string(empty)}, want: "a.parquet: it is several Parquet files"},
+		"joined":            {files: []string{"a.parquet", string(sound) + string(sound)}, want: "a.parquet: it is several Parquet files"},
 	})
 }
 

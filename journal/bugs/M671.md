@@ -13,7 +13,7 @@ A detach deletes the seals that covered its rows and notes the loss, as `drop --
 
 ## What it cost
 
-Whoever detaches to change a flag must seal those partitions again. Jobs on other dated tables warn until the rows are back or the dates are sealed.
+Whoever detaches to change a flag must seal those partitions again. Jobs on other dated tables warn until the rows are back or the dates are sealed. So after a move of the files to another site, seal their dates at the old one, or leave it out with `declare --sites`.
 
 ## The test
 
