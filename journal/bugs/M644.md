@@ -18,3 +18,7 @@ A program that takes the words `sh -c 'a | b'` as data gets the judged text.
 ## The test
 
 `TestAShellBehindALauncherIsJudged` in `internal/kernel/confine`, seen to fail without the fix.
+
+## Attempts to break it
+
+A tester who did not write the fix ran 91 shell scripts as mappers on a real node, before and after the fixes of M642 to M644. Failures were seen behind `flock`, `/usr/bin/env` and a function. But in `flock "$LOCK" gzip -c FILE` the program's `-c` was taken for flock's, which gave wrong rows (M840), and `flock "$LOCK" -c` was not judged (M847). Such a shell's `$0` is now `/bin/bash`.

@@ -18,3 +18,7 @@ Lists, structs and maps that arrive as JSON and have JSON or floats in them are 
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, its case of nested JSON, seen to fail without the fix.
+
+## Attempts to break it
+
+A tester who did not write the fix sent 25 queries of nested values through psycopg to a real node, before and after it, each on a table and on constants, and checked a result of 60,000 rows with NULLs. Nothing broke. Nested JSON now keeps its `\u` escapes, and a list of JSON loses its spaces.

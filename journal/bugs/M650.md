@@ -18,3 +18,7 @@ Such a column goes through text, which is slower than a cast. That was not measu
 ## The test
 
 `TestNanosecondsInATablesFileAreCutAndNotRounded` in `internal/kernel`, seen to fail without the fix.
+
+## Attempts to break it
+
+A tester who did not write the fix attached a converted Delta table on a real node. Nine values, with some before 1970 and near the type's ends, were cut rightly in a column, a list and a struct, and a filter found one. A file whose own nanoseconds have a zone fails the job with a clear error, as it did before (M849). Iceberg and the speed were not tried.

@@ -18,3 +18,7 @@ A Delta table of which XTable keeps an Iceberg copy in the same folder is refuse
 ## The test
 
 `TestAFolderWithTheLogsOfTwoFormatsIsRefusedUnlessDeltaWritesBoth` in `internal/lake`, seen to fail without the fix.
+
+## Attempts to break it
+
+A tester who did not write the fix attached four Delta folders on a real node. Those with a file, an unrelated folder or a partition column called `metadata` were read, and one with `metadata/v1.metadata.json` was refused. The code for UniForm, stores and a later migration was only read.

@@ -18,3 +18,7 @@ These queries are refused, where Postgres answers them. A query with a decimal p
 ## The test
 
 `TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, its case of 38 digits, seen to fail without the fix. It also has twelve sound queries that must be answered.
+
+## Attempts to break it
+
+A tester who did not write the fix sent some 50 forms of query with a fractional parameter through psycopg to a real node, before and after it. None was seen to round the parameter, and arithmetic and comparisons with a sum were answered as before. But a parameter that only filters rows can have a query refused, as in `SELECT coalesce(sum(k), 0.000) FROM t WHERE k > $1` (M846).

@@ -18,3 +18,7 @@ A seed's column whose times end in `Z` is now a `timestamptz` too. A seed that s
 ## The test
 
 `TestDefinitions/dbt` in `internal/pgwire`, its paragraph on instants and bytes, seen to fail without the fix.
+
+## Attempts to break it
+
+A tester who did not write the fix built 17 seeds with dbt on a real node, before and after it. Offsets were kept with fractions, without a colon and beside times that have none, and no seed came to fail. Two things are as before: a zone's name is dropped in a stated `timestamp`, and `\x00ff` in a `bytea[]` is not read as hex.

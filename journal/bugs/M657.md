@@ -19,3 +19,7 @@ A download into a store takes one more listing, and its other parts wait for the
 ## The test
 
 `TestAFolderIsNotMixedWithAnotherWritersParts` in `internal/origin` failed without the fix. The tester's script then passed, once its store no longer held up the second listing to wait for the other writer's.
+
+## Attempts to break it
+
+A tester who did not write the fix read it, and ran the case once against a small store of its own, changed so that only listings of an empty prefix wait for each other. One download succeeded, and only its part was left. Lone downloads to prefixes with a last or a doubled slash succeeded. No real store was tried.

@@ -20,3 +20,7 @@ Such files used to load, and are now refused until a column is renamed. Inspecti
 ## The test
 
 Three cases of `TestAParquetColumnIsFoundHoweverItIsSpelled` in `internal/load` failed without the fix. One old case expected the renaming, and [was replaced](../changed-tests/fourth-fops.md). The tester's script then passed.
+
+## Attempts to break it
+
+A tester who did not write the fix loaded and attached ten Parquet files on a real node, before and after it. Twins were refused at the top, after a struct and in a list of structs. Names that recur at other depths, dotted and empty names, 900 columns and a file without rows were read as before. A struct with `ü` and `Ü` is accepted, with both names kept.
