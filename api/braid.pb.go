@@ -4816,7 +4816,7 @@ type LoadCommand struct {
 	// The times that AnnounceLoad gave before it searched for files and, once it has, after that.
 	Began       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=began,proto3" json:"began,omitempty"`
 	SearchEnded *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=search_ended,json=searchEnded,proto3" json:"search_ended,omitempty"`
-	// At most 3 hashes of where its paths lead, such as its volumes and its machine. Commands with one in common see the same
+	// At most 6 hashes of where its paths lead, such as its volumes and its machine. Commands with one in common see the same
 	// files at the same paths. None means that every machine does.
 	Places []uint32 `protobuf:"fixed32,6,rep,packed,name=places,proto3" json:"places,omitempty"`
 	// It replaces the partitions that it loads.

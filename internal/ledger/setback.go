@@ -28,7 +28,7 @@ const (
 	// LongestPartition is in bytes.
 	LongestPartition = 1 << 10
 	// MostRoots is how many paths a Run may have, and MostPlaces how many places.
-	MostRoots, MostPlaces = 32, 3
+	MostRoots, MostPlaces = 32, 6
 	// setbackFiles is how many files a setback knows one by one.
 	setbackFiles = 32
 	// setbackPartitions is how many partitions it names one by one. With more, it names their dates.

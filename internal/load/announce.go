@@ -39,6 +39,8 @@ type notice struct {
 	found   *finder
 	command *api.LoadCommand
 	release context.CancelFunc
+	// unlinked are the places that it claims only once it has succeeded.
+	unlinked []uint32
 }
 
 // announce makes jobs wait until end is called.
@@ -52,10 +54,12 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 		n.paths = append(n.paths, path)
 	}
 	n.paths = slices.Compact(slices.Sorted(slices.Values(n.paths)))
-	places := placesOf(rootsOf(n.paths))
+	meant := lessPassedOver(n.paths)
+	places, unlinked := placesOf(meant)
+	n.unlinked = unlinked
 	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table})
 	if err == nil {
-		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Places: places, Roots: hashPaths(rootsOf(n.paths)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
+		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Places: places, Roots: hashPaths(rootsOf(meant)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
 		n.command.Replaces = spec.Replace
 		err = n.tell(ctx, api.LoadStage_SEARCHING)
 	}
@@ -125,6 +129,7 @@ func (n *notice) end(ctx context.Context, failure error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWordLimit)
 	defer cancel()
 	if failure == nil || errors.As(failure, new(noFiles)) {
+		n.command.Places = slices.Concat(n.command.Places, n.unlinked)
 		_ = n.insist(ctx, api.LoadStage_LOADED) // the rows are in, and at worst a job asks for the command to be repeated
 		return failure
 	}
@@ -246,6 +251,17 @@ func newestBelow(folder string, above []string, sources []*source) []string {
 		}
 	}
 	return newest
+}
+
+// lessPassedOver leaves out the hidden folders that a shell has put among some paths, since a repeat will not search them either.
+func lessPassedOver(paths []string) []string {
+	rest := slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		return hidesArgument(path, len(paths) == 1) && isLeftUnsearched(path)
+	})
+	if len(rest) == 0 {
+		return paths
+	}
+	return rest
 }
 
 // rootsOf gives sorted paths or, if a record cannot hold them all, as after a shell's day=*/*.csv, folders above them.

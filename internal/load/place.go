@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -27,7 +28,53 @@ var networked = []uint32{
 
 // placesOf gives a command's Run.Places: hashes of its volumes, which may move between machines; of its folders, which containers
 // on one machine may mount in different ways; and of its machine, whose disks may be mounted anew. It gives none if all the paths are on the network.
-func placesOf(paths []string) []uint32 {
+//
+// The links on the way count too, since one such as "current" may lead to another night's files by the next command. So do
+// hidden folders, which a search from above does not enter. Unlinked leaves both out.
+// A success claims those places as well, so that it makes good a command that failed because the link, or its target, was not there yet.
+func placesOf(paths []string) (places, unlinked []uint32) {
+	unlinked = disksOf(rootsOf(paths))
+	links := strings.Join(slices.Compact(slices.Sorted(slices.Values(append(linksOf(rootsOf(paths)), hiddenAbove(paths)...)))), "\x00")
+	if links == "" {
+		return unlinked, nil
+	}
+	if len(unlinked) == 0 {
+		return []uint32{uint32(xxh3.HashString(links))}, nil
+	}
+	for _, disk := range unlinked {
+		places = append(places, uint32(xxh3.HashStringSeed(links, uint64(disk))))
+	}
+	return places, unlinked
+}
+
+// linksOf says where symbolic links lead those of some paths that exist. It is the same for a path and for the folders below it.
+func linksOf(paths []string) (links []string) {
+	for _, path := range paths {
+		real, err := filepath.EvalSymlinks(path)
+		if err != nil || real == path {
+			continue
+		}
+		for filepath.Base(path) == filepath.Base(real) {
+			path, real = filepath.Dir(path), filepath.Dir(real)
+		}
+		links = append(links, path+"\x00"+real)
+	}
+	return links
+}
+
+// hiddenAbove lists the hidden folders that some paths name or lie in.
+func hiddenAbove(paths []string) (hidden []string) {
+	for _, path := range paths {
+		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+			if IsHidden(filepath.Base(path)) && isLeftUnsearched(path) {
+				hidden = append(hidden, path)
+			}
+		}
+	}
+	return hidden
+}
+
+func disksOf(paths []string) []uint32 {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without any of these, the rest tell machines apart
 	machine, _ := os.ReadFile("/etc/machine-id")
 	host, _ := os.Hostname()

@@ -86,7 +86,7 @@ func (f *finder) find(paths []string) ([]*source, error) {
 			return nil, err
 		}
 		if hidesArgument(path, len(paths) == 1) {
-			f.visit(path, partitionsAbove(path), f.passOver(path))
+			f.passOver(path, partitionsAbove(path))
 		} else {
 			before := checkOutputOf(path, unfinished) // first, or else a job could end between the search and the check
 			f.visit(path, partitionsAbove(path), cmp.Or(f.add(path, partitionsAbove(path)), before))
@@ -142,11 +142,19 @@ func hidesArgument(path string, alone bool) bool {
 }
 
 // passOver notes something hidden, unless it is only a marker such as _SUCCESS. It fails for the folder of an unfinished job, and for a commit that lacks a file.
-func (f *finder) passOver(path string) error {
+func (f *finder) passOver(path string, partitions []string) {
 	if info, err := os.Stat(path); kernel.Loadable(path) || err == nil && info.IsDir() {
 		f.hidden = append(f.hidden, path)
 	}
-	return cmp.Or(origin.CheckFinished(path), f.commits.CheckHidden(path))
+	if err := cmp.Or(origin.CheckFinished(path), f.commits.CheckHidden(path)); err != nil || !isLeftUnsearched(path) {
+		f.visit(path, partitions, err)
+	}
+}
+
+// isLeftUnsearched reports whether a hidden path is a folder that another command may name, and load. Those of a Spark job's attempts never can be.
+func isLeftUnsearched(hidden string) bool {
+	info, err := os.Stat(hidden)
+	return err == nil && info.IsDir() && !slices.Contains(strings.Split(hidden, string(filepath.Separator)), origin.Attempts)
 }
 
 // partitionsAbove lists the column=value folders that lead straight to a path.
@@ -248,7 +256,7 @@ func (f *finder) addFolder(path string, partitions []string) error {
 	f.commits.Listed(path, entries)
 	for _, entry := range entries {
 		if below := filepath.Join(path, entry.Name()); isHiddenAt(below) {
-			f.visit(below, partitions, f.passOver(below))
+			f.passOver(below, partitions)
 		} else {
 			f.visit(below, partitions, f.add(below, partitions))
 		}
