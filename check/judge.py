@@ -262,7 +262,7 @@ def removal_loses_no_copy(history, _):
             for part in job.parts or [] if job.unfinished_at < removal["ended"] < history.safe_until(job) else []:
                 file = f"{job.seen('finished')[0]['attempt']}/{part}"
                 before, after = (disks.sites_with(removal[look], file) for look in ("before", "after"))
-                before -= given_up(removal, file, before)
+                before -= given_up(removal, file, before - after)
                 was_wiped = removal.get("wiped") in disks.holders(removal["before"], file)
                 if len(after) < min(len(before), 1 if was_wiped else 2):
                     yield f"removing {removal['name']} left job {job.id} sound at {sorted(after)}, of {sorted(before)}"

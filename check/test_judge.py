@@ -1352,6 +1352,13 @@ class Doctored(unittest.TestCase):
             self.expect(*checks)
             self.entries.pop()
 
+    def test_a_copy_that_had_been_given_up_does_not_stand_in_for_the_removed_one(self):
+        self.submit()
+        file = f"1/{self.get()}"
+        before, after = ({f"{site}/0": [file] for site in sites} for sites in ("ab", "b"))
+        self.add("removal", name="a", before=before, after=after, manifests=2 * [{file: ["a", "c"]}])
+        self.expect("removal_loses_no_copy")
+
     def test_a_removal_takes_a_file_of_a_job_that_has_yet_to_finish(self):
         self.submit()
         self.add("removal", name="a")

@@ -325,3 +325,16 @@ func TestAJobThatStartsAgainForALateReplacementHasTheOldRowsOrTheNew(t *testing.
 		})
 	}
 }
+
+func TestAJobThatStartsAgainForACommittedLoadOutlivesALaterReplacement(t *testing.T) {
+	n, ctx := newNight(t), t.Context()
+	run := n.Ledger.NewRun(ctx, "t")
+	j, _ := n.run("FROM t, u")
+	n.bring("p=3", 10, ledger.Intent{}, "INTEGER")
+	n.tellLate("t", run, time.Time{})
+	j = sure(n.Ledger.StartOverFor(ctx, j.Attempt, j.Epoch, "for a late load", map[string][]string{"t": {"p=3"}}))
+	n.bring("p=1", 100, ledger.Intent{Replace: []string{"p=1"}, DropUnmatched: true}, "INTEGER")
+	if _, got := n.pinAgain(j); got != "12 and 2" {
+		t.Errorf("the replacement began after the job had started again, and the job got: %s", got)
+	}
+}

@@ -20,7 +20,7 @@ A load's record has the new field `Asked`, of a few bytes; the disk format is st
 ## The test
 
 `TestAJobThatStartsAgainOutlivesALaterReplacementAtTheLateSite` in `internal/driver`. Its two sound cases failed without the fix, and its three others did when every load was taken for a later one.
-The first reproduction passed with the fix, and is now that test's first case. On three real sites, a job gave its pinned rows plus the late load's though the late site replaced pinned rows while it waited.
+The first reproduction passed with the fix, and is now `TestAJobThatStartsAgainForACommittedLoadOutlivesALaterReplacement`. On three real sites, a job gave its pinned rows plus the late load's though the late site replaced pinned rows while it waited.
 
 ## Attempts to break it
 

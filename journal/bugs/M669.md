@@ -19,3 +19,8 @@ Nothing. At such a site a second new node can join only once the first has start
 ## The test
 
 `TestASiteWhoseNodesAreAllGoneTakesANewOneOnceTheyAreRemoved` in `internal/membership` failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Someone who did not write it tried it on real processes, and it held. A spoilt token, a token for another site and the removed name were refused, as was any join before the removal. Of three joins at once, all got in on one run and one on the other, and the site had one lead each time.
+The removed lead had only been paused. When it went on, it could load nothing, and all four sites named the new lead and gave the right count. It did redial without a pause, as it did before the fix (M852).

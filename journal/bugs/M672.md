@@ -22,3 +22,8 @@ A load's record has two more optional fields, and the format is still 4. A table
 ## The test
 
 Three tests in `internal/ledger/inherited_test.go` failed without the fix. Each has a case in which the heir must still owe the dates. In the tester's script both jobs then finished. Its count was 4 or 5, rightly, by whether one day or two had expired before the policy was lengthened.
+
+## Attempts to break it
+
+Someone who did not write it tried it on real processes, and found two short answers that `c0ecb245` did not give. A correction ended the wait for a declared heir's first load (M850). And one with `--replace`, on the heir's own first day, ended the wait for its later days (M851).
+The heir was still awaited after a correction with `--append`, after a drop at all sites, for a new day after a correction, and when its own folder had expired files and the oldest date.

@@ -20,3 +20,8 @@ Nothing. Placement is only a hint.
 ## The test
 
 `TestAnEmptyLoneGroupAvoidsASiteThatCannotReduce` in `internal/place` failed without the fix.
+
+## Attempts to break it
+
+Someone who did not write it read it, and found no way to a wrong answer or a job without a site: it only adds to a cost, and adds the same to all sites if none can reduce.
+Eight jobs on three real sites with links of 2 Mbit/s, with empty or small results and most with a join, were right within 3 s each. They may not have met a site without processors.

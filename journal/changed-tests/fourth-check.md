@@ -23,3 +23,8 @@ The records of seeds 9311 and 9316 have no manifests, so for those two runs it r
 
 The manifests come from the API's `GetOutput` (`check/manifests.py`), since `braid get` would read the parts and so show braid their rot. The first look comes before the rot, in the operator's [own time](third-check.md).
 The second is made only for a part that this change would excuse. So in other cases braid gets no more time than before in which to find the rot by itself.
+
+## Verdict of someone who changed none of it
+
+Three are as strict. The one for `removal_loses_no_copy` was weaker: it left a given-up copy out before the removal, and yet counted it afterwards. So a removal could take the only sound copy that the manifest named, if a given-up one stayed at another site.
+The judge now excuses only a given-up copy that has gone. `test_a_copy_that_had_been_given_up_does_not_stand_in_for_the_removed_one` failed before that. The reader made this change, which only fails more histories, and played no seed with it.

@@ -8,3 +8,7 @@ The case "made-up names" of `TestAParquetColumnIsFoundHoweverItIsSpelled` loaded
 ## A later wire version that had become the present one
 
 `TestUnknownVersionsAndServicesAreRefusedByName` called with version 9 as "a later version", and failed once braid spoke 9 itself. It now calls with ten times the present version, and demands the same refusal.
+
+## Verdict of someone who changed none of it
+
+Both are as strict. The old bytes must now be refused by name, the made-up name is still checked, and the later version can no longer become the present one.

@@ -11,3 +11,4 @@ Both were replaced with the fix of [M522](../bugs/M522.md). An engineer who did 
 
 - `castValues`: the old case was wrong, since it demanded a rounded answer. The new one is as strict: it demands the refusal's code and advice for the same cast, in a query and in a view. The case for three places, `(100.0 * crates.kg / 8)::numeric`, is there too.
 - `TestAValueWithAFractionIsANumberOrIsRefused`: the old case was right. `1e+16` is a double in the SQL too, and writing it out made sound queries overflow ([M603](../bugs/M603.md)). The old case is back, beside `1e+15`. The case that M522 added to the test before it now demands `id = (1e+16)`, as exactly as it demanded the integer. The checker made that last change, which restores what the test demanded before M522.
+- A second reader checked that last change: it demands the exact text again, and the old case of the other test is back. Both are as strict as before M522.

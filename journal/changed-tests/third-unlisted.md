@@ -18,4 +18,4 @@ A second reader checked `of_undated` against the reproduction at `995a5ec5`: it 
 ## The search for the nodes' logs in `check/bugs/trial.py`
 
 G4's reproduction broke once in CI, before its verdict, because a node deleted a temporary folder while a recursive glob was looking for the logs. `logs` now walks the same folders for the same names, and passes over a folder that has gone.
-No check changed. Nobody but its author has read this.
+No check changed. A later reader found it as strict: the pattern is matched from the right, so it finds the logs that the glob found.

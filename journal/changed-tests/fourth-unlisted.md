@@ -1,0 +1,12 @@
+# Changes that no other note lists
+
+Someone who changed none of them went through the tests, scripts and judges that were changed or deleted after `c0ecb245`. These are what the other `fourth-` notes leave out.
+
+- **The reproduction of [M581](../bugs/M581.md)** became that of M721, with its steps in another order. The test that replaced it has other steps: its late load is announced, and comes after the job has started again. The reader put the old steps back as a test that must pass.
+- **The reproduction of M327** became `TestAMapThatGotAWrongByteIsDoneAgainThoughItsSplitIsSound`. It is stricter, since it names the error. So is **that of M613**, which asks both sites.
+- **`make test`** runs a package for every six cores, and no longer for every eight. No limit changed, so the tests have less room, and not more.
+- **The kernel's rig** also checks the reads of each task. Calls of `Check`, `CheckRanges`, `CheckFile`, `concernOf` and `Extend` pass one more argument, and expect the same.
+- **Two new skips** are sound: where no command can be confined, and where a file system gives no two files the same time.
+
+Thirty new tests, from ten packages that use real time or processes, passed twice under `-race` on busy cores.
+`TestALeadStaysIfItsNeighbourIsTheOneThatGetsOnlySmallPackets` fails if the lead asks nobody to vouch. It passes if only `Vouched` is ignored, probably because the sick neighbour's answer comes too late anyway.
