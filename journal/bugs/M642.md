@@ -13,7 +13,7 @@ Each call of a function, a script, a shell or `eval` now says in a variable whet
 
 ## What it cost
 
-In a job that has a pipeline, a script that only calls other scripts now runs in bash too. Programs may see the variable `braid_caller`. If an untested function or script starts a program in another language, which runs a script and tests it, a failed pipeline at that script's end now fails the job.
+In a job that has a pipeline, a script that only calls other scripts ran in bash too, until [M844](M844.md). Programs may see the variable `braid_caller`. If an untested function or script starts a program in another language, which runs a script and tests it, a failed pipeline at that script's end now fails the job.
 
 ## The test
 

@@ -5,7 +5,6 @@ package confine
 // is waited for, or at the script's end if it has ended by then. A command that the script kills, or whose status it tests, is forgotten.
 
 import (
-	"regexp"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -15,84 +14,116 @@ import (
 // send signals. It stands in for wait and kill in this shell, so that traps and libraries go through them too.
 // braid_reap takes a heed and a process, and gives what wait does. The status 127 may mean that the shell has forgotten the process.
 // If wait is given options or a job's number, nothing says whose status it gave, so a failure that is tested stands for all that have ended.
+// All variables have the prefix, since a local one would hide the script's own from wait -p and from traps.
 const backgroundJudge = `braid_started() {
 	braid_jobs[$!]=$BASHPID:$1:${2-}
 	declare -F wait > /dev/null || wait() { braid_wait "$@"; }
 	declare -F kill > /dev/null || kill() { braid_kill "$@"; }
 }
 braid_reap() {
-	local status=0 job=${braid_jobs[$2]-}
-	builtin wait "$2" || status=$?
-	! builtin kill -0 "$2" 2> /dev/null || return "$status"
+	local braid_status=0 braid_job=${braid_jobs[$2]-}
+	builtin wait "$2" || braid_status=$?
+	! builtin kill -0 "$2" 2> /dev/null || return "$braid_status"
 	unset "braid_jobs[$2]"
-	[ "$status" != 127 ] || { builtin wait "$2" 2> /dev/.waited; [ ! -s /dev/.waited ]; } || return 127
-	case $1:$job:$status in
+	[ "$braid_status" != 127 ] || { builtin wait "$2" 2> /dev/.waited; [ ! -s /dev/.waited ]; } || return 127
+	case $1:$braid_job:$braid_status in
 	*:kills:129|*:kills:130|*:kills:137|*:kills:143) ;;
-	unheeded:$BASHPID:*) job=${job#*:}; braid_judge unheeded "${job::1}" "$status" "$status" && :
+	unheeded:$BASHPID:*) braid_job=${braid_job#*:}; braid_judge unheeded "${braid_job::1}" "$braid_status" "$braid_status" && :
 	esac
-	return "$status"
+	return "$braid_status"
 }
 braid_ended() {
-	local status=$? pid
-	for pid in "${!braid_jobs[@]}"; do
-		[ "${braid_jobs[pid]%%:*}" != "$BASHPID" ] || builtin kill -0 "$pid" 2> /dev/null || braid_reap "${1-unheeded}" "$pid" || :
+	local braid_status=$? braid_pid
+	for braid_pid in "${!braid_jobs[@]}"; do
+		[ "${braid_jobs[braid_pid]%%:*}" != "$BASHPID" ] || builtin kill -0 "$braid_pid" 2> /dev/null || braid_reap "${1-unheeded}" "$braid_pid" || :
 	done
-	return "$status"
+	return "$braid_status"
 }
 braid_wait() {
-	local heed=${braid_waiter-heeded} pid status=0
-	for pid; do
-		case $pid in ''|*[!0-9]*)
-			builtin wait "$@" || { status=$?; braid_ended "$heed" || :; }
-			return "$status"
+	local braid_heed=${braid_waiter-heeded} braid_pid braid_status=0
+	for braid_pid; do
+		case $braid_pid in ''|*[!0-9]*)
+			builtin wait "$@" || { braid_status=$?; braid_ended "$braid_heed" || :; }
+			return "$braid_status"
 		esac
 	done
 	if [ $# = 0 ]; then
-		for pid in "${!braid_jobs[@]}"; do
-			[ "${braid_jobs[pid]%%:*}" != "$BASHPID" ] || braid_reap unheeded "$pid" || { status=$?; [ -z "${braid_jobs[pid]-}" ] || return "$status"; }
+		for braid_pid in "${!braid_jobs[@]}"; do
+			[ "${braid_jobs[braid_pid]%%:*}" != "$BASHPID" ] || braid_reap unheeded "$braid_pid" || { braid_status=$?; [ -z "${braid_jobs[braid_pid]-}" ] || return "$braid_status"; }
 		done
 		builtin wait
 		return "$?"
 	fi
 	while [ $# -gt 1 ]; do braid_reap unheeded "$1" || :; shift; done
-	braid_reap "$heed" "$1"
+	braid_reap "$braid_heed" "$1"
 }
 braid_kill() {
-	local pid IFS=' '
-	case " $* " in *" -0 "*|*" 0 "?*|*STOP*|*CONT*|*USR*) ;; *)
-		for pid; do
-			case $pid in ''|*[!0-9]*) ;; *) ! builtin kill -0 "$pid" 2> /dev/null || unset "braid_jobs[$pid]"; esac
-		done
-	esac
+	local braid_pid braid_after_signal=
+	for braid_pid; do
+		case $braid_pid in -0|0|*STOP|*CONT|*USR?) break ;; esac
+		case $braid_after_signal$braid_pid in %*|+%*) braid_pid=$(jobs -p "$braid_pid" 2> /dev/null) || : ;; +-*) braid_pid=${braid_pid#-}; esac
+		case $braid_pid in ''|*[!0-9]*) ;; *) ! builtin kill -0 "$braid_pid" 2> /dev/null || unset "braid_jobs[$braid_pid]"; esac
+		braid_after_signal=+
+	done
 	builtin kill "$@"
 }
-export -f braid_started braid_reap braid_ended braid_wait braid_kill
+braid_leaving() {
+	braid_code=("$@")
+	braid_ended || :
+}
+export -f braid_started braid_reap braid_ended braid_wait braid_kill braid_leaving
 `
-
-// statusIsUsed matches what follows a statement, if the next one has its status anywhere.
-var statusIsUsed = regexp.MustCompile(`^[\s;]*[^;\n]*\$\{?\?`)
 
 func (j *judging) keepsProcessIDs() bool { return strings.Contains(j.command, "$!") }
 
-// noteStarted puts the call of braid_started after a statement's ampersand.
-func (j *judging) noteStarted(s *syntax.Stmt) {
-	call := " braid_started " + j.allowed(s)
-	if strings.Contains(j.command, "kill") {
-		call += " kills"
+// notesJobs reports whether a script may call braid_started. A coprocess has its id in a variable, with or without $!.
+func notesJobs(script string) bool {
+	return strings.Contains(script, "$!") || strings.Contains(script, "coproc")
+}
+
+// started gives the call of braid_started for a statement. A watchdog ends in a kill, which gives 1 if it comes too late.
+func (j *judging) started(s *syntax.Stmt) string {
+	allowed := j.allowed(s)
+	if endsInKill(s) {
+		allowed = "1"
 	}
-	j.enclose(s.Semicolon.Offset(), s.End().Offset(), "", call+"; ")
+	if strings.Contains(j.command, "kill") {
+		allowed += " kills"
+	}
+	return " braid_started " + allowed + "; "
+}
+
+func endsInKill(s *syntax.Stmt) bool {
+	switch c := s.Cmd.(type) {
+	case *syntax.Subshell:
+		return len(c.Stmts) > 0 && endsInKill(c.Stmts[len(c.Stmts)-1])
+	case *syntax.Block:
+		return len(c.Stmts) > 0 && endsInKill(c.Stmts[len(c.Stmts)-1])
+	case *syntax.BinaryCmd:
+		return endsInKill(c.Y)
+	case *syntax.CallExpr:
+		return len(c.Args) > 0 && c.Args[0].Lit() == "kill"
+	}
+	return false
 }
 
 // judgeWaiting tells a wait whether its status is tested, and has what has ended judged before an exit.
 func (j *judging) judgeWaiting(s *syntax.Stmt) {
 	call, ok := s.Cmd.(*syntax.CallExpr)
-	if !ok || len(call.Args) == 0 || !j.keepsProcessIDs() {
+	if !ok || len(call.Args) == 0 || !j.keepsProcessIDs() && !j.hasCoprocess {
 		return
 	}
-	switch first := call.Args[0]; {
-	case first.Lit() == "wait" && !statusIsUsed.MatchString(j.after(s)):
-		j.enclose(first.Pos().Offset(), first.End().Offset(), "braid_waiter="+j.heed[s].String()+" ", "")
-	case first.Lit() == "exit":
+	first, waiter := call.Args[0], "braid_waiter="+j.callHeed[s].String()+" "
+	switch name := first.Lit(); {
+	case name == "wait" && j.callHeed[s] != heeded:
+		j.enclose(first.Pos().Offset(), first.End().Offset(), waiter, "")
+	case (name == "command" || name == "builtin") && len(call.Args) > 1 && call.Args[1].Lit() == "wait":
+		j.replace(first, waiter)
+		j.replace(call.Args[1], "braid_wait")
+	case name == "exit" && strings.Contains(j.command[startOf(s):endOf(s)], "PIPESTATUS"): // which any call overwrites
+		j.enclose(startOf(s), endOf(s), "{ ", `; exit "${braid_code[@]}"; }`)
+		j.replace(first, "braid_leaving")
+	case name == "exit":
 		j.enclose(startOf(s), endOf(s), "{ braid_ended && :; ", "; }")
 	}
 }
@@ -100,7 +131,7 @@ func (j *judging) judgeWaiting(s *syntax.Stmt) {
 // withEnding takes a command line and its judged form, and has what has ended judged after that.
 // A trap would be simpler, but with one set, bash can lose a signal to a command that it has only just started.
 func withEnding(command, judged string) string {
-	if judged == command || !strings.Contains(command, "$!") {
+	if !strings.HasPrefix(judged, prelude) || !notesJobs(command) {
 		return judged
 	}
 	return judged + "\n\nbraid_ended"

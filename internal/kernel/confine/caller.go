@@ -5,6 +5,7 @@ package confine
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -12,15 +13,15 @@ import (
 )
 
 var (
+	// specialBuiltins keep an assignment that comes before them, in sh.
+	specialBuiltins = []string{".", "eval", "exec", "exit", "return", "set", "shift", "times", "trap", "unset"}
 	pipeOrProcessID = regexp.MustCompile(`[^|]\|[^|]|\$!`)
 	functionName    = regexp.MustCompile(`(?m)^\s*(?:function\s+([\w.:-]+)|([\w.:-]+)\s*\(\s*\))`)
-	// statusIsPassedOn matches what follows a statement, if the next one ends a function or a script with its status.
-	statusIsPassedOn = regexp.MustCompile(`^[\s;]*(return|exit) +"?\$\?`)
 )
 
 // noteFiles learns what the command and the job's scripts may call.
 func (j *judging) noteFiles() {
-	j.heedMatters = pipeOrProcessID.MatchString(j.command)
+	j.heedMatters = pipeOrProcessID.MatchString(j.command) || j.isNested
 	for name, text := range j.files {
 		if isScript(name, text) {
 			j.heedMatters = j.heedMatters || pipeOrProcessID.Match(text)
@@ -37,32 +38,53 @@ func (j *judging) mayEndInPipeline(args []*syntax.Word) bool {
 	if !isConstant || name == "." || name == "source" || slices.Contains(j.library, name) {
 		return true
 	}
-	for i, program := range programsIn(args) {
+	programs := programsIn(args)
+	for i, program := range programs {
 		word, _ := constant(args[i])
 		text, isJobs := j.files[jobsName(word)]
 		if isJobs && isScript(word, text) || j.mayBeUnjudged(word) {
 			return true
-		} else if isOtherProgram(program) || i == 0 && !slices.Contains(launchers, program) {
+		} else if slices.ContainsFunc(afterLock(programs[:i+1]), isOtherProgram) || i == 0 && !slices.Contains(launchers, program) {
 			break
 		}
 	}
 	return false
 }
 
-// tellCallee takes a call and its first word. If the heed does not matter, the script is left as it is, and so needs no bash.
+// mayBeTestedFunction reports whether a call that is tested may be that of a function or a script that this text does not know,
+// as the text of an eval knows none of the functions around it. Left untold, it would take over the heed of the whole text.
+func (j *judging) mayBeTestedFunction(s *syntax.Stmt, name string) bool {
+	return j.callHeed[s] == heeded && !slices.Contains(questions, name) && !slices.Contains(trivial, name) && !slices.Contains(specialBuiltins, name)
+}
+
+// tellCallee takes a call and its first word. If the heed does not matter, the script is left as it is.
 func (j *judging) tellCallee(s *syntax.Stmt, first *syntax.Word) {
-	if assignment := j.assignmentFor(s); assignment != "" && j.heedMatters {
-		j.enclose(first.Pos().Offset(), first.End().Offset(), assignment, "")
+	assignment, need := j.assignmentFor(s), anyShell
+	if assignment == "" || !j.heedMatters {
+		return
 	}
+	if name, _ := constant(first); slices.Contains(specialBuiltins, name) {
+		need = onlyWithPrelude
+	}
+	j.edits = append(j.edits, edit{first.Pos().Offset(), first.Pos().Offset(), len(j.edits) + 1, assignment, need})
+}
+
+// sourcesBash reports whether a word names one of the job's scripts that needs bash. A script that
+// sources it must be in bash from the start, or it would begin again there, with its input already read.
+func (j *judging) sourcesBash(word *syntax.Word) bool {
+	name, _ := constant(word)
+	others := maps.Clone(j.files) // scripts may source one another
+	delete(others, jobsName(name))
+	return needsBash(judgedScript(string(j.files[jobsName(name)]), others))
 }
 
 // assignmentFor gives what goes before a call. It is nothing if the call's status goes on to its own caller.
 func (j *judging) assignmentFor(s *syntax.Stmt) string {
-	h, program := j.heed[s], programsIn(s.Cmd.(*syntax.CallExpr).Args)[0]
-	if s.Background || program == "find" { // the one is judged by its status, and the other tests it
+	h, program := j.callHeed[s], programsIn(s.Cmd.(*syntax.CallExpr).Args)[0]
+	if program == "find" { // it tests the status itself
 		h = heeded
 	}
-	if h == leftToCaller || program == "exec" || statusIsPassedOn.MatchString(j.after(s)) {
+	if h == leftToCaller || program == "exec" {
 		return ""
 	}
 	return fmt.Sprint(callerVariable, "=", h, " ")

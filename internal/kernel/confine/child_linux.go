@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -74,14 +75,14 @@ func become(control *os.File, asNobody bool) error {
 		}
 	}
 	// Only now is the command parsed, so that a hostile one meets the limits.
-	command, err := withJudges(b.Command, b.Files)
+	command, err := withJudges(b.Command, b.Files, false)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "the command line cannot be parsed: %v; correct it, or put it in a script\n", err)
 		os.Exit(2) // as a shell does
 	}
 	scripts, shell := judgedFiles(b.Files), bashAsSh
 	if !exists("/bin/bash") {
-		if shell = "/bin/sh"; command != b.Command || len(scripts) > 0 {
+		if shell = "/bin/sh"; needsBash(command) || slices.ContainsFunc(slices.Collect(maps.Values(scripts)), needsBash) {
 			return errNoBash
 		}
 	}

@@ -294,7 +294,7 @@ func TestScriptsThatAreMadeAtRunTimeKeepTheirMeaning(t *testing.T) {
 // Braid's program takes several times as long to start as a shell does.
 func TestAScriptThatIsRunForEachLineIsJudgedOnce(t *testing.T) {
 	for _, command := range []string{`xargs -n1 -P2 sh -c 'echo $0 | cat'`, `find . -exec sh -c 'echo $0 | cat' {} ';'`} {
-		if script, err := withJudges(command, nil); err != nil || script == command || strings.Contains(strings.TrimPrefix(script, prelude), lateShell+" sh") {
+		if script, err := withJudges(command, nil, false); err != nil || script == command || strings.Contains(strings.TrimPrefix(script, prelude), lateShell+" sh") {
 			t.Errorf("%s: got %q, %v", command, script, err)
 		}
 	}

@@ -42,18 +42,22 @@ const (
 	signPatterns = `*[!\|]\|[!\|]*|*[!\&\<\>]\&[!\&]*|*\\[\|\&]*|*[\<\>]\(*|*eval*|*source*|*./*|*[![:alnum:]].[[:space:]]*|` +
 		`*[![:alnum:]]sh[![:alnum:]]*|*[bd]ash[![:alnum:]]*|*[\$\{]SH*|*BASH*`
 
+	// testPatterns are for text that may test a status. If it is not judged, nothing tells its calls so, and all are taken as tested.
+	testPatterns = `*\|\|*|*\&\&*|*\$\?*|*[![:alnum:]]if[[:space:]]*|*elif[[:space:]]*|*while[[:space:]]*|*until[[:space:]]*|*!\ *`
+
 	// braid_prepare puts the judged form of eval's arguments in braid_text. It keeps the status, which that text may read.
 	// braid_shell prints lateShell if its argument names a shell, and keeps the status too.
 	// The functions are exported, since one of the command's own that calls them may be.
 	prelude = judge + backgroundJudge + `braid_prepare() {
 	local status=$? IFS=' '
 	[ "${1-}" != -- ] || shift
-	braid_text="$*"
+	braid_text="$*" braid_tested=
 	case " $braid_text " in
 	" ${braid_given-} ") braid_text=${braid_made-} ;;
 	` + signPatterns + `)
-		braid_text=$(` + lateJudge + ` text <<< "$*") || braid_judge unheeded 0 2 2
-		braid_given="$*" braid_made=$braid_text
+		braid_text=$(` + callerVariable + `=unheeded ` + lateJudge + ` text <<< "$*") || braid_judge unheeded 0 2 2
+		braid_given="$*" braid_made=$braid_text ;;
+	` + testPatterns + `) braid_tested=heeded
 	esac
 	return "$status"
 }
@@ -66,7 +70,7 @@ export -f braid_judge braid_prepare braid_shell
 `
 
 	lateShellScript = `#!/bin/bash
-[ "${2-}" != -c ] || case " ${3-} " in ` + signPatterns + `) ;; *) exec "$@"; esac
+[ "${2-}" != -c ] || case " ${3-} " in ` + signPatterns + `) ;; ` + testPatterns + `) ` + callerVariable + `=heeded exec "$@" ;; *) exec "$@"; esac
 shopt -s execfail
 exec ` + lateJudge + ` shell "$@"
 echo 2 >> ` + verdictFile + `
@@ -191,8 +195,10 @@ func runShell(args []string) error {
 	switch {
 	case strings.Contains(letters, "c"):
 		if len(rest) > 0 {
-			if script := judgedScript(rest[0], filesAtHand()); script != rest[0] {
+			if script := judgedScript(rest[0], filesAtHand()); needsBash(script) {
 				args = slices.Concat(bash, options, []string{script}, rest[1:])
+			} else {
+				rest[0] = script
 			}
 		}
 	case strings.Contains(letters, "s") || len(rest) == 0:
@@ -206,13 +212,17 @@ func runShell(args []string) error {
 			return err
 		} else if copied != rest[0] {
 			options = slices.DeleteFunc(options, func(option string) bool { return option == "--" || option == "-" })
-			args = slices.Concat(bash, options, []string{"-c", `eval "$(<` + copied + `)"`}, rest)
+			read := "<"
+			if text, err := os.ReadFile(copied); err == nil && !needsBash(string(text)) && !strings.Contains(string(text), "BASH_SOURCE") {
+				bash, read = args[:1], "/bin/cat "
+			}
+			args = slices.Concat(bash, options, []string{"-c", `eval "$(` + read + copied + `)"`}, rest)
 		}
 	}
 	return replaceWith(args)
 }
 
-// judgeStdin puts the judged form of the standard input in its place, and reports whether that differs.
+// judgeStdin puts the judged form of the standard input in its place, and reports whether that needs bash.
 func judgeStdin() (bool, error) {
 	text, err := io.ReadAll(os.Stdin)
 	if err != nil {
@@ -225,7 +235,7 @@ func judgeStdin() (bool, error) {
 	defer file.Close()
 	script := judgedScript(string(text), filesAtHand())
 	_, err = file.WriteAt([]byte(script), 0)
-	return script != string(text), errors.Join(err, os.Remove(file.Name()), unix.Dup2(int(file.Fd()), 0))
+	return needsBash(script), errors.Join(err, os.Remove(file.Name()), unix.Dup2(int(file.Fd()), 0))
 }
 
 // runFile becomes a program that may be a shell script. A file that the kernel cannot start is one, as it is to a shell.

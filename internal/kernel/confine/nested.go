@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -34,6 +35,7 @@ var (
 	shellVariable = regexp.MustCompile(`(?i)[^a-z](shell|bash|sh)\b`)
 	// mayNamePlaceholder matches -I, -i and --replace among the arguments of xargs, and any that are not plainly written.
 	mayNamePlaceholder = regexp.MustCompile(`^-\w*[Ii]|^--r|^[^\w/-]`)
+	flockTakesValue    = regexp.MustCompile(`^(-[a-zA-Z]*[wE]|--(wait|timeout|conflict-exit-code))$`)
 	// launchers run the command that their later arguments make up.
 	launchers = []string{"exec", "env", "nice", "timeout", "stdbuf", "setsid", "nohup", "xargs", "find", "time", "flock", "ionice", "taskset", "chrt", "prlimit", "setpriv"}
 )
@@ -41,7 +43,8 @@ var (
 // judgedFiles gives what to write, by path, so that the job's shell scripts are judged.
 //
 // A script may read its own text, so that stays, line for line. A few commands before its first statement
-// change to bash, run the judged copy in its place, and end it. The job's other files are not in the result.
+// change to bash, run the judged copy in its place, and end it. One that needs no bash is edited in place.
+// The job's other files are not in the result.
 func judgedFiles(files map[string][]byte) map[string]string {
 	judged := map[string]string{}
 	for name, content := range files {
@@ -51,6 +54,9 @@ func judgedFiles(files map[string][]byte) map[string]string {
 		}
 		script := judgedScript(text, files)
 		if script == text {
+			continue
+		} else if !needsBash(script) {
+			judged[path.Join(workDir, path.Clean("/"+name))] = script
 			continue
 		}
 		first, copied := len(beforeStatements.FindString(text)), fmt.Sprint(copyPrefix, len(judged))
@@ -64,6 +70,11 @@ func judgedFiles(files map[string][]byte) map[string]string {
 // judgedScript is withJudges for a script, which a shell reads only as far as it runs it. What follows the part
 // that can be parsed is usually data, or another language. If the shell gets there after all, the command fails.
 func judgedScript(text string, files map[string][]byte) string {
+	return judgedText(text, files, os.Getenv(callerVariable) == unheeded.String())
+}
+
+// judgedText is judgedScript for a text that may be run by a call whose heed matters. Only a script that is judged late can ask its environment.
+func judgedText(text string, files map[string][]byte, isNested bool) string {
 	end := len(text)
 	file, err := parse(text)
 	for err != nil {
@@ -75,7 +86,7 @@ func judgedScript(text string, files map[string][]byte) string {
 			err = errors.New("the line goes on")
 		}
 	}
-	script, _ := withJudges(text[:end], files) // it has been parsed
+	script, _ := withJudges(text[:end], files, isNested) // it has been parsed
 	rest := text[end:]
 	if slices.ContainsFunc(file.Stmts, endsShell) || !slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(rest, sign) }) {
 		return script + rest
@@ -118,7 +129,7 @@ func (j *judging) judgeScriptIn(s *syntax.Stmt) {
 		j.judgeEval(s, args)
 		return
 	}
-	if isFunction || shell >= 0 || j.mayEndInPipeline(args) {
+	if isFunction || shell >= 0 || j.mayEndInPipeline(args) || j.isNested && j.mayBeTestedFunction(s, name) {
 		j.tellCallee(s, call.Args[0])
 	}
 	switch {
@@ -127,14 +138,16 @@ func (j *judging) judgeScriptIn(s *syntax.Stmt) {
 	case (name == "." || name == "source") && len(args) > 1:
 		if !j.isSettled(args[1]) {
 			j.enclose(args[1].Pos().Offset(), args[1].End().Offset(), `"$(`+lateJudge+" sourced ", `)"`)
+		} else if j.sourcesBash(args[1]) {
+			j.enclose(args[1].Pos().Offset(), args[1].End().Offset(), "", "")
 		}
 	case shell >= 0:
 		j.judgeShell(args[shell:], !j.fillsIn(args[:shell], args[shell:]))
+	case flockOption(args) != nil:
+		j.judgeLocked(flockOption(args), args[len(args)-1])
 	case j.variableShellIn(args) != nil:
 		word := j.variableShellIn(args)
 		j.enclose(word.Pos().Offset(), word.End().Offset(), "$(braid_shell "+j.written(word)+") ", "")
-	case flockOption(args) != nil:
-		j.replace(flockOption(args), lateShell+" sh -c")
 	case j.mayBeUnjudged(name):
 		j.enclose(args[0].Pos().Offset(), args[0].End().Offset(), lateJudge+" run ", "")
 		fallthrough
@@ -152,6 +165,9 @@ func (j *judging) judgeWrapped(args []*syntax.Word) {
 	}
 	for i := 1; i+2 < len(args); i++ {
 		if isShell(words[i]) && scriptOption.MatchString(words[i+1]) {
+			if text, _ := constant(args[i+2]); judgedText(text, j.files, false) == text {
+				return
+			}
 			if _, changed := j.judgeWord(args[i+2], true, ""); changed && words[i] != "bash" {
 				j.replace(args[i], lateSh)
 			}
@@ -174,19 +190,35 @@ func programsIn(args []*syntax.Word) []string {
 // flockOption finds the -c with which flock starts a shell by itself. It comes just after the lock's file.
 func flockOption(args []*syntax.Word) *syntax.Word {
 	words := programsIn(args)
-	option := len(words) - 2
-	if words[0] == "flock" && option > 1 && (words[option] == "-c" || words[option] == "--command") && !slices.ContainsFunc(afterLock(words[:option]), isOtherProgram) {
-		return args[option]
+	if rest := afterLock(words); words[0] == "flock" && len(rest) == 2 && (rest[0] == "-c" || rest[0] == "--command") {
+		return args[len(args)-2]
 	}
 	return nil
 }
 
-// afterLock leaves out the file that flock takes before its command, since that looks like a program.
-func afterLock(words []string) []string {
-	if file := slices.IndexFunc(words, isOtherProgram); file > 0 && slices.Contains(words[:file], "flock") {
-		return words[file+1:]
+// judgeLocked takes flock's -c and its script, which runs in sh unless the environment's SHELL names another shell.
+func (j *judging) judgeLocked(option, script *syntax.Word) {
+	if strings.Contains(j.command, "SHELL=") {
+		j.replace(option, `/bin/sh -c 'exec `+lateShell+` "${SHELL:-sh}" -c "$0"'`)
+	} else if known, changed := j.judgeWord(script, true, ""); changed {
+		j.replace(option, lateSh+" -c")
+	} else if !known {
+		j.replace(option, lateShell+" sh -c")
 	}
-	return words
+}
+
+// afterLock leaves out flock, its options and its file, since that looks like a program. The file may be a variable, which is "" here.
+func afterLock(words []string) []string {
+	file := slices.Index(words, "flock") + 1
+	if file == 0 || slices.ContainsFunc(words[:file], isOtherProgram) {
+		return words
+	}
+	for ; file < len(words) && strings.HasPrefix(words[file], "-"); file++ {
+		if flockTakesValue.MatchString(words[file]) {
+			file++
+		}
+	}
+	return words[min(file+1, len(words)):]
 }
 
 // shellIn gives the place of the shell that a call starts, or -1. A launcher's other arguments can have a shell's name too, as in xargs grep sh.
@@ -263,7 +295,7 @@ func (j *judging) judgeEval(s *syntax.Stmt, args []*syntax.Word) {
 	}
 	from, to := args[1].Pos().Offset(), args[len(args)-1].End().Offset()
 	if startOf(s) == args[0].Pos().Offset() && from >= j.noSemicolonsBefore && (len(s.Redirs) == 0 || s.Redirs[0].Pos().Offset() >= to) {
-		j.enclose(startOf(s), to, "{ ", " && :; "+j.assignmentFor(s)+`eval "$braid_text"; }`)
+		j.enclose(startOf(s), to, "{ ", " && :; "+callerVariable+"=${braid_tested:-"+j.callHeed[s].String()+`} eval "$braid_text"; }`)
 		j.replace(args[0], "braid_prepare")
 	} else { // this can stand anywhere, but starts a process
 		j.tellCallee(s, first)
@@ -317,8 +349,12 @@ func (j *judging) judgeWord(word *syntax.Word, whole bool, defined string) (know
 	if !ok || !whole || masked(written) != written || word.Pos().Offset() < j.noQuotingBefore {
 		return false, false
 	}
-	script := judgedScript(text, j.files)
+	script := judgedText(text, j.files, j.heedMatters)
 	if script == text {
+		return true, false
+	} else if !needsBash(script) {
+		j.replace(word, "'"+strings.ReplaceAll(script, "'", `'\''`)+"'")
+		j.edits[len(j.edits)-1].need = anyShell
 		return true, false
 	}
 	quoted, err := syntax.Quote(strings.TrimPrefix(script, defined), syntax.LangBash)

@@ -47,17 +47,15 @@ const judge = `braid_judge() {
 
 // withJudges gives a bash script that does what the command does, and calls judge. If there is nothing to
 // judge, it is the command itself. The files are the job's. The status of the last statement is left to the caller.
-func withJudges(command string, files map[string][]byte) (string, error) {
+func withJudges(command string, files map[string][]byte, isNested bool) (string, error) {
 	file, err := parse(command)
 	if err != nil {
 		return "", err
 	}
-	j := judging{heed: map[*syntax.Stmt]heed{}, command: command, files: files}
+	j := judging{heed: heedsOf(command, file, false), callHeed: heedsOf(command, file, true), command: command, files: files, isNested: isNested}
 	j.noteFiles()
-	j.heedLast(leftToCaller, file.Stmts...)
 	inner := map[*syntax.Stmt]bool{} // a | b | c is parsed as two pipelines, one inside the other
 	syntax.Walk(file, func(node syntax.Node) bool {
-		j.noteHeeded(node)
 		switch n := node.(type) {
 		case *syntax.CmdSubst:
 			j.noteSubstitution(n)
@@ -81,11 +79,16 @@ func withJudges(command string, files map[string][]byte) (string, error) {
 		}
 		return true
 	})
-	if len(j.edits) == 0 {
-		return command, nil
+	if slices.ContainsFunc(j.edits, func(e edit) bool { return e.need == needsPrelude }) {
+		return prelude + j.edited(file), nil
 	}
-	return prelude + j.edited(file), nil
+	j.edits = slices.DeleteFunc(j.edits, func(e edit) bool { return e.need == onlyWithPrelude })
+	return j.edited(file), nil
 }
+
+// needsBash reports whether a judged script can fail the command by itself. One that cannot
+// only tells its callees their heed, and stays with its own shell, whose echo differs from bash's.
+func needsBash(judged string) bool { return strings.Contains(judged, verdictFile) }
 
 // edited gives the command, which was parsed into the file, with its edits made.
 func (j *judging) edited(file *syntax.File) string {
@@ -153,8 +156,12 @@ func (h heed) String() string {
 type judging struct {
 	command string
 	files   map[string][]byte
-	heed    map[*syntax.Stmt]heed
 	edits   []edit
+	// heed is for pipelines, and callHeed for calls and waits.
+	heed, callHeed map[*syntax.Stmt]heed
+	// isNested is for text that another script runs, whose functions it may call.
+	isNested     bool
+	hasCoprocess bool
 	// functions has the names that the command defines, which hide any script or shell.
 	functions []string
 	// library has those that the job's scripts define.
@@ -172,16 +179,28 @@ type edit struct {
 	from, to uint
 	rank     int
 	text     string
+	need     need
 }
+
+// A need says what an edit asks of the script's shell.
+type need int
+
+const (
+	needsPrelude need = iota
+	// anyShell is for an edit that is plain sh.
+	anyShell
+	// onlyWithPrelude is for an edit that is left out unless others bring the script to bash.
+	onlyWithPrelude
+)
 
 // enclose puts texts around a part of the command. It must be called for a part before those inside it.
 func (j *judging) enclose(from, to uint, before, after string) {
 	rank := len(j.edits) + 1
-	j.edits = append(j.edits, edit{from, from, rank, before}, edit{to, to, -rank, after})
+	j.edits = append(j.edits, edit{from, from, rank, before, needsPrelude}, edit{to, to, -rank, after, needsPrelude})
 }
 
 func (j *judging) replace(word syntax.Node, text string) {
-	j.edits = append(j.edits, edit{word.Pos().Offset(), word.End().Offset(), len(j.edits) + 1, text})
+	j.edits = append(j.edits, edit{word.Pos().Offset(), word.End().Offset(), len(j.edits) + 1, text, needsPrelude})
 }
 
 // startOf gives the place of a statement's first word, after any "!".
@@ -201,6 +220,8 @@ func endOf(s *syntax.Stmt) (end uint) {
 	case nil:
 	case *syntax.BinaryCmd:
 		end = endOf(c.Y)
+	case *syntax.CoprocClause:
+		end = endOf(c.Stmt)
 	case *syntax.TimeClause:
 		if end = c.End().Offset(); c.Stmt != nil {
 			end = endOf(c.Stmt)
@@ -214,7 +235,25 @@ func endOf(s *syntax.Stmt) (end uint) {
 	return end
 }
 
-func (j *judging) heedLast(h heed, list ...*syntax.Stmt) {
+// heeding works out the heed of each statement.
+type heeding struct {
+	command string
+	heed    map[*syntax.Stmt]heed
+	// ofCalls takes more ways to test a status into account than are allowed for a pipeline, since most calls hide none.
+	ofCalls bool
+}
+
+func heedsOf(command string, file *syntax.File, ofCalls bool) map[*syntax.Stmt]heed {
+	j := heeding{command, map[*syntax.Stmt]heed{}, ofCalls}
+	j.heedLast(leftToCaller, file.Stmts...)
+	syntax.Walk(file, func(node syntax.Node) bool {
+		j.noteHeeded(node)
+		return true
+	})
+	return j.heed
+}
+
+func (j *heeding) heedLast(h heed, list ...*syntax.Stmt) {
 	if len(list) > 0 {
 		j.heed[list[len(list)-1]] = h
 	}
@@ -223,12 +262,46 @@ func (j *judging) heedLast(h heed, list ...*syntax.Stmt) {
 // statusIsRead matches what follows a statement, if the next one saves its status or tests it.
 var statusIsRead = regexp.MustCompile(`^[\s;]*((local +)?\w+(\[[^]]*\])?\+?=\(?|case +|(if +)?(\[\[?|test|\(\() *)"?\$(\?|\{\?\})`)
 
-func (j *judging) after(s *syntax.Stmt) string {
-	return j.command[min(int(s.End().Offset()), len(j.command)):]
+var (
+	// statusIsUsed matches a statement that has the last status anywhere.
+	statusIsUsed = regexp.MustCompile(`^[^;\n]*\$\{?\?`)
+	// statusIsPassedOn matches a statement that ends a function or a script with the last status.
+	statusIsPassedOn  = regexp.MustCompile(`^(return|exit)( +"?\$\{?\?|[ \t]*($|[;\n#)]))`)
+	betweenStatements = regexp.MustCompile(`^([\s;]|#.*)*`)
+)
+
+// noteNext looks at what the next statement does with a statement's status.
+func (j *heeding) noteNext(s *syntax.Stmt) {
+	next := j.command[min(int(s.End().Offset()), len(j.command)):]
+	next = next[len(betweenStatements.FindString(next)):]
+	switch {
+	case s.Negated || statusIsRead.MatchString(next) || j.ofCalls && s.Background: // the last is judged by its status
+		j.heed[s] = heeded
+	case j.ofCalls && statusIsPassedOn.MatchString(next):
+		j.heed[s] = leftToCaller
+	case j.ofCalls && statusIsUsed.MatchString(next):
+		j.heed[s] = heeded
+	}
+}
+
+// heedBranches is for an if or a case, whose status is that of the branch that ran.
+func (j *heeding) heedBranches(h heed, command syntax.Command) {
+	switch c := command.(type) {
+	case *syntax.IfClause:
+		for ; c != nil; c = c.Else {
+			j.heedLast(h, c.Then...)
+		}
+	case *syntax.CaseClause:
+		for _, item := range c.Items {
+			if item.Op == syntax.Break {
+				j.heedLast(h, item.Stmts...)
+			}
+		}
+	}
 }
 
 // noteHeeded must see a node before those inside it.
-func (j *judging) noteHeeded(node syntax.Node) {
+func (j *heeding) noteHeeded(node syntax.Node) {
 	switch n := node.(type) {
 	case *syntax.IfClause:
 		j.heedLast(heeded, n.Cond...)
@@ -236,7 +309,7 @@ func (j *judging) noteHeeded(node syntax.Node) {
 		j.heedLast(heeded, n.Cond...)
 	case *syntax.FuncDecl:
 		j.heedLast(leftToCaller, n.Body)
-		if regexp.MustCompile(`\btrap .*\b` + regexp.QuoteMeta(n.Name.Value) + `\b`).MatchString(j.command) { // cleaning up may fail, and its caller is not told
+		if regexp.MustCompile(`\btrap (.*[^\w\n$/{-])?` + regexp.QuoteMeta(n.Name.Value) + `\b`).MatchString(j.command) { // cleaning up may fail, and its caller is not told
 			j.heedLast(heeded, n.Body)
 		}
 	case *syntax.BinaryCmd:
@@ -244,9 +317,7 @@ func (j *judging) noteHeeded(node syntax.Node) {
 			j.heedLast(heeded, n.X)
 		}
 	case *syntax.Stmt:
-		if n.Negated || statusIsRead.MatchString(j.after(n)) {
-			j.heed[n] = heeded
-		}
+		j.noteNext(n)
 		h := j.heed[n]
 		if h == unheeded {
 			return
@@ -260,6 +331,10 @@ func (j *judging) noteHeeded(node syntax.Node) {
 			j.heedLast(h, c.Y)
 		case *syntax.TimeClause:
 			j.heedLast(h, c.Stmt)
+		case *syntax.IfClause, *syntax.CaseClause:
+			if j.ofCalls {
+				j.heedBranches(h, c)
+			}
 		case *syntax.CallExpr, *syntax.TestClause:
 			if call, ok := c.(*syntax.CallExpr); ok && len(call.Args) > 0 && !slices.Contains(questions, call.Args[0].Lit()) {
 				return // unlike an assignment, it drops the status of what it substitutes
@@ -333,6 +408,9 @@ func (j *judging) judgeStatement(s *syntax.Stmt, inner map[*syntax.Stmt]bool) {
 	isPipeline := len(commands) > 1 && !inner[s]
 	if s.Background && s.Cmd != nil {
 		j.judgeInBackground(s, isPipeline)
+	} else if c, ok := s.Cmd.(*syntax.CoprocClause); ok && !inner[s] && len(commandsOf(c.Stmt, map[*syntax.Stmt]bool{})) == 1 && s.Pos().Offset() >= j.noSemicolonsBefore {
+		j.hasCoprocess = true
+		j.enclose(startOf(s), endOf(s), "{ ", ";"+j.started(c.Stmt)+"}")
 	}
 	if !isPipeline || isJudged.MatchString(j.command[min(int(endOf(s)), len(j.command)):]) {
 		return
@@ -382,7 +460,8 @@ func (j *judging) judgeInBackground(s *syntax.Stmt, isPipeline bool) {
 		j.judgeAtExit(from, to, input, s)
 		return
 	}
-	if j.noteStarted(s); isPipeline {
+	j.enclose(s.Semicolon.Offset(), s.End().Offset(), "", j.started(s))
+	if isPipeline {
 		j.enclose(from, to, "{ ", "; }"+input)
 	}
 }

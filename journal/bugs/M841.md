@@ -1,0 +1,20 @@
+# M841: `wait -n -p pid` does not set `pid`
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester who attacked the fix of [M643](M643.md) found it. A pool of workers that looked up each one's row by `pid` finished with the last row four times. The functions that stand in for `wait` and `kill` had local variables such as `pid` and `status`, which hid the script's own from `-p` and from traps.
+
+## The fix
+
+Their variables all begin with `braid_`, and `kill` no longer sets `IFS`.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestWaitAndKillHideNoneOfTheScriptsVariables` in `internal/kernel/confine`, seen to fail without the fix.

@@ -1,0 +1,20 @@
+# M843: Sound scripts that read `$!` fail
+
+Kind: broken promise
+Status: fixed
+
+## How it showed, and its cause
+
+A tester who attacked the fix of [M643](M643.md) found it. The check that braid put before `exit` overwrote the status in `exit ${PIPESTATUS[0]}`. A helper that was stopped by `kill %1`, and then exited with 1, was not known to have been killed. A watchdog whose `kill` came too late failed the job too.
+
+## The fix
+
+Such an `exit` has its arguments expanded before the check. `kill` knows a job's number and a process group. A background command that ends in `kill` may give 1.
+
+## What it cost
+
+Nothing. `wait $a $b || :` still fails the job if the first fails, since `wait` gives only the last status.
+
+## The test
+
+`TestASoundScriptThatKeepsProcessIDsFinishes` in `internal/kernel/confine`, seen to fail without the fix.

@@ -1,0 +1,20 @@
+# M847: A script's last pipeline fails unseen behind some calls
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+A tester who attacked the fix of [M642](M642.md) found it. A pipeline that ends a function or a script is judged only if braid can tell the callee that nobody tests it. It does not for `env -i ./step`, which drops the variable; for `(exec ./step)` and `find -exec`, which are taken to pass the status on or to test it; for a function whose name is a word on a `trap`'s line; or for a call in text that is made at run time and has a sign of a test, such as `&&`, but no pipeline.
+
+## The fix
+
+It is fixed in part: `flock FILE ./step` and `flock "$L" -c` are judged, and a variable or a path in a `trap` is no longer taken for a function. Each of the other shapes has a sound twin that braid cannot tell from it yet, and M842 showed that a wrong guess fails sound jobs.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestBugM847` in `check/bugs/testdata/internal/kernel/confine`, which is expected to fail. `TestALastPipelineIsJudgedBehindFlockAndBesideATrap` in `internal/kernel/confine` guards the part that is fixed, and was seen to fail without it.
