@@ -304,6 +304,9 @@ func (p *projection) leaf(f piece.Field, s storedField, sql string) string {
 	if s.typ == "TIMESTAMP_NS" && f.Type != s.typ { // the formats' libraries cut, and so do the bounds in the log; a cast would round
 		sql = withoutNanoseconds(sql)
 	}
+	if s.typ == "TIMESTAMPTZ_NS" && (f.Type == withZone || f.Type == "TIMESTAMP") {
+		sql, s.typ = cast(withoutNanoseconds(sql), withZone), withZone
+	}
 	switch pair := s.typ + ">" + f.Type; {
 	case s.typ == f.Type:
 		return sql

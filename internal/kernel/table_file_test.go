@@ -9,8 +9,9 @@ import (
 func TestNanosecondsInATablesFileAreCutAndNotRounded(t *testing.T) {
 	r := newRig(t, Config{})
 	for stored, want := range map[string]string{
-		"'2020-01-04 23:59:59.9999999'::TIMESTAMP_NS": "2020-01-04 23:59:59.999999",
-		"'1969-12-31 23:59:59.9999999'::TIMESTAMP_NS": "1969-12-31 23:59:59.999999",
+		"'2020-01-04 23:59:59.9999999'::TIMESTAMP_NS":      "2020-01-04 23:59:59.999999",
+		"'2020-01-04 23:59:59.9999999+00'::TIMESTAMPTZ_NS": "2020-01-04 23:59:59.999999",
+		"'1969-12-31 23:59:59.9999999'::TIMESTAMP_NS":      "1969-12-31 23:59:59.999999",
 	} {
 		for _, typ := range []string{"TIMESTAMP", withZone} {
 			columns := []piece.Column{{Name: "ts", Type: typ}}

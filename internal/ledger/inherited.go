@@ -20,6 +20,11 @@ func (t Table) correctedBy(load Load, intent *pending) (partitions []string) {
 	t.Setbacks = slices.DeleteFunc(slices.Clone(t.Setbacks), func(s Setback) bool { return !s.Dropped || s.Heir != load.Site })
 	drops := t.unsettled()
 	for _, p := range load.Partitions {
+		if slices.ContainsFunc(t.Loads, func(l Load) bool {
+			return l.Origin() == load.Site && l.has(p.Name) && !slices.Contains(l.Corrects, p.Name)
+		}) {
+			continue // the heir has rows of its own there, which this load may replace
+		}
 		if returns && t.Retention.HasExpired(p.Name) || replaces(p.Name) || slices.ContainsFunc(drops, func(s Setback) bool { return slices.Contains(s.Partitions, p.Name) }) {
 			partitions = append(partitions, p.Name)
 		}
@@ -58,9 +63,9 @@ func (t Table) offersInheritedHistory(site piece.Site, offered []string) bool {
 }
 
 // BetweenCorrections lists the inherited partitions that an heir would owe only because it has corrected an earlier
-// one: those from its first correction up to the first date that it has loaded, sealed or lost for itself.
+// one: those from its first correction up to the first date that it has loaded, sealed or lost for itself. A declared site owes them anyway.
 func (t Table) BetweenCorrections(site piece.Site) (partitions []string) {
-	if !slices.ContainsFunc(t.Loads, func(l Load) bool { return l.Origin() == site && len(l.Corrects) > 0 }) {
+	if slices.Contains(t.Sites, site) || !slices.ContainsFunc(t.Loads, func(l Load) bool { return l.Origin() == site && len(l.Corrects) > 0 }) {
 		return nil
 	}
 	own := []string{t.LastDropped[site], t.Retention.Began[site]}

@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/piece"
 )
 
 func TestExpiredFilesBeginAnHeirsHistoryUnlessItOffersTheOldestInheritedDate(t *testing.T) {
@@ -66,6 +68,30 @@ func TestAnHeirThatBringsExpiredDatesBackOwesTheInheritedOnesOnlyIfItsFolderLack
 			f.handOverAll("c", "b", 1)
 			f.load("t", "b", files...)
 			f.same(ok(f.Table(f.ctx, "t")).BetweenCorrections("b"), want)
+		})
+	}
+}
+
+func TestACorrectionExcusesNoHeirThatIsDeclaredOrReplacesItsOwnFirstDay(t *testing.T) {
+	for _, declared := range []bool{true, false} {
+		t.Run(fmt.Sprint("declared ", declared), func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "c", file{"1", "day=2024-01-01"}, file{"2", "day=2024-01-02"})
+			if !declared {
+				f.add("b", ledger.Intent{Replace: []string{"day=2024-01-01"}}, at(1, "day=2024-01-01", "own"))
+			}
+			f.handOverAll("c", "b", 1)
+			ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Site: "c", Partition: "day=2024-01-01"}, 0))
+			if declared {
+				f.load("t", "b", file{"corrected", "day=2024-01-01"})
+			} else {
+				f.add("b", ledger.Intent{Replace: []string{"day=2024-01-01"}}, at(1, "day=2024-01-01", "own and corrected"))
+			}
+			table := f.table()
+			if declared {
+				table.Sites = []piece.Site{"b"}
+			}
+			f.same(table.BetweenCorrections("b"), "[]")
 		})
 	}
 }

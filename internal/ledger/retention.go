@@ -276,18 +276,22 @@ func (t Table) expiring(horizon time.Time) (loads []Load) {
 	return loads
 }
 
-// outlasting lists, by the site that loaded them, the partitions from before a horizon that a second date keeps.
+// outlasting lists the partitions from before a horizon that a second date keeps, once for each site that has a seal.
 func (t Table) outlasting(horizon time.Time) map[piece.Site][]string {
 	t.Retention.By = t.DateColumns()
-	periods, kept := t.periods(), map[piece.Site][]string{}
+	var kept []string
+	periods, bySite := t.periods(), map[piece.Site][]string{}
 	for _, load := range t.Loads {
 		for _, p := range load.Partitions {
 			if at, dated := periods[p.Name]; dated && !at.End.After(horizon) && !t.Retention.endsBy(p.Name, horizon) {
-				kept[load.Origin()] = append(kept[load.Origin()], p.Name)
+				kept = append(kept, p.Name)
 			}
 		}
 	}
-	return kept
+	for _, seal := range t.Seals {
+		bySite[seal.Site] = kept
+	}
+	return bySite
 }
 
 // wouldExpire gives the test of whether a partition would expire at once.

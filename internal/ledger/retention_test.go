@@ -189,7 +189,9 @@ func TestASealStaysWhileASecondDateKeepsSomeOfItsRows(t *testing.T) {
 		file{"older", "day=2024-01-01/billed=2024-01-03"}, file{"newest", "day=2024-03-10/billed=2024-03-10"})
 	f.seal("a", "day=2024-01-01")
 	f.seal("a", "day=2024-01-02")
+	f.load("t", "b", file{"all that it has of the day", "day=2024-01-02/billed=2024-01-03"})
+	f.seal("b", "day=2024-01-02")
 	ok(0, f.Retain(f.ctx, "t", 30, true))
-	f.same(ok(f.Expire(f.ctx, time.Now()))["t"].Rows, 2)
-	f.same(f.table().Seals, "[{a day=2024-01-02}]")
+	f.same(ok(f.Expire(f.ctx, time.Now()))["t"].Rows, 3)
+	f.same(f.table().Seals, "[{a day=2024-01-02} {b day=2024-01-02}]")
 }

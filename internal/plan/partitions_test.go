@@ -128,3 +128,16 @@ func TestABegunPartitionIsNotNamedAgainInAnotherSpelling(t *testing.T) {
 		}
 	}
 }
+
+// A load that failed may have such a value, since its repeat can widen the column.
+func TestAValueThatItsColumnWouldRoundRulesNoPartitionOut(t *testing.T) {
+	tables := []plan.Table{{Name: "t", Columns: []piece.Column{{Name: "n", Type: "BIGINT"}, {Name: "d", Type: "DECIMAL(4,1)"}, {Name: "day", Type: "DATE"}}}}
+	for filter, partitions := range map[string][]string{
+		"n < 2": {"n=1.5", "n=2.0"}, "d < 0.3": {"d=0.25", "d=0.30"}, "hour(day::TIMESTAMP) = 5": {"day=2020-01-05 05%3A00%3A00", "day=2020-01-05 00%3A00%3A00"},
+	} {
+		answers, err := plan.Partitions(t.Context(), pool, plan.Query{SQL: "FROM t WHERE " + filter, Now: now, Tables: tables}, []plan.PartitionQuestion{{Table: "t", Partitions: partitions}})
+		if check(t, err); !slices.Equal(slices.Concat(answers[0]...), partitions[:1]) {
+			t.Errorf("%s passes %v, want only %s", filter, answers[0], partitions[0])
+		}
+	}
+}

@@ -27,8 +27,8 @@ const (
 // AnnounceLoad records how far a loader's command has come. Neither a full ledger nor a drain refuses that: the
 // record is small, and those are just when a load fails and jobs must hear of it.
 func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
-	// BeginLoad refuses a loader of an earlier release, which sends no time. Jobs must still hear that it has failed.
-	if req.Command.GetId() != "" && req.Command.Began == nil && req.Stage != api.LoadStage_LOADED {
+	// BeginLoad refuses a loader of an earlier release, which sends no time. Jobs must still hear that it has failed, or found no file.
+	if req.Command.GetId() != "" && req.Command.Began == nil && (req.Stage != api.LoadStage_LOADED || len(req.Found) == 0) {
 		req.Command.Began = timestamppb.New(s.Outbox.Now(ctx))
 	}
 	run, badRun := parseRun(req.Table, req.Command)

@@ -264,10 +264,23 @@ func TestALoaderOfAnEarlierReleaseIsRefusedAndStillOwed(t *testing.T) {
 	c.tell("a/0", command, api.LoadStage_SEARCHING)
 	c.tell("a/0", command, api.LoadStage_GAVE_UP)
 	ctx, at := c.direct("a/0")
-	if _, err := at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: api.LoadStage_LOADED}); err == nil {
+	if _, err := at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: api.LoadStage_LOADED, Found: []*api.FoundPartition{{Name: "day=7"}}}); err == nil {
 		t.Error("a success that cannot be ordered against failures was taken")
 	}
 	if c.deliver(); c.owing() != 1 {
 		t.Error("the failure is not owed")
+	}
+}
+
+func TestALoaderOfAnEarlierReleaseThatFindsNoFileOwesNothing(t *testing.T) {
+	c := start(t, "a/0")
+	must(c.load("a", "t", days(t, 1)))
+	command := c.darkCommand("a/0", c.ledger.NewRun(c.ctx, "t"))
+	command.Began = nil
+	c.tell("a/0", command, api.LoadStage_SEARCHING)
+	ctx, at := c.direct("a/0")
+	_, err := at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: api.LoadStage_LOADED})
+	if c.deliver(); err != nil || c.owing() != 0 {
+		t.Errorf("its end gave %v, and %d loads are owed", err, c.owing())
 	}
 }

@@ -7,3 +7,7 @@
 ## Verdict of someone who changed none of it
 
 The walks find the files that the globs found. The two tests of the sandbox are stricter than they were.
+
+## Since that verdict
+
+- **Two new tests grew with later fixes.** That of M668 has a second site (M822). In that of M661 the success that must be refused now names a partition, since one that has found no file is taken (M803).

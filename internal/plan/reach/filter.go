@@ -151,7 +151,7 @@ func (b *batch) add(place int, facts []fact) {
 		for i, value := range f.values {
 			if row = append(row, value); !repeated {
 				b.names = append(b.names, sample(name, i))
-				b.selected = append(b.selected, fmt.Sprintf("TRY_CAST(facts[%d] AS %s) AS %s", len(row), f.column.Type, sample(name, i)))
+				b.selected = append(b.selected, f.read(fmt.Sprintf("facts[%d]", len(row)))+" AS "+sample(name, i))
 			}
 		}
 		if !repeated {
@@ -159,6 +159,22 @@ func (b *batch) add(place int, facts []fact) {
 		}
 	}
 	b.places, b.rows, b.seconds = append(b.places, place), append(b.rows, row), append(b.seconds, secondsOf(facts))
+}
+
+// read gives NULL for a value that does not fit its column, or that the column would round. A failed load may have such a value.
+func (f fact) read(text string) string {
+	value, finer := fmt.Sprintf("TRY_CAST(%s AS %s)", text, f.column.Type), ""
+	switch typ := f.column.Type; {
+	case len(f.values) > 1:
+		return value
+	case typ == "DATE":
+		finer = "TIMESTAMP"
+	case strings.HasPrefix(typ, "DECIMAL(") && strings.HasSuffix(typ, ")"), strings.HasSuffix(typ, "INT"), strings.HasSuffix(typ, "INTEGER"):
+		finer = "DECIMAL(38,18)"
+	default:
+		return value
+	}
+	return fmt.Sprintf("CASE WHEN TRY_CAST(%s AS %s) <> TRY_CAST(%s AS %[2]s) THEN NULL ELSE %[3]s END", text, finer, value)
 }
 
 // sample names one of a fact's values in SQL.
