@@ -84,9 +84,11 @@ def load_again(client):
     folder = client.world.write_lot("feed", partition, lot)
     rival = client.draw.choice([folder, copy_of(client, folder, partition)])
     notes = {"lot": lot, "partition": partition}
-    client.at_once(*(["load", "feed", path, notes | {"what": "race"}] for path in (folder, rival)), site=site)
+    raced = client.at_once(*(["load", "feed", path, notes | {"what": "race"}] for path in (folder, rival)), site=site)
     if client.ask("load", "feed", folder, "--skip-loaded", site=site, **notes)["exit"] != 0:
         return
+    if rival != folder and raced[1]["exit"] not in (0, 3):  # Braid may not have read it, and names prove nothing.
+        offer_copy(client, site, ["load", "feed", rival, "--skip-loaded"], lot)
     for at, name, flags in [
         (site, partition, []),
         (site, partition, ["--skip-loaded"]),

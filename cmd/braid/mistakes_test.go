@@ -61,7 +61,7 @@ const (
 var mistakes = map[string]func(o operator){
 	"a failed load beside other rows of its date": func(o operator) {
 		const sum = "SELECT sum(n) FROM held WHERE day = '2024-03-01'"
-		o.write("ok/"+firstDay+"/h1.csv", numbers(1, 1), "x/"+firstDay+"/h2.csv", badRow, "y/"+firstDay+"/h3.csv", badRow, "next/day=2024-03-02/h2.csv", numbers(7, 7))
+		o.write("ok/"+firstDay+"/h1.csv", numbers(1, 1), "x/"+firstDay+"/h2.csv", badRow+"300\n", "y/"+firstDay+"/h3.csv", badRow, "next/day=2024-03-02/h2.csv", numbers(7, 7))
 		o.says("load held ./ok", "^loaded 1 row")
 		o.says("load held ./x", "line 2")
 		o.says("load held ./y", "line 2")

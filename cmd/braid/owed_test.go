@@ -155,8 +155,8 @@ var failedLoads = map[string]func(o operator){
 			o.says("load rewritten ./"+good, "^loaded 1 row")
 			o.owes("rewritten", firstDay)
 		}
-		o.write("mended/"+firstDay+"/latest.csv", numbers(5, 5), "mended/"+firstDay+"/newer.csv", numbers(6, 6))
-		o.says("load rewritten --append ./mended", "^loaded 2 rows")
+		o.write(day+"/latest.csv", numbers(5, 5), day+"/newer.csv", numbers(6, 6))
+		o.says("load rewritten --append ./"+day+"/latest.csv ./"+day+"/newer.csv", "^loaded 2 rows")
 		o.seals("rewritten", firstDay)
 	},
 	"a truncated file with the name of another folder's loaded one": func(o operator) {
@@ -176,8 +176,9 @@ var failedLoads = map[string]func(o operator){
 			o.write(north, numbers(2, 2))
 			o.says("load "+table+" --append ./"+table+"/north", "^loaded 1 row")
 			o.owes(table, firstDay)
-			o.write("mended/"+firstDay+"/scans.csv", numbers(3, 3))
-			o.says("load "+table+" --append ./mended", "^loaded 1 row")
+			south := table + "/south/" + firstDay + "/scans.csv"
+			o.write(south, numbers(3, 3))
+			o.says("load "+table+" --append ./"+south, "^loaded 1 row")
 			o.seals(table, firstDay)
 		}
 	},

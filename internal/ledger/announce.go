@@ -70,18 +70,18 @@ type Finding struct {
 // A fileKey is a file's OwedName and a hash of its path, or 0 for any path.
 type fileKey struct{ name, path uint32 }
 
-// lacked has the OwedName of each of its files that a site has not loaded as it is now, given when the site last loaded each.
-func (f Finding) lacked(loaded map[fileKey]time.Time) (names []uint32) {
+// lacked has the key of each of its files that a site has not loaded as it is now, given when the site last loaded each.
+func (f Finding) lacked(loaded map[fileKey]time.Time) (files []fileKey) {
 	for i, name := range f.Files {
 		key, changed, unsure := fileKey{name: name}, f.Written, f.Unsure
 		if len(f.Paths) == len(f.Files) && len(f.Changed) == len(f.Files) {
 			key.path, changed, unsure = f.Paths[i], time.Unix(0, f.Changed[i]), false
 		}
 		if at, found := loaded[key]; !found || unsure || changed.After(at) {
-			names = append(names, name)
+			files = append(files, key)
 		}
 	}
-	return names
+	return files
 }
 
 // NewRun gives an id for a command's announcement, and writes nothing. It needs no voter,
@@ -139,13 +139,19 @@ func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {
 	if err := l.notePassedOver(ctx, h.latest(), n.Loader.Site(), found); err != nil {
 		return err
 	}
-	owed, names, err := l.lacking(ctx, h.latest(), n)
+	owed, files, err := l.lacking(ctx, h.latest(), n)
 	if err != nil {
 		return err
 	}
 	load := Load{ID: n.Announcement, Site: n.Loader.Site(), Loader: n.Loader, Began: laterOf(n.Began, n.SearchEnded), Announces: true, Searched: n.Stage != Searching}
 	load.Files = piece.Name(load.ID) // no other load brings those
-	load.Command = Command{Run: n.Run, ByName: setOf(names), Folders: n.foldersOf(owed)}
+	var names, paths []uint32
+	for _, file := range files {
+		if names = append(names, file.name); file.path != 0 {
+			paths = append(paths, file.path)
+		}
+	}
+	load.Command = Command{Run: n.Run, ByName: setOf(names), ByPath: setOf(paths), Folders: n.foldersOf(owed)}
 	for _, name := range brief(partitionNames(partitionsOf(owed, nil))) {
 		load.Partitions = addPartition(load.Partitions, Partition{Name: name})
 	}
@@ -240,10 +246,10 @@ func (h history) hasBegun(announcement Load) bool {
 		slices.ContainsFunc(h.latest().Loading, func(l Load) bool { return l.isOf(run) && !l.Announces && !l.Healed })
 }
 
-// lacking has a stand-in for each partition in which a notice may have files that the table lacks, and the names of those. No bytes
+// lacking has a stand-in for each partition in which a notice may have files that the table lacks, and the keys of those. No bytes
 // have been read, so it goes by each file's name, path and time.
 // Only the site's own loads count, wherever they lie now, since sites give their files the same names.
-func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Source, names []uint32, err error) {
+func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Source, files []fileKey, err error) {
 	found := map[string]bool{}
 	for _, f := range n.Found {
 		found[f.Partition] = true
@@ -259,7 +265,7 @@ func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Sou
 	}
 	lists, err := l.filesOf(ctx, beside)
 	loaded := lastLoaded(beside, lists)
-	byPartition := map[string][]uint32{}
+	byPartition := map[string][]fileKey{}
 	for _, f := range n.Found {
 		lacked := f.lacked(loaded)
 		if len(lacked) > 0 {
@@ -269,9 +275,9 @@ func (l *Ledger) lacking(ctx context.Context, table Table, n Notice) (owed []Sou
 	old, whole := table.wouldExpire(time.Now()), table.hasAllDates()
 	owed = slices.DeleteFunc(owed, func(s Source) bool { return old(s.Partition) && whole(s.Partition) })
 	for _, s := range owed {
-		names = append(names, byPartition[s.Partition]...)
+		files = append(files, byPartition[s.Partition]...)
 	}
-	return owed, names, err
+	return owed, files, err
 }
 
 // filesOf lists the files of each of some loads. A list that cannot be had proves nothing, and is passed over.
@@ -360,12 +366,13 @@ func (l *Ledger) arrived(ctx context.Context, table Table, site piece.Site) (arr
 		later := slices.DeleteFunc(slices.Clone(table.Loads), func(load Load) bool {
 			return load.Origin() != site || load.Healed || load.isAttached() || !s.precedes(load)
 		})
-		lists, err := l.filesOf(ctx, later[max(0, len(later)-loadsSearched):])
+		later = later[max(0, len(later)-loadsSearched):]
+		lists, err := l.filesOf(ctx, later)
 		if err != nil {
 			return nil, err
 		}
 		names, contents := namesAndContents(slices.Concat(lists...))
-		if s.ByContent.isAmong(contents) || s.Site == site && s.ByName.isAmong(names) {
+		if s.ByContent.isAmong(contents) || s.Site == site && s.ByName.isAmong(names) && s.hasVersionsIn(later, lists) {
 			arrived = append(arrived, s)
 		}
 	}

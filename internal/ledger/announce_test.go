@@ -409,7 +409,9 @@ func TestAFailureDoesNotTakeOverFromOneThatOverlappedIt(t *testing.T) {
 	quick.notice.Found = []ledger.Finding{{Partition: "day=2", Files: []uint32{7}}} // the other had passed that folder before this came
 	quick.tell(ledger.GaveUp)
 	slow.notice.SearchEnded = time.Now()
-	slow.tell(ledger.GaveUp, "day=2")
+	path := uint32(xxh3.HashString("a" + "day=2")) // which loadNamed gives its file
+	slow.notice.Found = []ledger.Finding{{Partition: "day=2", Files: []uint32{ledger.OwedName("day=2", 1, 1)}, Paths: []uint32{path}, Changed: []int64{0}}}
+	slow.tell(ledger.GaveUp)
 	f.loadNamed("a", "day=2", 1)
 	f.same(f.owed("a"), []string{"day=2"})
 }

@@ -104,6 +104,9 @@ type Command struct {
 	// ByName has the OwedName of its files. ByContent has their bytes, if those were read and no flag said that equal bytes are new rows.
 	ByName    fileSet `cbor:",omitzero"`
 	ByContent fileSet `cbor:",omitzero"`
+	// ByPath has their real paths. Signs has, for each of those that was read, hashes that a version of that file would share; see namesake.go.
+	ByPath fileSet             `cbor:",omitzero"`
+	Signs  map[uint32][]uint32 `cbor:",omitempty"`
 	// Folders has, by partition, a hash of the folder that held its files, if the command searched all of that.
 	Folders map[string]uint32 `cbor:",omitempty"`
 }
@@ -209,17 +212,25 @@ func namesOf(sources []Source) (names []uint32) {
 
 // command describes a try at loading some of an offer's files.
 func (o Offer) command(sources []Source) Command {
-	var names, contents []uint32
+	var names, contents, paths []uint32
+	signs := map[uint32][]uint32{}
 	for _, s := range sources {
 		if s.Fingerprint.Tombstone {
 			continue
+		}
+		if paths = append(paths, s.pathMark()); !o.Append && len(paths) <= setbackFiles {
+			signs[s.pathMark()] = s.signs(rowMarksOfFile)
 		}
 		if names = append(names, s.owedName()); !o.Append && !s.Fingerprint.Empty {
 			contents = append(contents, s.contentMark())
 		}
 	}
 	slices.Sort(contents)
-	return Command{Run: o.Run, ByName: setOf(names), ByContent: setOf(slices.Compact(contents)), Folders: o.Run.foldersOf(sources)}
+	c := Command{Run: o.Run, ByName: setOf(names), ByContent: setOf(slices.Compact(contents)), ByPath: setOf(paths), Folders: o.Run.foldersOf(sources)}
+	if c.Replaces = c.Replaces || len(o.Replace) > 0; c.ByPath.isListed() && len(signs) > 0 {
+		c.Signs = signs
+	}
+	return c
 }
 
 // foldersOf gives Command.Folders for files, of which it needs the partitions and the paths. It names partitions as brief does.
@@ -262,7 +273,7 @@ func CommonFolder(folder, file string) string {
 // digestsOf is as much of a Command as a committed load keeps.
 func digestsOf(sources []Source) Command {
 	all := Offer{}.command(sources)
-	return Command{ByName: fileSet{Digest: all.ByName.Digest}, ByContent: fileSet{Digest: all.ByContent.Digest}}
+	return Command{ByName: fileSet{Digest: all.ByName.Digest}, ByContent: fileSet{Digest: all.ByContent.Digest}, ByPath: fileSet{Digest: all.ByPath.Digest}}
 }
 
 func partitionNames(partitions []Partition) (names []string) {
@@ -374,13 +385,13 @@ func (r repeat) leaves(s Setback) []string {
 	})
 }
 
-// isMadeGoodBy reports whether a load has a failed one's files: by their names, or by their
+// isMadeGoodBy reports whether a load has a failed one's files: by their names with a second sign, or by their
 // bytes wherever they went, since they may have failed for being at the wrong site or in the wrong date.
 func (s Setback) isMadeGoodBy(l Load) bool {
 	if l.Healed || !s.precedes(l) {
 		return false
 	}
-	return l.Origin() == s.Site && s.ByName.equals(l.ByName) || s.ByContent.equals(l.ByContent) ||
+	return l.Origin() == s.Site && s.hasFilesOf(l.Command, l.Replacing) || s.ByContent.equals(l.ByContent) ||
 		s.ByContent.isListed() && !slices.ContainsFunc(s.ByContent.Hashes, func(hash uint32) bool { return !slices.Contains(l.Marks, hash) })
 }
 
@@ -463,7 +474,7 @@ func (h history) withSetback(s Setback) head {
 	var own, others []Setback
 	for _, old := range h.latest().unsettled() {
 		old.Partitions = slices.DeleteFunc(old.Partitions, func(name string) bool {
-			return slices.Contains(s.Partitions, name) && (again.covers(old, name) || old.Site == s.Site && old.ByName.equals(s.ByName))
+			return slices.Contains(s.Partitions, name) && (again.covers(old, name) || old.Site == s.Site && old.hasFilesOf(s.Command, s.Replaces))
 		})
 		switch {
 		case old.Site != s.Site || old.Heir != s.Heir || old.Dropped != s.Dropped:
@@ -490,7 +501,12 @@ func namesBytes(setbacks []Setback) (size int) {
 // joined stands for two of a kind. Only one command for the files of both makes good such a failure, or the late success or the repeat of each.
 func joined(a, b Setback) Setback {
 	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent)}
+	both.Replaces = a.Replaces && b.Replaces
 	if places, samePlace := a.sharedPlaces(b.Run); samePlace {
+		if both.ByPath = a.ByPath.plus(b.ByPath); both.ByPath.isListed() {
+			both.Signs = maps.Collect(maps.All(a.Signs))
+			maps.Copy(both.Signs, b.Signs)
+		}
 		both.Places, both.Roots = places, fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
 		if a.Arguments == b.Arguments {
 			both.Arguments = a.Arguments

@@ -15,7 +15,7 @@ A hidden folder that is passed over no longer counts as searched, nor as one of 
 
 ## What it cost
 
-If a repeat goes through other links than the failed command, or a link now leads to a corrected copy, it makes the failure good only by the files' names or bytes. Otherwise jobs wait for `braid forgo`. A command may have 6 places, not 3.
+If a repeat goes through other links than the failed command, or a link now leads to a corrected copy, it makes the failure good only by the files' bytes, or by their names with a second sign ([M630](M630.md)). Otherwise jobs wait for `braid forgo`. A command may have 6 places, not 3.
 A link that lies inside a searched folder is part of that folder: to point it elsewhere is to take its files away, as deleting a bad file does.
 
 ## The test
