@@ -1,7 +1,8 @@
 package mesh
 
 // A node looks here for the faults of its own network that its heartbeats do not show. Each check compares
-// it with its neighbours, so a fault that all of them share, or a site that is merely busy, takes nobody out.
+// it with its neighbours, so a site that is merely busy takes nobody out. Nor does a fault that all of them share, unless
+// a neighbour vouches for itself by way of another site; see journal/bugs/M627.md.
 
 import (
 	"context"

@@ -58,7 +58,14 @@ type link struct {
 	mu      sync.Mutex
 	shown   LinkStats
 	shownAt stamp
+
+	begunAt stamp
+	// stillborn counts the sessions in a row that ended as they began, as when the peer refuses a removed node after the handshake.
+	stillborn int
 }
+
+// stillbornPause keeps such a link from dialling hundreds of times a second.
+const stillbornPause = 250 * time.Millisecond
 
 func newLink(ctx context.Context, m *mesh.Mesh, to piece.Site) *link {
 	return &link{
@@ -105,7 +112,15 @@ func (l *link) add(t *transfer) {
 
 func (l *link) connect(prefer, avoid piece.Node) {
 	l.among = l.dialer.gateways("", "")
+	pause := time.Duration(0)
+	if l.stillborn > 1 {
+		pause = stillbornPause
+	}
 	l.wg.Go(func() {
+		select {
+		case <-time.After(pause):
+		case <-l.ctx.Done():
+		}
 		if s := l.dialer.connect(l.ctx, prefer, avoid); s != nil && !l.do(func() { l.begin(s) }) {
 			s.close()
 		}
@@ -117,7 +132,7 @@ func (l *link) begin(s *session) {
 		slog.Info("link is up again", "to", l.dialer.to)
 	}
 	l.session, l.down, l.awaiting = s, false, 0
-	l.applied, l.movedAt = 0, l.now()
+	l.applied, l.movedAt, l.begunAt = 0, l.now(), l.now()
 	l.pacer.restart(l.now(), s.handshake/2)
 	l.wg.Go(func() {
 		err := s.run(func(r reply) { l.do(func() { l.hear(s, r) }) }, func() { l.do(func() {}) })
@@ -132,6 +147,9 @@ func (l *link) lose(s *session, why error) {
 	slog.Info("link is reconnecting", "gateway", s.gateway, "why", why)
 	s.fail(why)
 	l.session, l.lostAt = nil, l.now()
+	if l.stillborn++; l.lostAt-l.begunAt >= stillbornPause {
+		l.stillborn = 0
+	}
 	l.queue.restart()
 	switch {
 	case errors.Is(why, errMoving), errors.Is(why, errStuck):

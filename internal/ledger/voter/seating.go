@@ -143,7 +143,9 @@ func nextStep(members, kept, voters, needed []health) Step {
 	if !slices.ContainsFunc(voters, func(h health) bool { return h.Leader || h.Learner }) {
 		offer(handOver, voters, func(h health) bool { return h.Phase == Serving })
 	}
-	offer(remove, present, func(h health) bool { return !h.Leader && !slices.Contains(voters, h) && (calm || rebalances(h)) })
+	// One that is leaving goes first. It may be locked out at any moment, and must not be left with half of the votes.
+	leavingFirst := prefer(present, func(h health) []bool { return []bool{h.Leaving} })
+	offer(remove, leavingFirst, func(h health) bool { return !h.Leader && !slices.Contains(voters, h) && (calm || rebalances(h)) })
 	offer(remove, members, func(h health) bool {
 		// A learner that is leaving may have its site's only copy, until its successor has caught up.
 		awaited := slices.ContainsFunc(kept, func(g health) bool { return g.Node.Site() == h.Node.Site() && !g.gone() && g.Phase != Serving })

@@ -99,6 +99,16 @@ func TestALeavingSitesMemberStaysUntilTwoOtherSitesServe(t *testing.T) {
 	}
 }
 
+// Between two steps the voters are two, and a removal by force locks the leaving one out at once.
+func TestALeavingVoterGoesBeforeOneThatStays(t *testing.T) {
+	for _, text := range []string{"a/0* b/0 c/0>", "a/0* c/0> b/0", "b/0 c/0> a/0*"} {
+		_, members := parse(text)
+		if step, _ := seating([]piece.Site{"a", "b"}, members); step.Act != remove || step.Member.Node != "c/0" {
+			t.Errorf("%s: the first step is to %v %s", text, step.Act, step.Member.Node)
+		}
+	}
+}
+
 func TestNoLeavingMemberTakesTheSecondSitesCopyWithIt(t *testing.T) {
 	served := func(members []health) int {
 		sites := map[piece.Site]bool{}
