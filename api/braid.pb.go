@@ -4816,11 +4816,14 @@ type LoadCommand struct {
 	// The times that AnnounceLoad gave before it searched for files and, once it has, after that.
 	Began       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=began,proto3" json:"began,omitempty"`
 	SearchEnded *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=search_ended,json=searchEnded,proto3" json:"search_ended,omitempty"`
-	// At most 6 hashes of where its paths lead, such as its volumes and its machine. Commands with one in common see the same
+	// At most 9 hashes of where its paths lead, such as its volumes and its machine. Commands with one in common see the same
 	// files at the same paths. None means that every machine does.
 	Places []uint32 `protobuf:"fixed32,6,rep,packed,name=places,proto3" json:"places,omitempty"`
 	// It replaces the partitions that it loads.
-	Replaces      bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// A hash of where its paths lead that other disks may have too, as all scratch space does. Commands with the same one, unless
+	// it is 0, see the same files if the later finds the names of the earlier's.
+	Likeness      uint32 `protobuf:"fixed32,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4902,6 +4905,13 @@ func (x *LoadCommand) GetReplaces() bool {
 		return x.Replaces
 	}
 	return false
+}
+
+func (x *LoadCommand) GetLikeness() uint32 {
+	if x != nil {
+		return x.Likeness
+	}
+	return 0
 }
 
 // A FoundPartition is what a loader knows of a partition before it has read any file.
@@ -8213,7 +8223,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05stage\x18\a \x01(\x0e2\x13.braid.v1.LoadStageR\x05stage\x12.\n" +
 	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x1a\n" +
 	"\bsearched\x18\t \x03(\aR\bsearchedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\v\"\xf6\x01\n" +
+	"\x10\v\"\x92\x02\n" +
 	"\vLoadCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
@@ -8221,7 +8231,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x12=\n" +
 	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\x12\x16\n" +
 	"\x06places\x18\x06 \x03(\aR\x06places\x12\x1a\n" +
-	"\breplaces\x18\a \x01(\bR\breplaces\"\xd0\x01\n" +
+	"\breplaces\x18\a \x01(\bR\breplaces\x12\x1a\n" +
+	"\blikeness\x18\b \x01(\aR\blikeness\"\xd0\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +

@@ -151,7 +151,7 @@ func (l *Ledger) recordNotice(ctx context.Context, n Notice) error {
 			paths = append(paths, file.path)
 		}
 	}
-	load.Command = Command{Run: n.Run, ByName: setOf(names), ByPath: setOf(paths), Folders: n.foldersOf(owed)}
+	load.Command = Command{Run: n.Run, ByName: setOf(names), ByPath: setOf(paths), Landmarks: n.landmarksOf(names), Folders: n.foldersOf(owed)}
 	for _, name := range brief(partitionNames(partitionsOf(owed, nil))) {
 		load.Partitions = addPartition(load.Partitions, Partition{Name: name})
 	}

@@ -568,3 +568,37 @@ func TestOnlyARepeatThatSeesTheSameDiskMakesGoodAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatOnNewScratchSpaceMustFindTheFailedLoadsNames(t *testing.T) {
+	const day, scratch = "day=2027-01-04", 7
+	many := make([]uint32, 42)
+	for i := range many {
+		many[i] = uint32(100 - i)
+	}
+	for name, c := range map[string]struct {
+		failed, found []uint32
+		first, second uint32 // likenesses
+		folder        uint32
+		owed          int
+	}{
+		"the same names":           {many[:2], many[:2], scratch, scratch, 1, 0},
+		"many, and one more":       {many[:41], many, scratch, scratch, 1, 0},
+		"one name is missing":      {many[:2], many[1:3], scratch, scratch, 1, 1},
+		"another folder":           {many[:2], many[:3], scratch, scratch, 2, 1},
+		"another machine's disk":   {many[:2], many[:3], scratch, scratch + 1, 1, 1},
+		"neither has any likeness": {many[:2], many[:3], 0, 0, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", file{"x", "day=2027-01-01"})
+			run := func(folder, place, likeness uint32, names []uint32, stage ledger.Stage) {
+				try := f.command(folder)
+				try.notice.Places, try.notice.Likeness, try.notice.Found = []uint32{place}, likeness, []ledger.Finding{{Partition: day, Files: names}}
+				try.tell(stage)
+			}
+			run(1, 1, c.first, c.failed, ledger.GaveUp)
+			run(c.folder, 2, c.second, c.found, ledger.Loaded)
+			f.same(len(f.owed("a")), c.owed)
+		})
+	}
+}

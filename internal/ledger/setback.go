@@ -28,7 +28,7 @@ const (
 	// LongestPartition is in bytes.
 	LongestPartition = 1 << 10
 	// MostRoots is how many paths a Run may have, and MostPlaces how many places.
-	MostRoots, MostPlaces = 32, 6
+	MostRoots, MostPlaces = 32, 9
 	// setbackFiles is how many files a setback knows one by one.
 	setbackFiles = 32
 	// setbackPartitions is how many partitions it names one by one. With more, it names their dates.
@@ -72,6 +72,8 @@ type Run struct {
 	Arguments uint32 `cbor:",omitempty"`
 	// Places has hashes of where the paths lead, of which the first is that of their volumes. It is empty if they lead to the same files on any machine.
 	Places []uint32 `cbor:",omitempty"`
+	// Likeness is a weaker sign than a place, which a container's scratch space shares with the next one's, and a disk with its copies.
+	Likeness uint32 `cbor:",omitempty"`
 	// Replaces says that it was given --replace.
 	Replaces bool `cbor:",omitempty"`
 }
@@ -87,6 +89,13 @@ func (r Run) sharedPlaces(other Run) ([]uint32, bool) {
 	}
 	shared := slices.DeleteFunc(slices.Clone(r.Places), func(place uint32) bool { return !slices.Contains(other.Places, place) })
 	return shared, len(shared) > 0
+}
+
+func (r Run) landmarksOf(names []uint32) []uint32 {
+	if r.Likeness == 0 {
+		return nil
+	}
+	return slices.Clone(slices.Sorted(slices.Values(names))[:min(len(names), setbackFiles)])
 }
 
 // soleRoot has the command's path, if it was given just one. Roots alone does not show what it searched, since it may have
@@ -107,6 +116,8 @@ type Command struct {
 	// ByPath has their real paths. Signs has, for each of those that was read, hashes that a version of that file would share; see namesake.go.
 	ByPath fileSet             `cbor:",omitzero"`
 	Signs  map[uint32][]uint32 `cbor:",omitempty"`
+	// Landmarks has the lowest few of ByName's hashes, if it has a Likeness. They show only that a repeat sees the same folder, not that the files have come.
+	Landmarks []uint32 `cbor:",omitempty"`
 	// Folders has, by partition, a hash of the folder that held its files, if the command searched all of that.
 	Folders map[string]uint32 `cbor:",omitempty"`
 }
@@ -227,6 +238,7 @@ func (o Offer) command(sources []Source) Command {
 	}
 	slices.Sort(contents)
 	c := Command{Run: o.Run, ByName: setOf(names), ByContent: setOf(slices.Compact(contents)), ByPath: setOf(paths), Folders: o.Run.foldersOf(sources)}
+	c.Landmarks = o.Run.landmarksOf(names)
 	if c.Replaces = c.Replaces || len(o.Replace) > 0; c.ByPath.isListed() && len(signs) > 0 {
 		c.Signs = signs
 	}
@@ -349,14 +361,16 @@ type repeat struct {
 	site     piece.Site
 	began    time.Time
 	searched map[uint32]bool
-	// found has the partitions of its files.
+	// found has the partitions of its files, and names the OwedName of each.
 	found []string
+	names map[uint32]bool
 }
 
 func repeatOf(n Notice) repeat {
-	r := repeat{Run: n.Run, site: n.Loader.Site(), began: n.Began, searched: indexOf(n.Searched)}
+	r := repeat{Run: n.Run, site: n.Loader.Site(), began: n.Began, searched: indexOf(n.Searched), names: map[uint32]bool{}}
 	for _, f := range n.Found {
 		r.found = append(r.found, f.Partition)
+		maps.Copy(r.names, indexOf(f.Files))
 	}
 	return r
 }
@@ -371,7 +385,8 @@ func (r repeat) covers(s Setback, partition string) bool {
 		later = later && !s.beganAfter(version) || s.isIn(version)
 	}
 	_, samePlace := r.sharedPlaces(s.Run)
-	return s.Site == r.site && !s.Dropped && samePaths && samePlace && later
+	sameFiles := r.Likeness == s.Likeness && isSubset(s.Landmarks, r.names)
+	return s.Site == r.site && !s.Dropped && samePaths && (samePlace || sameFiles) && later
 }
 
 // leaves lists the partitions of a setback that a successful command has not made good. It must have found

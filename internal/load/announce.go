@@ -39,8 +39,8 @@ type notice struct {
 	found   *finder
 	command *api.LoadCommand
 	release context.CancelFunc
-	// unlinked are the places that it claims only once it has succeeded.
-	unlinked []uint32
+	// wider are the places that it claims only once it has succeeded.
+	wider []uint32
 }
 
 // announce makes jobs wait until end is called.
@@ -55,12 +55,15 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 	}
 	n.paths = slices.Compact(slices.Sorted(slices.Values(n.paths)))
 	meant := lessPassedOver(n.paths)
-	places, unlinked := placesOf(meant)
-	n.unlinked = unlinked
+	at := placesOf(meant)
+	n.wider = at.wider
 	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table})
 	if err == nil {
-		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Places: places, Roots: hashPaths(rootsOf(meant)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
+		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Places: at.places, Roots: hashPaths(rootsOf(meant)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
 		n.command.Replaces = spec.Replace
+		if !spec.Append { // only with that may two machines load different files from one path
+			n.command.Likeness = at.likeness
+		}
 		err = n.tell(ctx, api.LoadStage_SEARCHING)
 	}
 	if client.IsUnavailable(err) {
@@ -129,7 +132,7 @@ func (n *notice) end(ctx context.Context, failure error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWordLimit)
 	defer cancel()
 	if failure == nil || errors.As(failure, new(noFiles)) {
-		n.command.Places = slices.Concat(n.command.Places, n.unlinked)
+		n.command.Places = slices.Concat(n.command.Places, n.wider)
 		_ = n.insist(ctx, api.LoadStage_LOADED) // the rows are in, and at worst a job asks for the command to be repeated
 		return failure
 	}

@@ -26,25 +26,32 @@ var networked = []uint32{
 	0xaad7aaea, // PanFS
 }
 
-// placesOf gives a command's Run.Places: hashes of its volumes, which may move between machines; of its folders, which containers
-// on one machine may mount in different ways; and of its machine, whose disks may be mounted anew. It gives none if all the paths are on the network.
-//
-// The links on the way count too, since one such as "current" may lead to another night's files by the next command. So do
-// hidden folders, which a search from above does not enter. Unlinked leaves both out.
-// A success claims those places as well, so that it makes good a command that failed because the link, or its target, was not there yet.
-func placesOf(paths []string) (places, unlinked []uint32) {
-	unlinked = disksOf(rootsOf(paths))
+// A whereabouts says where a command's paths lead.
+type whereabouts struct {
+	// places and likeness are those of its ledger.Run.
+	places   []uint32
+	likeness uint32
+	// wider has the places that a success claims as well, so as to make good a command that failed because a link, a folder or a volume was not there yet.
+	wider []uint32
+}
+
+// placesOf adds the links on the way to what disksOf gives, since one such as "current" may lead to another night's files by the
+// next command. It adds hidden folders too, which a search from above does not enter.
+func placesOf(paths []string) whereabouts {
+	disks := disksOf(rootsOf(paths))
 	links := strings.Join(slices.Compact(slices.Sorted(slices.Values(append(linksOf(rootsOf(paths)), hiddenAbove(paths)...)))), "\x00")
 	if links == "" {
-		return unlinked, nil
+		return disks
 	}
-	if len(unlinked) == 0 {
-		return []uint32{uint32(xxh3.HashString(links))}, nil
+	if len(disks.places) == 0 {
+		return whereabouts{places: []uint32{uint32(xxh3.HashString(links))}}
 	}
-	for _, disk := range unlinked {
-		places = append(places, uint32(xxh3.HashStringSeed(links, uint64(disk))))
+	linked := func(disk uint32) uint32 { return uint32(xxh3.HashStringSeed(links, uint64(disk))) }
+	at := whereabouts{likeness: linked(disks.likeness), wider: slices.Concat(disks.places, disks.wider)}
+	for _, disk := range disks.places {
+		at.places = append(at.places, linked(disk))
 	}
-	return places, unlinked
+	return at
 }
 
 // linksOf says where symbolic links lead those of some paths that exist. It is the same for a path and for the folders below it.
@@ -74,11 +81,14 @@ func hiddenAbove(paths []string) (hidden []string) {
 	return hidden
 }
 
-func disksOf(paths []string) []uint32 {
+// disksOf gives three places: hashes of the volumes, which may move between machines; of the folders, which containers
+// on one machine may mount in different ways; and of the machine, whose disks may be mounted anew. It gives none if all the paths are on the network.
+func disksOf(paths []string) whereabouts {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without any of these, the rest tell machines apart
 	machine, _ := os.ReadFile("/etc/machine-id")
 	host, _ := os.Hostname()
-	var volumes, folders []string
+	var volumes, uses, folders, likenesses []string
+	unmounted := true
 	for _, path := range paths {
 		folder := nearestFolder(path)
 		var disk unix.Statfs_t
@@ -90,15 +100,42 @@ func disksOf(paths []string) []uint32 {
 		if top == "/" { // machines that were made from one image have the same
 			volume += string(boot)
 		}
-		volumes, folders = append(volumes, volume), append(folders, identity(folder)+string(boot))
+		likeness, isScratch := volume, disk.Type == unix.OVERLAYFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC
+		if isScratch {
+			likeness = "scratch"
+		}
+		uses = append(uses, useOf(volume, top, folder))
+		_, err := os.Lstat(path)
+		unmounted = unmounted && isScratch && os.IsNotExist(err)
+		volumes, folders, likenesses = append(volumes, volume), append(folders, identity(folder)+string(boot)), append(likenesses, likeness)
 	}
 	if len(volumes) == 0 {
-		return nil
+		return whereabouts{}
 	}
 	hash := func(kind string, all ...string) uint32 {
 		return uint32(xxh3.HashString(fmt.Sprintf("%s %q", kind, slices.Compact(slices.Sorted(slices.Values(all))))))
 	}
-	return []uint32{hash("volumes", volumes...), hash("folders", folders...), hash("machine", host+" "+string(machine))}
+	at := whereabouts{likeness: hash("likeness", likenesses...), wider: []uint32{hash("volumes", volumes...)}}
+	at.places = []uint32{hash("volumes", uses...), hash("folders", folders...), hash("machine", host+" "+string(machine))}
+	// A container that lacks its volume sees only its own root, which no repeat will. So any container on its machine may be the repeat.
+	if kernel := hash("kernel", string(boot)); unmounted {
+		at.places = append(at.places, kernel)
+	} else {
+		at.wider = append(at.wider, kernel)
+	}
+	return at
+}
+
+// useOf adds to a volume's identity that of its highest folder on the way to some folder, if there is one.
+// Disks that were copied from one image differ only in what has been made on them since.
+func useOf(volume, top, folder string) string {
+	if folder == top {
+		return volume
+	}
+	for filepath.Dir(folder) != top {
+		folder = filepath.Dir(folder)
+	}
+	return volume + " " + identity(folder)
 }
 
 // nearestFolder gives the real path of a folder or, for a file or something that is missing, of the nearest one above it.

@@ -16,6 +16,7 @@ The loader sends each file's path and time of change. A file is owed unless the 
 
 A notice takes 16 bytes for each file, where it took 4: the clients' protocol gains `FoundPartition.paths` and `changed`. For a loader that sends neither, all of a partition's files count as changed when the newest was.
 Loaded files that have been moved or touched count as new until the bytes are read. Jobs on their partitions wait for that long, and for a repeat if the load fails before then.
+That does not wear off, since `--skip-loaded` does not record a moved file's new path. A repeat releases only the partitions that it finds, so one that has left the folder meanwhile waits for `braid forgo`. This is open as [M801](M801.md).
 
 ## The test
 

@@ -16,7 +16,8 @@ Paths on a network file system have no hashes, and match any machine's, as befor
 
 ## What it cost
 
-If the files are fetched anew into another machine's disk or a new container's scratch space, and the bad one is left out, jobs wait for `braid forgo`. From outside, that is the same as the bug.
+A true repeat that shares none of the three hashes looks like the bug. Unless the files' names or bytes made the failure good, jobs then waited for `braid forgo`, even if the repeat had brought every file.
+[M800](M800.md) mends that for a container's scratch space, and for a volume that was missing. The rest, such as files that are fetched anew into another machine's disk or a new empty volume, is open as [M870](M870.md).
 The clients' protocol gains `LoadCommand.places`, and the ledger's records an optional field. Failures and loaders of earlier releases have none, and match any.
 
 ## The test
