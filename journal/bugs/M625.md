@@ -12,7 +12,7 @@ A command was known only by hashes of its paths, so the second counted as a repe
 
 A command also says where its paths lead (`load/place.go`), with three hashes: of the volumes, by the inode and the time of birth of their mount points; of the folders themselves, on this boot of the machine; and of the machine's name and id.
 One command stands for another only if they have one of those in common. That goes for a success, a later failure, a late notice and failures that were joined. A new container has a new name, but the same volume.
-Paths on a network file system have no hashes, and match any machine's, as before. The other ways to make a failure good, by the files' names or bytes, are the same from anywhere, as [sql.md](../../docs/sql.md) says.
+Paths on a network file system have no hashes, and match any machine's, as before. The other ways to make a failure good, by the files' names or bytes, were left the same from anywhere; since [M630](M630.md), a name needs a second sign.
 
 ## What it cost
 
