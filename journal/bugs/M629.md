@@ -21,3 +21,8 @@ A link that lies inside a searched folder is part of that folder: to point it el
 ## The test
 
 `TestALoadMakesGoodOnlyTheFilesThatItCouldSee` in `internal/load`. Its five cases in which files stay owed were seen to fail, and five more guard sound repeats. The tester's case passes.
+
+## Attempts to break it
+
+On real processes, another tester ran ten sound repeats, nine of them through links or a hidden folder, and all released their jobs with this fix alone. Forty files behind a moved link, and a file in a hidden folder, stayed owed.
+Together with [M630](M630.md), a file that had no readable row and was mended in place held jobs if the repeat had another set of links, though none had moved (M881).

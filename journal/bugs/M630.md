@@ -23,3 +23,8 @@ A failure keeps up to four more hashes for each of up to 32 files, and a committ
 
 `TestAFileOfTheSameNameMakesGoodAFailedLoadOnlyWithASecondSign` in `internal/ledger`. Its five cases that must stay owed were seen to fail with the old rule. With the tester's script, the job waited and the seal was refused.
 Six tests and one client of the recorded check relied on the old rule; see [the changes](../changed-tests/fourth-flate.md).
+
+## Attempts to break it
+
+On real processes, another tester saw a namesake with other rows leave the failure owed, also under `--replace`, and a correction from another folder with the same rows release it.
+Two depots' files with few distinct rows share a sampled row by chance, so one still made good the other (M884). A file that was mended in place no longer released jobs if the repeat went through other links (M881). Containers and an earlier release's failures were not tried.

@@ -19,3 +19,7 @@ That node's disk also holds one more database for each restore, until an operato
 ## The test
 
 `TestTheNodeThatRestoresAnOldBackupKeepsItsNewerCopy` in `internal/ledger/voter` failed without the fix. The tester's case, with whole nodes, passes with it.
+
+## Attempts to break it
+
+On real processes, another tester restored an old backup twice at one node, started the cluster, and then restored from that node's first kept database as the guide says. The later load and output came back. A disk without room or hard links was not tried.

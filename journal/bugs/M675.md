@@ -20,3 +20,8 @@ For that day, drops, retention and failed loads free no room. A restore must be 
 ## The test
 
 `TestWhatANewerCopyMayNameIsKeptForADayAfterARestore` in `internal/ledger/voter` covers a job, a load, a move and a request that is submitted again. It failed with the rule turned off. The tester's case passes with whole nodes; loads and moves were not tried with those.
+
+## Attempts to break it
+
+On real processes, another tester restored too old a backup, dropped the table, restarted two nodes, drained and removed one, and restored the newer backup. Every row and the output were there. A site's drain within the day also ended.
+Wrong clocks were only read: a node that deletes compares the restore's time with its own clock, and a restore under a clock far ahead leaves later ones without their day. A full disk was not tried.

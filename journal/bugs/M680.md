@@ -27,3 +27,9 @@ Those rows are whole, and were the table's when the job was pinned. The site's t
 
 `TestAJobThatStartsAgainForALateReplacementHasTheOldRowsOrTheNew` in `internal/driver`. Its seven cases that must finish were seen to fail without the fix. With the tester's script, the jobs gave the new rows where the replacement began first, and the old ones where it began after the pin.
 The recorded check's seeds were not run again.
+
+## Attempts to break it
+
+On real processes, another tester ran late replacements under a cut, with right clocks, with the site's clock 20 s behind, and with the driver's site restarted. No job mixed old and new rows. A lone replacement from before the job gave the new rows, and one from after its pin the old.
+Three cases in which the job used to fail now finish otherwise than with a prompt notice, or against its pin. It read a replacement that began after it was running if the same command had run idly before it (M880), or if the site's clock was steadily behind and another load made it start again (M882).
+And it waited for the repeat of a replacement that had been stopped before its pin, and then gave the old rows, if that began after the submission or if an unread partition was dropped (M883). A clock that is ahead, and heirs, were only read.

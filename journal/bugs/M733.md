@@ -20,3 +20,7 @@ Each old member's disk holds one more database for each restore, until an operat
 ## The test
 
 `TestANewerCopyOutlivesARestoreFromAnOldOne` in `internal/ledger/voter` restores from the old copy, and then gets the write back from the kept one. It failed without the fix. It was not run with whole nodes.
+
+## Attempts to break it
+
+On real processes, another tester restored an old backup in a cluster of four sites, and saw each of the four members keep a database. The way back was run only from the restoring node's copy ([M674](M674.md)).

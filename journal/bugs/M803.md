@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestALoaderOfAnEarlierReleaseThatFindsNoFileOwesNothing` in `internal/service`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Another tester only read the change, and saw no flaw.

@@ -18,3 +18,8 @@ Such a failure holds every job that filters on that column.
 ## The test
 
 `TestAValueThatItsColumnWouldRoundRulesNoPartitionOut` in `internal/plan`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+On real processes, another tester tried 15 failed partitions. Fractions in an integer column, and times or other text in a date column, held the job, and three plain values held no job that ruled them out.
+`n=007` and a fraction of 22 places still go by the value that the cast gives, but an integer column refused the repeats of those loads too.

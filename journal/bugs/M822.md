@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 A second site in the test of M668. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Another tester read the change and ran the first tester's script again, which passed. No new case was run.

@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 A case of `TestParquetFilesThatWereJoinedEndToEndAreRefused` in `internal/load`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+On real processes, another tester loaded four kinds of empty file from PyArrow and DuckDB, and all were taken. Eight ways of joining them with each other or with a file of one row were all refused.

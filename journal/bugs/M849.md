@@ -18,3 +18,7 @@ As for M650.
 ## The test
 
 A case of `TestNanosecondsInATablesFileAreCutAndNotRounded` in `internal/kernel`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Another tester read the change and ran the first tester's script again, which passed. No new case was run.

@@ -18,3 +18,7 @@ A declared heir owes the inherited days after its correction, as it did before M
 ## The test
 
 `TestACorrectionExcusesNoHeirThatIsDeclaredOrReplacesItsOwnFirstDay` in `internal/ledger`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Another tester read the change and ran the first tester's script again, which passed. No new case was run.

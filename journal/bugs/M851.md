@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 The other case of the test of [M850](M850.md). It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Another tester read the change and ran the first tester's script again, which passed. No new case was run.
