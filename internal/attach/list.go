@@ -88,7 +88,9 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	if err != nil {
 		return Answer{}, err
 	}
+	marked := l.marked // of the listing that counts, which is the one before the last
 	if listed, err = settle(at.Location, asRecorded(listed, records), records, func() ([]file, error) {
+		marked = l.marked
 		again, err := l.files(ctx, at.Location)
 		return asRecorded(again, records), err
 	}); err != nil {
@@ -105,12 +107,12 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		l.noteHad(&at, before, table, records)
 		at.Thinned = l.thinned(before, table, listed, records)
 		listed = noteMarkers(&at, listed, records)
+		noteFolders(&at, before, all, listed, marked, records)
 	} else { // the user says that the files are as they should be
-		at.Unfinished, at.Awaited, at.Emptied, at.Vanished, at.Thinned, at.Had = nil, nil, nil, nil, nil, nil
+		at.Unfinished, at.Awaited, at.Emptied, at.Vanished, at.Thinned, at.Had, at.Folders = nil, nil, nil, nil, nil, nil, nil
 	}
 	change, kept, unread := compare(listed, records, l.holders, q.New != nil)
-	remarked := !slices.Equal(before.Unfinished, at.Unfinished) || !maps.Equal(before.Awaited, at.Awaited) || !slices.Equal(before.Vanished, at.Vanished) || !maps.Equal(before.Thinned, at.Thinned) || !maps.Equal(before.Had, at.Had)
-	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || remarked {
+	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || !awaitTheSame(before, at) {
 		if err := l.addKeptSplits(ctx, records, kept); err != nil {
 			return Answer{}, err
 		}
@@ -132,6 +134,11 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		answer.Notes = l.notes
 	}
 	return answer, err
+}
+
+func awaitTheSame(a, b ledger.Attachment) bool {
+	return slices.Equal(a.Unfinished, b.Unfinished) && maps.Equal(a.Awaited, b.Awaited) && slices.Equal(a.Vanished, b.Vanished) &&
+		maps.Equal(a.Thinned, b.Thinned) && maps.Equal(a.Had, b.Had) && maps.EqualFunc(a.Folders, b.Folders, slices.Equal)
 }
 
 func (l *lister) files(ctx context.Context, location string) ([]file, error) {

@@ -146,3 +146,103 @@ func TestAPartOfAnUnfinishedSparkOutputIsNotReadByItself(t *testing.T) {
 	w.Do("b", "attach", "scans", w.shared+"/scans/day=2024-03-01")
 	w.counts(countScans, 1)
 }
+
+func TestANewModeOfTheEmptyFileThatStaysDoesNotHideTheLossOfAllRows(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const day = "scans/day=2024-03-01"
+	w.rewrite(day, "1.csv", "_SUCCESS")
+	w.write(day+"/0.csv", "note\n")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	w.Must(os.Remove(filepath.Join(w.shared, day, "1.csv")))
+	w.Must(os.Chmod(filepath.Join(w.shared, day, "0.csv"), 0o640))
+	w.holds(countScans, "has lost some of the files")
+	w.holds(countScans, "has lost some of the files")
+	w.write(day+"/1.csv", "note\nback\n")
+	w.counts(countScans, 1)
+}
+
+func TestACorrectionMayLeaveAFileOnlyItsHeader(t *testing.T) {
+	t.Parallel()
+	const day, same, header = "scans/day=2024-03-01", "note\nsame\n", "note\n"
+	for name, c := range map[string]struct {
+		files map[string]string
+		holds bool
+	}{
+		"under the old names":        {map[string]string{"1.csv": same, "2.csv": header}, false},
+		"under new names":            {map[string]string{"3.csv": same, "4.csv": header}, false},
+		"but not cut it to no bytes": {map[string]string{"1.csv": same, "2.csv": ""}, true},
+		"but not lose another":       {map[string]string{"1.csv": same, "4.csv": header}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t)
+			w.rewrite(day, "2.csv", "_SUCCESS")
+			w.write(day+"/1.csv", same)
+			w.Do("b", "attach", "scans", w.shared+"/scans")
+			w.rewrite(day, "_SUCCESS")
+			for name, text := range c.files {
+				w.write(day+"/"+name, text)
+			}
+			if c.holds {
+				w.holds(countScans, "has lost some of the files")
+			} else {
+				w.counts(countScans, 1)
+			}
+		})
+	}
+}
+
+func TestAPartitionWaitsForEachOfItsMarkedFolders(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		day, last string
+		seenEmpty bool
+	}{
+		"at once":            {"/day=2024-03-02", "south", false},
+		"once it was empty":  {"/day=2024-03-02", "south", true},
+		"without partitions": {"", "south", false},
+		"or another instead": {"/day=2024-03-02", "east", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t)
+			north, south := "scans/north"+c.day, "scans/south"+c.day
+			w.rewrite(north, "0.csv", "_SUCCESS")
+			w.rewrite(south, "0.csv", "_SUCCESS")
+			w.Do("b", "attach", "scans", w.shared+"/scans")
+			if w.rewrite(south); c.seenEmpty {
+				w.rewrite(north)
+				w.rewrite("scans/north/day=2024-03-01", "0.csv")
+				w.holds(countScans, "no longer has the files")
+				w.rewrite(north, "1.csv")
+				w.holds(countScans, lostItsMarker)
+			}
+			w.rewrite(north, "1.csv", "2.csv", "3.csv", "_SUCCESS") // more rows than both had
+			w.holds(countScans, "has lost some of the files")
+			w.holds(countScans, "has lost some of the files")
+			w.rewrite("scans/"+c.last+c.day, "1.csv", "_SUCCESS")
+			w.counts(countScans+" WHERE note NOT LIKE '%/0.csv'", 4)
+		})
+	}
+}
+
+func TestAVanishedDayIsBackWithAllItsMarkersThoughItHasFewerRows(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const day = "scans/day=2024-03-02"
+	w.rewrite("scans/day=2024-03-01/region=0", "0.csv", "_SUCCESS")
+	w.rewrite(day+"/region=0", "0.csv", "1.csv", "_SUCCESS")
+	w.rewrite(day+"/region=1", "0.csv", "1.csv", "_SUCCESS")
+	w.Do("b", "attach", "scans", w.shared+"/scans")
+	w.rewrite(day)
+	w.holds(countScans, "no longer has the files")
+	w.holds(countScans, "no longer has the files")
+	w.rewrite(day+"/region=0", "2.csv", "_SUCCESS")
+	w.holds(countScans, "has lost some of the files")
+	w.rewrite(day+"/region=1", "2.csv")
+	w.holds(countScans, "site b")
+	w.write(day+"/region=1/_SUCCESS", "")
+	w.counts(countScans, 3)
+	w.counts(countScans, 3)
+}

@@ -79,7 +79,7 @@ func (l *lister) noteHad(at *ledger.Attachment, before ledger.Attachment, table 
 }
 
 // lostTheirMarker has the partitions and dates whose files all had the same nearest marker, which has gone. Where there
-// were several, the first that is back says nothing of the others.
+// were several, the first that is back says nothing of the others, and noteFolders waits for each.
 func (l *lister) lostTheirMarker(records []record) map[string]bool {
 	stays, folders, lost := map[uint64]bool{}, map[string]uint64{}, map[string]bool{}
 	for folder := range l.marked {
@@ -106,17 +106,13 @@ func (l *lister) thinned(at ledger.Attachment, table ledger.Table, listed []file
 	if at.Thinned[""] == anyThinned {
 		return at.Thinned
 	}
-	type content struct {
-		partition string
-		bytes     piece.ID
-	}
 	had, marked, known, contents := map[string]int{}, map[string]bool{}, map[piece.ID]ledger.Fingerprint{}, map[content]bool{}
 	for _, r := range records {
 		for _, s := range r.sources {
 			if known[s.ID] = s.Fingerprint; !s.Fingerprint.Empty {
 				had[s.Partition]++
-				contents[content{s.Partition, s.Fingerprint.Content}] = s.Fingerprint.Content != piece.ID{}
 			}
+			contents[contentOf(s.Partition, s.Fingerprint)] = s.Fingerprint.Content != piece.ID{}
 			marked[s.Partition] = marked[s.Partition] || s.Fingerprint.Markers > 0
 		}
 	}
@@ -125,7 +121,7 @@ func (l *lister) thinned(at ledger.Attachment, table ledger.Table, listed []file
 		found, isOld := known[f.source().ID]
 		if !isOld {
 			found = l.contents[f.source().ID]
-			isOld = contents[content{f.Partition, found.Content}]
+			isOld = contents[contentOf(f.Partition, found)]
 		}
 		if stays[f.Partition] = stays[f.Partition] || isOld; !found.Empty {
 			if has[f.Partition]++; isOld {
@@ -134,11 +130,11 @@ func (l *lister) thinned(at ledger.Attachment, table ledger.Table, listed []file
 		}
 	}
 	maps.DeleteFunc(stays, func(_ string, some bool) bool { return !some })
-	thinned, sealed := map[string]int{}, table.SealedAt(at.Site)
+	thinned, sealed, emptied := map[string]int{}, table.SealedAt(at.Site), l.emptied(listed, records)
 	for partition := range stays {
 		if count, kept := at.Thinned[partition], old[partition]; has[partition] < count {
 			thinned[partition] = count
-		} else if kept == has[partition] && kept < had[partition] && (marked[partition] || sealed(partition)) {
+		} else if kept == has[partition] && kept+emptied[partition] < had[partition] && (marked[partition] || sealed(partition)) {
 			thinned[partition] = had[partition]
 		}
 	}
@@ -146,6 +142,55 @@ func (l *lister) thinned(at ledger.Attachment, table ledger.Table, listed []file
 		return map[string]int{"": anyThinned}
 	}
 	return thinned
+}
+
+// A content tells a file that has only a new version from a new file.
+type content struct {
+	partition string
+	bytes     piece.ID
+	name      uint64
+}
+
+func contentOf(partition string, f ledger.Fingerprint) content {
+	if f.Empty { // files without rows all have much the same bytes
+		return content{partition, f.Content, f.Name}
+	}
+	return content{partition: partition, bytes: f.Content}
+}
+
+// emptied counts, by partition, the files without rows that have come in the place of files with rows: under the same name, or as
+// more such files than before in a partition whose names are all new. One without even a header was cut off, and does not count.
+func (l *lister) emptied(listed []file, records []record) map[string]int {
+	type place struct {
+		partition string
+		name      uint64
+	}
+	isOld, wasEmpty, more := map[place]bool{}, map[place]bool{}, map[string]int{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			at := place{s.Partition, s.Fingerprint.Name}
+			if isOld[at] = true; s.Fingerprint.Empty {
+				wasEmpty[at] = true
+				more[s.Partition]--
+			}
+		}
+	}
+	emptied, keepsAName := map[string]int{}, map[string]bool{}
+	for _, f := range listed {
+		found, isRead := l.contents[f.source().ID]
+		at := place{f.Partition, found.Name}
+		if keepsAName[f.Partition] = keepsAName[f.Partition] || !isRead || isOld[at]; found.Empty && f.Size > 0 {
+			if more[f.Partition]++; isOld[at] && !wasEmpty[at] {
+				emptied[f.Partition]++
+			}
+		}
+	}
+	for partition, count := range more {
+		if !keepsAName[partition] {
+			emptied[partition] = max(0, count)
+		}
+	}
+	return emptied
 }
 
 // anyThinned is a number of files that never comes back, and stands for more partitions than a record can name.

@@ -47,6 +47,9 @@ type Attachment struct {
 	Thinned map[string]int `cbor:",omitempty"`
 	// Had has the rows of what has vanished, until as many are back.
 	Had map[string]Partition `cbor:",omitempty"`
+	// Folders has hashes of the folders in which a partition or date had its nearest _SUCCESS files, if it had several, until all those
+	// are back. Zero stands for files that had none. Here too no name means all.
+	Folders map[string][]uint64 `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
@@ -67,7 +70,8 @@ func attachmentAt(all []Attachment, site piece.Site) (Attachment, bool) {
 	return Attachment{}, false
 }
 
-// PartlyBack lists the partitions of an attachment that had vanished, and now have files, but fewer rows than before.
+// PartlyBack lists the partitions of an attachment that had vanished, and now have files, but fewer rows than before,
+// and those that lack one of their marked folders.
 // The number of files shows nothing, since the last may be half copied.
 func (t Table) PartlyBack(at Attachment) (names []string) {
 	for name, had := range at.Had {
@@ -78,8 +82,13 @@ func (t Table) PartlyBack(at Attachment) (names []string) {
 			names = append(names, name)
 		}
 	}
+	for name := range at.Folders {
+		if !slices.Contains(at.Vanished, name) {
+			names = append(names, name)
+		}
+	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // Listed counts the files and rows that a site's last listing found in a partition, or in all those of a date.

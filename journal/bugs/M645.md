@@ -15,7 +15,7 @@ A sibling was mended with it. A vanished partition or date that lay under severa
 
 ## What it cost
 
-The ledger's records have two more optional fields, and the format is still 4. The first listing after an upgrade records the marked partitions again, and reads no file for it. A partition or date under several markers that a job has seen empty, and that comes back with fewer rows, holds jobs until `braid attach` is repeated. So does one that is written again with only one of the two markers that it had.
+The ledger's records have two more optional fields, and the format is still 4. The first listing after an upgrade records the marked partitions again, and reads no file for it. A partition or date under several markers that a job has seen empty, and that comes back with fewer rows, held jobs until [M834](M834.md) was fixed. One that is written again with only one of the two markers that it had holds them until `braid attach` is repeated ([M830](M830.md)).
 
 ## The test
 

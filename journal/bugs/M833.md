@@ -1,0 +1,20 @@
+# M833: When both folders of a partition are written again, the first that is back stands for all
+
+Kind: wrong answer
+Status: fixed
+
+## How it showed, and its cause
+
+A tester of the fixes found it, at 779e06c9, as a gap in [M646](M646.md). `north/day=X` and `south/day=X` each had a marker. Both were removed, and the first was written again. A job finished without the second, since only folders that had files were judged.
+
+## The fix
+
+When a partition that lay in several folders loses the marker of one, the attachment records those folders. Jobs wait until all their markers are back, however many rows have come. The wait also ends when the partition has finished files under a marker in another folder, since its files have then moved.
+
+## What it cost
+
+An attachment's record has one more optional field, and the format is still 4. If one marked folder of a partition is merged into another that it had, jobs wait until `braid attach` is repeated, since that looks the same. If over 1,000 partitions lack a folder, all jobs on the table wait for it.
+
+## The test
+
+`TestAPartitionWaitsForEachOfItsMarkedFolders` in `internal/attach`, whose case "at once" failed before the fix. `TestFoldersThatARecordCannotNameAreStillAwaited` covers the overflow. The tester's script was run again, and was right.
