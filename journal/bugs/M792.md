@@ -19,3 +19,7 @@ Nothing.
 ## The test
 
 `TestALeavingVoterGoesBeforeOneThatStays` in `internal/ledger/voter`. It failed without the fix. The test that showed the bug is unchanged.
+
+## Attempts to break it
+
+A second tester removed each of three one-node sites in turn on real processes, at 9937895b: by force while live, by force once killed, by force 0.2 s and 1 s after starting a drain, and after a full drain. In all 15 runs both other sites then wrote to the ledger, and a query was right. One more drain waited, rightly, for a copy of the authority's key. No jobs ran meanwhile, the ledger's leader was not looked up, and the runs were not repeated without the fix.

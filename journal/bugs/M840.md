@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestFlockLeavesItsProgramsOptionsAlone` in `internal/kernel/confine`, seen to fail without the fix.
+
+## Attempts to break it
+
+A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. The nine that use `flock`, with its options, variables, a descriptor or `SHELL`, gave the same rows.

@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestWaitAndKillHideNoneOfTheScriptsVariables` in `internal/kernel/confine`, seen to fail without the fix.
+
+## Attempts to break it
+
+A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Three use `wait -n`, one of them with `-p pid`, and all gave the same rows. None printed `pid`; the renaming was only read.

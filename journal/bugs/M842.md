@@ -18,3 +18,7 @@ A call counts as tested if the next statement only prints `$?`, as a `wait` did 
 ## The test
 
 `TestACallOrWaitThatIsTestedIndirectlyDoesNotFail` in `internal/kernel/confine`, seen to fail without the fix.
+
+## Attempts to break it
+
+A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Calls that were tested through functions, `eval`, `xargs`, `case` and `$?` gave the same rows. A `wait` that ends a loop whose status is then tested fails the job, and did not before (M892).

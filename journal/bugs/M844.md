@@ -18,3 +18,7 @@ Such a script is edited in place, line for line, so it sees the assignments if i
 ## The test
 
 `TestAScriptThatOnlyCallsOthersKeepsItsShell` in `internal/kernel/confine`, seen to fail without the fix.
+
+## Attempts to break it
+
+A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Scripts that only call or source others kept their output, with one exception: data after `exit` that looks like a call gets the assignment too, and reaches the rows (M890). A script for `sh` that reads `$!` runs in bash, so its `echo` has changed (M891).

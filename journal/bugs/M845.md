@@ -18,3 +18,7 @@ A script with a coprocess that fails, and whose status it does not test, now fai
 ## The test
 
 `TestACoprocessThatFailsIsSeen` in `internal/kernel/confine`, seen to fail without the fix.
+
+## Attempts to break it
+
+A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Some 25 have a coprocess, named or not, killed, closed or left running. One differs: `read a || exit` ends the coprocess with 1 at the end of its input, which now fails the job, as the cost above says.

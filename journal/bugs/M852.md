@@ -18,3 +18,7 @@ A link that loses sessions that fast comes back 250 ms later.
 ## The test
 
 The tester's script, `check/bugs/M852_removed_node_redials_without_a_pause.py`. It failed without the fix, and passes with it.
+
+## Attempts to break it
+
+A second tester read the change, and ran its script once at 9937895b: 123 tries in 10 s, to three sites. Nothing else was tried against it.
