@@ -4823,7 +4823,10 @@ type LoadCommand struct {
 	Replaces bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// A hash of where its paths lead that other disks may have too, as all scratch space does. Commands with the same one, unless
 	// it is 0, see the same files if the later finds the names of the earlier's.
-	Likeness      uint32 `protobuf:"fixed32,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
+	Likeness uint32 `protobuf:"fixed32,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
+	// What places would be without the links and hidden folders on the way. Commands with one in common see the same files at
+	// the same real paths. None means that every machine does.
+	Disks         []uint32 `protobuf:"fixed32,9,rep,packed,name=disks,proto3" json:"disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4912,6 +4915,13 @@ func (x *LoadCommand) GetLikeness() uint32 {
 		return x.Likeness
 	}
 	return 0
+}
+
+func (x *LoadCommand) GetDisks() []uint32 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
 }
 
 // A FoundPartition is what a loader knows of a partition before it has read any file.
@@ -8223,7 +8233,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05stage\x18\a \x01(\x0e2\x13.braid.v1.LoadStageR\x05stage\x12.\n" +
 	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x1a\n" +
 	"\bsearched\x18\t \x03(\aR\bsearchedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\v\"\x92\x02\n" +
+	"\x10\v\"\xa8\x02\n" +
 	"\vLoadCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
@@ -8232,7 +8242,8 @@ const file_braid_proto_rawDesc = "" +
 	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\x12\x16\n" +
 	"\x06places\x18\x06 \x03(\aR\x06places\x12\x1a\n" +
 	"\breplaces\x18\a \x01(\bR\breplaces\x12\x1a\n" +
-	"\blikeness\x18\b \x01(\aR\blikeness\"\xd0\x01\n" +
+	"\blikeness\x18\b \x01(\aR\blikeness\x12\x14\n" +
+	"\x05disks\x18\t \x03(\aR\x05disks\"\xd0\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +

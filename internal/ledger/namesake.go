@@ -26,9 +26,8 @@ func (s Source) signs(rows int) (signs []uint32) {
 	return signs
 }
 
-// hasFilesOf reports whether a later command at its site has just its files, as far as digests show.
-func (s Setback) hasFilesOf(later Command, replaces bool) bool {
-	_, samePlace := s.sharedPlaces(later.Run)
+// hasFilesOf reports whether a later command at its site has just its files, as far as digests show. samePlace says that their paths mean the same.
+func (s Setback) hasFilesOf(later Command, replaces, samePlace bool) bool {
 	return s.ByName.equals(later.ByName) && (s.Replaces && replaces || samePlace && s.ByPath.equals(later.ByPath) || s.ByContent.equals(later.ByContent))
 }
 
@@ -37,12 +36,12 @@ func (s Setback) hasVersionsIn(loads []Load, lists [][]Source) bool {
 	var replacements []Source
 	paths, signs := map[uint32]bool{}, map[uint32]bool{}
 	for i, files := range lists {
-		_, samePlace := s.sharedPlaces(loads[i].Run)
+		_, sameDisk := s.sharedDisks(loads[i].Run)
 		if loads[i].Replacing {
 			replacements = append(replacements, files...)
 		}
 		for _, file := range files {
-			paths[file.pathMark()] = paths[file.pathMark()] || samePlace
+			paths[file.pathMark()] = paths[file.pathMark()] || sameDisk
 			for _, sign := range file.signs(SampleRows) {
 				signs[sign] = true
 			}

@@ -17,7 +17,7 @@ type depotLoad struct {
 
 func (d depotLoad) begin(f fixture) (command, ledger.Loading) {
 	c := f.command(uint32(d.path))
-	c.notice.Places = []uint32{d.disk}
+	c.notice.Places, c.notice.Disks = []uint32{d.disk}, []uint32{d.disk}
 	file := ledger.Source{ID: piece.Name(d.path, d.rows), Partition: "day=1"}
 	file.Fingerprint = ledger.Fingerprint{Content: piece.Name(d.rows), Name: 1, Paths: []uint64{d.path}, Sample: d.rows}
 	return c, ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Run: c.notice.Run, Intent: d.intent, Sources: []ledger.Source{file}}))

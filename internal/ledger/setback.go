@@ -72,6 +72,8 @@ type Run struct {
 	Arguments uint32 `cbor:",omitempty"`
 	// Places has hashes of where the paths lead, of which the first is that of their volumes. It is empty if they lead to the same files on any machine.
 	Places []uint32 `cbor:",omitempty"`
+	// Disks is Places without the links and hidden folders on the way, which make no difference to what a real path means.
+	Disks []uint32 `cbor:",omitempty"`
 	// Likeness is a weaker sign than a place, which a container's scratch space shares with the next one's, and a disk with its copies.
 	Likeness uint32 `cbor:",omitempty"`
 	// Replaces says that it was given --replace.
@@ -83,11 +85,16 @@ func (r Run) isOf(other Run) bool {
 }
 
 // sharedPlaces gives the places that two commands have in common, and reports whether a path means the same to both.
-func (r Run) sharedPlaces(other Run) ([]uint32, bool) {
-	if len(r.Places) == 0 || len(other.Places) == 0 {
-		return slices.Concat(r.Places, other.Places), true
+func (r Run) sharedPlaces(other Run) ([]uint32, bool) { return placesInBoth(r.Places, other.Places) }
+
+// sharedDisks is sharedPlaces for real paths.
+func (r Run) sharedDisks(other Run) ([]uint32, bool) { return placesInBoth(r.Disks, other.Disks) }
+
+func placesInBoth(a, b []uint32) ([]uint32, bool) {
+	if len(a) == 0 || len(b) == 0 {
+		return slices.Concat(a, b), true
 	}
-	shared := slices.DeleteFunc(slices.Clone(r.Places), func(place uint32) bool { return !slices.Contains(other.Places, place) })
+	shared := slices.DeleteFunc(slices.Clone(a), func(place uint32) bool { return !slices.Contains(b, place) })
 	return shared, len(shared) > 0
 }
 
@@ -406,7 +413,8 @@ func (s Setback) isMadeGoodBy(l Load) bool {
 	if l.Healed || !s.precedes(l) {
 		return false
 	}
-	return l.Origin() == s.Site && s.hasFilesOf(l.Command, l.Replacing) || s.ByContent.equals(l.ByContent) ||
+	_, sameDisk := s.sharedDisks(l.Run)
+	return l.Origin() == s.Site && s.hasFilesOf(l.Command, l.Replacing, sameDisk) || s.ByContent.equals(l.ByContent) ||
 		s.ByContent.isListed() && !slices.ContainsFunc(s.ByContent.Hashes, func(hash uint32) bool { return !slices.Contains(l.Marks, hash) })
 }
 
@@ -488,8 +496,9 @@ func (h history) withSetback(s Setback) head {
 	again := repeat{Run: s.Run, site: s.Site, searched: indexOf(s.soleRoot())}
 	var own, others []Setback
 	for _, old := range h.latest().unsettled() {
+		_, samePlace := old.sharedPlaces(s.Run) // a command that failed before it found its files has its paths only as they were written
 		old.Partitions = slices.DeleteFunc(old.Partitions, func(name string) bool {
-			return slices.Contains(s.Partitions, name) && (again.covers(old, name) || old.Site == s.Site && old.hasFilesOf(s.Command, s.Replaces))
+			return slices.Contains(s.Partitions, name) && (again.covers(old, name) || old.Site == s.Site && old.hasFilesOf(s.Command, s.Replaces, samePlace))
 		})
 		switch {
 		case old.Site != s.Site || old.Heir != s.Heir || old.Dropped != s.Dropped:
@@ -517,11 +526,14 @@ func namesBytes(setbacks []Setback) (size int) {
 func joined(a, b Setback) Setback {
 	both := Command{ByName: a.ByName.plus(b.ByName), ByContent: a.ByContent.plus(b.ByContent)}
 	both.Replaces = a.Replaces && b.Replaces
-	if places, samePlace := a.sharedPlaces(b.Run); samePlace {
+	if disks, sameDisk := a.sharedDisks(b.Run); sameDisk {
+		both.Disks = disks
 		if both.ByPath = a.ByPath.plus(b.ByPath); both.ByPath.isListed() {
 			both.Signs = maps.Collect(maps.All(a.Signs))
 			maps.Copy(both.Signs, b.Signs)
 		}
+	}
+	if places, samePlace := a.sharedPlaces(b.Run); samePlace {
 		both.Places, both.Roots = places, fileSet{Hashes: a.Roots}.plus(fileSet{Hashes: b.Roots}).Hashes
 		if a.Arguments == b.Arguments {
 			both.Arguments = a.Arguments

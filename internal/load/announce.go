@@ -60,7 +60,7 @@ func announce(ctx context.Context, c *client.Client, spec Spec, found *finder) (
 	open, err := c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table})
 	if err == nil {
 		n.command = &api.LoadCommand{Id: open.Load.Id, Began: open.Load.Time, Places: at.places, Roots: hashPaths(rootsOf(meant)), Arguments: uint32(PathHash(strings.Join(n.paths, "\x00")))}
-		n.command.Replaces = spec.Replace
+		n.command.Replaces, n.command.Disks = spec.Replace, at.disks
 		if !spec.Append { // only with that may two machines load different files from one path
 			n.command.Likeness = at.likeness
 		}

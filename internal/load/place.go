@@ -28,9 +28,9 @@ var networked = []uint32{
 
 // A whereabouts says where a command's paths lead.
 type whereabouts struct {
-	// places and likeness are those of its ledger.Run.
-	places   []uint32
-	likeness uint32
+	// places, disks and likeness are those of its ledger.Run.
+	places, disks []uint32
+	likeness      uint32
 	// wider has the places that a success claims as well, so as to make good a command that failed because a link, a folder or a volume was not there yet.
 	wider []uint32
 }
@@ -47,7 +47,7 @@ func placesOf(paths []string) whereabouts {
 		return whereabouts{places: []uint32{uint32(xxh3.HashString(links))}}
 	}
 	linked := func(disk uint32) uint32 { return uint32(xxh3.HashStringSeed(links, uint64(disk))) }
-	at := whereabouts{likeness: linked(disks.likeness), wider: slices.Concat(disks.places, disks.wider)}
+	at := whereabouts{disks: disks.disks, likeness: linked(disks.likeness), wider: slices.Concat(disks.places, disks.wider)}
 	for _, disk := range disks.places {
 		at.places = append(at.places, linked(disk))
 	}
@@ -117,6 +117,7 @@ func disksOf(paths []string) whereabouts {
 	}
 	at := whereabouts{likeness: hash("likeness", likenesses...), wider: []uint32{hash("volumes", volumes...)}}
 	at.places = []uint32{hash("volumes", uses...), hash("folders", folders...), hash("machine", host+" "+string(machine))}
+	at.disks = slices.Clone(at.places)
 	// A container that lacks its volume sees only its own root, which no repeat will. So any container on its machine may be the repeat.
 	if kernel := hash("kernel", string(boot)); unmounted {
 		at.places = append(at.places, kernel)

@@ -1,6 +1,7 @@
 package load_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +13,7 @@ import (
 func TestALoadMakesGoodOnlyTheFilesThatItCouldSee(t *testing.T) {
 	s := startSite(t, 1)
 	const day, good, bad = "day=2027-01-04", "k\n1\n", "k\n10\n1,2\n"
-	// A step loads some paths, points the link "current" at a folder, or removes a file.
+	// A step loads some paths, points the link "current" at a folder, or removes or mends a file.
 	for table, c := range map[string]struct {
 		steps []string
 		owed  bool
@@ -22,6 +23,9 @@ func TestALoadMakesGoodOnlyTheFilesThatItCouldSee(t *testing.T) {
 		"same_link":        {[]string{"link monday", "fail current", "remove monday/" + day + "/bad.csv", "load current/" + day}, false},
 		"late_link":        {[]string{"fail current", "link tuesday", "load current"}, false},
 		"late_move":        {[]string{"link empty", "fail current/" + day, "link tuesday", "load current/" + day}, false},
+		"mended_by_link":   {[]string{"link monday", "fail monday", "mend monday/" + day + "/bad.csv", "load current"}, false},
+		"mended_past_link": {[]string{"link monday", "fail current", "mend monday/" + day + "/bad.csv", "load monday"}, false},
+		"mended_elsewhere": {[]string{"link monday", "fail current", "mend tuesday/" + day + "/bad.csv", "mend tuesday/" + day + "/good.csv", "link tuesday", "load current"}, true},
 		"hidden":           {[]string{"fail tuesday/" + day + "/_late", "load tuesday/" + day}, true},
 		"hidden_in_a_glob": {[]string{"fail tuesday/" + day + "/_late", "load tuesday/" + day + "/*"}, true},
 		"hidden_too":       {[]string{"fail " + day + " " + day + "/_late/" + day, "load " + day}, true},
@@ -41,6 +45,8 @@ func TestALoadMakesGoodOnlyTheFilesThatItCouldSee(t *testing.T) {
 			case "link":
 				s.Must(os.RemoveAll(filepath.Join(dir, "current")))
 				s.Must(os.Symlink(name, filepath.Join(dir, "current")))
+			case "mend":
+				s.write(dir, name, fmt.Sprintf("k\n%d\n", 100+len(name)))
 			case "remove":
 				s.Must(os.Remove(paths[0]))
 			default:

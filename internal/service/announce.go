@@ -119,8 +119,8 @@ func (s *Service) recordNotice(ctx context.Context, letter outbox.Letter) error 
 
 func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
 	run := ledger.Run{Announcement: piece.Owner(command.GetId()), Roots: command.GetRoots(), Arguments: command.GetArguments(), Places: command.GetPlaces(), Replaces: command.GetReplaces()}
-	run.Likeness = command.GetLikeness()
-	if len(run.Roots) > ledger.MostRoots || len(run.Places) > ledger.MostPlaces || run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
+	run.Likeness, run.Disks = command.GetLikeness(), command.GetDisks()
+	if len(run.Roots) > ledger.MostRoots || max(len(run.Places), len(run.Disks)) > ledger.MostPlaces || run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
 		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table, and at most %d roots and %d places", ledger.MostRoots, ledger.MostPlaces)
 	}
 	if run.Announcement != "" && !command.Began.IsValid() {

@@ -17,7 +17,7 @@ Under `--append` the failed file's bytes and rows are no sign, as that flag says
 
 A correction from another folder no longer releases jobs if the failed file could not be read, shares no sampled row, or was one of over 32. The operator then repeats the command or runs `braid forgo`. So must one whose load of a copy was stopped before braid knew its bytes.
 
-A failure keeps up to four more hashes for each of up to 32 files, and a committed load a digest of its paths and its `Places`. The disk format is still 4. A failure that an earlier release recorded has no second signs, so names alone do not make it good.
+A failure keeps up to four more hashes for each of up to 32 files, and a committed load a digest of its paths and its disks ([M881](M881.md)). The disk format is still 4. A failure that an earlier release recorded has no second signs, so names alone do not make it good.
 
 ## The test
 

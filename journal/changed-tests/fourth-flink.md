@@ -1,0 +1,3 @@
+# A test that changed with M881
+
+The helper of `TestAFileOfTheSameNameMakesGoodAFailedLoadOnlyWithASecondSign` in `internal/ledger` now gives a command's disk as its `Disks` as well as its `Places`, as a loader does. Its cases and what they expect are the same.
