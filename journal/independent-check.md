@@ -682,4 +682,4 @@ Seeds 9320, 9321 and 9330 were played once more, since their bugs had been fixed
   The logs show that the four jobs finished later, and no other siege failed. So the machine is the likely cause, but that is not proved, and both runs count as failed. Both skipped their last steps, so they do not show that every job ended.
 
 **Conclusion: the check does not pass yet.** Of these 16 runs, 9 passed. In 795 faults and 4,027 outputs compared, no answer was wrong and no confirmed data was lost. M327, M328 and M330 did not show again.
-No run was played after a fix for M680 or M681. With [the fix of M680](bugs/M680.md), none of 6 jobs failed on the small cluster with the cut, and none of 42 with the killed loader.
+No run was played after a fix for M680 or M681. With a fix of M680, none of 6 jobs failed on the small cluster with the cut, and none of 42 with the killed loader. That fix gave other jobs the wrong version and was undone, so [M680](bugs/M680.md) is open.

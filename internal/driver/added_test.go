@@ -219,7 +219,7 @@ func TestAKeptPartitionDoesNotCountAsSealedWhileALoadIntoItIsOwed(t *testing.T) 
 	n.drop("t", "p=1")
 	sure(0, n.Ledger.Declare(ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"p"}}))
 	isSealed := func() bool {
-		table, _, err := n.Ledger.Extend(ctx, kept, nil, j.Asked())
+		table, _, err := n.Ledger.Extend(ctx, kept, nil)
 		return slices.Contains(sure(table, err).Seals, ledger.Seal{Site: "a", Partition: "p=1"})
 	}
 	if !isSealed() {
@@ -276,48 +276,6 @@ func TestAJobThatStartsAgainOutlivesALaterReplacementAtTheLateSite(t *testing.T)
 			j = sure(n.Ledger.StartOver(ctx, j.Attempt, j.Epoch, "for a late load"))
 			c.meanwhile(n, early)
 			notice.Delayed, notice.Stage = false, ledger.Loaded
-			sure(0, n.Ledger.Announce(ctx, notice))
-			if _, got := n.pinAgain(j); got != c.want {
-				t.Errorf("got %s, want %s", got, c.want)
-			}
-		})
-	}
-}
-
-func TestAJobThatStartsAgainForALateReplacementHasTheOldRowsOrTheNew(t *testing.T) {
-	replace := func(n night, run ledger.Run, partition string, rows int64) {
-		n.bringFor(run, partition, rows, ledger.Intent{Replace: []string{partition}, DropUnmatched: true}, "INTEGER")
-	}
-	own := func(n night, run ledger.Run) { replace(n, run, "p=1", 100) }
-	other := ledger.Run{Arguments: 2, Replaces: true}
-	const before, after = -time.Hour, time.Hour
-	for name, c := range map[string]struct {
-		began     time.Duration // from the submission
-		replaces  bool
-		meanwhile func(night, ledger.Run)
-		want      string
-	}{
-		"it began first":                 {before, true, own, "101 and 2"},
-		"it may have begun later":        {after, true, own, "2 and 2"},
-		"it is repeated":                 {before, true, func(n night, _ ledger.Run) { own(n, ledger.Run{Arguments: 1}) }, "101 and 2"},
-		"another takes its place":        {before, true, func(n night, _ ledger.Run) { own(n, other) }, "2 and 2"},
-		"another follows it":             {before, true, func(n night, run ledger.Run) { own(n, run); replace(n, other, "p=1", 1000) }, "2 and 2"},
-		"other pinned rows have gone":    {before, true, func(n night, run ledger.Run) { own(n, run); n.drop("t", "p=2") }, "2 and 2"},
-		"a pinned column has gone":       {before, true, func(n night, run ledger.Run) { own(n, run); sure(0, n.Ledger.DropColumn(n.Context(), "t", "v", 0)) }, "2 and 2"},
-		"its new partition has gone too": {after, true, func(n night, run ledger.Run) { replace(n, run, "p=3", 10); own(n, other); n.drop("t", "p=3") }, "refused"},
-		"the late command was to add":    {after, false, own, "refused"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, ctx := newNight(t), t.Context()
-			run := ledger.Run{Announcement: n.Ledger.NewRun(ctx, "t"), Arguments: 1, Replaces: c.replaces}
-			j, _ := n.run("FROM t, u")
-			// Began is from a clock that is behind. Each later notice of the run reaches its node later.
-			notice := ledger.Notice{Run: run, Table: "t", Loader: "a/0", Began: j.Now.Add(-12 * time.Hour), BeganBy: j.Now.Add(c.began), Delayed: true, Stage: ledger.Found}
-			notice.Found = []ledger.Finding{{Partition: "p=1", Files: []uint32{1}}}
-			sure(0, n.Ledger.Announce(ctx, notice))
-			j = sure(n.Ledger.StartOver(ctx, j.Attempt, j.Epoch, "for a late load"))
-			c.meanwhile(n, run)
-			notice.BeganBy, notice.Stage = j.Now.Add(2*after), ledger.Loaded
 			sure(0, n.Ledger.Announce(ctx, notice))
 			if _, got := n.pinAgain(j); got != c.want {
 				t.Errorf("got %s, want %s", got, c.want)

@@ -38,7 +38,7 @@ func (g *gate) keeping(ctx context.Context, from *ledger.Ledger, latest []ledger
 			continue
 		}
 		var short []string
-		if tables[i], short, err = from.Extend(ctx, first[i], g.term.Mesh.Sites(), g.record.Asked()); err != nil {
+		if tables[i], short, err = from.Extend(ctx, first[i], g.term.Mesh.Sites()); err != nil {
 			return nil, err
 		}
 		for _, partition := range g.record.Owed[first[i].Name] {

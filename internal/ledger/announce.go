@@ -42,9 +42,7 @@ type Notice struct {
 	Stage  Stage
 	// Began is from before its search for files, and SearchEnded from after that, or zero. Both are by the site's time (outbox.Now).
 	Began, SearchEnded time.Time
-	// BeganBy is when a node had this notice. Unlike Began, it errs on the late side if a clock is wrong.
-	BeganBy time.Time
-	Found   []Finding
+	Found              []Finding
 	// Searched has, once it has Loaded, a hash of every file and folder of which it has loaded all.
 	Searched []uint32
 	// Delayed says that the ledger could not be told at once.

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -40,7 +39,7 @@ func (r restart) replace(site piece.Site, others ...ledger.Source) ledger.Loadin
 
 // isRefused says whether a job that reads every partition cannot use what it has kept.
 func (r restart) isRefused() bool {
-	_, short, err := r.Extend(r.ctx, r.kept, []piece.Site{"a", "b"}, time.Now())
+	_, short, err := r.Extend(r.ctx, r.kept, []piece.Site{"a", "b"})
 	return len(ok(short, err)) > 0
 }
 

@@ -169,14 +169,6 @@ func (j Job) Try() int {
 	return try
 }
 
-// Asked is when the job was submitted or, after it had ended, last retried.
-func (j Job) Asked() time.Time {
-	if j.Retried.IsZero() {
-		return j.Now
-	}
-	return j.Retried
-}
-
 // Late says by how much a job that needs so much longer will miss its deadline, or 0.
 func (j Job) Late(now time.Time, left time.Duration) time.Duration {
 	if j.Deadline.IsZero() || j.State.Ended() {
@@ -279,11 +271,12 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	if j.Refused {
 		return j, fmt.Errorf("%w: job %s was never accepted, so there is nothing to retry; correct it, and submit it again", ErrInvalid, j.ID)
 	}
-	if j.State.Ended() {
-		if !j.Deadline.IsZero() {
-			j.Deadline = at.Add(j.Deadline.Sub(j.Asked()))
+	if j.State.Ended() && !j.Deadline.IsZero() {
+		began := j.Now
+		if !j.Retried.IsZero() {
+			began = j.Retried
 		}
-		j.Retried = at
+		j.Deadline, j.Retried = at.Add(j.Deadline.Sub(began)), at
 	}
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}

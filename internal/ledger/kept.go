@@ -2,15 +2,11 @@ package ledger
 
 // This file gives a job that has started again a table that no version is: all that it had pinned, and the loads that have come since.
 // A load that may repeat or correct pinned rows which the table has lost is left out, since both would be counted. See driver/kept.go.
-//
-// The late load may itself replace pinned rows, so that the job can have only the old ones or the new. It takes the new if it
-// would have waited for them and loses nothing else, and otherwise keeps the old, which were whole and current when it was pinned.
 
 import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"braid/internal/piece"
 )
@@ -90,14 +86,13 @@ func (l *Ledger) KeptBy(ctx context.Context, j Job) ([]Table, error) {
 
 // Extend adds to a table that a job has kept the loads that have come since. A job that reads any of the partitions in short
 // cannot use the result, which may lack rows of those that the job should have waited for.
-// It gives the latest version instead if that has lost rows only to late replacements from before the job was asked for.
-func (l *Ledger) Extend(ctx context.Context, kept Table, sites []piece.Site, asked time.Time) (table Table, short []string, err error) {
+func (l *Ledger) Extend(ctx context.Context, kept Table, sites []piece.Site) (table Table, short []string, err error) {
 	table, err = view(ctx, l, func(t *txn) (Table, error) {
 		h, err := t.history(tableID(kept.Name))
 		if err != nil {
 			return Table{}, err
 		}
-		late := map[piece.Site][]delay{}
+		late := map[piece.Site]int64{}
 		for _, site := range sites {
 			var delays []delay
 			if _, err := t.get(delayedKey(h.id, site), &delays); err != nil {
@@ -105,41 +100,20 @@ func (l *Ledger) Extend(ctx context.Context, kept Table, sites []piece.Site, ask
 			}
 			for _, d := range append(delays, delay{Told: h.Delayed[site]}) {
 				if d.spans(kept.Version) {
-					late[site] = append(late[site], d)
+					late[site] = max(late[site], d.Told)
 				}
 			}
 		}
-		table := h.latest()
-		if short = nil; !h.isOnlyReplacedEarly(kept, late, asked) {
-			table, short = h.extended(kept, late)
-		}
+		var table Table
+		table, short = h.extended(kept, late)
 		table.readAt = t.revision
 		return table, nil
 	})
 	return table, short, err
 }
 
-// isOnlyReplacedEarly reports whether all that a pinned table has lost gave way to late replacements that had begun before some time.
-func (h history) isOnlyReplacedEarly(kept Table, late map[piece.Site][]delay, before time.Time) bool {
-	now := h.latest()
-	early := slices.DeleteFunc(slices.Clone(now.Loads), func(load Load) bool {
-		return load.first() <= kept.Seen() || !h.mayBeLate(load, late) ||
-			!slices.ContainsFunc(late[load.Origin()], func(d delay) bool { return d.Only.isBroughtBy(load) && d.Only.By.Before(before) })
-	})
-	isGone := func(c piece.Column) bool {
-		return !slices.ContainsFunc(now.Columns, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) })
-	}
-	wentOtherwise := func(lost Load) bool {
-		replaced := namesIn(slices.DeleteFunc(slices.Clone(early), func(load Load) bool { return !lost.knownAt(load.Origin()) })...)
-		return slices.ContainsFunc(lost.Partitions, func(p Partition) bool { return !slices.Contains(replaced, p.Name) })
-	}
-	_, lostRows := now.Lost(kept)[""]
-	return h.DroppedAt <= kept.Version && lostRows && len(now.Lost(kept)) == 1 &&
-		!slices.ContainsFunc(kept.Columns, isGone) && !slices.ContainsFunc(now.lostLoads(kept.Loads), wentOtherwise)
-}
-
-// extended is told which sites may have begun a load before the pin without its showing, with the delays of those commands.
-func (h history) extended(kept Table, late map[piece.Site][]delay) (table Table, short []string) {
+// extended is told which sites may have begun a load before the pin without its showing, and for each a version that has all those notices.
+func (h history) extended(kept Table, late map[piece.Site]int64) (table Table, short []string) {
 	now, addition := h.latest(), Addition{Version: h.Version}
 	kept.Loading, kept.Seals, kept.Declaration = now.Loading, slices.Clip(now.Seals), now.Declaration
 	kept.Setbacks = slices.DeleteFunc(now.OpenSetbacks(), func(s Setback) bool { return s.Dropped })
@@ -174,7 +148,7 @@ func (h history) extended(kept Table, late map[piece.Site][]delay) (table Table,
 		switch rivals := slices.DeleteFunc(slices.Clone(lost), func(old Load) bool { return !load.mayStandFor(old) }); {
 		case len(rivals) == 0 && keepsTypes(kept.Columns, h.columnsAt(load.first())):
 			addition.Loads, brought = append(addition.Loads, load.ID), append(brought, namesIn(load)...)
-		case h.mayBeMissed(load, kept, late):
+		case h.mayBeLate(load, late):
 			short = append(short, namesIn(append(rivals, load)...)...)
 		default:
 			withheld, withholding[load.Origin()] = append(withheld, namesIn(load)...), true
@@ -184,11 +158,11 @@ func (h history) extended(kept Table, late map[piece.Site][]delay) (table Table,
 	had := namesIn(kept.Loads...)
 	short = append(short, slices.DeleteFunc(withheld, func(name string) bool { return slices.Contains(had, name) || !slices.Contains(brought, name) })...)
 	// Nor may a late load have gone with a partition that the job keeps, or have given way to a load that it leaves out.
-	for _, load := range now.lostLoads(slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !h.mayBeMissed(load, kept, late) })) {
+	for _, load := range now.lostLoads(slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !isNew(load) || !h.mayBeLate(load, late) })) {
 		short = append(short, slices.DeleteFunc(namesIn(load), func(name string) bool { return !slices.Contains(gone, name) && !withholding[load.Origin()] })...)
 	}
 	// Attached files are never added, and a site makes good a failed load by attaching its folder.
-	if slices.ContainsFunc(now.Attachments, func(a Attachment) bool { return a.Since > kept.Version && len(late[a.Site]) > 0 }) {
+	if slices.ContainsFunc(now.Attachments, func(a Attachment) bool { return a.Since > kept.Version && late[a.Site] > 0 }) {
 		short = append(short, "")
 	}
 	return h.withAdded(kept, []Addition{addition}), slices.Compact(slices.Sorted(slices.Values(short)))
@@ -196,28 +170,13 @@ func (h history) extended(kept Table, late map[piece.Site][]delay) (table Table,
 
 // mayBeLate reports whether a load may have the files of a late command. One that was asked for after its site had told of those
 // has seen them all when it was committed, and says whether it may repeat one.
-func (h history) mayBeLate(load Load, late map[piece.Site][]delay) bool {
-	return h.mayBeBorrowed(load, late) || slices.ContainsFunc(late[load.Origin()], func(d delay) bool { return load.Asked < d.Told })
-}
-
-func (h history) mayBeBorrowed(load Load, late map[piece.Site][]delay) bool {
-	for site := range late {
-		if load.first() <= h.Borrowed[site] {
+func (h history) mayBeLate(load Load, late map[piece.Site]int64) bool {
+	for site, told := range late {
+		if site == load.Origin() && load.Asked < told || load.first() <= h.Borrowed[site] {
 			return true
 		}
 	}
 	return false
-}
-
-// mayBeMissed reports whether a job would be short without a load. It is not if that only replaces partitions in which the job has its
-// site's rows, unless a late command of the site was no replacement: that one's files were owed beside those rows, and may be in the load.
-func (h history) mayBeMissed(load Load, kept Table, late map[piece.Site][]delay) bool {
-	if !h.mayBeLate(load, late) {
-		return false
-	}
-	pinned := namesIn(slices.DeleteFunc(slices.Clone(kept.Loads), func(old Load) bool { return !old.knownAt(load.Origin()) })...)
-	return !load.Replacing || h.mayBeBorrowed(load, late) || slices.ContainsFunc(late[load.Origin()], func(d delay) bool { return !d.Replaces }) ||
-		slices.ContainsFunc(load.Partitions, func(p Partition) bool { return !slices.Contains(pinned, p.Name) })
 }
 
 // owesUnder reports whether a seal would hide a load that has failed or is still open.

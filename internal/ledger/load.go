@@ -396,7 +396,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
 		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)), Command: digestsOf(sources),
 	}
-	load.Arguments, load.Disks = open.Arguments, open.Disks
+	load.Disks = open.Disks
 	load.RowMarks, load.Contents = rowMarksOf(sources), contentsOf(sources, load.Marks)
 	if draft.SourceList != open.Sources {
 		blobs = draft.writes()

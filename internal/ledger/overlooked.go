@@ -25,41 +25,6 @@ type delay struct {
 	Told int64
 	// Owed has the oldest partitions that they had new files for, if the table's rows expire. Nothing else remembers those once they have.
 	Owed []string `cbor:",omitempty"`
-	// Replaces says that all of them were replacements, and Only says which, if all had the same arguments.
-	Replaces bool        `cbor:",omitempty"`
-	Only     lateCommand `cbor:",omitzero"`
-}
-
-// A lateCommand has the hashes of a replacement's arguments and, if it has found any, of its files' names. It had begun by By.
-type lateCommand struct {
-	Arguments uint32
-	Names     uint64 `cbor:",omitempty"`
-	By        time.Time
-}
-
-func lateCommandOf(n Notice) lateCommand {
-	if !n.Replaces || n.Arguments == 0 || n.BeganBy.IsZero() {
-		return lateCommand{}
-	}
-	var names []uint32
-	for i := 0; i < len(n.Found) && n.Stage != Searching; i++ {
-		names = append(names, n.Found[i].Files...)
-	}
-	return lateCommand{n.Arguments, setOf(names).Digest, n.BeganBy}
-}
-
-// isBroughtBy reports whether a load is that replacement or its repeat.
-func (c lateCommand) isBroughtBy(l Load) bool {
-	return c.Arguments != 0 && l.Replacing && (c.Arguments == l.Arguments || l.ByName.equals(fileSet{Digest: c.Names}))
-}
-
-func (c lateCommand) covers(other lateCommand) bool {
-	return other.Arguments == 0 || c.Arguments == other.Arguments && !c.By.After(other.By) && (other.Names == 0 || c.Names == other.Names)
-}
-
-// isOfOneRun reports whether two delays come from the notices of one run of a replacement.
-func (d delay) isOfOneRun(other delay) bool {
-	return d.Only.Arguments != 0 && d.Only.Arguments == other.Only.Arguments && d.Began.Equal(other.Began)
 }
 
 // owedKept bounds a delay's Owed.
@@ -73,21 +38,14 @@ func oldestOf(partitions []string) []string {
 }
 
 func (d delay) plus(other delay) delay {
-	var only lateCommand
-	if d.Only.Arguments == other.Only.Arguments {
-		only = lateCommand{d.Only.Arguments, cmp.Or(other.Only.Names, d.Only.Names), laterOf(d.Only.By, other.Only.By)}
-	}
-	if d.isOfOneRun(other) {
-		only.By = slices.MinFunc([]time.Time{d.Only.By, other.Only.By}, time.Time.Compare)
-	}
 	if other.Began.Before(d.Began) {
 		d.Began = other.Began
 	}
-	return delay{d.Began, min(d.After, other.After), max(d.Told, other.Told), oldestOf(slices.Concat(d.Owed, other.Owed)), d.Replaces && other.Replaces, only}
+	return delay{d.Began, min(d.After, other.After), max(d.Told, other.Told), oldestOf(slices.Concat(d.Owed, other.Owed))}
 }
 
 func (d delay) covers(other delay) bool {
-	return !d.Began.After(other.Began) && d.After <= other.After && d.Told >= other.Told && (other.Replaces || !d.Replaces) && d.Only.covers(other.Only) &&
+	return !d.Began.After(other.Began) && d.After <= other.After && d.Told >= other.Told &&
 		!slices.ContainsFunc(other.Owed, func(name string) bool { return !slices.Contains(d.Owed, name) })
 }
 
@@ -96,9 +54,6 @@ func (d delay) spans(version int64) bool { return d.After <= version && version 
 
 // withDelay adds to a list that is sorted by Began. The two that began closest together make room, so that yesterday's stay apart from today's.
 func withDelay(delays []delay, d delay) []delay {
-	if i := slices.IndexFunc(delays, d.isOfOneRun); i >= 0 {
-		d = delays[i].plus(d)
-	}
 	delays = append(slices.DeleteFunc(delays, d.covers), d)
 	slices.SortFunc(delays, func(a, b delay) int { return a.Began.Compare(b.Began) })
 	if len(delays) <= delaysKept {
@@ -130,7 +85,7 @@ func (l *Ledger) noteDelay(ctx context.Context, n Notice) error {
 	if err != nil {
 		return err
 	}
-	d, key := delay{n.Began, versionIn(n.Announcement), version, owed, n.Replaces, lateCommandOf(n)}, delayedKey(id, n.Loader.Site())
+	d, key := delay{n.Began, versionIn(n.Announcement), version, owed}, delayedKey(id, n.Loader.Site())
 	return l.update(ctx, func(t *txn) error {
 		var delays []delay
 		_, err := t.get(key, &delays)

@@ -100,7 +100,7 @@ type Load struct {
 	Asked int64 `cbor:",omitempty"`
 	// Names has the lowest few hashes of its files' names, once it is committed.
 	Names []uint32 `cbor:",omitempty"`
-	// Command has only its files' digests, its Arguments and its Disks by then.
+	// Command has only its files' digests and its Disks by then.
 	Command
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
 	First int64 `cbor:",omitempty"`

@@ -72,9 +72,6 @@ func (c *clock) bound() time.Time {
 	return now.UTC()
 }
 
-// Latest is the most that the time can be, as far as this node knows. It asks no other, and does not go back with the node's clock.
-func (o *Outbox) Latest() time.Time { return o.clock.bound() }
-
 func laterOf(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // TimeAt gives the latest bound of a site's nodes, from after the call began.

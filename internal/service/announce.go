@@ -50,7 +50,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	user := auth.From(ctx)
 	letter := outbox.Letter{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{
 		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: ledger.Stage(req.Stage),
-		Began: began, BeganBy: s.Outbox.Latest(), SearchEnded: searchEnded, Found: found, Searched: req.Searched,
+		Began: began, SearchEnded: searchEnded, Found: found, Searched: req.Searched,
 	}}
 	err := s.recordNotice(briefly, letter)
 	if (err != nil || overtakes) && !errors.As(err, new(outbox.Refusal)) {

@@ -18,7 +18,7 @@ A load is left out if it may repeat or correct the lost rows: it shares a file w
 
 The job still fails, and says why, where it cannot have all that it should:
 
-- A load that must be left out is from a site that told late of a command from before the pin. [M581](M581.md) and [M680](M680.md) have since narrowed this, and [M721](M721.md) is what remains needless.
+- A load that must be left out is from a site that told late of a command from before the pin. [M581](M581.md) has since narrowed this, and [M721](M721.md) is what remains needless.
 - The late load was dropped or expired together with pinned rows, or its table was dropped whole.
 - A load that must be left out has a new partition which other loads have brought too.
 - It has lost the converted splits of an attached table, and pinned rows of that table have gone.

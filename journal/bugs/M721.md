@@ -12,7 +12,6 @@ The job fails, though that load may have nothing to do with the late one. No ans
 
 M581's fix compares a load with the commands that the ledger knows of at its commit. A notice that comes later cannot be compared so, and often leaves no trace, since the table has its files by then.
 We considered comparing the two commands' partitions afterwards. But a notice from before the search names none, and a wrong guess gives a short answer, so the job still fails.
-The rule of [M680](M680.md) helps only if all the site's late commands were replacements. A late load that adds rows may be inside the replacement, and a job that left that out would be short.
 
 ## The test
 
