@@ -86,6 +86,12 @@ func judgedText(text string, files map[string][]byte, isNested bool) string {
 			err = errors.New("the line goes on")
 		}
 	}
+	if i := slices.IndexFunc(file.Stmts, endsShell); i >= 0 && i+1 < len(file.Stmts) { // what follows is never run, and may be data
+		next := int(file.Stmts[i+1].Pos().Offset())
+		if _, err := parse(text[:next]); err == nil {
+			end = next
+		}
+	}
 	script, _ := withJudges(text[:end], files, isNested) // it has been parsed
 	rest := text[end:]
 	if slices.ContainsFunc(file.Stmts, endsShell) || !slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(rest, sign) }) {

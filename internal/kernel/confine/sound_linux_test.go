@@ -100,3 +100,9 @@ func TestACoprocessThatFailsIsSeen(t *testing.T) {
 		"coproc cat\np=$COPROC_PID; exec {COPROC[1]}>&-; wait $p; echo $?":  "0\n",
 	})
 }
+
+func TestDataAfterAScriptsExitIsLeftAsItIs(t *testing.T) {
+	const data = "$5\n./step\n"
+	files := map[string][]byte{"step": []byte("#!/bin/sh\n: | cat"), "carries": []byte("#!/bin/sh\n./step\ntail -n 2 \"$0\"\nexit 0\n" + data)}
+	requireJudged(t, files, nil, map[string]string{"carries": data})
+}
