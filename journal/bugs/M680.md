@@ -22,3 +22,7 @@ A loader's notices still say whether it replaces, since [M630](M630.md) uses tha
 ## The test
 
 `check/bugs/testdata/internal/driver/bug_M680_test.go` is expected to fail.
+
+## Attempts to break it
+
+After the fix was undone, another tester ran both of the finder's scripts once. Of 24 jobs, 6 failed with this reason and 18 gave their pinned rows.

@@ -22,3 +22,8 @@ The clients' protocol gains `LoadCommand.likeness`, and a failure's record up to
 ## The test
 
 `TestARepeatOnNewScratchSpaceMustFindTheFailedLoadsNames` in `internal/ledger`, whose two true repeats were seen to fail without the rule. [The tester's three cases](../../check/bugs/M800_repeat_in_a_new_container_does_not_release_jobs.py) now pass. They use tmpfs; no real container runtime or overlay was tried.
+
+## Attempts to break it
+
+Another tester ran pairs of loaders with their own host names and tmpfs. The day stayed owed if the second had another file name, only some of the names, a path of its own, `--append`, or a link that led elsewhere.
+It did not if a file of the same name lay in another folder below the same path ([M913](M913.md)). No real container runtime was tried.

@@ -21,3 +21,8 @@ A failure that the previous release recorded has no places, and matches any.
 ## The test
 
 [The tester's case](../../check/bugs/M802_cloned_disk_makes_good_another_machines_failure.py), which was seen to fail without the fix. It now also repeats the load in a new container that makes the folder anew. It needs two mounted disks, so there is no Go test.
+
+## Attempts to break it
+
+Another tester ran pairs of loaders with their own host names on ext4 disks. A second disk released nothing. A repeat on the same disk released the day, also from the folder above, and where the folder had been missing.
+A repeat from the volume's top with `--append` or a renamed file did not, though it did at c0ecb245 ([M914](M914.md)).

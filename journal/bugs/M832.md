@@ -18,3 +18,8 @@ A file that is cut to exactly its header is taken for a correction, as one that 
 ## The test
 
 `TestACorrectionMayLeaveAFileOnlyItsHeader` in `internal/attach`, whose case "under new names" failed before the fix. The tester's script was run again, and was right.
+
+## Attempts to break it
+
+On a real node, another tester cut one of a marked day's files to its header, and the job finished. A loss beside files that were only renamed, one of them empty, still held jobs.
+A file of no bytes did hide its loss when no other file had changed, as at c0ecb245. Since this fix a gzip of no bytes does so beside a changed file too ([M910](M910.md)).

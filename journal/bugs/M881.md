@@ -19,3 +19,7 @@ The clients' protocol gains `LoadCommand.disks`, and a failure's record three mo
 ## The test
 
 `TestALoadMakesGoodOnlyTheFilesThatItCouldSee` in `internal/load` has three more cases. The two in which a file is mended in place were seen to fail without the fix; the third guards against a link that leads to namesakes. The tester's case passes.
+
+## Attempts to break it
+
+On real processes, another tester mended a file behind a link and loaded it by its real path from a new container, which released the day. The same real path on another disk did not, nor did a link that had moved to a namesake. Network file systems were not tried.
