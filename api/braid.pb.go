@@ -4620,7 +4620,9 @@ type Fingerprint struct {
 	// Hashes of its first row without one column, or without its last ones. They are not stored.
 	Narrower []uint64 `protobuf:"fixed64,8,rep,packed,name=narrower,proto3" json:"narrower,omitempty"`
 	// For Parquet with more rows than are sampled, a hash of their number and of each column's bounds.
-	Outline       uint64 `protobuf:"fixed64,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline uint64 `protobuf:"fixed64,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	// A row was seen twice while it was sampled, so other files may have its rows by chance. This is not stored.
+	Repeats       bool `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4716,6 +4718,13 @@ func (x *Fingerprint) GetOutline() uint64 {
 		return x.Outline
 	}
 	return 0
+}
+
+func (x *Fingerprint) GetRepeats() bool {
+	if x != nil {
+		return x.Repeats
+	}
+	return false
 }
 
 type AnnounceLoadRequest struct {
@@ -8215,7 +8224,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xe8\x01\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\x82\x02\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -8225,7 +8234,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
 	"\bnarrower\x18\b \x03(\x06R\bnarrower\x12\x18\n" +
-	"\aoutline\x18\t \x01(\x06R\aoutline\"\xff\x01\n" +
+	"\aoutline\x18\t \x01(\x06R\aoutline\x12\x18\n" +
+	"\arepeats\x18\n" +
+	" \x01(\bR\arepeats\"\xff\x01\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12/\n" +

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -181,6 +182,16 @@ var failedLoads = map[string]func(o operator){
 			o.says("load "+table+" --append ./"+south, "^loaded 1 row")
 			o.seals(table, firstDay)
 		}
+	},
+	"a namesake that draws on the same few rows": func(o operator) {
+		rows := "n\n" + strings.Repeat("1\n2\n3\n", 2)
+		o.write("south/"+firstDay+"/scans.csv", rows+"4,5\n", "north/"+firstDay+"/scans.csv", rows+"3\n")
+		o.says("load few ./south", "braid forgo")
+		o.says("load few ./north", "^loaded 7 rows")
+		o.owes("few", firstDay)
+		o.write("south/"+firstDay+"/scans.csv", rows+"4\n")
+		o.says("load few --append ./south", "^loaded 7 rows")
+		o.seals("few", firstDay)
 	},
 	"a day that is rotated away before the repeat": func(o operator) {
 		o.write("in/"+firstDay+"/a.csv", badRow, "in/"+secondDay+"/a.csv", numbers(2, 2))

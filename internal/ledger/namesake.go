@@ -19,7 +19,11 @@ func (s Source) pathMark() uint32 {
 }
 
 // signs has a hash of the file's name together with its bytes, and with each of the first so many of its sampled rows.
+// Rows that recur within a file recur in other files too, and the lowest hashes of both would be the same, so those are no sign.
 func (s Source) signs(rows int) (signs []uint32) {
+	if s.Fingerprint.Repeats {
+		rows = 0
+	}
 	for _, part := range append([]uint64{uint64(s.contentMark())}, s.Fingerprint.Sample[:min(len(s.Fingerprint.Sample), rows)]...) {
 		signs = append(signs, uint32(xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, part), uint64(s.owedName()))))
 	}

@@ -47,6 +47,8 @@ type Fingerprint struct {
 	MarkedIn uint64 `cbor:"12,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
 	Narrower []uint64 `cbor:"-"`
+	// Repeats says that a sampled row occurs twice, so unrelated files may share its rows. Only an offer has it.
+	Repeats bool `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.
 	Tombstone bool `cbor:"7,keyasint,omitempty"`
 }

@@ -73,7 +73,7 @@ func fingerprint(ctx context.Context, pool *kernel.Pool, path string, header boo
 		return nil, nil, undecodable{fmt.Errorf("read %s: %w; correct the file or leave it out, and load again", path, err)}
 	}
 	rows.endLine()
-	f = &api.Fingerprint{Content: content.Sum(nil)[:len(piece.ID{})], Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower}
+	f = &api.Fingerprint{Content: content.Sum(nil)[:len(piece.ID{})], Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower, Repeats: rows.repeats}
 	if isParquet(plain) {
 		err = sampleParquet(ctx, pool, path, f)
 	}
@@ -169,6 +169,7 @@ type rowSampler struct {
 	skip     bool // the next row, which is the header
 	first    uint64
 	lowest   []uint64 // rising
+	repeats  bool     // a row came again while it was among the lowest
 	narrower []uint64 // of the first row
 	line     []byte   // the start of one that the last write did not end
 }
@@ -228,7 +229,9 @@ func (r *rowSampler) add(row []byte) {
 	} else if len(r.lowest) == ledger.SampleRows && hash > r.lowest[ledger.SampleRows-1] {
 		return
 	}
-	if i, found := slices.BinarySearch(r.lowest, hash); !found {
+	if i, found := slices.BinarySearch(r.lowest, hash); found {
+		r.repeats = true
+	} else {
 		r.lowest = slices.Insert(r.lowest, i, hash)
 		r.lowest = r.lowest[:min(len(r.lowest), ledger.SampleRows)]
 	}
@@ -266,7 +269,7 @@ func sampleParquet(ctx context.Context, pool *kernel.Pool, path string, f *api.F
 		f.Outline = xxh3.HashString(outline)
 	}
 	// If the file is at fault, conversion will say how.
-	f.Empty, f.FirstRow, f.Sample = err == nil && len(lines) == 0, rows.first, rows.lowest
+	f.Empty, f.FirstRow, f.Sample, f.Repeats = err == nil && len(lines) == 0, rows.first, rows.lowest, rows.repeats
 	return nil
 }
 

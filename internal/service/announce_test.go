@@ -267,6 +267,9 @@ func TestALoaderOfAnEarlierReleaseIsRefusedAndStillOwed(t *testing.T) {
 	if _, err := at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: api.LoadStage_LOADED, Found: []*api.FoundPartition{{Name: "day=7"}}}); err == nil {
 		t.Error("a success that cannot be ordered against failures was taken")
 	}
+	repeat := c.darkCommand("a/0", c.ledger.NewRun(c.ctx, "t")) // which finds no file, and so is taken
+	repeat.Began = nil
+	must(at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: repeat, Stage: api.LoadStage_LOADED, Searched: repeat.Roots}))
 	if c.deliver(); c.owing() != 1 {
 		t.Error("the failure is not owed")
 	}

@@ -291,7 +291,7 @@ func parseSource(s *api.Source) (ledger.Source, error) {
 		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > ledger.SampleRows {
 			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), ledger.SampleRows)
 		}
-		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, Narrower: f.Narrower, Outline: f.Outline}
+		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, Narrower: f.Narrower, Outline: f.Outline, Repeats: f.Repeats}
 	}
 	return source, checkPartition(s.Partition)
 }

@@ -27,4 +27,4 @@ Six tests and one client of the recorded check relied on the old rule; see [the 
 ## Attempts to break it
 
 On real processes, another tester saw a namesake with other rows leave the failure owed, also under `--replace`, and a correction from another folder with the same rows release it.
-Two depots' files with few distinct rows share a sampled row by chance, so one still made good the other (M884). A file that was mended in place no longer released jobs if the repeat went through other links (M881). Containers and an earlier release's failures were not tried.
+Two depots' files with few distinct rows share a sampled row by chance, so one still made good the other ([M884](M884.md), open in part). A file that was mended in place no longer released jobs if the repeat went through other links (M881). Containers and an earlier release's failures were not tried.

@@ -10,3 +10,9 @@ Since [M630](../bugs/M630.md), a file of the same name from another folder needs
 
 One client of the recorded check relied on the rule too. `load_again` in `check/loaders.py` races two loads, one of them from a copy of the folder, and repeated only the first. If a fault stopped the second before braid knew its bytes, only its names made it good.
 It now repeats that command too, if it gave no definite answer. The judges, the faults and the random draws are the same, and the repeat is judged like any other copy.
+
+## Verdict of someone who changed none of it
+
+The stories, `late.txtar` and the ledger's test keep every expectation, and each still ends its hold by a load.
+`reload.txtar` had become weaker: its new `forgo` also covered the earlier failure of a file beside its compressed twin, since no query came between them. One does now.
+The extra repeat in `load_again` makes no random draw and changes no judge. It also runs if braid did know the copy's bytes, so that client no longer shows that the same bytes release jobs. The case "the same bytes" of M630's test does.
