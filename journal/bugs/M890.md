@@ -18,3 +18,7 @@ Nothing.
 ## The test
 
 `TestDataAfterAScriptsExitIsLeftAsItIs` in `internal/kernel/confine`. It failed without the fix. The tester's script then passed.
+
+## Attempts to break it
+
+Nobody has attacked this fix.
