@@ -16,3 +16,6 @@ It now repeats that command too, if it gave no definite answer. The judges, the 
 The stories, `late.txtar` and the ledger's test keep every expectation, and each still ends its hold by a load.
 `reload.txtar` had become weaker: its new `forgo` also covered the earlier failure of a file beside its compressed twin, since no query came between them. One does now.
 The extra repeat in `load_again` makes no random draw and changes no judge. It also runs if braid did know the copy's bytes, so that client no longer shows that the same bytes release jobs. The case "the same bytes" of M630's test does.
+
+A second reader agrees, with one reservation. Two steps that must leave a load owed now also lack a second sign: the same name on the next day, in `mistakes_test.go`, and the north loaded twice, in `owed_test.go`.
+So they still show the hold, but would probably no longer catch a mistake in the rule for names alone.

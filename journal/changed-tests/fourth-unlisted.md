@@ -11,7 +11,7 @@ Someone who changed none of them went through the tests, scripts and judges that
 Thirty new tests, from ten packages that use real time or processes, passed twice under `-race` on busy cores.
 `TestALeadStaysIfItsNeighbourIsTheOneThatGetsOnlySmallPackets` fails if the lead asks nobody to vouch. It passes if only `Vouched` is ignored, probably because the sick neighbour's answer comes too late anyway.
 
-## From `9f88603c` to `67289b88`
+## From `9f88603c` to `edc9fe11`
 
 Another reader, who changed none of them, read those diffs and ran nothing. Two changes have no other account, and both are as strict: calls of `Extend` lost the argument that M680's fix had added, and one of `withJudges` has a new one.
 The rest only add tests or cases. The first reader's own change to `removal_loses_no_copy` excuses a subset of what it did before, so it is stricter.
