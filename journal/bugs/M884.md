@@ -10,7 +10,7 @@ One shared sampled row counts as a sign of a correction. The sampled rows are th
 
 ## The fix, in part
 
-The loader notes whether a row comes again while it is in the sample. If so, that file's rows are no sign, and it needs the same path or the same bytes. With the tester's script, all four jobs then waited.
+The loader notes whether a row comes again while it is in the sample. If one of the failed file does, its rows are no sign, and it needs the same path or the same bytes. With the tester's script, all four jobs then waited.
 
 ## What stays open
 
@@ -19,8 +19,13 @@ Two further rules were weighed, and not built. To ask for nearly the whole sampl
 
 ## What it cost
 
-A correction from another folder no longer releases jobs if either file repeats a sampled row. The operator then mends the file where it lies, or runs `braid forgo`. `Fingerprint` has a new optional field in the API, `repeats`. It is not stored, and the disk format is still 4.
+A correction from another folder no longer releases jobs if the failed file repeats a sampled row. The operator then mends the file where it lies, or runs `braid forgo`. `Fingerprint` has a new optional field in the API, `repeats`. It is not stored, and the disk format is still 4.
 
 ## The test
 
 The story "a namesake that draws on the same few rows" in `cmd/braid/owed_test.go`.
+
+## Attempts to break it
+
+On real processes, another tester saw jobs wait whenever the failed file repeated its rows and the other came from another folder, even if that was its true correction. A file that was mended in place released them, and blank lines did not count as repeats.
+If only the later file repeated its rows, it still made good the failure, as at c0ecb245, since the stored lists lack that flag. The documents had said "either file", and were corrected.
