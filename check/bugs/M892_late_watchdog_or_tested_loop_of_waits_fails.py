@@ -1,6 +1,6 @@
 """A sound script that reads $! finishes (docs/programs.md).
 
-The watchdogs come too late, as that of the control does. The last script tests the status of its loop.
+The watchdogs come too late, as that of the control does. The fourth script tests the status of its loop, and the rest end a helper by a signal.
 """
 from plain import plain
 from trial import verdict
@@ -12,6 +12,8 @@ CASES = [
     ('#!/bin/sh\ncat > in; cat in & p=$!\ndog() { sleep .3; kill $1 2>/dev/null; }; dog $p & wait', '1 2 3 4'),
     ('#!/bin/sh\ncat > in; cat in & p=$!\n(sleep .3; pkill -P $p) & wait', '1 2 3 4'),
     ('#!/bin/sh\ncat; (exit 3) & p=$!; for q in $p; do wait $q; done; if [ $? != 0 ]; then echo none; fi', '1 2 3 4 none'),
+    ('#!/bin/sh\ncat; sleep 60 & p=$!; sleep .3; kill -USR1 $p; wait', '1 2 3 4'),
+    ('#!/bin/sh\ncat; sleep 60 & p=$!; sleep .3; command kill -ALRM $p; wait', '1 2 3 4'),
 ]
 
 with plain("a/1") as c:

@@ -22,4 +22,4 @@ Such files were read before, and are now passed over as the documents say, also 
 ## Attempts to break it
 
 An independent tester put `_a=1.csv` into a folder `_z=eu` on a real node. An attachment and two loads read the folder and passed over the file.
-If an earlier release had listed such a file in a partition with a `_SUCCESS`, jobs take it for lost after the upgrade, and wait.
+If an earlier release had listed such a file in a partition with a `_SUCCESS`, jobs take it for lost after the upgrade, and wait ([M924](M924.md), open).

@@ -9,7 +9,7 @@ A tester of the clients found it. `/usr/bin/env sh -c "crash | sort"` finished w
 
 ## The fix
 
-A launcher is known by its base name, the list is longer, and `flock FILE -c` counts as a shell. After any other program or function, except those such as `echo` and `grep`, a constant `sh -c SCRIPT` is judged too. A script that such a program puts together is that program's to check, as the manual says of `os.system`. The text of a `trap` stays outside the promise, and the manual now says so: sound scripts clean up there with pipelines that fail, such as `jobs -p | xargs kill`.
+A launcher is known by its base name, the list is longer, and `flock FILE -c` counts as a shell. After any other program or function, except those such as `echo` and `grep`, a constant `sh -c SCRIPT` is judged too. A script that such a program puts together is that program's to check, as the manual says of `os.system`. The text of a `trap` is not judged, since sound scripts clean up there with pipelines that fail, such as `jobs -p | xargs kill`. That, and a `sh -c` with variables behind an unknown launcher, are open as part of [M847](M847.md).
 
 ## What it cost
 

@@ -22,4 +22,4 @@ A file that is named by itself is refused while any job's attempts lie in its fo
 ## Attempts to break it
 
 An independent tester attached one partition on a real node. Jobs ran while only another, whose name begins alike, had an attempt, and waited once it had one itself.
-A partition is still loaded if the job's remaining tasks have no file for it yet, as the fix says. Attempts in a store, and files that are named singly, were not tried.
+A partition is still loaded if the job's remaining tasks have no file for it yet, as the fix says ([M921](M921.md), open). Attempts in a store, and files that are named singly, were not tried.

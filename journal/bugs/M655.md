@@ -21,4 +21,4 @@ A seed's column whose times end in `Z` is now a `timestamptz` too. A seed that s
 
 ## Attempts to break it
 
-A tester who did not write the fix built 17 seeds with dbt on a real node, before and after it. Offsets were kept with fractions, without a colon and beside times that have none, and no seed came to fail. Two things are as before: a zone's name is dropped in a stated `timestamp`, and `\x00ff` in a `bytea[]` is not read as hex.
+A tester who did not write the fix built 17 seeds with dbt on a real node, before and after it. Offsets were kept with fractions, without a colon and beside times that have none, and no seed came to fail. Two things are as before: a zone's name is dropped in a stated `timestamp` ([M922](M922.md), open), and `\x00ff` in a `bytea[]` is not read as hex ([M923](M923.md), open).

@@ -22,4 +22,4 @@ Such a load must rename its column.
 ## Attempts to break it
 
 A tester who did not write the fix made a table with both columns before it, and then upgraded. Loads of either column went to the right one, the drop of each was refused, and that of a third worked.
-An attached folder whose files have both spellings, which used to be read as one column, failed its job with the new refusal once it gained a file.
+An attached folder whose files have both spellings, which used to be read as one column, failed its job with the new refusal once it gained a file ([M925](M925.md), open).

@@ -15,7 +15,7 @@ The one exception is the present attempt of a job that was submitted after the r
 
 ## What it cost
 
-For that day, drops, retention and failed loads free no room. A restore must be corrected within the day, as the guide now says. The day goes by the clock of the node that restored, so a clock that is wrong by a day or more gives no such time.
+For that day, drops, retention and failed loads free no room. A restore must be corrected within the day, as the guide now says. The day goes by the clock of the node that restored, so a clock that is wrong by a day or more gives no such time ([M920](M920.md), open).
 
 ## The test
 
@@ -24,4 +24,4 @@ For that day, drops, retention and failed loads free no room. A restore must be 
 ## Attempts to break it
 
 On real processes, another tester restored too old a backup, dropped the table, restarted two nodes, drained and removed one, and restored the newer backup. Every row and the output were there. A site's drain within the day also ended.
-Wrong clocks were only read: a node that deletes compares the restore's time with its own clock, and a restore under a clock far ahead leaves later ones without their day. A full disk was not tried.
+Wrong clocks were only read: a node that deletes compares the restore's time with its own clock, and a restore under a clock far ahead leaves later ones without their day (both are [M920](M920.md)). A full disk was not tried.
