@@ -15,7 +15,7 @@ The one exception is the present attempt of a job that was submitted after the r
 
 ## What it cost
 
-For that day, drops, retention and failed loads free no room. A restore must be corrected within the day, as the guide now says. The day goes by the clock of the node that restored, so a clock that is wrong by a day or more gives no such time ([M920](M920.md), open).
+For that day, drops, retention and failed loads free no room. A restore must be corrected within the day, as the guide now says. A clock that is set forward by a day or more can take that time away ([M920](M920.md), open).
 
 ## The test
 

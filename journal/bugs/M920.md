@@ -10,8 +10,16 @@ If those two differ by a day, nothing is spared, and a restore from too old a co
 
 ## What was tried
 
-M675's fix covers right clocks. For wrong ones no fix was tried, since this was reproduced only after the round's last fixes. The day should be counted from when the restored ledger first serves, by the time that most sites have reached, as retention is.
+Each node now also counts the day from when it learned of the restore, by its own clock: the time of its `ledger-era` file (`Restored` in `voter/era.go`). That mends both cases, of clocks that differ and of an earlier restore under a clock that was ahead.
+`TestTheDayAfterARestoreIsCountedByEachNodesOwnClock` in `internal/ledger/voter` failed without it. Nobody has attacked it, and it was not played on whole nodes.
+
+What stays is a node whose clock is set forward by a day after it has learned of the restore, if the restoring node's was as far behind: above all that node itself. Both its times then say that the day is over.
+Left to try: count the day by the time that most sites have reached, as retention does.
+
+## What it cost
+
+A node that joins a cluster which was once restored, or was down at the restore, spares files for its own first day if it leads its site.
 
 ## The test
 
-`TestBugM920` in `check/bugs/testdata/internal/ledger/voter` is expected to fail. It shows both cases in the ledger's answer that the files need not be kept; the deletion itself was not played on whole nodes.
+`TestBugM920` in `check/bugs/testdata/internal/ledger/voter` is expected to fail. It shows the ledger's answer that the files need not be kept; the deletion itself was not played on whole nodes.

@@ -13,3 +13,7 @@ The walks find the files that the globs found. The two tests of the sandbox are 
 - **Two new tests grew with later fixes.** That of M668 has a second site (M822). In that of M661 the success that must be refused now names a partition, since one that has found no file is taken (M803).
 
 Someone who changed neither has checked both. That of M668 asks of the first site all that it did, and more. That of M661 no longer showed that a success without files leaves the failure owed, so it now has such a repeat too.
+
+## Not yet checked
+
+M920's reproduction has lost its second case, which is mended, and is now `TestTheDayAfterARestoreIsCountedByEachNodesOwnClock`.

@@ -40,10 +40,19 @@ func (v *Voter) rememberEra(era uint64) {
 	}
 }
 
-// Restored goes by the clock of the node that made the last restore. A node learns of that before it uses a member of the restored ledger.
+// Restored goes by the clock of the node that made the last restore, or by this one's when it learned of it, whichever is nearer to now.
+// So either clock may be wrong. A node learns of a restore before it uses a member of the restored ledger.
 func (v *Voter) Restored() time.Time {
 	roll, _ := v.known()
-	return time.Unix(int64(roll.Era)*60, 0)
+	made := time.Unix(int64(roll.Era)*60, 0)
+	if roll.Era == 0 || readEra(v.config.MemoDir) != roll.Era {
+		return made
+	}
+	memo, err := os.Stat(filepath.Join(v.config.MemoDir, eraFile))
+	if err != nil || time.Since(made).Abs() < time.Since(memo.ModTime()).Abs() {
+		return made
+	}
+	return memo.ModTime()
 }
 
 // checkRival refuses a ledger that would replace one which was restored at this node, and which it did not know of.

@@ -52,3 +52,20 @@ func TestWhatANewerCopyMayNameIsKeptForADayAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDayAfterARestoreIsCountedByEachNodesOwnClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a/0")
+	c.memo = true
+	c.start("a/0")
+	c.write("a/0", "saved")
+	if since := time.Since(c.voters["a/0"].Restored()); since < 48*time.Hour {
+		t.Errorf("a ledger that was never restored says that it was, %v ago", since)
+	}
+	c.kill("a/0")
+	c.restoreAhead("a/0")
+	c.start("a/0")
+	if since := time.Since(c.voters["a/0"].Restored()); since.Abs() > time.Hour {
+		t.Errorf("the restore, under a clock that was ahead, seems to have been %v ago", since)
+	}
+}

@@ -2,9 +2,6 @@ package voter
 
 import (
 	"bytes"
-	"os"
-	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
@@ -37,11 +34,6 @@ func TestBugM920(t *testing.T) {
 		t.Skip("the control failed: the files are not kept even with right clocks")
 	}
 	if !kept(48 * time.Hour) {
-		t.Error("the restoring node's clock was two days behind this one's, and the files may be deleted at once")
-	}
-	nextYear := time.Now().AddDate(1, 0, 0).Unix() / 60
-	c.check(os.WriteFile(filepath.Join(memoDir, eraFile), strconv.AppendInt(nil, nextYear, 10), 0o600))
-	if restore(); !kept(0) {
-		t.Error("the clocks are right, but one was a year ahead at an earlier restore, and the files may be deleted at once")
+		t.Error("this node's clock was two days behind at the restore and has been corrected, and the files may be deleted at once")
 	}
 }
