@@ -683,3 +683,48 @@ Seeds 9320, 9321 and 9330 were played once more, since their bugs had been fixed
 
 **Conclusion: the check does not pass yet.** Of these 16 runs, 9 passed. In 795 faults and 4,027 outputs compared, no answer was wrong and no confirmed data was lost. M327, M328 and M330 did not show again.
 No run was played after a fix for M680 or M681. With a fix of M680, none of 6 jobs failed on the small cluster with the cut, and none of 42 with the killed loader. That fix gave other jobs the wrong version and was undone, so [M680](bugs/M680.md) is open.
+
+## The last check
+
+All seeds are fresh, and none was played again. `efa15f85` had the fix of M680, and the later commits have its undoing. After `416b3c93` no code of the product changed.
+Forty runs were wanted and 17 were played. Six of them shared their cores with the whole test suite, 300 random worlds and a hundred power cuts, which was a mistake: each should have four cores of its own.
+
+| Seed | Flags | Commit | Load average | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|---|
+| 9500 | `--heal --with requests,faults,heir-tills,watch` | `efa15f85` | 136 | 60 | 439 | Passed |
+| 9504 | `--long-cut --with requests,faults,sick,wipe-during-removal,heir-tills,watch` | `efa15f85` | 145 | 61 | 906 | Passed |
+| 9503 | `--with requests,heir-tills,watch` | `efa15f85` | 408 | 56 | 426 | Passed |
+| 9604 | `--long-cut --with requests,faults,sick,wipe-during-removal,heir-tills,watch` | `002f8d58` | | | | **Not judged:** the check's own process died after 526 s, and the cause was not found |
+| 9620 | `--heal --with requests,faults,heir-tills,watch` | `002f8d58` | 550 | 46 | 282 | **Failed:** `nothing_starves` and `work_goes_on` |
+| 9610 | `--with requests,faults` | `002f8d58` | 506 | 55 | 360 | **Failed:** `nothing_starves`; and `reports_are_true`, for a job that waited 17 s with no reason given |
+| 9600 | `--heal --with requests,faults,heir-tills,watch` | `002f8d58` | 499 | 46 | 721 | **Failed:** `work_goes_on` |
+| 9615 | `--long-cut --with requests,tills` | `002f8d58` | 493 | 45 | 474 | **Failed:** `work_goes_on`; and `failures_have_cause`, for two jobs as in M680 and one more, below |
+| 9612 | `--with faults,sick,tills,watch` | `002f8d58` | 422 | 51 | 438 | **Failed:** `work_goes_on`, in three sieges |
+| 9603 | `--with requests,heir-tills,watch` | `002f8d58` | 264 | 62 | 368 | Passed |
+| 9623 | `--with requests,heir-tills,watch` | `002f8d58` | 137 | 59 | 439 | Passed |
+| 9700 | `--heal --with requests,faults,heir-tills,watch` | `edc9fe11` | 240 | 56 | 353 | Passed |
+| 9703 | `--with requests,heir-tills,watch` | `edc9fe11` | 233 | 58 | 442 | **Failed:** one job as in M680 |
+| 9800 | `--with two-sites,faults,tills` | `416b3c93` | 142 | 32 | 106 | Passed |
+| 9803 | `--with two-sites,faults` | `416b3c93` | 139 | 29 | 80 | Passed |
+| 9802 | `--heal` | `416b3c93` | 70 | 55 | 203 | **Failed:** one job as in M680 |
+| 9801 | | `416b3c93` | 65 | 52 | 181 | Passed |
+
+- **Slow jobs.** All five runs with a load average of over 420 failed the judges of progress, and none of the others did. In the two whose records were read, jobs went on running, slowly. So the machine is the likely cause, but that is not proved.
+  The 17 s of seed 9610 were not traced.
+- **"As in M680"** goes by the job's table and its error. Whether each was [M680](bugs/M680.md) or [M721](bugs/M721.md) was not traced.
+- **The other job of seed 9615** read a whole day, and waited for a failed load until its deadline. Just before, a loader at that site had lost its node as it began, and its repeat had failed on a bad file.
+  A loader that never says what it has found holds the whole table, which would explain it, but that was not traced either.
+
+**Conclusion: the check does not pass.** Of these 17 runs, 9 passed, 7 failed and one was not judged. In 823 faults and 6,218 outputs compared, no answer was wrong and no confirmed data was lost.
+On a machine that is not overloaded, what fails it is a job that starts again for a late replacement, which is open.
+
+### Beside it
+
+| What | Commit | Result |
+|---|---|---|
+| `J1_random_late_sites.py --seed 56000 --worlds 300` | `ccbbc815` | One short answer, which is [M930](bugs/M930.md) and open. No sound night waited |
+| `K1_power_cuts.py --seed 8400 --cuts 100` | `ccbbc815` | It broke off after 68 cuts, as the script's own folder for downloads was full. Nothing acknowledged had been lost by then |
+| `K1_power_cuts.py --seed 8401 --cuts 35` | `edc9fe11` | Nothing acknowledged was lost |
+| `internal/sim`, `-run Chaos -first 62000000 -seeds 38000`, which is 102,127 seeds of all kinds | `c0ecb245` | No wrong answer. In one seed and its twin a job ended late, which is [M770](bugs/M770.md) and fixed |
+| 20,381 mutated queries | `c0ecb245` | [Four differed](strict-binder.md#a-third-twenty-thousand): two bugs that are fixed, one with two right answers, and one mistake of DuckDB's |
+| `check/churn.py`, seed 84001, on 1,000 nodes | `c0ecb245` | All 200 jobs finished, and every answer was right |
