@@ -726,5 +726,6 @@ On a machine that is not overloaded, what fails it is a job that starts again fo
 | `K1_power_cuts.py --seed 8400 --cuts 100` | `ccbbc815` | It broke off after 68 cuts, as the script's own folder for downloads was full. Nothing acknowledged had been lost by then |
 | `K1_power_cuts.py --seed 8401 --cuts 35` | `edc9fe11` | Nothing acknowledged was lost |
 | `internal/sim`, `-run Chaos -first 62000000 -seeds 38000`, which is 102,127 seeds of all kinds | `c0ecb245` | No wrong answer. In one seed and its twin a job ended late, which is [M770](bugs/M770.md) and fixed |
+| The same from `-first 63000000` | `3186d4d7` | No wrong answer. In one seed a job ended late, which is [M931](bugs/M931.md) and open |
 | 20,381 mutated queries | `c0ecb245` | [Four differed](strict-binder.md#a-third-twenty-thousand): two bugs that are fixed, one with two right answers, and one mistake of DuckDB's |
 | `check/churn.py`, seed 84001, on 1,000 nodes | `c0ecb245` | All 200 jobs finished, and every answer was right |
