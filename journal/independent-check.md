@@ -728,4 +728,6 @@ On a machine that is not overloaded, what fails it is a job that starts again fo
 | `internal/sim`, `-run Chaos -first 62000000 -seeds 38000`, which is 102,127 seeds of all kinds | `c0ecb245` | No wrong answer. In one seed and its twin a job ended late, which is [M770](bugs/M770.md) and fixed |
 | The same from `-first 63000000` | `3186d4d7` | No wrong answer. In one seed a job ended late, which is [M931](bugs/M931.md) and open |
 | 20,381 mutated queries | `c0ecb245` | [Four differed](strict-binder.md#a-third-twenty-thousand): two bugs that are fixed, one with two right answers, and one mistake of DuckDB's |
+| 20,576 more, from seed 42000 | `3186d4d7` | Four differed: [M932](bugs/M932.md), two as in [M933](bugs/M933.md), which are open, and the one with two right answers again |
 | `check/churn.py`, seed 84001, on 1,000 nodes | `c0ecb245` | All 200 jobs finished, and every answer was right |
+| A drain of 5,000 loads in 1,000 tables, at 240 ms ([C7](bugs/C7.md)) | `ccbbc815` | It was broken off after 70 minutes, a third of them on an overloaded machine, with 192 tables and 34 loads of the large one still to move. A removal was rightly refused, and 11 tables had the right sums |

@@ -14,7 +14,7 @@ That fix only kept one clock from being sure. In a cluster of one site, `Compare
 A verdict that one site reached alone stops being sure when another site joins. That alone would have left a wrong, and would have let a wrong b outvote a right a: each site counted its own nodes against just the other's lead.
 So where the leads do not agree, and none has kept the time of most sites, each site in reach now gives the clocks of up to five more of its nodes, and all count the same ones.
 
-**It still shows now and then.** Its reproduction failed once in CI on a loaded machine, after passing in the runs before: `now()` was three hours out at b in the seconds after the join, and right at a by the end.
+**It still shows now and then.** Its reproduction failed in CI on a loaded machine, and again just after, though it had passed in the runs before: `now()` was three hours out at b in the seconds after the join, and right at a by the end.
 Probably b goes by a's verdict until that is made anew, but that was not traced, and no further fix was tried. The reproduction is unchanged, and may pass or fail.
 
 ## What it cost

@@ -14,6 +14,7 @@ The walks find the files that the globs found. The two tests of the sandbox are 
 
 Someone who changed neither has checked both. That of M668 asks of the first site all that it did, and more. That of M661 no longer showed that a success without files leaves the failure owed, so it now has such a repeat too.
 
-## Not yet checked
+## The reproduction of M920
 
 M920's reproduction has lost its second case, which is mended, and is now `TestTheDayAfterARestoreIsCountedByEachNodesOwnClock`.
+An independent reader found that test weaker, since it never asks whether files are kept. The case itself is now `TestARestoreAfterOneUnderAClockThatWasFarAheadStillSparesFiles`, as that reader prescribed.

@@ -2,6 +2,9 @@ package voter
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -67,5 +70,30 @@ func TestTheDayAfterARestoreIsCountedByEachNodesOwnClock(t *testing.T) {
 	c.start("a/0")
 	if since := time.Since(c.voters["a/0"].Restored()); since.Abs() > time.Hour {
 		t.Errorf("the restore, under a clock that was ahead, seems to have been %v ago", since)
+	}
+}
+
+func TestARestoreAfterOneUnderAClockThatWasFarAheadStillSparesFiles(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a/0")
+	c.memo = true
+	c.start("a/0")
+	c.write("a/0", "saved")
+	identity := must(must(pki.NewAuthority()).Issue("a/0"))
+	book := func() *ledger.Ledger {
+		return ledger.New(c.voters["a/0"].finder, identity, new(ledgertest.Disks).At("a"), func() int { return 1 })
+	}
+	load := must(book().BeginLoad(c.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("x")}}})).ID
+	var backup bytes.Buffer
+	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
+	c.kill("a/0")
+	memoDir, lastWeek := filepath.Dir(c.data("a/0")), time.Now().AddDate(0, 0, -7)
+	c.check(os.WriteFile(filepath.Join(memoDir, eraFile), strconv.AppendInt(nil, time.Now().AddDate(1, 0, 0).Unix()/60, 10), 0o600))
+	c.check(os.Chtimes(filepath.Join(memoDir, eraFile), lastWeek, lastWeek))
+	c.check(Restore(c.data("a/0"), memoDir, "a/0", &backup))
+	c.start("a/0")
+	c.check(book().AbandonLoad(c.ctx, load))
+	if !must(book().Fate(c.ctx, load)).Keeps(piece.Hash{}) {
+		t.Error("the files of a load that a newer copy may name can be deleted at once")
 	}
 }

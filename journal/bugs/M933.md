@@ -1,0 +1,16 @@
+# M933: A join with an empty side fails on the cast of its key
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+The comparison of mutated queries with DuckDB found it, at `3186d4d7`. In seed 42102 a `LEFT JOIN` failed on a key that cannot be cast, though its other side had no rows, and DuckDB answered. Seed 42036 also failed on a cast that DuckDB does not try, and was not examined. The cause was not traced.
+
+## What was tried
+
+Nothing. It was found after the last fixes.
+
+## The test
+
+`check/bugs/testdata/internal/plan/bug_M933_test.go` is expected to fail.
