@@ -731,3 +731,14 @@ On a machine that is not overloaded, what fails it is a job that starts again fo
 | 20,576 more, from seed 42000 | `3186d4d7` | Four differed: [M932](bugs/M932.md), two as in [M933](bugs/M933.md), which are open, and the one with two right answers again |
 | `check/churn.py`, seed 84001, on 1,000 nodes | `c0ecb245` | All 200 jobs finished, and every answer was right |
 | A drain of 5,000 loads in 1,000 tables, at 240 ms ([C7](bugs/C7.md)) | `ccbbc815` | It was broken off after 70 minutes, a third of them on an overloaded machine, with 192 tables and 34 loads of the large one still to move. A removal was rightly refused, and 11 tables had the right sums |
+
+### Four runs that the tables lack
+
+A tester and an engineer played these beside their own work, and their records were not kept. Two seeds were thus played twice, and a second run clears no failure of a first.
+
+| Seed | Flags | Build | Result |
+|---|---|---|---|
+| 62001 | `--with requests,faults,tills` | `c0ecb245` | **Failed:** `work_goes_on` and `nothing_starves`, at a load average of 380 and on shared cores. No answer was wrong. Overload is likely, and not proved |
+| 62001 | the same | `c0ecb245`, with the check of `b0c87b44` | Passed, with 54 faults and 395 outputs compared |
+| 9321 | `--heal --with faults,heir-tills,watch` | with the fix of [M327](bugs/M327.md) | Passed, with 56 faults and 356 outputs compared |
+| 9321 | none | the same | **Failed:** two jobs had to start again and found their pinned rows replaced, as in M680; that was not traced. No answer was wrong |
