@@ -1,34 +1,72 @@
-# Needs Go and a C++ compiler (DuckDB is linked in). Go fetches all the rest.
+# Needs Go and a C++ compiler (DuckDB is linked in). Go fetches all the rest. docs/testing.md tells of the tests.
 
+CORES := $(shell nproc)
 # Many tests start a cluster of processes, so fewer run at once than there are cores.
-AT_ONCE := $(shell echo $$(( ($$(nproc) + 7) / 8 )))
-PACKAGES_AT_ONCE := $(shell echo $$(( ($$(nproc) + 5) / 6 )))
+AT_ONCE := $(shell echo $$(( ($(CORES) + 7) / 8 )))
+PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 5) / 6 )))
+# Linking DuckDB into a test takes over a gigabyte, so on four cores two packages run at once.
+QUICK_PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
-.PHONY: build demo test reproduce lint clean
+.PHONY: build dist demo test test-all test-race test-sim test-judge reproduce lint lint-python tools clean
 
 build:
 	go build -o bin/braid ./cmd/braid
+
+# The version is the commit's tag, or else its time and hash. docs/release.md tells of the archive.
+dist: PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
+dist:
+	rm -rf bin/dist
+	go build -trimpath -ldflags '-s -w' -o bin/dist/braid/braid ./cmd/braid
+	cp -r README.md CHANGELOG.md adapters deploy docs examples bin/dist/braid
+	cd bin/dist && name=braid-$$(braid/braid --version | sed -n 's/^braid version //p' | tr -d '()')-$(PLATFORM) && mv braid $$name && \
+		tar --create --gzip --owner 0 --group 0 --file $$name.tar.gz $$name && sha256sum $$name.tar.gz | tee SHA256SUMS
 
 # STAY=1 leaves it running. LISTEN=HOST:PORT fixes the dashboard's address, as a container needs.
 demo: build
 	bin/braid demo $(if $(STAY),--stay) $(if $(LISTEN),--listen $(LISTEN))
 
 # -count=1, because the test cache cannot see what goes into the binary that clusters run.
-# The slowest packages are named first, so that none of them is left to run alone at the end.
 test: lint
-	go test -race -count=1 -timeout 60m -p $(PACKAGES_AT_ONCE) -parallel $(AT_ONCE) ./internal/sim ./internal/node ./internal/plan ./...
+	go test -short -p $(QUICK_PACKAGES_AT_ONCE) ./...
+	go test -count=1 ./internal/lab -run '^TestAJobOutlivesANodeAndASite$$'
 
-# Plays every known bug's reproduction on real processes or, for small disks, in the simulator, and tests the recorded check's judge. It needs root.
-reproduce: build
-	.ci/tools
-	go test -count=1 -timeout 30m ./internal/sim -run TestJobsThatEachFitAloneAllFinish -fit-ranges
+# It needs root, and the tools. A test that lacks its tool fails here, where elsewhere it is skipped.
+# Its parts run in turn, since tests of real processes miss their moments on a crowded machine.
+test-all: export PATH := $(CURDIR)/bin/tools:$(CURDIR)/bin/tools/python/bin:$(PATH)
+test-all: export BRAID_NEED_TOOLS := 1
+test-all: build tools
+	$(MAKE) --keep-going --old-file tools lint-python test-race test-sim test-judge
+	$(MAKE) --old-file tools --old-file build reproduce
+
+# The slowest packages are named first, so that none of them is left to run alone at the end.
+test-race: tools
+	go test -race -count=1 -timeout 60m -p $(PACKAGES_AT_ONCE) -parallel $(AT_ONCE) \
+		./cmd/braid ./internal/lab/residency ./internal/node ./internal/plan ./internal/serve/pgwire ./internal/ledger/voter ./internal/lab ./internal/kernel \
+		./internal/serve/membership ./internal/run/attach ./internal/lab/chaos ./internal/mesh ./internal/ledger \
+		$$(go list ./... | grep -vx braid/internal/sim)
+
+# A seed is played by one goroutine, so the race detector could only find state that seeds share. A few seeds show that.
+test-sim:
+	go test -count=1 -timeout 60m ./internal/sim
+	go test -count=1 -timeout 60m -race -short ./internal/sim
+
+test-judge: tools
 	bin/tools/python/bin/python -B -m unittest discover check
-	bin/tools/python/bin/python check/bugs/run --jobs $$(( ($$(nproc) + 2) / 3 ))
+
+# Plays every known bug's reproduction on real processes.
+reproduce: build tools
+	bin/tools/python/bin/python check/bugs/run --jobs $$(( ($(CORES) + 1) / 2 ))
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
+
+lint-python: tools
+	.ci/lint-python
+
+tools:
+	.ci/tools
 
 clean:
 	rm -rf bin

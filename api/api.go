@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.76.0 generate

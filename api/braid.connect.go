@@ -45,6 +45,10 @@ const (
 	BraidStatusProcedure = "/braid.v1.Braid/Status"
 	// BraidWatchProcedure is the fully-qualified name of the Braid's Watch RPC.
 	BraidWatchProcedure = "/braid.v1.Braid/Watch"
+	// BraidHistoryProcedure is the fully-qualified name of the Braid's History RPC.
+	BraidHistoryProcedure = "/braid.v1.Braid/History"
+	// BraidForecastProcedure is the fully-qualified name of the Braid's Forecast RPC.
+	BraidForecastProcedure = "/braid.v1.Braid/Forecast"
 	// BraidExplainProcedure is the fully-qualified name of the Braid's Explain RPC.
 	BraidExplainProcedure = "/braid.v1.Braid/Explain"
 	// BraidTablesReadProcedure is the fully-qualified name of the Braid's TablesRead RPC.
@@ -57,12 +61,22 @@ const (
 	BraidGetOutputProcedure = "/braid.v1.Braid/GetOutput"
 	// BraidReadPartProcedure is the fully-qualified name of the Braid's ReadPart RPC.
 	BraidReadPartProcedure = "/braid.v1.Braid/ReadPart"
+	// BraidPlanReadProcedure is the fully-qualified name of the Braid's PlanRead RPC.
+	BraidPlanReadProcedure = "/braid.v1.Braid/PlanRead"
+	// BraidSelectPartProcedure is the fully-qualified name of the Braid's SelectPart RPC.
+	BraidSelectPartProcedure = "/braid.v1.Braid/SelectPart"
 	// BraidTablesProcedure is the fully-qualified name of the Braid's Tables RPC.
 	BraidTablesProcedure = "/braid.v1.Braid/Tables"
 	// BraidCatalogProcedure is the fully-qualified name of the Braid's Catalog RPC.
 	BraidCatalogProcedure = "/braid.v1.Braid/Catalog"
+	// BraidGrantsProcedure is the fully-qualified name of the Braid's Grants RPC.
+	BraidGrantsProcedure = "/braid.v1.Braid/Grants"
 	// BraidDeclareProcedure is the fully-qualified name of the Braid's Declare RPC.
 	BraidDeclareProcedure = "/braid.v1.Braid/Declare"
+	// BraidRestrictProcedure is the fully-qualified name of the Braid's Restrict RPC.
+	BraidRestrictProcedure = "/braid.v1.Braid/Restrict"
+	// BraidReleaseProcedure is the fully-qualified name of the Braid's Release RPC.
+	BraidReleaseProcedure = "/braid.v1.Braid/Release"
 	// BraidRetainProcedure is the fully-qualified name of the Braid's Retain RPC.
 	BraidRetainProcedure = "/braid.v1.Braid/Retain"
 	// BraidSealProcedure is the fully-qualified name of the Braid's Seal RPC.
@@ -139,6 +153,10 @@ type BraidClient interface {
 	Status(context.Context, *JobRequest) (*JobStatus, error)
 	// Watch sends a job's status as it changes. The last message has it ended.
 	Watch(context.Context, *WatchRequest) (*connect.ServerStreamForClient[JobStatus], error)
+	// History gives the jobs that have ended and are still kept, oldest first, with their waits, stage times, CPU time and links.
+	History(context.Context, *HistoryRequest) (*connect.ServerStreamForClient[JobStatus], error)
+	// Forecast says when the open jobs are expected to have ended.
+	Forecast(context.Context, *ForecastRequest) (*ForecastResponse, error)
 	// Explain gives a query's stages and, for a job, where its groups went.
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
 	// TablesRead gives the names that a query reads once its views and macros are written out. They need not exist yet.
@@ -151,12 +169,22 @@ type BraidClient interface {
 	GetOutput(context.Context, *OutputRequest) (*Output, error)
 	// ReadPart sends the bytes of one part, from whichever node holds it.
 	ReadPart(context.Context, *ReadPartRequest) (*connect.ServerStreamForClient[Chunk], error)
+	// PlanRead says how to answer a query with no job, if it only selects, filters or limits one finished output.
+	PlanRead(context.Context, *PlanReadRequest) (*ReadPlan, error)
+	// SelectPart runs such a query on one part, at a site that holds it, and sends the rows as a Parquet file.
+	SelectPart(context.Context, *SelectPartRequest) (*connect.ServerStreamForClient[SelectedPart], error)
 	// Tables lists the tables, with their rows and bytes by site.
 	Tables(context.Context, *TablesRequest) (*TablesResponse, error)
 	// Catalog lists what a query can read, as the nearest voter knows it.
 	Catalog(context.Context, *CatalogRequest) (*CatalogResponse, error)
+	// Grants lists who may read each table. GRANT and REVOKE are statements, which go to Submit.
+	Grants(context.Context, *GrantsRequest) (*GrantsResponse, error)
 	// Declare says which sites a table has, and whether its partitions need seals.
 	Declare(context.Context, *DeclareRequest) (*Done, error)
+	// Restrict says at which sites the values of a table's columns must stay, or ends that.
+	Restrict(context.Context, *RestrictRequest) (*RestrictResponse, error)
+	// Release lets an output, or a table that was made in SQL, leave its region.
+	Release(context.Context, *ReleaseRequest) (*Done, error)
 	// Retain says for how many days a table keeps its partitions.
 	Retain(context.Context, *RetainRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
@@ -173,7 +201,7 @@ type BraidClient interface {
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
 	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
-	// until they are loaded. Without a command it only gives the site's time and, at SEARCHING, an id. Renew that id while the command runs.
+	// until they are loaded. Without a command it only gives an id. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)
@@ -265,6 +293,18 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		history: connect.NewClient[HistoryRequest, JobStatus](
+			httpClient,
+			baseURL+BraidHistoryProcedure,
+			connect.WithSchema(braidMethods.ByName("History")),
+			connect.WithClientOptions(opts...),
+		),
+		forecast: connect.NewClient[ForecastRequest, ForecastResponse](
+			httpClient,
+			baseURL+BraidForecastProcedure,
+			connect.WithSchema(braidMethods.ByName("Forecast")),
+			connect.WithClientOptions(opts...),
+		),
 		explain: connect.NewClient[ExplainRequest, Explanation](
 			httpClient,
 			baseURL+BraidExplainProcedure,
@@ -301,6 +341,18 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("ReadPart")),
 			connect.WithClientOptions(opts...),
 		),
+		planRead: connect.NewClient[PlanReadRequest, ReadPlan](
+			httpClient,
+			baseURL+BraidPlanReadProcedure,
+			connect.WithSchema(braidMethods.ByName("PlanRead")),
+			connect.WithClientOptions(opts...),
+		),
+		selectPart: connect.NewClient[SelectPartRequest, SelectedPart](
+			httpClient,
+			baseURL+BraidSelectPartProcedure,
+			connect.WithSchema(braidMethods.ByName("SelectPart")),
+			connect.WithClientOptions(opts...),
+		),
 		tables: connect.NewClient[TablesRequest, TablesResponse](
 			httpClient,
 			baseURL+BraidTablesProcedure,
@@ -313,10 +365,28 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Catalog")),
 			connect.WithClientOptions(opts...),
 		),
+		grants: connect.NewClient[GrantsRequest, GrantsResponse](
+			httpClient,
+			baseURL+BraidGrantsProcedure,
+			connect.WithSchema(braidMethods.ByName("Grants")),
+			connect.WithClientOptions(opts...),
+		),
 		declare: connect.NewClient[DeclareRequest, Done](
 			httpClient,
 			baseURL+BraidDeclareProcedure,
 			connect.WithSchema(braidMethods.ByName("Declare")),
+			connect.WithClientOptions(opts...),
+		),
+		restrict: connect.NewClient[RestrictRequest, RestrictResponse](
+			httpClient,
+			baseURL+BraidRestrictProcedure,
+			connect.WithSchema(braidMethods.ByName("Restrict")),
+			connect.WithClientOptions(opts...),
+		),
+		release: connect.NewClient[ReleaseRequest, Done](
+			httpClient,
+			baseURL+BraidReleaseProcedure,
+			connect.WithSchema(braidMethods.ByName("Release")),
 			connect.WithClientOptions(opts...),
 		),
 		retain: connect.NewClient[RetainRequest, Done](
@@ -515,15 +585,22 @@ type braidClient struct {
 	getJob       *connect.Client[JobRequest, Job]
 	status       *connect.Client[JobRequest, JobStatus]
 	watch        *connect.Client[WatchRequest, JobStatus]
+	history      *connect.Client[HistoryRequest, JobStatus]
+	forecast     *connect.Client[ForecastRequest, ForecastResponse]
 	explain      *connect.Client[ExplainRequest, Explanation]
 	tablesRead   *connect.Client[TablesReadRequest, TableNames]
 	cancel       *connect.Client[ChangeRequest, Change]
 	retry        *connect.Client[ChangeRequest, Change]
 	getOutput    *connect.Client[OutputRequest, Output]
 	readPart     *connect.Client[ReadPartRequest, Chunk]
+	planRead     *connect.Client[PlanReadRequest, ReadPlan]
+	selectPart   *connect.Client[SelectPartRequest, SelectedPart]
 	tables       *connect.Client[TablesRequest, TablesResponse]
 	catalog      *connect.Client[CatalogRequest, CatalogResponse]
+	grants       *connect.Client[GrantsRequest, GrantsResponse]
 	declare      *connect.Client[DeclareRequest, Done]
+	restrict     *connect.Client[RestrictRequest, RestrictResponse]
+	release      *connect.Client[ReleaseRequest, Done]
 	retain       *connect.Client[RetainRequest, Done]
 	seal         *connect.Client[SealRequest, Done]
 	drop         *connect.Client[DropRequest, Done]
@@ -594,6 +671,20 @@ func (c *braidClient) Watch(ctx context.Context, req *WatchRequest) (*connect.Se
 	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// History calls braid.v1.Braid.History.
+func (c *braidClient) History(ctx context.Context, req *HistoryRequest) (*connect.ServerStreamForClient[JobStatus], error) {
+	return c.history.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Forecast calls braid.v1.Braid.Forecast.
+func (c *braidClient) Forecast(ctx context.Context, req *ForecastRequest) (*ForecastResponse, error) {
+	response, err := c.forecast.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Explain calls braid.v1.Braid.Explain.
 func (c *braidClient) Explain(ctx context.Context, req *ExplainRequest) (*Explanation, error) {
 	response, err := c.explain.CallUnary(ctx, connect.NewRequest(req))
@@ -644,6 +735,20 @@ func (c *braidClient) ReadPart(ctx context.Context, req *ReadPartRequest) (*conn
 	return c.readPart.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// PlanRead calls braid.v1.Braid.PlanRead.
+func (c *braidClient) PlanRead(ctx context.Context, req *PlanReadRequest) (*ReadPlan, error) {
+	response, err := c.planRead.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SelectPart calls braid.v1.Braid.SelectPart.
+func (c *braidClient) SelectPart(ctx context.Context, req *SelectPartRequest) (*connect.ServerStreamForClient[SelectedPart], error) {
+	return c.selectPart.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Tables calls braid.v1.Braid.Tables.
 func (c *braidClient) Tables(ctx context.Context, req *TablesRequest) (*TablesResponse, error) {
 	response, err := c.tables.CallUnary(ctx, connect.NewRequest(req))
@@ -662,9 +767,36 @@ func (c *braidClient) Catalog(ctx context.Context, req *CatalogRequest) (*Catalo
 	return nil, err
 }
 
+// Grants calls braid.v1.Braid.Grants.
+func (c *braidClient) Grants(ctx context.Context, req *GrantsRequest) (*GrantsResponse, error) {
+	response, err := c.grants.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Declare calls braid.v1.Braid.Declare.
 func (c *braidClient) Declare(ctx context.Context, req *DeclareRequest) (*Done, error) {
 	response, err := c.declare.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Restrict calls braid.v1.Braid.Restrict.
+func (c *braidClient) Restrict(ctx context.Context, req *RestrictRequest) (*RestrictResponse, error) {
+	response, err := c.restrict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Release calls braid.v1.Braid.Release.
+func (c *braidClient) Release(ctx context.Context, req *ReleaseRequest) (*Done, error) {
+	response, err := c.release.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -954,6 +1086,10 @@ type BraidHandler interface {
 	Status(context.Context, *JobRequest) (*JobStatus, error)
 	// Watch sends a job's status as it changes. The last message has it ended.
 	Watch(context.Context, *WatchRequest, *connect.ServerStream[JobStatus]) error
+	// History gives the jobs that have ended and are still kept, oldest first, with their waits, stage times, CPU time and links.
+	History(context.Context, *HistoryRequest, *connect.ServerStream[JobStatus]) error
+	// Forecast says when the open jobs are expected to have ended.
+	Forecast(context.Context, *ForecastRequest) (*ForecastResponse, error)
 	// Explain gives a query's stages and, for a job, where its groups went.
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
 	// TablesRead gives the names that a query reads once its views and macros are written out. They need not exist yet.
@@ -966,12 +1102,22 @@ type BraidHandler interface {
 	GetOutput(context.Context, *OutputRequest) (*Output, error)
 	// ReadPart sends the bytes of one part, from whichever node holds it.
 	ReadPart(context.Context, *ReadPartRequest, *connect.ServerStream[Chunk]) error
+	// PlanRead says how to answer a query with no job, if it only selects, filters or limits one finished output.
+	PlanRead(context.Context, *PlanReadRequest) (*ReadPlan, error)
+	// SelectPart runs such a query on one part, at a site that holds it, and sends the rows as a Parquet file.
+	SelectPart(context.Context, *SelectPartRequest, *connect.ServerStream[SelectedPart]) error
 	// Tables lists the tables, with their rows and bytes by site.
 	Tables(context.Context, *TablesRequest) (*TablesResponse, error)
 	// Catalog lists what a query can read, as the nearest voter knows it.
 	Catalog(context.Context, *CatalogRequest) (*CatalogResponse, error)
+	// Grants lists who may read each table. GRANT and REVOKE are statements, which go to Submit.
+	Grants(context.Context, *GrantsRequest) (*GrantsResponse, error)
 	// Declare says which sites a table has, and whether its partitions need seals.
 	Declare(context.Context, *DeclareRequest) (*Done, error)
+	// Restrict says at which sites the values of a table's columns must stay, or ends that.
+	Restrict(context.Context, *RestrictRequest) (*RestrictResponse, error)
+	// Release lets an output, or a table that was made in SQL, leave its region.
+	Release(context.Context, *ReleaseRequest) (*Done, error)
 	// Retain says for how many days a table keeps its partitions.
 	Retain(context.Context, *RetainRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
@@ -988,7 +1134,7 @@ type BraidHandler interface {
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
 	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
-	// until they are loaded. Without a command it only gives the site's time and, at SEARCHING, an id. Renew that id while the command runs.
+	// until they are loaded. Without a command it only gives an id. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)
@@ -1076,6 +1222,18 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidHistoryHandler := connect.NewServerStreamHandlerSimple(
+		BraidHistoryProcedure,
+		svc.History,
+		connect.WithSchema(braidMethods.ByName("History")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidForecastHandler := connect.NewUnaryHandlerSimple(
+		BraidForecastProcedure,
+		svc.Forecast,
+		connect.WithSchema(braidMethods.ByName("Forecast")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidExplainHandler := connect.NewUnaryHandlerSimple(
 		BraidExplainProcedure,
 		svc.Explain,
@@ -1112,6 +1270,18 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("ReadPart")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidPlanReadHandler := connect.NewUnaryHandlerSimple(
+		BraidPlanReadProcedure,
+		svc.PlanRead,
+		connect.WithSchema(braidMethods.ByName("PlanRead")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidSelectPartHandler := connect.NewServerStreamHandlerSimple(
+		BraidSelectPartProcedure,
+		svc.SelectPart,
+		connect.WithSchema(braidMethods.ByName("SelectPart")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidTablesHandler := connect.NewUnaryHandlerSimple(
 		BraidTablesProcedure,
 		svc.Tables,
@@ -1124,10 +1294,28 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("Catalog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidGrantsHandler := connect.NewUnaryHandlerSimple(
+		BraidGrantsProcedure,
+		svc.Grants,
+		connect.WithSchema(braidMethods.ByName("Grants")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidDeclareHandler := connect.NewUnaryHandlerSimple(
 		BraidDeclareProcedure,
 		svc.Declare,
 		connect.WithSchema(braidMethods.ByName("Declare")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidRestrictHandler := connect.NewUnaryHandlerSimple(
+		BraidRestrictProcedure,
+		svc.Restrict,
+		connect.WithSchema(braidMethods.ByName("Restrict")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidReleaseHandler := connect.NewUnaryHandlerSimple(
+		BraidReleaseProcedure,
+		svc.Release,
+		connect.WithSchema(braidMethods.ByName("Release")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidRetainHandler := connect.NewUnaryHandlerSimple(
@@ -1328,6 +1516,10 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidStatusHandler.ServeHTTP(w, r)
 		case BraidWatchProcedure:
 			braidWatchHandler.ServeHTTP(w, r)
+		case BraidHistoryProcedure:
+			braidHistoryHandler.ServeHTTP(w, r)
+		case BraidForecastProcedure:
+			braidForecastHandler.ServeHTTP(w, r)
 		case BraidExplainProcedure:
 			braidExplainHandler.ServeHTTP(w, r)
 		case BraidTablesReadProcedure:
@@ -1340,12 +1532,22 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidGetOutputHandler.ServeHTTP(w, r)
 		case BraidReadPartProcedure:
 			braidReadPartHandler.ServeHTTP(w, r)
+		case BraidPlanReadProcedure:
+			braidPlanReadHandler.ServeHTTP(w, r)
+		case BraidSelectPartProcedure:
+			braidSelectPartHandler.ServeHTTP(w, r)
 		case BraidTablesProcedure:
 			braidTablesHandler.ServeHTTP(w, r)
 		case BraidCatalogProcedure:
 			braidCatalogHandler.ServeHTTP(w, r)
+		case BraidGrantsProcedure:
+			braidGrantsHandler.ServeHTTP(w, r)
 		case BraidDeclareProcedure:
 			braidDeclareHandler.ServeHTTP(w, r)
+		case BraidRestrictProcedure:
+			braidRestrictHandler.ServeHTTP(w, r)
+		case BraidReleaseProcedure:
+			braidReleaseHandler.ServeHTTP(w, r)
 		case BraidRetainProcedure:
 			braidRetainHandler.ServeHTTP(w, r)
 		case BraidSealProcedure:
@@ -1437,6 +1639,14 @@ func (UnimplementedBraidHandler) Watch(context.Context, *WatchRequest, *connect.
 	return connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Watch is not implemented"))
 }
 
+func (UnimplementedBraidHandler) History(context.Context, *HistoryRequest, *connect.ServerStream[JobStatus]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.History is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Forecast(context.Context, *ForecastRequest) (*ForecastResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Forecast is not implemented"))
+}
+
 func (UnimplementedBraidHandler) Explain(context.Context, *ExplainRequest) (*Explanation, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Explain is not implemented"))
 }
@@ -1461,6 +1671,14 @@ func (UnimplementedBraidHandler) ReadPart(context.Context, *ReadPartRequest, *co
 	return connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.ReadPart is not implemented"))
 }
 
+func (UnimplementedBraidHandler) PlanRead(context.Context, *PlanReadRequest) (*ReadPlan, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.PlanRead is not implemented"))
+}
+
+func (UnimplementedBraidHandler) SelectPart(context.Context, *SelectPartRequest, *connect.ServerStream[SelectedPart]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.SelectPart is not implemented"))
+}
+
 func (UnimplementedBraidHandler) Tables(context.Context, *TablesRequest) (*TablesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Tables is not implemented"))
 }
@@ -1469,8 +1687,20 @@ func (UnimplementedBraidHandler) Catalog(context.Context, *CatalogRequest) (*Cat
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Catalog is not implemented"))
 }
 
+func (UnimplementedBraidHandler) Grants(context.Context, *GrantsRequest) (*GrantsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Grants is not implemented"))
+}
+
 func (UnimplementedBraidHandler) Declare(context.Context, *DeclareRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Declare is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Restrict(context.Context, *RestrictRequest) (*RestrictResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Restrict is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Release(context.Context, *ReleaseRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Release is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Retain(context.Context, *RetainRequest) (*Done, error) {

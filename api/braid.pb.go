@@ -196,7 +196,7 @@ func (x Relation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Relation_Kind.Descriptor instead.
 func (Relation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37, 0}
+	return file_braid_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Done struct {
@@ -253,11 +253,13 @@ type Job struct {
 	Submitted *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	Deadline  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Ended     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=ended,proto3" json:"ended,omitempty"`
-	// The size of a finished job's output.
+	// The size of a finished job's output. For a statement that writes to a table, rows counts those that it inserted, updated or deleted.
 	Rows  int64 `protobuf:"varint,15,opt,name=rows,proto3" json:"rows,omitempty"`
 	Bytes int64 `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The job is a program, and its SQL only names its input.
-	IsProgram    bool `protobuf:"varint,17,opt,name=is_program,json=isProgram,proto3" json:"is_program,omitempty"`
+	IsProgram bool `protobuf:"varint,17,opt,name=is_program,json=isProgram,proto3" json:"is_program,omitempty"`
+	// The submission is recorded at only one of two sites, so it is lost if that site is. Only Submit says so.
+	Unconfirmed  bool `protobuf:"varint,90,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	AllowPartial bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// Set if the job runs without some of its input, or reads an output that did.
 	Partial []*Shortfall `protobuf:"bytes,31,rep,name=partial,proto3" json:"partial,omitempty"`
@@ -277,8 +279,18 @@ type Job struct {
 	TimeZone string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	// Set if the SQL is not just a query, such as to CREATE VIEW. Only CREATE TABLE has an output.
 	Statement string `protobuf:"bytes,50,opt,name=statement,proto3" json:"statement,omitempty"`
-	// The table that the output is to be, with its schema unless that is public.
-	Table         string `protobuf:"bytes,51,opt,name=table,proto3" json:"table,omitempty"`
+	// The table that the statement creates or writes to, with its schema unless that is public.
+	Table string `protobuf:"bytes,51,opt,name=table,proto3" json:"table,omitempty"`
+	// The earlier job of the same name whose output the job reads, if any. To run such a job again under a new request id counts its rows twice.
+	BuildsOn string `protobuf:"bytes,71,opt,name=builds_on,json=buildsOn,proto3" json:"builds_on,omitempty"`
+	// That of its Deferral, if any.
+	Label string `protobuf:"bytes,260,opt,name=label,proto3" json:"label,omitempty"`
+	// As in JobStatus, but only of the attempts that have ended.
+	LinkBytes  int64   `protobuf:"varint,210,opt,name=link_bytes,json=linkBytes,proto3" json:"link_bytes,omitempty"`
+	EgressCost float64 `protobuf:"fixed64,211,opt,name=egress_cost,json=egressCost,proto3" json:"egress_cost,omitempty"`
+	// Set if the output is stale: a table that has gained or lost rows since the job read it, directly or through another
+	// job, in partitions that the job's filters do not rule out. Only Status, GetOutput and Jobs with stale_only say so.
+	StaleInput    string `protobuf:"bytes,290,opt,name=stale_input,json=staleInput,proto3" json:"stale_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +444,13 @@ func (x *Job) GetIsProgram() bool {
 	return false
 }
 
+func (x *Job) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 func (x *Job) GetAllowPartial() bool {
 	if x != nil {
 		return x.AllowPartial
@@ -498,6 +517,41 @@ func (x *Job) GetStatement() string {
 func (x *Job) GetTable() string {
 	if x != nil {
 		return x.Table
+	}
+	return ""
+}
+
+func (x *Job) GetBuildsOn() string {
+	if x != nil {
+		return x.BuildsOn
+	}
+	return ""
+}
+
+func (x *Job) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Job) GetLinkBytes() int64 {
+	if x != nil {
+		return x.LinkBytes
+	}
+	return 0
+}
+
+func (x *Job) GetEgressCost() float64 {
+	if x != nil {
+		return x.EgressCost
+	}
+	return 0
+}
+
+func (x *Job) GetStaleInput() string {
+	if x != nil {
+		return x.StaleInput
 	}
 	return ""
 }
@@ -577,7 +631,7 @@ type SubmitRequest struct {
 	Priority int32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	// How long after its submission the job is due. If it then still waits for input, it fails.
 	Deadline *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	// priced, matching, single or hash. Empty is the cluster's default.
+	// priced, cheapest, matching, single or hash. Empty is the cluster's default.
 	Placement string `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Ids of jobs whose outputs the SQL reads, by the table names that it uses. A
 	// name that is neither here nor a table's means the newest job of that name.
@@ -600,7 +654,13 @@ type SubmitRequest struct {
 	// The zone in which the SQL computes, such as Europe/Berlin. Empty is UTC.
 	TimeZone string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	// The schemas in which to look for a name that has none, before public. The first that exists gets what is created.
-	SearchPath    []string `protobuf:"bytes,50,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	SearchPath []string `protobuf:"bytes,50,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	// The command's parameters, as NAME=VALUE. The SQL has their values already. If one is a date, they say
+	// which night this is, and a job that reads its own last output is refused if it has counted that night.
+	Params []string `protobuf:"bytes,52,rep,name=params,proto3" json:"params,omitempty"`
+	// Lets a job that reads its own last output repeat a night's parameters, or pass over dates that have rows.
+	AnyDates      bool      `protobuf:"varint,53,opt,name=any_dates,json=anyDates,proto3" json:"any_dates,omitempty"`
+	Deferral      *Deferral `protobuf:"bytes,260,opt,name=deferral,proto3" json:"deferral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +793,101 @@ func (x *SubmitRequest) GetSearchPath() []string {
 	return nil
 }
 
+func (x *SubmitRequest) GetParams() []string {
+	if x != nil {
+		return x.Params
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetAnyDates() bool {
+	if x != nil {
+		return x.AnyDates
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetDeferral() *Deferral {
+	if x != nil {
+		return x.Deferral
+	}
+	return nil
+}
+
+// A Deferral has a job's SQL bound to its tables and checked only in its turn, since earlier jobs will create or change them.
+// If such a job has failed or was cancelled, a repeat of its request id may correct its SQL, and a retry then runs that.
+type Deferral struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ids of the jobs that must finish first. The job fails if one of them does.
+	After []string `protobuf:"bytes,1,rep,name=after,proto3" json:"after,omitempty"`
+	// What it reads and writes, as in TableNames.definitions. It also waits for its user's earlier deferred jobs that
+	// write any of these, or read what it writes.
+	Reads  []string `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	Writes []string `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Any text by which the client can know the job again, since a statement has no name.
+	Label         string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deferral) Reset() {
+	*x = Deferral{}
+	mi := &file_braid_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deferral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deferral) ProtoMessage() {}
+
+func (x *Deferral) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
+func (*Deferral) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Deferral) GetAfter() []string {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Deferral) GetReads() []string {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Deferral) GetWrites() []string {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Deferral) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
 // Limits end a job that uses too much. Where neither the job nor the policy sets
 // one, a default applies that follows the cluster's disks.
 type Limits struct {
@@ -744,14 +899,16 @@ type Limits struct {
 	// The bytes of one copy of its output.
 	Output *int64 `protobuf:"varint,3,opt,name=output,proto3,oneof" json:"output,omitempty"`
 	// For how long its tasks run. Waiting for a site, a seal, slots, disk or links does not count.
-	Time          *durationpb.Duration `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	Time *durationpb.Duration `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// The bytes that one attempt sends between sites.
+	Egress        *int64 `protobuf:"varint,210,opt,name=egress,proto3,oneof" json:"egress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +920,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +933,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{4}
+	return file_braid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Limits) GetScratch() int64 {
@@ -807,6 +964,13 @@ func (x *Limits) GetTime() *durationpb.Duration {
 	return nil
 }
 
+func (x *Limits) GetEgress() int64 {
+	if x != nil && x.Egress != nil {
+		return *x.Egress
+	}
+	return 0
+}
+
 // A Program is shell commands in the manner of Hadoop Streaming. They read and
 // write lines, with the key before the first tab. The output has the columns key
 // and value.
@@ -827,7 +991,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1003,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1016,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{5}
+	return file_braid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Program) GetTable() string {
@@ -907,7 +1071,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1083,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1096,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{6}
+	return file_braid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobRequest) GetJob() string {
@@ -950,14 +1114,20 @@ type JobsRequest struct {
 	// List only the caller's own jobs.
 	OwnOnly bool `protobuf:"varint,3,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
 	// In a cluster of two sites: answer only once both have every change that has been made so far.
-	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Each of these that is set narrows the list, before the limit applies. The name is a job's, or that of the table that it makes or writes to.
+	Name  string `protobuf:"bytes,290,opt,name=name,proto3" json:"name,omitempty"`
+	User  string `protobuf:"bytes,291,opt,name=user,proto3" json:"user,omitempty"`
+	State State  `protobuf:"varint,292,opt,name=state,proto3,enum=braid.v1.State" json:"state,omitempty"`
+	// List only the outputs that are stale, and that no later job has replaced.
+	StaleOnly     bool `protobuf:"varint,293,opt,name=stale_only,json=staleOnly,proto3" json:"stale_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1139,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1152,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{7}
+	return file_braid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JobsRequest) GetLimit() int32 {
@@ -1013,6 +1183,34 @@ func (x *JobsRequest) GetConfirmed() bool {
 	return false
 }
 
+func (x *JobsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JobsRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *JobsRequest) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+func (x *JobsRequest) GetStaleOnly() bool {
+	if x != nil {
+		return x.StaleOnly
+	}
+	return false
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1026,7 +1224,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1236,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1249,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{8}
+	return file_braid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchRequest) GetJob() string {
@@ -1089,7 +1287,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1299,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1312,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{9}
+	return file_braid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeRequest) GetJob() string {
@@ -1149,7 +1347,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1359,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1372,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{10}
+	return file_braid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetJob() *Job {
@@ -1207,14 +1405,25 @@ type JobStatus struct {
 	// For the job's tables that are not all sealed, and so may be incomplete. Only Status gives them.
 	Unsealed []*LastLoad `protobuf:"bytes,31,rep,name=unsealed,proto3" json:"unsealed,omitempty"`
 	// Set while a finished job's output is short of copies: how, and what happens next. Only Status gives it.
-	Exposure      string `protobuf:"bytes,40,opt,name=exposure,proto3" json:"exposure,omitempty"`
+	Exposure string `protobuf:"bytes,40,opt,name=exposure,proto3" json:"exposure,omitempty"`
+	// The bytes of the job's files that have crossed links, in all of its attempts so far, and their cost at the policy's prices.
+	LinkBytes  int64   `protobuf:"varint,210,opt,name=link_bytes,json=linkBytes,proto3" json:"link_bytes,omitempty"`
+	EgressCost float64 `protobuf:"fixed64,211,opt,name=egress_cost,json=egressCost,proto3" json:"egress_cost,omitempty"`
+	// The same bytes for each link that it has used.
+	Links []*LinkTraffic `protobuf:"bytes,212,rep,name=links,proto3" json:"links,omitempty"`
+	// Its longest waits so far, in the order in which they began. They may overlap, as when two sites are late.
+	Waits []*Wait `protobuf:"bytes,290,rep,name=waits,proto3" json:"waits,omitempty"`
+	// The processor time of its tasks, in all of its attempts so far.
+	Cpu *durationpb.Duration `protobuf:"bytes,291,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	// The stages that have begun, in that order. Unlike stages, these are kept for a job that has failed.
+	StageTimes    []*StageTimes `protobuf:"bytes,292,rep,name=stage_times,json=stageTimes,proto3" json:"stage_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobStatus) Reset() {
 	*x = JobStatus{}
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1435,7 @@ func (x *JobStatus) String() string {
 func (*JobStatus) ProtoMessage() {}
 
 func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1448,7 @@ func (x *JobStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
 func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{11}
+	return file_braid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobStatus) GetJob() *Job {
@@ -1305,6 +1514,533 @@ func (x *JobStatus) GetExposure() string {
 	return ""
 }
 
+func (x *JobStatus) GetLinkBytes() int64 {
+	if x != nil {
+		return x.LinkBytes
+	}
+	return 0
+}
+
+func (x *JobStatus) GetEgressCost() float64 {
+	if x != nil {
+		return x.EgressCost
+	}
+	return 0
+}
+
+func (x *JobStatus) GetLinks() []*LinkTraffic {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *JobStatus) GetWaits() []*Wait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+func (x *JobStatus) GetCpu() *durationpb.Duration {
+	if x != nil {
+		return x.Cpu
+	}
+	return nil
+}
+
+func (x *JobStatus) GetStageTimes() []*StageTimes {
+	if x != nil {
+		return x.StageTimes
+	}
+	return nil
+}
+
+// A Wait is all the time for which one thing held a job up, or was the slowest part of its work.
+type Wait struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// input: the site is late with the table. job: the other job has not finished. queue: other jobs go first.
+	// dark: the site is out of reach. lost: the site cannot read a file of the table. disk, slots: the site has none free.
+	// map: the site is the last to map. link: the link from the site to to_site is the slowest. reduce: sites combine and reduce.
+	// unknown: the node that drove the job was lost, and its notes with it.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Each of these four is empty unless the cause has one.
+	Site   string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	ToSite string                 `protobuf:"bytes,3,opt,name=to_site,json=toSite,proto3" json:"to_site,omitempty"`
+	Table  string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	Job    string                 `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
+	Began  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=began,proto3" json:"began,omitempty"`
+	Ended  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	// It is less than the time between those two if the wait was interrupted.
+	Length *durationpb.Duration `protobuf:"bytes,8,opt,name=length,proto3" json:"length,omitempty"`
+	// What was waited for, in words that follow "waited 45s for", such as "site lagos, which was out of reach".
+	Text          string `protobuf:"bytes,9,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_braid_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Wait) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Wait) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Wait) GetToSite() string {
+	if x != nil {
+		return x.ToSite
+	}
+	return ""
+}
+
+func (x *Wait) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Wait) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Wait) GetBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *Wait) GetEnded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Wait) GetLength() *durationpb.Duration {
+	if x != nil {
+		return x.Length
+	}
+	return nil
+}
+
+func (x *Wait) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+type StageTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Title string                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
+	Began *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=began,proto3" json:"began,omitempty"`
+	// When its last site had mapped, and when its last group was done. Each is unset if that has not happened.
+	Mapped        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=mapped,proto3" json:"mapped,omitempty"`
+	Ended         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTimes) Reset() {
+	*x = StageTimes{}
+	mi := &file_braid_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTimes) ProtoMessage() {}
+
+func (x *StageTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTimes.ProtoReflect.Descriptor instead.
+func (*StageTimes) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StageTimes) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *StageTimes) GetBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *StageTimes) GetMapped() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Mapped
+	}
+	return nil
+}
+
+func (x *StageTimes) GetEnded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+type HistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_braid_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{15}
+}
+
+type ForecastRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForecastRequest) Reset() {
+	*x = ForecastRequest{}
+	mi := &file_braid_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForecastRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForecastRequest) ProtoMessage() {}
+
+func (x *ForecastRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForecastRequest.ProtoReflect.Descriptor instead.
+func (*ForecastRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{16}
+}
+
+type ForecastResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the last job that is not held is expected to end. Unset if there is none.
+	End *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	// The jobs that lead up to that end. Each waits for the one before it.
+	Chain []*ForecastJob `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`
+	// The site whose slots set the pace or, with to_site, the link that does. Both are empty if only the chain does.
+	Site   string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	ToSite string `protobuf:"bytes,4,opt,name=to_site,json=toSite,proto3" json:"to_site,omitempty"`
+	// The jobs that wait for data or for a site, themselves or through another job. The end leaves them out.
+	Held []*ForecastJob `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	// How many open jobs the end covers.
+	Jobs int32 `protobuf:"varint,6,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	// How many of those have neither a plan nor an earlier run to go by. Each is taken to be a typical job.
+	Guessed       int32 `protobuf:"varint,7,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForecastResponse) Reset() {
+	*x = ForecastResponse{}
+	mi := &file_braid_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForecastResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForecastResponse) ProtoMessage() {}
+
+func (x *ForecastResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForecastResponse.ProtoReflect.Descriptor instead.
+func (*ForecastResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ForecastResponse) GetEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ForecastResponse) GetChain() []*ForecastJob {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *ForecastResponse) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ForecastResponse) GetToSite() string {
+	if x != nil {
+		return x.ToSite
+	}
+	return ""
+}
+
+func (x *ForecastResponse) GetHeld() []*ForecastJob {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *ForecastResponse) GetJobs() int32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *ForecastResponse) GetGuessed() int32 {
+	if x != nil {
+		return x.Guessed
+	}
+	return 0
+}
+
+type ForecastJob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Only in the chain.
+	End *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Only for a job that is held: what it waits for.
+	Why           string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForecastJob) Reset() {
+	*x = ForecastJob{}
+	mi := &file_braid_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForecastJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForecastJob) ProtoMessage() {}
+
+func (x *ForecastJob) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForecastJob.ProtoReflect.Descriptor instead.
+func (*ForecastJob) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ForecastJob) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ForecastJob) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ForecastJob) GetEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ForecastJob) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+type LinkTraffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkTraffic) Reset() {
+	*x = LinkTraffic{}
+	mi := &file_braid_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkTraffic) ProtoMessage() {}
+
+func (x *LinkTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkTraffic.ProtoReflect.Descriptor instead.
+func (*LinkTraffic) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LinkTraffic) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *LinkTraffic) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *LinkTraffic) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // A LastLoad is when a site last added to a table, as the job sees that table.
 type LastLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1317,7 +2053,7 @@ type LastLoad struct {
 
 func (x *LastLoad) Reset() {
 	*x = LastLoad{}
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +2065,7 @@ func (x *LastLoad) String() string {
 func (*LastLoad) ProtoMessage() {}
 
 func (x *LastLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +2078,7 @@ func (x *LastLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastLoad.ProtoReflect.Descriptor instead.
 func (*LastLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{12}
+	return file_braid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LastLoad) GetTable() string {
@@ -1376,14 +2112,18 @@ type StageStatus struct {
 	// Only Explain lists the groups.
 	Groups []*Group `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The stage's first matching, if its placement makes one. Only Explain gives it.
-	Market        *Market `protobuf:"bytes,7,opt,name=market,proto3" json:"market,omitempty"`
+	Market *Market `protobuf:"bytes,7,opt,name=market,proto3" json:"market,omitempty"`
+	// One for each side that scans a table, unless the job is too small for slices to matter.
+	Reuse []*Reuse `protobuf:"bytes,8,rep,name=reuse,proto3" json:"reuse,omitempty"`
+	// As in Stage.
+	Residency     string `protobuf:"bytes,220,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +2135,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +2148,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{13}
+	return file_braid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StageStatus) GetId() string {
@@ -1460,6 +2200,100 @@ func (x *StageStatus) GetMarket() *Market {
 	return nil
 }
 
+func (x *StageStatus) GetReuse() []*Reuse {
+	if x != nil {
+		return x.Reuse
+	}
+	return nil
+}
+
+func (x *StageStatus) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
+// Reuse says how much of a side's input comes from slices: results that were exchanged ahead of time.
+type Reuse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Table  string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Slices int32                  `protobuf:"varint,2,opt,name=slices,proto3" json:"slices,omitempty"`
+	// The stored bytes of the partitions that the side reads, and of those that the slices stand for.
+	// Both are 0 if braid keeps no slices for the side.
+	InputBytes  int64 `protobuf:"varint,3,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	ReusedBytes int64 `protobuf:"varint,4,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
+	// Why the rest is scanned.
+	WhyNot        string `protobuf:"bytes,5,opt,name=why_not,json=whyNot,proto3" json:"why_not,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reuse) Reset() {
+	*x = Reuse{}
+	mi := &file_braid_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reuse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reuse) ProtoMessage() {}
+
+func (x *Reuse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reuse.ProtoReflect.Descriptor instead.
+func (*Reuse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Reuse) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Reuse) GetSlices() int32 {
+	if x != nil {
+		return x.Slices
+	}
+	return 0
+}
+
+func (x *Reuse) GetInputBytes() int64 {
+	if x != nil {
+		return x.InputBytes
+	}
+	return 0
+}
+
+func (x *Reuse) GetReusedBytes() int64 {
+	if x != nil {
+		return x.ReusedBytes
+	}
+	return 0
+}
+
+func (x *Reuse) GetWhyNot() string {
+	if x != nil {
+		return x.WhyNot
+	}
+	return ""
+}
+
 // A Market is a matching with all that it went by. It is stable: no group wishes
 // for a site more than for its reducer while that site has a seat of its kind
 // that is free, or taken by a group with a weaker claim. Sites are numbered by
@@ -1478,7 +2312,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +2324,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +2337,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{14}
+	return file_braid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Market) GetBids() []*Bid {
@@ -1542,7 +2376,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +2388,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +2401,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{15}
+	return file_braid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bid) GetKind() int32 {
@@ -1607,7 +2441,7 @@ type Seats struct {
 
 func (x *Seats) Reset() {
 	*x = Seats{}
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +2453,7 @@ func (x *Seats) String() string {
 func (*Seats) ProtoMessage() {}
 
 func (x *Seats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +2466,7 @@ func (x *Seats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seats.ProtoReflect.Descriptor instead.
 func (*Seats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{16}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seats) GetBySite() []int32 {
@@ -1652,7 +2486,7 @@ type Prices struct {
 
 func (x *Prices) Reset() {
 	*x = Prices{}
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +2498,7 @@ func (x *Prices) String() string {
 func (*Prices) ProtoMessage() {}
 
 func (x *Prices) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +2511,7 @@ func (x *Prices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prices.ProtoReflect.Descriptor instead.
 func (*Prices) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{17}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Prices) GetByReceiver() []float64 {
@@ -1702,7 +2536,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +2548,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +2561,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{18}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SiteProgress) GetSite() string {
@@ -1792,7 +2626,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +2638,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +2651,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{19}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Group) GetFromKey() []byte {
@@ -1895,7 +2729,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2741,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2754,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{20}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Move) GetAfter() *durationpb.Duration {
@@ -1967,7 +2801,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2813,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2826,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{21}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainRequest) GetSubject() isExplainRequest_Subject {
@@ -2051,16 +2885,18 @@ func (*ExplainRequest_Job) isExplainRequest_Subject() {}
 func (*ExplainRequest_Sql) isExplainRequest_Subject() {}
 
 type TablesReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sql           string                 `protobuf:"bytes,1,opt,name=sql,proto3" json:"sql,omitempty"`
-	SearchPath    []string               `protobuf:"bytes,2,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sql        string                 `protobuf:"bytes,1,opt,name=sql,proto3" json:"sql,omitempty"`
+	SearchPath []string               `protobuf:"bytes,2,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	// Also take a statement, and SQL that names a schema, a table or a macro which does not exist yet.
+	Lenient       bool `protobuf:"varint,3,opt,name=lenient,proto3" json:"lenient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TablesReadRequest) Reset() {
 	*x = TablesReadRequest{}
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2908,7 @@ func (x *TablesReadRequest) String() string {
 func (*TablesReadRequest) ProtoMessage() {}
 
 func (x *TablesReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2921,7 @@ func (x *TablesReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesReadRequest.ProtoReflect.Descriptor instead.
 func (*TablesReadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{22}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TablesReadRequest) GetSql() string {
@@ -2102,17 +2938,26 @@ func (x *TablesReadRequest) GetSearchPath() []string {
 	return nil
 }
 
+func (x *TablesReadRequest) GetLenient() bool {
+	if x != nil {
+		return x.Lenient
+	}
+	return false
+}
+
 type TableNames struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In lower case.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// All that its names may stand for, whether that exists or not: "schema.table", "macro()" or "schema.". The schema public is left out.
+	Definitions   []string `protobuf:"bytes,2,rep,name=definitions,proto3" json:"definitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableNames) Reset() {
 	*x = TableNames{}
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2969,7 @@ func (x *TableNames) String() string {
 func (*TableNames) ProtoMessage() {}
 
 func (x *TableNames) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,12 +2982,19 @@ func (x *TableNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
 func (*TableNames) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{23}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TableNames) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *TableNames) GetDefinitions() []string {
+	if x != nil {
+		return x.Definitions
 	}
 	return nil
 }
@@ -2158,7 +3010,7 @@ type Explanation struct {
 	Expected []*ExpectedTraffic `protobuf:"bytes,5,rep,name=expected,proto3" json:"expected,omitempty"`
 	// How long the links would take over that. Unset while any is unmeasured.
 	ExpectedTime *durationpb.Duration `protobuf:"bytes,6,opt,name=expected_time,json=expectedTime,proto3" json:"expected_time,omitempty"`
-	// The planner's rules that shaped the stages, by their names in docs/sql.md.
+	// The planner's rules that shaped the stages, by their names in docs/planner.md.
 	Rules         []string `protobuf:"bytes,7,rep,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2166,7 +3018,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +3030,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +3043,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Explanation) GetStages() []*Stage {
@@ -2254,7 +3106,7 @@ type ExpectedTraffic struct {
 
 func (x *ExpectedTraffic) Reset() {
 	*x = ExpectedTraffic{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +3118,7 @@ func (x *ExpectedTraffic) String() string {
 func (*ExpectedTraffic) ProtoMessage() {}
 
 func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +3131,7 @@ func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedTraffic.ProtoReflect.Descriptor instead.
 func (*ExpectedTraffic) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpectedTraffic) GetFrom() string {
@@ -2312,14 +3164,18 @@ type Stage struct {
 	// All rows go to one reducer.
 	Single bool `protobuf:"varint,5,opt,name=single,proto3" json:"single,omitempty"`
 	// A guess at the size of all sites' pieces together.
-	Bytes         int64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes int64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// What it would read from slices, if it ran now.
+	Reuse []*Reuse `protobuf:"bytes,7,rep,name=reuse,proto3" json:"reuse,omitempty"`
+	// One sentence on what stays in a region and what may leave it. Empty if the job reads no restricted table.
+	Residency     string `protobuf:"bytes,220,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +3187,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +3200,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stage) GetId() string {
@@ -2389,6 +3245,20 @@ func (x *Stage) GetBytes() int64 {
 	return 0
 }
 
+func (x *Stage) GetReuse() []*Reuse {
+	if x != nil {
+		return x.Reuse
+	}
+	return nil
+}
+
+func (x *Stage) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
 type Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Input:
@@ -2405,7 +3275,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +3287,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +3300,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Side) GetInput() isSide_Input {
@@ -2506,7 +3376,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +3388,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +3401,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Column) GetName() string {
@@ -2559,14 +3429,17 @@ type OutputRequest struct {
 	// this it means the newest that has finished, which may be last night's.
 	LastFinished bool `protobuf:"varint,3,opt,name=last_finished,json=lastFinished,proto3" json:"last_finished,omitempty"`
 	// Only find the job. That works even if the output's manifest is lost.
-	JobOnly       bool `protobuf:"varint,4,opt,name=job_only,json=jobOnly,proto3" json:"job_only,omitempty"`
+	JobOnly bool `protobuf:"varint,4,opt,name=job_only,json=jobOnly,proto3" json:"job_only,omitempty"`
+	// The caller has just submitted the job and seen it finish, so no drop can have
+	// ended before its query began. The nearest voter's word then does, if it has the job as finished.
+	JustRun       bool `protobuf:"varint,5,opt,name=just_run,json=justRun,proto3" json:"just_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutputRequest) Reset() {
 	*x = OutputRequest{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +3451,7 @@ func (x *OutputRequest) String() string {
 func (*OutputRequest) ProtoMessage() {}
 
 func (x *OutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +3464,7 @@ func (x *OutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRequest.ProtoReflect.Descriptor instead.
 func (*OutputRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OutputRequest) GetJob() string {
@@ -2622,6 +3495,13 @@ func (x *OutputRequest) GetJobOnly() bool {
 	return false
 }
 
+func (x *OutputRequest) GetJustRun() bool {
+	if x != nil {
+		return x.JustRun
+	}
+	return false
+}
+
 type Output struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -2629,14 +3509,16 @@ type Output struct {
 	// In order, their rows are the output's rows in order.
 	Parts []*Part `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// As in the request.
-	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Set for a SQL table whose rows have changed since job created it. Each statement that writes to it raises this, and a compaction does not.
+	TableVersion  int64 `protobuf:"varint,5,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +3530,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +3543,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Output) GetJob() *Job {
@@ -2692,6 +3574,13 @@ func (x *Output) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Output) GetTableVersion() int64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
 // A File is named by its SHA-256.
 type File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2703,7 +3592,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +3604,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +3617,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *File) GetHash() []byte {
@@ -2746,17 +3635,19 @@ func (x *File) GetSize() int64 {
 }
 
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Rows          int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Sites         []string               `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Rows  int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Sites []string               `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	// Set in a SQL table that is partitioned or has been written to, whose parts are those of many jobs.
+	Segment       *Segment `protobuf:"bytes,180,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +3659,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +3672,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Part) GetFile() *File {
@@ -2805,6 +3696,93 @@ func (x *Part) GetSites() []string {
 	return nil
 }
 
+func (x *Part) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+// A Segment says how to read one part of such a table.
+type Segment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Read it by these, and not by the output's job and its own place.
+	Job   string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Index int32  `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The file has other rows or columns too, so read it with SelectPart.
+	Masked bool `protobuf:"varint,3,opt,name=masked,proto3" json:"masked,omitempty"`
+	// The rows of these partitions are left out or, with only, those of all others.
+	Partitions    []string `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Only          bool     `protobuf:"varint,5,opt,name=only,proto3" json:"only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Segment) Reset() {
+	*x = Segment{}
+	mi := &file_braid_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Segment) ProtoMessage() {}
+
+func (x *Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
+func (*Segment) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Segment) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Segment) GetIndex() int32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Segment) GetMasked() bool {
+	if x != nil {
+		return x.Masked
+	}
+	return false
+}
+
+func (x *Segment) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *Segment) GetOnly() bool {
+	if x != nil {
+		return x.Only
+	}
+	return false
+}
+
 type ReadPartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of a finished job.
@@ -2817,7 +3795,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3807,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3820,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -2866,6 +3844,384 @@ func (x *ReadPartRequest) GetOffset() int64 {
 	return 0
 }
 
+type PlanReadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in SubmitRequest.
+	Sql        string   `protobuf:"bytes,1,opt,name=sql,proto3" json:"sql,omitempty"`
+	TimeZone   string   `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	SearchPath []string `protobuf:"bytes,3,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	// Take the word of the nearest voter. Such a plan is good only for fetching ahead, since its output may have been dropped or replaced.
+	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanReadRequest) Reset() {
+	*x = PlanReadRequest{}
+	mi := &file_braid_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanReadRequest) ProtoMessage() {}
+
+func (x *PlanReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanReadRequest.ProtoReflect.Descriptor instead.
+func (*PlanReadRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *PlanReadRequest) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *PlanReadRequest) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *PlanReadRequest) GetSearchPath() []string {
+	if x != nil {
+		return x.SearchPath
+	}
+	return nil
+}
+
+func (x *PlanReadRequest) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+// A ReadPlan is empty if the query needs a job.
+type ReadPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job and its parts are those that are read, and the columns are the query's.
+	Output *Output `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
+	// Unset if the parts are the answer as they are.
+	Selection *Selection `protobuf:"bytes,2,opt,name=selection,proto3" json:"selection,omitempty"`
+	// Whether the selection may leave rows out. If it may, the offset is 0.
+	Filters bool   `protobuf:"varint,3,opt,name=filters,proto3" json:"filters,omitempty"`
+	Offset  int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Limit   *int64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The policy's limits. A node holds each part to them, and the client all parts together.
+	Limits        *Limits `protobuf:"bytes,6,opt,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPlan) Reset() {
+	*x = ReadPlan{}
+	mi := &file_braid_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPlan) ProtoMessage() {}
+
+func (x *ReadPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPlan.ProtoReflect.Descriptor instead.
+func (*ReadPlan) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ReadPlan) GetOutput() *Output {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *ReadPlan) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *ReadPlan) GetFilters() bool {
+	if x != nil {
+		return x.Filters
+	}
+	return false
+}
+
+func (x *ReadPlan) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadPlan) GetLimit() int64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ReadPlan) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The query, with its views and macros written out.
+	Sql      string `protobuf:"bytes,1,opt,name=sql,proto3" json:"sql,omitempty"`
+	TimeZone string `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// Set if the query may read the clock.
+	Now           *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_braid_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Selection) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *Selection) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *Selection) GetNow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+type SelectPartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReadPartRequest.
+	Job       string     `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Index     int32      `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Selection *Selection `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"`
+	// These apply to this part, in place of the query's own.
+	Offset int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Limit  *int64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// Give up after a few seconds of work, since the caller can still submit a job.
+	Trial bool `protobuf:"varint,6,opt,name=trial,proto3" json:"trial,omitempty"`
+	// As the part has it.
+	Segment       *Segment `protobuf:"bytes,180,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SelectPartRequest) Reset() {
+	*x = SelectPartRequest{}
+	mi := &file_braid_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SelectPartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SelectPartRequest) ProtoMessage() {}
+
+func (x *SelectPartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SelectPartRequest.ProtoReflect.Descriptor instead.
+func (*SelectPartRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *SelectPartRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *SelectPartRequest) GetIndex() int32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SelectPartRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *SelectPartRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *SelectPartRequest) GetLimit() int64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *SelectPartRequest) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
+}
+
+func (x *SelectPartRequest) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+type SelectedPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the first message has these two, and only the later ones have data.
+	Part          *Part                `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	Took          *durationpb.Duration `protobuf:"bytes,2,opt,name=took,proto3" json:"took,omitempty"`
+	Data          []byte               `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SelectedPart) Reset() {
+	*x = SelectedPart{}
+	mi := &file_braid_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SelectedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SelectedPart) ProtoMessage() {}
+
+func (x *SelectedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SelectedPart.ProtoReflect.Descriptor instead.
+func (*SelectedPart) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *SelectedPart) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *SelectedPart) GetTook() *durationpb.Duration {
+	if x != nil {
+		return x.Took
+	}
+	return nil
+}
+
+func (x *SelectedPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -2875,7 +4231,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +4243,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +4256,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2926,7 +4282,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +4294,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +4307,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CatalogRequest) GetSql() string {
@@ -2993,7 +4349,7 @@ type CatalogResponse struct {
 
 func (x *CatalogResponse) Reset() {
 	*x = CatalogResponse{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +4361,7 @@ func (x *CatalogResponse) String() string {
 func (*CatalogResponse) ProtoMessage() {}
 
 func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +4374,7 @@ func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogResponse.ProtoReflect.Descriptor instead.
 func (*CatalogResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CatalogResponse) GetRelations() []*Relation {
@@ -3051,14 +4407,18 @@ type Relation struct {
 	// A view's query, or a macro's parameters and query.
 	Definition string `protobuf:"bytes,9,opt,name=definition,proto3" json:"definition,omitempty"`
 	// The job ran without some of its input.
-	Partial       bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The caller owns it, but may not read it. Other relations that the caller may not read are not listed.
+	Closed bool `protobuf:"varint,210,opt,name=closed,proto3" json:"closed,omitempty"`
+	// It has been revoked from PUBLIC.
+	Revoked       bool `protobuf:"varint,211,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Relation) Reset() {
 	*x = Relation{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +4430,7 @@ func (x *Relation) String() string {
 func (*Relation) ProtoMessage() {}
 
 func (x *Relation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +4443,7 @@ func (x *Relation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relation.ProtoReflect.Descriptor instead.
 func (*Relation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Relation) GetSchema() string {
@@ -3156,15 +4516,31 @@ func (x *Relation) GetPartial() bool {
 	return false
 }
 
+func (x *Relation) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Relation) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 type TablesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also work out which sites are late.
+	LateSites     bool `protobuf:"varint,290,opt,name=late_sites,json=lateSites,proto3" json:"late_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +4552,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +4565,14 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *TablesRequest) GetLateSites() bool {
+	if x != nil {
+		return x.LateSites
+	}
+	return false
 }
 
 type TablesResponse struct {
@@ -3201,7 +4584,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +4596,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +4609,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -3251,14 +4634,18 @@ type Table struct {
 	// The newest date that has expired, such as day=2027-01-04.
 	ExpiredUpTo string `protobuf:"bytes,41,opt,name=expired_up_to,json=expiredUpTo,proto3" json:"expired_up_to,omitempty"`
 	// The partition columns whose date the retention policy goes by.
-	RetentionBy   []string `protobuf:"bytes,42,rep,name=retention_by,json=retentionBy,proto3" json:"retention_by,omitempty"`
+	RetentionBy []string `protobuf:"bytes,42,rep,name=retention_by,json=retentionBy,proto3" json:"retention_by,omitempty"`
+	// The partition column that was declared to have the nights' date.
+	Date string `protobuf:"bytes,43,opt,name=date,proto3" json:"date,omitempty"`
+	// Unset if its values may go anywhere.
+	Residency     *Residency `protobuf:"bytes,230,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +4657,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +4670,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Table) GetName() string {
@@ -3356,6 +4743,20 @@ func (x *Table) GetRetentionBy() []string {
 	return nil
 }
 
+func (x *Table) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *Table) GetResidency() *Residency {
+	if x != nil {
+		return x.Residency
+	}
+	return nil
+}
+
 type TableSite struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Site       string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -3366,14 +4767,20 @@ type TableSite struct {
 	// The location that the site has attached. Its figures are as last listed.
 	Attached string `protobuf:"bytes,6,opt,name=attached,proto3" json:"attached,omitempty"`
 	// By column: the rows in which it is NULL because it was dropped after they were loaded, and has come back since.
-	EmptiedRows   map[string]int64 `protobuf:"bytes,10,rep,name=emptied_rows,json=emptiedRows,proto3" json:"emptied_rows,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	EmptiedRows map[string]int64 `protobuf:"bytes,10,rep,name=emptied_rows,json=emptiedRows,proto3" json:"emptied_rows,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The partition with the latest date or, if none has a date, the last by name.
+	NewestPartition string                 `protobuf:"bytes,290,opt,name=newest_partition,json=newestPartition,proto3" json:"newest_partition,omitempty"`
+	LastLoad        *timestamppb.Timestamp `protobuf:"bytes,291,opt,name=last_load,json=lastLoad,proto3" json:"last_load,omitempty"`
+	// Set if a job that read the whole table would wait for this site, such as "site c has not loaded day=2027-01-05 of table scans".
+	// Only a request with late_sites gives it.
+	Late          string `protobuf:"bytes,292,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +4792,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +4805,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TableSite) GetSite() string {
@@ -3450,6 +4857,27 @@ func (x *TableSite) GetEmptiedRows() map[string]int64 {
 	return nil
 }
 
+func (x *TableSite) GetNewestPartition() string {
+	if x != nil {
+		return x.NewestPartition
+	}
+	return ""
+}
+
+func (x *TableSite) GetLastLoad() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastLoad
+	}
+	return nil
+}
+
+func (x *TableSite) GetLate() string {
+	if x != nil {
+		return x.Late
+	}
+	return ""
+}
+
 type AttachRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -3464,14 +4892,16 @@ type AttachRequest struct {
 	// Files whose bytes the table has already hold new rows.
 	Append bool `protobuf:"varint,7,opt,name=append,proto3" json:"append,omitempty"`
 	// An Iceberg table's newest metadata file may be taken for its present state, without asking its catalog.
-	TrustNewest   bool `protobuf:"varint,8,opt,name=trust_newest,json=trustNewest,proto3" json:"trust_newest,omitempty"`
+	TrustNewest bool `protobuf:"varint,8,opt,name=trust_newest,json=trustNewest,proto3" json:"trust_newest,omitempty"`
+	// A file on a FUSE, SMB or 9p mount may be taken for unchanged while its size and times are.
+	TrustTimes    bool `protobuf:"varint,9,opt,name=trust_times,json=trustTimes,proto3" json:"trust_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +4913,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +4926,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AttachRequest) GetTable() string {
@@ -3555,7 +4985,14 @@ func (x *AttachRequest) GetTrustNewest() bool {
 	return false
 }
 
-// How CSV and JSON lines files are written. Each field is the flag of `braid load` with that name.
+func (x *AttachRequest) GetTrustTimes() bool {
+	if x != nil {
+		return x.TrustTimes
+	}
+	return false
+}
+
+// Which files are read, and how text is written in them. Each field is the flag of `braid load` with that name.
 type TextOptions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Delimiter     string                 `protobuf:"bytes,1,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
@@ -3566,13 +5003,16 @@ type TextOptions struct {
 	Columns       []string               `protobuf:"bytes,6,rep,name=columns,proto3" json:"columns,omitempty"`
 	Header        bool                   `protobuf:"varint,7,opt,name=header,proto3" json:"header,omitempty"`
 	DateFormats   []string               `protobuf:"bytes,8,rep,name=date_formats,json=dateFormats,proto3" json:"date_formats,omitempty"`
+	Format        string                 `protobuf:"bytes,270,opt,name=format,proto3" json:"format,omitempty"`
+	Exclude       []string               `protobuf:"bytes,271,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	Comment       string                 `protobuf:"bytes,272,opt,name=comment,proto3" json:"comment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TextOptions) Reset() {
 	*x = TextOptions{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +5024,7 @@ func (x *TextOptions) String() string {
 func (*TextOptions) ProtoMessage() {}
 
 func (x *TextOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +5037,7 @@ func (x *TextOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextOptions.ProtoReflect.Descriptor instead.
 func (*TextOptions) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TextOptions) GetDelimiter() string {
@@ -3656,6 +5096,27 @@ func (x *TextOptions) GetDateFormats() []string {
 	return nil
 }
 
+func (x *TextOptions) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *TextOptions) GetExclude() []string {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *TextOptions) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
 type AttachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// While there is a ticket, doing says how it is going.
@@ -3673,7 +5134,7 @@ type AttachResponse struct {
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +5146,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +5159,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AttachResponse) GetTicket() int64 {
@@ -3755,7 +5216,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +5228,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +5241,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DetachRequest) GetTable() string {
@@ -3811,14 +5272,16 @@ type DeclareRequest struct {
 	// The partition columns that seals go by, such as "day". Empty needs no seals.
 	SealBy []string `protobuf:"bytes,3,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
 	// Sites do not load the table date by date, so one that lacks a date is not late.
-	Irregular     bool `protobuf:"varint,4,opt,name=irregular,proto3" json:"irregular,omitempty"`
+	Irregular bool `protobuf:"varint,4,opt,name=irregular,proto3" json:"irregular,omitempty"`
+	// In a table with two dates, the partition column whose date comes with the nights.
+	Date          string `protobuf:"bytes,5,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +5293,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +5306,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -3874,6 +5337,228 @@ func (x *DeclareRequest) GetIrregular() bool {
 	return false
 }
 
+func (x *DeclareRequest) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+// A Residency says at which sites the values of a table's columns must stay.
+type Residency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sites []string               `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	// None means all.
+	Columns       []string `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Residency) Reset() {
+	*x = Residency{}
+	mi := &file_braid_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Residency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Residency) ProtoMessage() {}
+
+func (x *Residency) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Residency.ProtoReflect.Descriptor instead.
+func (*Residency) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *Residency) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Residency) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+type RestrictRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The sites replace those of the table's rule, and the columns add to its own.
+	Residency *Residency `protobuf:"bytes,2,opt,name=residency,proto3" json:"residency,omitempty"`
+	// In place of that: end the rule.
+	End           bool `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestrictRequest) Reset() {
+	*x = RestrictRequest{}
+	mi := &file_braid_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestrictRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestrictRequest) ProtoMessage() {}
+
+func (x *RestrictRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestrictRequest.ProtoReflect.Descriptor instead.
+func (*RestrictRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *RestrictRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RestrictRequest) GetResidency() *Residency {
+	if x != nil {
+		return x.Residency
+	}
+	return nil
+}
+
+func (x *RestrictRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+type RestrictResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rule in force.
+	Residency *Residency `protobuf:"bytes,1,opt,name=residency,proto3" json:"residency,omitempty"`
+	// Sentences on what has already left the region, and on what is being done about it.
+	Notes         []string `protobuf:"bytes,2,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestrictResponse) Reset() {
+	*x = RestrictResponse{}
+	mi := &file_braid_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestrictResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestrictResponse) ProtoMessage() {}
+
+func (x *RestrictResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestrictResponse.ProtoReflect.Descriptor instead.
+func (*RestrictResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *RestrictResponse) GetResidency() *Residency {
+	if x != nil {
+		return x.Residency
+	}
+	return nil
+}
+
+func (x *RestrictResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+type ReleaseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A finished job's id, the name of an output, or a table that was made in SQL.
+	Output        string `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRequest) Reset() {
+	*x = ReleaseRequest{}
+	mi := &file_braid_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRequest) ProtoMessage() {}
+
+func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *ReleaseRequest) GetOutput() string {
+	if x != nil {
+		return x.Output
+	}
+	return ""
+}
+
 type RetainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -3887,7 +5572,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +5584,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +5597,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RetainRequest) GetTable() string {
@@ -3951,7 +5636,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +5648,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +5661,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -4024,14 +5709,16 @@ type DropRequest struct {
 	// With a table: only this load's rows.
 	Load string `protobuf:"bytes,11,opt,name=load,proto3" json:"load,omitempty"`
 	// With a table and no partition, site or load: only this column.
-	Column        string `protobuf:"bytes,12,opt,name=column,proto3" json:"column,omitempty"`
+	Column string `protobuf:"bytes,12,opt,name=column,proto3" json:"column,omitempty"`
+	// With an output: answer at once, and drop it if that can be done. If not, it expires in time.
+	NoWait        bool `protobuf:"varint,13,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +5730,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +5743,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -4119,6 +5806,13 @@ func (x *DropRequest) GetColumn() string {
 	return ""
 }
 
+func (x *DropRequest) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
+}
+
 type isDropRequest_Subject interface {
 	isDropRequest_Subject()
 }
@@ -4152,7 +5846,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +5858,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +5871,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -4227,7 +5921,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +5933,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +5946,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -4295,7 +5989,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +6001,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +6014,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *TableLoad) GetId() string {
@@ -4427,7 +6121,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +6133,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +6146,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -4488,7 +6182,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +6194,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +6207,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -4546,7 +6240,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4558,7 +6252,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4571,7 +6265,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Source) GetId() []byte {
@@ -4621,15 +6315,15 @@ type Fingerprint struct {
 	Narrower []uint64 `protobuf:"fixed64,8,rep,packed,name=narrower,proto3" json:"narrower,omitempty"`
 	// For Parquet with more rows than are sampled, a hash of their number and of each column's bounds.
 	Outline uint64 `protobuf:"fixed64,9,opt,name=outline,proto3" json:"outline,omitempty"`
-	// A row was seen twice while it was sampled, so other files may have its rows by chance. This is not stored.
-	Repeats       bool `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// A hash of the path, size, ctime and inode that it had when it was found.
+	Stamp         uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4641,7 +6335,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4654,7 +6348,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -4720,11 +6414,11 @@ func (x *Fingerprint) GetOutline() uint64 {
 	return 0
 }
 
-func (x *Fingerprint) GetRepeats() bool {
+func (x *Fingerprint) GetStamp() uint64 {
 	if x != nil {
-		return x.Repeats
+		return x.Stamp
 	}
-	return false
+	return 0
 }
 
 type AnnounceLoadRequest struct {
@@ -4736,14 +6430,14 @@ type AnnounceLoadRequest struct {
 	// While it is SEARCHING, these are what its arguments name.
 	Found []*FoundPartition `protobuf:"bytes,8,rep,name=found,proto3" json:"found,omitempty"`
 	// Once it has LOADED, hashes of every file and folder of which it has loaded all.
-	Searched      []uint32 `protobuf:"fixed32,9,rep,packed,name=searched,proto3" json:"searched,omitempty"`
+	Covered       []uint64 `protobuf:"fixed64,11,rep,packed,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceLoadRequest) Reset() {
 	*x = AnnounceLoadRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +6449,7 @@ func (x *AnnounceLoadRequest) String() string {
 func (*AnnounceLoadRequest) ProtoMessage() {}
 
 func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +6462,7 @@ func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceLoadRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AnnounceLoadRequest) GetTable() string {
@@ -4806,9 +6500,9 @@ func (x *AnnounceLoadRequest) GetFound() []*FoundPartition {
 	return nil
 }
 
-func (x *AnnounceLoadRequest) GetSearched() []uint32 {
+func (x *AnnounceLoadRequest) GetCovered() []uint64 {
 	if x != nil {
-		return x.Searched
+		return x.Covered
 	}
 	return nil
 }
@@ -4816,33 +6510,22 @@ func (x *AnnounceLoadRequest) GetSearched() []uint32 {
 // A LoadCommand is one run of a loader.
 type LoadCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From AnnounceLoad.
+	// From AnnounceLoad, before the command searches for files.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Hashes of the paths that it was given or, if those are over 32, of folders above them.
-	Roots []uint32 `protobuf:"fixed32,2,rep,packed,name=roots,proto3" json:"roots,omitempty"`
-	// One hash of all the paths that it was given.
-	Arguments uint32 `protobuf:"fixed32,3,opt,name=arguments,proto3" json:"arguments,omitempty"`
-	// The times that AnnounceLoad gave before it searched for files and, once it has, after that.
-	Began       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=began,proto3" json:"began,omitempty"`
-	SearchEnded *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=search_ended,json=searchEnded,proto3" json:"search_ended,omitempty"`
-	// At most 9 hashes of where its paths lead, such as its volumes and its machine. Commands with one in common see the same
-	// files at the same paths. None means that every machine does.
-	Places []uint32 `protobuf:"fixed32,6,rep,packed,name=places,proto3" json:"places,omitempty"`
+	// Commands of one name must see the same files at the same paths, since a later one makes good an earlier one's failure by
+	// loading what is at its paths. A command without a name makes good only a failure whose very files it loads.
+	Loader string `protobuf:"bytes,10,opt,name=loader,proto3" json:"loader,omitempty"`
 	// It replaces the partitions that it loads.
 	Replaces bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// A hash of where its paths lead that other disks may have too, as all scratch space does. Commands with the same one, unless
-	// it is 0, see the same files if the later finds the names of the earlier's.
-	Likeness uint32 `protobuf:"fixed32,8,opt,name=likeness,proto3" json:"likeness,omitempty"`
-	// What places would be without the links and hidden folders on the way. Commands with one in common see the same files at
-	// the same real paths. None means that every machine does.
-	Disks         []uint32 `protobuf:"fixed32,9,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	// Other bytes at a path are new rows.
+	Appends       bool `protobuf:"varint,11,opt,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4854,7 +6537,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4867,7 +6550,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *LoadCommand) GetId() string {
@@ -4877,39 +6560,11 @@ func (x *LoadCommand) GetId() string {
 	return ""
 }
 
-func (x *LoadCommand) GetRoots() []uint32 {
+func (x *LoadCommand) GetLoader() string {
 	if x != nil {
-		return x.Roots
+		return x.Loader
 	}
-	return nil
-}
-
-func (x *LoadCommand) GetArguments() uint32 {
-	if x != nil {
-		return x.Arguments
-	}
-	return 0
-}
-
-func (x *LoadCommand) GetBegan() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Began
-	}
-	return nil
-}
-
-func (x *LoadCommand) GetSearchEnded() *timestamppb.Timestamp {
-	if x != nil {
-		return x.SearchEnded
-	}
-	return nil
-}
-
-func (x *LoadCommand) GetPlaces() []uint32 {
-	if x != nil {
-		return x.Places
-	}
-	return nil
+	return ""
 }
 
 func (x *LoadCommand) GetReplaces() bool {
@@ -4919,44 +6574,29 @@ func (x *LoadCommand) GetReplaces() bool {
 	return false
 }
 
-func (x *LoadCommand) GetLikeness() uint32 {
+func (x *LoadCommand) GetAppends() bool {
 	if x != nil {
-		return x.Likeness
+		return x.Appends
 	}
-	return 0
+	return false
 }
 
-func (x *LoadCommand) GetDisks() []uint32 {
-	if x != nil {
-		return x.Disks
-	}
-	return nil
-}
-
-// A FoundPartition is what a loader knows of a partition before it has read any file.
+// A FoundPartition is what a loader knows of a partition.
 type FoundPartition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It may lack columns that are not known, and is empty if none is.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// A hash of each file's name.
-	Files []uint32 `protobuf:"fixed32,2,rep,packed,name=files,proto3" json:"files,omitempty"`
-	// When the newest of them was written.
-	Written *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=written,proto3" json:"written,omitempty"`
-	// Something in it has not been searched, or cannot be loaded.
-	Unsure bool `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	// The lowest folder that holds them all.
-	Folder string `protobuf:"bytes,5,opt,name=folder,proto3" json:"folder,omitempty"`
-	// For each of the files, a hash of its real path, and when it last changed, in nanoseconds since 1970.
-	// Without these, each counts as changed when the newest was written.
-	Paths         []uint32 `protobuf:"fixed32,6,rep,packed,name=paths,proto3" json:"paths,omitempty"`
-	Changed       []int64  `protobuf:"fixed64,7,rep,packed,name=changed,proto3" json:"changed,omitempty"`
+	// The lowest folder that holds all the rest.
+	Folder        string            `protobuf:"bytes,5,opt,name=folder,proto3" json:"folder,omitempty"`
+	Files         []*FoundFile      `protobuf:"bytes,8,rep,name=files,proto3" json:"files,omitempty"`
+	Unsearched    []*UnsearchedPath `protobuf:"bytes,9,rep,name=unsearched,proto3" json:"unsearched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FoundPartition) Reset() {
 	*x = FoundPartition{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4968,7 +6608,7 @@ func (x *FoundPartition) String() string {
 func (*FoundPartition) ProtoMessage() {}
 
 func (x *FoundPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +6621,7 @@ func (x *FoundPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPartition.ProtoReflect.Descriptor instead.
 func (*FoundPartition) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FoundPartition) GetName() string {
@@ -4991,27 +6631,6 @@ func (x *FoundPartition) GetName() string {
 	return ""
 }
 
-func (x *FoundPartition) GetFiles() []uint32 {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
-func (x *FoundPartition) GetWritten() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Written
-	}
-	return nil
-}
-
-func (x *FoundPartition) GetUnsure() bool {
-	if x != nil {
-		return x.Unsure
-	}
-	return false
-}
-
 func (x *FoundPartition) GetFolder() string {
 	if x != nil {
 		return x.Folder
@@ -5019,18 +6638,152 @@ func (x *FoundPartition) GetFolder() string {
 	return ""
 }
 
-func (x *FoundPartition) GetPaths() []uint32 {
+func (x *FoundPartition) GetFiles() []*FoundFile {
 	if x != nil {
-		return x.Paths
+		return x.Files
 	}
 	return nil
 }
 
-func (x *FoundPartition) GetChanged() []int64 {
+func (x *FoundPartition) GetUnsearched() []*UnsearchedPath {
 	if x != nil {
-		return x.Changed
+		return x.Unsearched
 	}
 	return nil
+}
+
+type FoundFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in its Fingerprint. It has a content only once it has been read.
+	Path    uint64 `protobuf:"fixed64,1,opt,name=path,proto3" json:"path,omitempty"`
+	Stamp   uint64 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Content []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	// Its path, for messages. It may be left out.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundFile) Reset() {
+	*x = FoundFile{}
+	mi := &file_braid_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundFile) ProtoMessage() {}
+
+func (x *FoundFile) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundFile.ProtoReflect.Descriptor instead.
+func (*FoundFile) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *FoundFile) GetPath() uint64 {
+	if x != nil {
+		return x.Path
+	}
+	return 0
+}
+
+func (x *FoundFile) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *FoundFile) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *FoundFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// An UnsearchedPath may hold rows, and has not been searched or cannot be loaded.
+type UnsearchedPath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64 hashes: of its real path, and of the folders from which a search reaches it.
+	Within []uint64 `protobuf:"fixed64,1,rep,packed,name=within,proto3" json:"within,omitempty"`
+	// Its path, for messages.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// It was there, and is no debris. So a search from above that no longer meets it does not make it good.
+	Present       bool `protobuf:"varint,3,opt,name=present,proto3" json:"present,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsearchedPath) Reset() {
+	*x = UnsearchedPath{}
+	mi := &file_braid_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsearchedPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsearchedPath) ProtoMessage() {}
+
+func (x *UnsearchedPath) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsearchedPath.ProtoReflect.Descriptor instead.
+func (*UnsearchedPath) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *UnsearchedPath) GetWithin() []uint64 {
+	if x != nil {
+		return x.Within
+	}
+	return nil
+}
+
+func (x *UnsearchedPath) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UnsearchedPath) GetPresent() bool {
+	if x != nil {
+		return x.Present
+	}
+	return false
 }
 
 type ForgoRequest struct {
@@ -5038,14 +6791,16 @@ type ForgoRequest struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// Such as "day=2027-01-04". None means all.
-	Partitions    []string `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []string `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// Only the failed loads of this loader. None means all.
+	Loader        string `protobuf:"bytes,4,opt,name=loader,proto3" json:"loader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForgoRequest) Reset() {
 	*x = ForgoRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5057,7 +6812,7 @@ func (x *ForgoRequest) String() string {
 func (*ForgoRequest) ProtoMessage() {}
 
 func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5070,7 +6825,7 @@ func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgoRequest.ProtoReflect.Descriptor instead.
 func (*ForgoRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ForgoRequest) GetTable() string {
@@ -5092,6 +6847,13 @@ func (x *ForgoRequest) GetPartitions() []string {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *ForgoRequest) GetLoader() string {
+	if x != nil {
+		return x.Loader
+	}
+	return ""
 }
 
 type BeginLoadRequest struct {
@@ -5124,7 +6886,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +6898,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +6911,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -5264,6 +7026,8 @@ type BeginLoadResponse struct {
 	UnmatchedFiles int64 `protobuf:"varint,15,opt,name=unmatched_files,json=unmatchedFiles,proto3" json:"unmatched_files,omitempty"`
 	// It replaces all of the table's rows, or rows that were read with other options.
 	ReadsAnew bool `protobuf:"varint,16,opt,name=reads_anew,json=readsAnew,proto3" json:"reads_anew,omitempty"`
+	// The changes of type that the table's values allow.
+	Widenings []string `protobuf:"bytes,270,rep,name=widenings,proto3" json:"widenings,omitempty"`
 	// Sentences for the user about these sources.
 	Notes []string `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"`
 	// The sources that may have been moved from another partition and changed. Only the loader can see whether the old file has gone.
@@ -5276,7 +7040,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5288,7 +7052,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5301,7 +7065,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -5402,6 +7166,13 @@ func (x *BeginLoadResponse) GetReadsAnew() bool {
 	return false
 }
 
+func (x *BeginLoadResponse) GetWidenings() []string {
+	if x != nil {
+		return x.Widenings
+	}
+	return nil
+}
+
 func (x *BeginLoadResponse) GetNotes() []string {
 	if x != nil {
 		return x.Notes
@@ -5438,7 +7209,7 @@ type Lookalike struct {
 
 func (x *Lookalike) Reset() {
 	*x = Lookalike{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +7221,7 @@ func (x *Lookalike) String() string {
 func (*Lookalike) ProtoMessage() {}
 
 func (x *Lookalike) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +7234,7 @@ func (x *Lookalike) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookalike.ProtoReflect.Descriptor instead.
 func (*Lookalike) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Lookalike) GetId() []byte {
@@ -5501,18 +7272,17 @@ type Load struct {
 	Site  string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	// Names the sources that it was begun with, which the site keeps for its commit.
 	SourcesHash []byte `protobuf:"bytes,4,opt,name=sources_hash,json=sourcesHash,proto3" json:"sources_hash,omitempty"`
-	// The site's time, if AnnounceLoad was called without a command.
-	Time *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
-	// Too few of the site's nodes answered at once, so the time may be too early. Announce the command with it, then ask for the
-	// time again at a later stage, and announce it again with that before searching.
-	Hurried       bool `protobuf:"varint,6,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	// These two answer a command that has LOADED. The notes are sentences for the user, on failed loads that still hold its partitions.
+	Notes []string `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
+	// Its loader has a failure that was recorded too late for this command to make good. Run the command once more, with this id.
+	Again         string `protobuf:"bytes,8,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5524,7 +7294,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5537,7 +7307,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Load) GetId() string {
@@ -5568,18 +7338,18 @@ func (x *Load) GetSourcesHash() []byte {
 	return nil
 }
 
-func (x *Load) GetTime() *timestamppb.Timestamp {
+func (x *Load) GetNotes() []string {
 	if x != nil {
-		return x.Time
+		return x.Notes
 	}
 	return nil
 }
 
-func (x *Load) GetHurried() bool {
+func (x *Load) GetAgain() string {
 	if x != nil {
-		return x.Hurried
+		return x.Again
 	}
-	return false
+	return ""
 }
 
 type PutSplitRequest struct {
@@ -5596,7 +7366,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5608,7 +7378,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5621,7 +7391,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -5664,7 +7434,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +7446,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +7459,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -5719,7 +7489,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5731,7 +7501,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5744,7 +7514,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -5774,15 +7544,19 @@ type CommitLoadRequest struct {
 	// The splits' own. The table's types widen to hold them.
 	Columns []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
 	// The load has the splits of these pages, from ListSplits, and then up to 1,024 more.
-	Pages         []*File  `protobuf:"bytes,5,rep,name=pages,proto3" json:"pages,omitempty"`
-	Splits        []*Split `protobuf:"bytes,4,rep,name=splits,proto3" json:"splits,omitempty"`
+	Pages  []*File  `protobuf:"bytes,5,rep,name=pages,proto3" json:"pages,omitempty"`
+	Splits []*Split `protobuf:"bytes,4,rep,name=splits,proto3" json:"splits,omitempty"`
+	// The load's command has nothing more to load, so the commit may end its announcement. Announce LOADED all the same.
+	EndsCommand bool `protobuf:"varint,6,opt,name=ends_command,json=endsCommand,proto3" json:"ends_command,omitempty"`
+	// The changes of type that the values of all its splits allow. Without any, its columns widen only by their types and bounds.
+	Widenings     []string `protobuf:"bytes,270,rep,name=widenings,proto3" json:"widenings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5794,7 +7568,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5807,7 +7581,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -5838,6 +7612,20 @@ func (x *CommitLoadRequest) GetSplits() []*Split {
 	return nil
 }
 
+func (x *CommitLoadRequest) GetEndsCommand() bool {
+	if x != nil {
+		return x.EndsCommand
+	}
+	return false
+}
+
+func (x *CommitLoadRequest) GetWidenings() []string {
+	if x != nil {
+		return x.Widenings
+	}
+	return nil
+}
+
 type AbortLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Load  *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
@@ -5849,7 +7637,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5861,7 +7649,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5874,7 +7662,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -5904,7 +7692,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5916,7 +7704,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5929,7 +7717,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -5963,7 +7751,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5975,7 +7763,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5988,7 +7776,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -6007,7 +7795,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6019,7 +7807,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6032,7 +7820,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -6055,7 +7843,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6067,7 +7855,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6080,7 +7868,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -6121,7 +7909,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6133,7 +7921,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6146,7 +7934,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -6200,7 +7988,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6212,7 +8000,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6225,7 +8013,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -6280,7 +8068,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6292,7 +8080,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6305,7 +8093,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -6358,7 +8146,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6370,7 +8158,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6383,7 +8171,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -6428,7 +8216,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6440,7 +8228,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6453,7 +8241,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -6484,14 +8272,16 @@ type Split struct {
 	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Stats     []*ColumnStats         `protobuf:"bytes,4,rep,name=stats,proto3" json:"stats,omitempty"`
 	// As PutSplit answered. Without it, jobs fetch more of their input from other nodes.
-	Home          uint32 `protobuf:"varint,5,opt,name=home,proto3" json:"home,omitempty"`
+	Home uint32 `protobuf:"varint,5,opt,name=home,proto3" json:"home,omitempty"`
+	// The changes of type that its values allow. Only the loader reads these, to fill in CommitLoadRequest.
+	Widenings     []string `protobuf:"bytes,270,rep,name=widenings,proto3" json:"widenings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6503,7 +8293,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6516,7 +8306,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Split) GetFile() *File {
@@ -6554,6 +8344,13 @@ func (x *Split) GetHome() uint32 {
 	return 0
 }
 
+func (x *Split) GetWidenings() []string {
+	if x != nil {
+		return x.Widenings
+	}
+	return nil
+}
+
 type ColumnStats struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Column   string                 `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
@@ -6572,7 +8369,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6584,7 +8381,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6597,7 +8394,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -6659,7 +8456,7 @@ func (x *ColumnStats) GetInexact() bool {
 type User struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Any of read, submit, load and administer. None if the user is revoked.
+	// Any of monitor, read, submit, load and administer. None if the user is revoked.
 	Roles []string `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
 	// The only site at which the role load holds. If it is empty, it holds at all.
 	Site string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
@@ -6671,7 +8468,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6683,7 +8480,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6696,7 +8493,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *User) GetName() string {
@@ -6727,6 +8524,177 @@ func (x *User) GetMaxPriority() int32 {
 	return 0
 }
 
+type GrantsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all tables.
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Without it, the table is looked for as in SubmitRequest.
+	Schema        string   `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
+	SearchPath    []string `protobuf:"bytes,3,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantsRequest) Reset() {
+	*x = GrantsRequest{}
+	mi := &file_braid_proto_msgTypes[103]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantsRequest) ProtoMessage() {}
+
+func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[103]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantsRequest.ProtoReflect.Descriptor instead.
+func (*GrantsRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{103}
+}
+
+func (x *GrantsRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *GrantsRequest) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
+func (x *GrantsRequest) GetSearchPath() []string {
+	if x != nil {
+		return x.SearchPath
+	}
+	return nil
+}
+
+type GrantsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By table, and then by user.
+	Grants        []*Grant `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantsResponse) Reset() {
+	*x = GrantsResponse{}
+	mi := &file_braid_proto_msgTypes[104]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantsResponse) ProtoMessage() {}
+
+func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[104]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantsResponse.ProtoReflect.Descriptor instead.
+func (*GrantsResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{104}
+}
+
+func (x *GrantsResponse) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// A Grant lets a user read a table, a view or a named output.
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In lower case, and with its schema unless that is public.
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Empty for PUBLIC.
+	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// An administrator has granted its present rows, so the user needs no right to what they are computed from.
+	DespiteSources bool `protobuf:"varint,3,opt,name=despite_sources,json=despiteSources,proto3" json:"despite_sources,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_braid_proto_msgTypes[105]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[105]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{105}
+}
+
+func (x *Grant) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Grant) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Grant) GetDespiteSources() bool {
+	if x != nil {
+		return x.DespiteSources
+	}
+	return false
+}
+
 type CapPriorityRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -6738,7 +8706,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6750,7 +8718,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6763,7 +8731,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -6790,7 +8758,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6802,7 +8770,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6815,7 +8783,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -6840,7 +8808,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6852,7 +8820,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6865,7 +8833,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{108}
 }
 
 type UsersResponse struct {
@@ -6877,7 +8845,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6889,7 +8857,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6902,7 +8870,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -6923,7 +8891,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6935,7 +8903,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6948,7 +8916,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -6974,7 +8942,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6986,7 +8954,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6999,7 +8967,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -7020,14 +8988,19 @@ type Node struct {
 	// Any of lead, gateway, voter, lost-voter, learner and signer.
 	Duties []string `protobuf:"bytes,6,rep,name=duties,proto3" json:"duties,omitempty"`
 	// Empty if it names none.
-	Rack          string `protobuf:"bytes,7,opt,name=rack,proto3" json:"rack,omitempty"`
+	Rack string `protobuf:"bytes,7,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Set if it runs, but has another wire version or DuckDB than the node that answers: its own, in words. It does
+	// not count as alive. If its site is dark, only this and its name are known.
+	OtherVersion string `protobuf:"bytes,8,opt,name=other_version,json=otherVersion,proto3" json:"other_version,omitempty"`
+	// Its release of braid, as `braid --version` gives it. Empty if it did not answer.
+	Release       string `protobuf:"bytes,310,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7039,7 +9012,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7052,7 +9025,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *Node) GetName() string {
@@ -7104,6 +9077,20 @@ func (x *Node) GetRack() string {
 	return ""
 }
 
+func (x *Node) GetOtherVersion() string {
+	if x != nil {
+		return x.OtherVersion
+	}
+	return ""
+}
+
+func (x *Node) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 type NodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -7112,7 +9099,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7124,7 +9111,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7137,21 +9124,23 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{113}
 }
 
 type NodesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// The sites that did not answer, whose nodes are not listed.
-	DarkSites     []string `protobuf:"bytes,2,rep,name=dark_sites,json=darkSites,proto3" json:"dark_sites,omitempty"`
+	// The sites that did not answer, whose nodes are not listed, except any that have other_version.
+	DarkSites []string `protobuf:"bytes,2,rep,name=dark_sites,json=darkSites,proto3" json:"dark_sites,omitempty"`
+	// The wire version and DuckDB of the node that answers, in words.
+	Version       string `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7163,7 +9152,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7176,7 +9165,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -7193,6 +9182,13 @@ func (x *NodesResponse) GetDarkSites() []string {
 	return nil
 }
 
+func (x *NodesResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type DoctorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -7201,7 +9197,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7213,7 +9209,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7226,7 +9222,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{115}
 }
 
 type DoctorResponse struct {
@@ -7239,7 +9235,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7251,7 +9247,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7264,7 +9260,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -7276,7 +9272,7 @@ func (x *DoctorResponse) GetFindings() []*Finding {
 
 type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// reach, clocks, disks, copies, quorum, certificates or jobs.
+	// reach, quorum, ledger, copies, disks, machines, clocks, certificates or jobs.
 	Check string `protobuf:"bytes,1,opt,name=check,proto3" json:"check,omitempty"`
 	// ok, warning or failure.
 	Level string `protobuf:"bytes,2,opt,name=level,proto3" json:"level,omitempty"`
@@ -7289,7 +9285,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7301,7 +9297,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7314,7 +9310,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *Finding) GetCheck() string {
@@ -7356,7 +9352,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7368,7 +9364,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7381,7 +9377,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -7410,7 +9406,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7422,7 +9418,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7435,7 +9431,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{95}
+	return file_braid_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *Invitation) GetToken() string {
@@ -7475,7 +9471,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7487,7 +9483,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7500,7 +9496,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{96}
+	return file_braid_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -7541,7 +9537,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7553,7 +9549,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7566,7 +9562,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{97}
+	return file_braid_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -7585,7 +9581,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7597,7 +9593,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7610,7 +9606,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{98}
+	return file_braid_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -7632,7 +9628,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7644,7 +9640,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7657,7 +9653,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{99}
+	return file_braid_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -7695,14 +9691,22 @@ type Policy struct {
 	// For every job. In a change, a limit of zero goes back to its default.
 	Limits *Limits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The size of the ledger, in bytes, above which it takes no new job or load.
-	LedgerQuota   int64 `protobuf:"varint,8,opt,name=ledger_quota,json=ledgerQuota,proto3" json:"ledger_quota,omitempty"`
+	LedgerQuota int64 `protobuf:"varint,8,opt,name=ledger_quota,json=ledgerQuota,proto3" json:"ledger_quota,omitempty"`
+	// "on" or "off". Turning slices off drops them.
+	Slices string `protobuf:"bytes,9,opt,name=slices,proto3" json:"slices,omitempty"`
+	// The bytes that slices may put on all links in a day. Zero is no cap. In a change, a negative number lifts the cap.
+	SliceBytesPerDay int64 `protobuf:"varint,10,opt,name=slice_bytes_per_day,json=sliceBytesPerDay,proto3" json:"slice_bytes_per_day,omitempty"`
+	// The bytes that slices may take at each site. Zero is a fifth of the site's disks. In a change, a negative number goes back to that.
+	SliceDisk int64 `protobuf:"varint,11,opt,name=slice_disk,json=sliceDisk,proto3" json:"slice_disk,omitempty"`
+	// By site, the price of each 10^9 bytes that leave it. A change names only the sites that it is for, and zero takes a price away.
+	EgressPrices  map[string]float64 `protobuf:"bytes,210,rep,name=egress_prices,json=egressPrices,proto3" json:"egress_prices,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7714,7 +9718,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7727,7 +9731,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{100}
+	return file_braid_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -7800,6 +9804,34 @@ func (x *Policy) GetLedgerQuota() int64 {
 	return 0
 }
 
+func (x *Policy) GetSlices() string {
+	if x != nil {
+		return x.Slices
+	}
+	return ""
+}
+
+func (x *Policy) GetSliceBytesPerDay() int64 {
+	if x != nil {
+		return x.SliceBytesPerDay
+	}
+	return 0
+}
+
+func (x *Policy) GetSliceDisk() int64 {
+	if x != nil {
+		return x.SliceDisk
+	}
+	return 0
+}
+
+func (x *Policy) GetEgressPrices() map[string]float64 {
+	if x != nil {
+		return x.EgressPrices
+	}
+	return nil
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -7808,7 +9840,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7820,7 +9852,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7833,7 +9865,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{101}
+	return file_braid_proto_rawDescGZIP(), []int{125}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -7841,7 +9873,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xdc\x06\n" +
+	"\x04Done\"\x96\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -7862,7 +9894,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x04rows\x18\x0f \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x1d\n" +
 	"\n" +
-	"is_program\x18\x11 \x01(\bR\tisProgram\x12#\n" +
+	"is_program\x18\x11 \x01(\bR\tisProgram\x12 \n" +
+	"\vunconfirmed\x18Z \x01(\bR\vunconfirmed\x12#\n" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12-\n" +
 	"\apartial\x18\x1f \x03(\v2\x13.braid.v1.ShortfallR\apartial\x12%\n" +
 	"\x0ereplaced_input\x18\x12 \x01(\tR\rreplacedInput\x12\"\n" +
@@ -7872,11 +9905,19 @@ const file_braid_proto_rawDesc = "" +
 	"\rremoved_input\x18\x16 \x01(\tR\fremovedInput\x12\x1b\n" +
 	"\ttime_zone\x18( \x01(\tR\btimeZone\x12\x1c\n" +
 	"\tstatement\x182 \x01(\tR\tstatement\x12\x14\n" +
-	"\x05table\x183 \x01(\tR\x05table\"G\n" +
+	"\x05table\x183 \x01(\tR\x05table\x12\x1b\n" +
+	"\tbuilds_on\x18G \x01(\tR\bbuildsOn\x12\x15\n" +
+	"\x05label\x18\x84\x02 \x01(\tR\x05label\x12\x1e\n" +
+	"\n" +
+	"link_bytes\x18\xd2\x01 \x01(\x03R\tlinkBytes\x12 \n" +
+	"\vegress_cost\x18\xd3\x01 \x01(\x01R\n" +
+	"egressCost\x12 \n" +
+	"\vstale_input\x18\xa2\x02 \x01(\tR\n" +
+	"staleInput\"G\n" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xc5\x04\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xab\x05\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -7893,19 +9934,29 @@ const file_braid_proto_rawDesc = "" +
 	"\x06limits\x18\f \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12\x1b\n" +
 	"\ttime_zone\x18( \x01(\tR\btimeZone\x12\x1f\n" +
 	"\vsearch_path\x182 \x03(\tR\n" +
-	"searchPath\x1a9\n" +
+	"searchPath\x12\x16\n" +
+	"\x06params\x184 \x03(\tR\x06params\x12\x1b\n" +
+	"\tany_dates\x185 \x01(\bR\banyDates\x12/\n" +
+	"\bdeferral\x18\x84\x02 \x01(\v2\x12.braid.v1.DeferralR\bdeferral\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
+	"\bDeferral\x12\x14\n" +
+	"\x05after\x18\x01 \x03(\tR\x05after\x12\x14\n" +
+	"\x05reads\x18\x02 \x03(\tR\x05reads\x12\x16\n" +
+	"\x06writes\x18\x03 \x03(\tR\x06writes\x12\x14\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\"\xd8\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\ascratch\x18\x01 \x01(\x03H\x00R\ascratch\x88\x01\x01\x12\x19\n" +
 	"\x05spill\x18\x02 \x01(\x03H\x01R\x05spill\x88\x01\x01\x12\x1b\n" +
 	"\x06output\x18\x03 \x01(\x03H\x02R\x06output\x88\x01\x01\x12-\n" +
-	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04timeB\n" +
+	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12\x1c\n" +
+	"\x06egress\x18\xd2\x01 \x01(\x03H\x03R\x06egress\x88\x01\x01B\n" +
 	"\n" +
 	"\b_scratchB\b\n" +
 	"\x06_spillB\t\n" +
-	"\a_output\"\x92\x02\n" +
+	"\a_outputB\t\n" +
+	"\a_egress\"\x92\x02\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06mapper\x18\x02 \x01(\tR\x06mapper\x12\x1a\n" +
@@ -7919,12 +9970,17 @@ const file_braid_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\tR\x03job\"\x85\x01\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\"\xf7\x01\n" +
 	"\vJobsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12'\n" +
 	"\x0funfinished_only\x18\x02 \x01(\bR\x0eunfinishedOnly\x12\x19\n" +
 	"\bown_only\x18\x03 \x01(\bR\aownOnly\x12\x1c\n" +
-	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"[\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\x12\x13\n" +
+	"\x04name\x18\xa2\x02 \x01(\tR\x04name\x12\x13\n" +
+	"\x04user\x18\xa3\x02 \x01(\tR\x04user\x12&\n" +
+	"\x05state\x18\xa4\x02 \x01(\x0e2\x0f.braid.v1.StateR\x05state\x12\x1e\n" +
+	"\n" +
+	"stale_only\x18\xa5\x02 \x01(\bR\tstaleOnly\"[\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x1d\n" +
@@ -7936,7 +9992,7 @@ const file_braid_proto_rawDesc = "" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\"C\n" +
 	"\x06Change\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
-	"\achanged\x18\x02 \x01(\bR\achanged\"\xcb\x02\n" +
+	"\achanged\x18\x02 \x01(\bR\achanged\"\xc8\x04\n" +
 	"\tJobStatus\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12-\n" +
@@ -7946,11 +10002,55 @@ const file_braid_proto_rawDesc = "" +
 	"\x04late\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04late\x12\x16\n" +
 	"\x06remedy\x18\x1e \x01(\tR\x06remedy\x12.\n" +
 	"\bunsealed\x18\x1f \x03(\v2\x12.braid.v1.LastLoadR\bunsealed\x12\x1a\n" +
-	"\bexposure\x18( \x01(\tR\bexposure\"d\n" +
+	"\bexposure\x18( \x01(\tR\bexposure\x12\x1e\n" +
+	"\n" +
+	"link_bytes\x18\xd2\x01 \x01(\x03R\tlinkBytes\x12 \n" +
+	"\vegress_cost\x18\xd3\x01 \x01(\x01R\n" +
+	"egressCost\x12,\n" +
+	"\x05links\x18\xd4\x01 \x03(\v2\x15.braid.v1.LinkTrafficR\x05links\x12%\n" +
+	"\x05waits\x18\xa2\x02 \x03(\v2\x0e.braid.v1.WaitR\x05waits\x12,\n" +
+	"\x03cpu\x18\xa3\x02 \x01(\v2\x19.google.protobuf.DurationR\x03cpu\x126\n" +
+	"\vstage_times\x18\xa4\x02 \x03(\v2\x14.braid.v1.StageTimesR\n" +
+	"stageTimes\"\x9c\x02\n" +
+	"\x04Wait\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x17\n" +
+	"\ato_site\x18\x03 \x01(\tR\x06toSite\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\tR\x05table\x12\x10\n" +
+	"\x03job\x18\x05 \x01(\tR\x03job\x120\n" +
+	"\x05began\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x120\n" +
+	"\x05ended\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x121\n" +
+	"\x06length\x18\b \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x12\n" +
+	"\x04text\x18\t \x01(\tR\x04text\"\xba\x01\n" +
+	"\n" +
+	"StageTimes\x12\x14\n" +
+	"\x05title\x18\x01 \x01(\tR\x05title\x120\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x122\n" +
+	"\x06mapped\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06mapped\x120\n" +
+	"\x05ended\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\"\x10\n" +
+	"\x0eHistoryRequest\"\x11\n" +
+	"\x0fForecastRequest\"\xf3\x01\n" +
+	"\x10ForecastResponse\x12,\n" +
+	"\x03end\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12+\n" +
+	"\x05chain\x18\x02 \x03(\v2\x15.braid.v1.ForecastJobR\x05chain\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x17\n" +
+	"\ato_site\x18\x04 \x01(\tR\x06toSite\x12)\n" +
+	"\x04held\x18\x05 \x03(\v2\x15.braid.v1.ForecastJobR\x04held\x12\x12\n" +
+	"\x04jobs\x18\x06 \x01(\x05R\x04jobs\x12\x18\n" +
+	"\aguessed\x18\a \x01(\x05R\aguessed\"q\n" +
+	"\vForecastJob\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
+	"\x03end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x10\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"G\n" +
+	"\vLinkTraffic\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"d\n" +
 	"\bLastLoad\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xf6\x01\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xbc\x02\n" +
 	"\vStageStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12,\n" +
@@ -7960,7 +10060,16 @@ const file_braid_proto_rawDesc = "" +
 	"\vgroups_done\x18\x05 \x01(\x05R\n" +
 	"groupsDone\x12'\n" +
 	"\x06groups\x18\x06 \x03(\v2\x0f.braid.v1.GroupR\x06groups\x12(\n" +
-	"\x06market\x18\a \x01(\v2\x10.braid.v1.MarketR\x06market\"|\n" +
+	"\x06market\x18\a \x01(\v2\x10.braid.v1.MarketR\x06market\x12%\n" +
+	"\x05reuse\x18\b \x03(\v2\x0f.braid.v1.ReuseR\x05reuse\x12\x1d\n" +
+	"\tresidency\x18\xdc\x01 \x01(\tR\tresidency\"\x92\x01\n" +
+	"\x05Reuse\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
+	"\x06slices\x18\x02 \x01(\x05R\x06slices\x12\x1f\n" +
+	"\vinput_bytes\x18\x03 \x01(\x03R\n" +
+	"inputBytes\x12!\n" +
+	"\freused_bytes\x18\x04 \x01(\x03R\vreusedBytes\x12\x17\n" +
+	"\awhy_not\x18\x05 \x01(\tR\x06whyNot\"|\n" +
 	"\x06Market\x12!\n" +
 	"\x04bids\x18\x01 \x03(\v2\r.braid.v1.BidR\x04bids\x12%\n" +
 	"\x05seats\x18\x02 \x03(\v2\x0f.braid.v1.SeatsR\x05seats\x12(\n" +
@@ -8006,14 +10115,16 @@ const file_braid_proto_rawDesc = "" +
 	"\vsearch_path\x18\x03 \x03(\tR\n" +
 	"searchPath\x12\x1b\n" +
 	"\ttime_zone\x18\x04 \x01(\tR\btimeZoneB\t\n" +
-	"\asubject\"F\n" +
+	"\asubject\"`\n" +
 	"\x11TablesReadRequest\x12\x10\n" +
 	"\x03sql\x18\x01 \x01(\tR\x03sql\x12\x1f\n" +
 	"\vsearch_path\x18\x02 \x03(\tR\n" +
-	"searchPath\"\"\n" +
+	"searchPath\x12\x18\n" +
+	"\alenient\x18\x03 \x01(\bR\alenient\"D\n" +
 	"\n" +
 	"TableNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xb2\x02\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12 \n" +
+	"\vdefinitions\x18\x02 \x03(\tR\vdefinitions\"\xb2\x02\n" +
 	"\vExplanation\x12'\n" +
 	"\x06stages\x18\x01 \x03(\v2\x0f.braid.v1.StageR\x06stages\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x1a\n" +
@@ -8025,14 +10136,16 @@ const file_braid_proto_rawDesc = "" +
 	"\x0fExpectedTraffic\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x99\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xdf\x01\n" +
 	"\x05Stage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12$\n" +
 	"\x05sides\x18\x03 \x03(\v2\x0e.braid.v1.SideR\x05sides\x12\x16\n" +
 	"\x06reduce\x18\x04 \x01(\tR\x06reduce\x12\x16\n" +
 	"\x06single\x18\x05 \x01(\bR\x06single\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"}\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12%\n" +
+	"\x05reuse\x18\a \x03(\v2\x0f.braid.v1.ReuseR\x05reuse\x12\x1d\n" +
+	"\tresidency\x18\xdc\x01 \x01(\tR\tresidency\"}\n" +
 	"\x04Side\x12\x16\n" +
 	"\x05table\x18\x01 \x01(\tH\x00R\x05table\x12\x16\n" +
 	"\x05stage\x18\x02 \x01(\tH\x00R\x05stage\x12\x10\n" +
@@ -8042,28 +10155,70 @@ const file_braid_proto_rawDesc = "" +
 	"\x05input\"0\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"\x83\x01\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"\x9e\x01\n" +
 	"\rOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12#\n" +
 	"\rlast_finished\x18\x03 \x01(\bR\flastFinished\x12\x19\n" +
-	"\bjob_only\x18\x04 \x01(\bR\ajobOnly\"\x9d\x01\n" +
+	"\bjob_only\x18\x04 \x01(\bR\ajobOnly\x12\x19\n" +
+	"\bjust_run\x18\x05 \x01(\bR\ajustRun\"\xc2\x01\n" +
 	"\x06Output\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +
 	"\x05parts\x18\x03 \x03(\v2\x0e.braid.v1.PartR\x05parts\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\".\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12#\n" +
+	"\rtable_version\x18\x05 \x01(\x03R\ftableVersion\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"T\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x82\x01\n" +
 	"\x04Part\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05sites\x18\x03 \x03(\tR\x05sites\"Q\n" +
+	"\x05sites\x18\x03 \x03(\tR\x05sites\x12,\n" +
+	"\asegment\x18\xb4\x01 \x01(\v2\x11.braid.v1.SegmentR\asegment\"}\n" +
+	"\aSegment\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x05R\x05index\x12\x16\n" +
+	"\x06masked\x18\x03 \x01(\bR\x06masked\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x04 \x03(\tR\n" +
+	"partitions\x12\x12\n" +
+	"\x04only\x18\x05 \x01(\bR\x04only\"Q\n" +
 	"\x0fReadPartRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x1b\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x83\x01\n" +
+	"\x0fPlanReadRequest\x12\x10\n" +
+	"\x03sql\x18\x01 \x01(\tR\x03sql\x12\x1b\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12\x1f\n" +
+	"\vsearch_path\x18\x03 \x03(\tR\n" +
+	"searchPath\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"\xe8\x01\n" +
+	"\bReadPlan\x12(\n" +
+	"\x06output\x18\x01 \x01(\v2\x10.braid.v1.OutputR\x06output\x121\n" +
+	"\tselection\x18\x02 \x01(\v2\x13.braid.v1.SelectionR\tselection\x12\x18\n" +
+	"\afilters\x18\x03 \x01(\bR\afilters\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x19\n" +
+	"\x05limit\x18\x05 \x01(\x03H\x00R\x05limit\x88\x01\x01\x12(\n" +
+	"\x06limits\x18\x06 \x01(\v2\x10.braid.v1.LimitsR\x06limitsB\b\n" +
+	"\x06_limit\"h\n" +
+	"\tSelection\x12\x10\n" +
+	"\x03sql\x18\x01 \x01(\tR\x03sql\x12\x1b\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12,\n" +
+	"\x03now\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xef\x01\n" +
+	"\x11SelectPartRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x05R\x05index\x121\n" +
+	"\tselection\x18\x03 \x01(\v2\x13.braid.v1.SelectionR\tselection\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x19\n" +
+	"\x05limit\x18\x05 \x01(\x03H\x00R\x05limit\x88\x01\x01\x12\x14\n" +
+	"\x05trial\x18\x06 \x01(\bR\x05trial\x12,\n" +
+	"\asegment\x18\xb4\x01 \x01(\v2\x11.braid.v1.SegmentR\asegmentB\b\n" +
+	"\x06_limit\"u\n" +
+	"\fSelectedPart\x12\"\n" +
+	"\x04part\x18\x01 \x01(\v2\x0e.braid.v1.PartR\x04part\x12-\n" +
+	"\x04took\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04took\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x80\x01\n" +
 	"\x0eCatalogRequest\x12\x10\n" +
@@ -8074,7 +10229,7 @@ const file_braid_proto_rawDesc = "" +
 	"\fdefined_only\x18\x05 \x01(\bR\vdefinedOnly\"U\n" +
 	"\x0fCatalogResponse\x120\n" +
 	"\trelations\x18\x01 \x03(\v2\x12.braid.v1.RelationR\trelations\x12\x10\n" +
-	"\x03sql\x18\x02 \x01(\tR\x03sql\"\xfe\x02\n" +
+	"\x03sql\x18\x02 \x01(\tR\x03sql\"\xb2\x03\n" +
 	"\bRelation\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\tR\x06schema\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -8088,7 +10243,9 @@ const file_braid_proto_rawDesc = "" +
 	"definition\x18\t \x01(\tR\n" +
 	"definition\x12\x18\n" +
 	"\apartial\x18\n" +
-	" \x01(\bR\apartial\"a\n" +
+	" \x01(\bR\apartial\x12\x17\n" +
+	"\x06closed\x18\xd2\x01 \x01(\bR\x06closed\x12\x19\n" +
+	"\arevoked\x18\xd3\x01 \x01(\bR\arevoked\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05TABLE\x10\x01\x12\n" +
@@ -8098,10 +10255,12 @@ const file_braid_proto_rawDesc = "" +
 	"\x04VIEW\x10\x04\x12\t\n" +
 	"\x05MACRO\x10\x05\x12\n" +
 	"\n" +
-	"\x06SCHEMA\x10\x06\"\x0f\n" +
-	"\rTablesRequest\"9\n" +
+	"\x06SCHEMA\x10\x06\"/\n" +
+	"\rTablesRequest\x12\x1e\n" +
+	"\n" +
+	"late_sites\x18\xa2\x02 \x01(\bR\tlateSites\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xd8\x02\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xa0\x03\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +
@@ -8112,7 +10271,9 @@ const file_braid_proto_rawDesc = "" +
 	"\tirregular\x18\x1e \x01(\bR\tirregular\x12%\n" +
 	"\x0eretention_days\x18( \x01(\x05R\rretentionDays\x12\"\n" +
 	"\rexpired_up_to\x18) \x01(\tR\vexpiredUpTo\x12!\n" +
-	"\fretention_by\x18* \x03(\tR\vretentionBy\"\xa6\x02\n" +
+	"\fretention_by\x18* \x03(\tR\vretentionBy\x12\x12\n" +
+	"\x04date\x18+ \x01(\tR\x04date\x122\n" +
+	"\tresidency\x18\xe6\x01 \x01(\v2\x13.braid.v1.ResidencyR\tresidency\"\xa1\x03\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -8123,10 +10284,13 @@ const file_braid_proto_rawDesc = "" +
 	"\x06sealed\x18\x05 \x03(\tR\x06sealed\x12\x1a\n" +
 	"\battached\x18\x06 \x01(\tR\battached\x12G\n" +
 	"\femptied_rows\x18\n" +
-	" \x03(\v2$.braid.v1.TableSite.EmptiedRowsEntryR\vemptiedRows\x1a>\n" +
+	" \x03(\v2$.braid.v1.TableSite.EmptiedRowsEntryR\vemptiedRows\x12*\n" +
+	"\x10newest_partition\x18\xa2\x02 \x01(\tR\x0fnewestPartition\x128\n" +
+	"\tlast_load\x18\xa3\x02 \x01(\v2\x1a.google.protobuf.TimestampR\blastLoad\x12\x13\n" +
+	"\x04late\x18\xa4\x02 \x01(\tR\x04late\x1a>\n" +
 	"\x10EmptiedRowsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc7\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe8\x02\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
@@ -8135,11 +10299,13 @@ const file_braid_proto_rawDesc = "" +
 	"\x06ticket\x18\x05 \x01(\x03R\x06ticket\x12)\n" +
 	"\x04text\x18\x06 \x01(\v2\x15.braid.v1.TextOptionsR\x04text\x12\x16\n" +
 	"\x06append\x18\a \x01(\bR\x06append\x12!\n" +
-	"\ftrust_newest\x18\b \x01(\bR\vtrustNewest\x1a8\n" +
+	"\ftrust_newest\x18\b \x01(\bR\vtrustNewest\x12\x1f\n" +
+	"\vtrust_times\x18\t \x01(\bR\n" +
+	"trustTimes\x1a8\n" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x02\n" +
 	"\vTextOptions\x12\x1c\n" +
 	"\tdelimiter\x18\x01 \x01(\tR\tdelimiter\x12\x14\n" +
 	"\x05quote\x18\x02 \x01(\tR\x05quote\x12\x16\n" +
@@ -8148,7 +10314,10 @@ const file_braid_proto_rawDesc = "" +
 	"\x05nulls\x18\x05 \x03(\tR\x05nulls\x12\x18\n" +
 	"\acolumns\x18\x06 \x03(\tR\acolumns\x12\x16\n" +
 	"\x06header\x18\a \x01(\bR\x06header\x12!\n" +
-	"\fdate_formats\x18\b \x03(\tR\vdateFormats\"\xa0\x01\n" +
+	"\fdate_formats\x18\b \x03(\tR\vdateFormats\x12\x17\n" +
+	"\x06format\x18\x8e\x02 \x01(\tR\x06format\x12\x19\n" +
+	"\aexclude\x18\x8f\x02 \x03(\tR\aexclude\x12\x19\n" +
+	"\acomment\x18\x90\x02 \x01(\tR\acomment\"\xa0\x01\n" +
 	"\x0eAttachResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x03R\x06ticket\x12\x14\n" +
 	"\x05doing\x18\x02 \x01(\tR\x05doing\x12\x1a\n" +
@@ -8159,12 +10328,25 @@ const file_braid_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x03R\aversion\"s\n" +
+	"\aversion\x18\x03 \x01(\x03R\aversion\"\x87\x01\n" +
 	"\x0eDeclareRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x17\n" +
 	"\aseal_by\x18\x03 \x03(\tR\x06sealBy\x12\x1c\n" +
-	"\tirregular\x18\x04 \x01(\bR\tirregular\"T\n" +
+	"\tirregular\x18\x04 \x01(\bR\tirregular\x12\x12\n" +
+	"\x04date\x18\x05 \x01(\tR\x04date\";\n" +
+	"\tResidency\x12\x14\n" +
+	"\x05sites\x18\x01 \x03(\tR\x05sites\x12\x18\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns\"l\n" +
+	"\x0fRestrictRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
+	"\tresidency\x18\x02 \x01(\v2\x13.braid.v1.ResidencyR\tresidency\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\"[\n" +
+	"\x10RestrictResponse\x121\n" +
+	"\tresidency\x18\x01 \x01(\v2\x13.braid.v1.ResidencyR\tresidency\x12\x14\n" +
+	"\x05notes\x18\x02 \x03(\tR\x05notes\"(\n" +
+	"\x0eReleaseRequest\x12\x16\n" +
+	"\x06output\x18\x01 \x01(\tR\x06output\"T\n" +
 	"\rRetainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\x05R\x04days\x12\x19\n" +
@@ -8173,7 +10355,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12'\n" +
-	"\x0fdespite_failure\x18\x04 \x01(\bR\x0edespiteFailure\"\xc2\x01\n" +
+	"\x0fdespite_failure\x18\x04 \x01(\bR\x0edespiteFailure\"\xdb\x01\n" +
 	"\vDropRequest\x12\x18\n" +
 	"\x06output\x18\x01 \x01(\tH\x00R\x06output\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\tH\x00R\x05table\x12\x1c\n" +
@@ -8182,7 +10364,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\n" +
 	" \x01(\tR\x04site\x12\x12\n" +
 	"\x04load\x18\v \x01(\tR\x04load\x12\x16\n" +
-	"\x06column\x18\f \x01(\tR\x06columnB\t\n" +
+	"\x06column\x18\f \x01(\tR\x06column\x12\x17\n" +
+	"\ano_wait\x18\r \x01(\bR\x06noWaitB\t\n" +
 	"\asubject\"~\n" +
 	"\fLoadsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
@@ -8224,7 +10407,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\x82\x02\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\x84\x02\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -8234,41 +10417,48 @@ const file_braid_proto_rawDesc = "" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
 	"\bnarrower\x18\b \x03(\x06R\bnarrower\x12\x18\n" +
-	"\aoutline\x18\t \x01(\x06R\aoutline\x12\x18\n" +
-	"\arepeats\x18\n" +
-	" \x01(\bR\arepeats\"\xff\x01\n" +
+	"\aoutline\x18\t \x01(\x06R\aoutline\x12\x14\n" +
+	"\x05stamp\x18\v \x01(\x06R\x05stampJ\x04\b\n" +
+	"\x10\v\"\x83\x02\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12/\n" +
 	"\acommand\x18\x06 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12)\n" +
 	"\x05stage\x18\a \x01(\x0e2\x13.braid.v1.LoadStageR\x05stage\x12.\n" +
-	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x1a\n" +
-	"\bsearched\x18\t \x03(\aR\bsearchedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\v\"\xa8\x02\n" +
+	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x18\n" +
+	"\acovered\x18\v \x03(\x06R\acoveredJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"}\n" +
 	"\vLoadCommand\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05roots\x18\x02 \x03(\aR\x05roots\x12\x1c\n" +
-	"\targuments\x18\x03 \x01(\aR\targuments\x120\n" +
-	"\x05began\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x12=\n" +
-	"\fsearch_ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vsearchEnded\x12\x16\n" +
-	"\x06places\x18\x06 \x03(\aR\x06places\x12\x1a\n" +
-	"\breplaces\x18\a \x01(\bR\breplaces\x12\x1a\n" +
-	"\blikeness\x18\b \x01(\aR\blikeness\x12\x14\n" +
-	"\x05disks\x18\t \x03(\aR\x05disks\"\xd0\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06loader\x18\n" +
+	" \x01(\tR\x06loader\x12\x1a\n" +
+	"\breplaces\x18\a \x01(\bR\breplaces\x12\x18\n" +
+	"\aappends\x18\v \x01(\bR\aappendsJ\x04\b\x02\x10\aJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xbf\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05files\x18\x02 \x03(\aR\x05files\x124\n" +
-	"\awritten\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\awritten\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\x12\x16\n" +
-	"\x06folder\x18\x05 \x01(\tR\x06folder\x12\x14\n" +
-	"\x05paths\x18\x06 \x03(\aR\x05paths\x12\x18\n" +
-	"\achanged\x18\a \x03(\x10R\achanged\"X\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06folder\x18\x05 \x01(\tR\x06folder\x12)\n" +
+	"\x05files\x18\b \x03(\v2\x13.braid.v1.FoundFileR\x05files\x128\n" +
+	"\n" +
+	"unsearched\x18\t \x03(\v2\x18.braid.v1.UnsearchedPathR\n" +
+	"unsearchedJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"c\n" +
+	"\tFoundFile\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\x06R\x04path\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"V\n" +
+	"\x0eUnsearchedPath\x12\x16\n" +
+	"\x06within\x18\x01 \x03(\x06R\x06within\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\apresent\x18\x03 \x01(\bR\apresent\"p\n" +
 	"\fForgoRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\"\x90\x03\n" +
+	"partitions\x12\x16\n" +
+	"\x06loader\x18\x04 \x01(\tR\x06loader\"\x90\x03\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -8284,7 +10474,7 @@ const file_braid_proto_rawDesc = "" +
 	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
-	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\xd6\x04\n" +
+	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\xf5\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -8302,7 +10492,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x0epartitioned_by\x18\x05 \x03(\tR\rpartitionedBy\x12'\n" +
 	"\x0funmatched_files\x18\x0f \x01(\x03R\x0eunmatchedFiles\x12\x1d\n" +
 	"\n" +
-	"reads_anew\x18\x10 \x01(\bR\treadsAnew\x12\x14\n" +
+	"reads_anew\x18\x10 \x01(\bR\treadsAnew\x12\x1d\n" +
+	"\twidenings\x18\x8e\x02 \x03(\tR\twidenings\x12\x14\n" +
 	"\x05notes\x18\x11 \x03(\tR\x05notes\x123\n" +
 	"\n" +
 	"lookalikes\x18\x12 \x03(\v2\x13.braid.v1.LookalikeR\n" +
@@ -8312,14 +10503,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\x06R\x05paths\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"\xad\x01\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"\x9b\x01\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12!\n" +
-	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
-	"\ahurried\x18\x06 \x01(\bR\ahurried\"\x83\x01\n" +
+	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\x12\x14\n" +
+	"\x05notes\x18\a \x03(\tR\x05notes\x12\x14\n" +
+	"\x05again\x18\b \x01(\tR\x05againJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x01\n" +
 	"\x0fPutSplitRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
 	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
@@ -8331,12 +10522,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x11ListSplitsRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12'\n" +
-	"\x06splits\x18\x03 \x03(\v2\x0f.braid.v1.SplitR\x06splits\"\xb8\x01\n" +
+	"\x06splits\x18\x03 \x03(\v2\x0f.braid.v1.SplitR\x06splits\"\xfa\x01\n" +
 	"\x11CommitLoadRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +
 	"\x05pages\x18\x05 \x03(\v2\x0e.braid.v1.FileR\x05pages\x12'\n" +
-	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splitsJ\x04\b\x02\x10\x03\"W\n" +
+	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splits\x12!\n" +
+	"\fends_command\x18\x06 \x01(\bR\vendsCommand\x12\x1d\n" +
+	"\twidenings\x18\x8e\x02 \x03(\tR\twideningsJ\x04\b\x02\x10\x03\"W\n" +
 	"\x10AbortLoadRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\x1f\n" +
 	"\vkeep_splits\x18\x02 \x01(\bR\n" +
@@ -8385,13 +10578,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x0fFileDescription\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x127\n" +
 	"\vfingerprint\x18\x02 \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x1a\n" +
-	"\bfindings\x18\x03 \x01(\fR\bfindings\"\x9e\x01\n" +
+	"\bfindings\x18\x03 \x01(\fR\bfindings\"\xbd\x01\n" +
 	"\x05Split\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12+\n" +
 	"\x05stats\x18\x04 \x03(\v2\x15.braid.v1.ColumnStatsR\x05stats\x12\x12\n" +
-	"\x04home\x18\x05 \x01(\rR\x04home\"\xc3\x01\n" +
+	"\x04home\x18\x05 \x01(\rR\x04home\x12\x1d\n" +
+	"\twidenings\x18\x8e\x02 \x03(\tR\twidenings\"\xc3\x01\n" +
 	"\vColumnStats\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\fR\x03min\x12\x10\n" +
@@ -8406,7 +10600,18 @@ const file_braid_proto_rawDesc = "" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12&\n" +
 	"\fmax_priority\x18\x04 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
-	"\r_max_priority\"a\n" +
+	"\r_max_priority\"^\n" +
+	"\rGrantsRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
+	"\x06schema\x18\x02 \x01(\tR\x06schema\x12\x1f\n" +
+	"\vsearch_path\x18\x03 \x03(\tR\n" +
+	"searchPath\"9\n" +
+	"\x0eGrantsResponse\x12'\n" +
+	"\x06grants\x18\x01 \x03(\v2\x0f.braid.v1.GrantR\x06grants\"Z\n" +
+	"\x05Grant\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12'\n" +
+	"\x0fdespite_sources\x18\x03 \x01(\bR\x0edespiteSources\"a\n" +
 	"\x12CapPriorityRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12&\n" +
 	"\fmax_priority\x18\x02 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
@@ -8422,7 +10627,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x02 \x01(\tR\ttokenHash\"'\n" +
 	"\x11RevokeUserRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xb5\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xf5\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -8430,12 +10635,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x05alive\x18\x04 \x01(\bR\x05alive\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
 	"\x06duties\x18\x06 \x03(\tR\x06duties\x12\x12\n" +
-	"\x04rack\x18\a \x01(\tR\x04rack\"\x0e\n" +
-	"\fNodesRequest\"T\n" +
+	"\x04rack\x18\a \x01(\tR\x04rack\x12#\n" +
+	"\rother_version\x18\b \x01(\tR\fotherVersion\x12\x19\n" +
+	"\arelease\x18\xb6\x02 \x01(\tR\arelease\"\x0e\n" +
+	"\fNodesRequest\"n\n" +
 	"\rNodesResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.braid.v1.NodeR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"dark_sites\x18\x02 \x03(\tR\tdarkSites\"\x0f\n" +
+	"dark_sites\x18\x02 \x03(\tR\tdarkSites\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\"\x0f\n" +
 	"\rDoctorRequest\"?\n" +
 	"\x0eDoctorResponse\x12-\n" +
 	"\bfindings\x18\x01 \x03(\v2\x11.braid.v1.FindingR\bfindings\"a\n" +
@@ -8463,7 +10671,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x9d\x04\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x8e\x06\n" +
 	"\x06Policy\x123\n" +
 	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
 	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
@@ -8475,7 +10683,16 @@ const file_braid_proto_rawDesc = "" +
 	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\x12D\n" +
 	"\x10interrupted_load\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x0finterruptedLoad\x12(\n" +
 	"\x06limits\x18\a \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12!\n" +
-	"\fledger_quota\x18\b \x01(\x03R\vledgerQuota\"\x0f\n" +
+	"\fledger_quota\x18\b \x01(\x03R\vledgerQuota\x12\x16\n" +
+	"\x06slices\x18\t \x01(\tR\x06slices\x12-\n" +
+	"\x13slice_bytes_per_day\x18\n" +
+	" \x01(\x03R\x10sliceBytesPerDay\x12\x1d\n" +
+	"\n" +
+	"slice_disk\x18\v \x01(\x03R\tsliceDisk\x12H\n" +
+	"\regress_prices\x18\xd2\x01 \x03(\v2\".braid.v1.Policy.EgressPricesEntryR\fegressPrices\x1a?\n" +
+	"\x11EgressPricesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x0f\n" +
 	"\rBackupRequest*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
@@ -8490,23 +10707,31 @@ const file_braid_proto_rawDesc = "" +
 	"\x05FOUND\x10\x01\x12\v\n" +
 	"\aGAVE_UP\x10\x02\x12\n" +
 	"\n" +
-	"\x06LOADED\x10\x032\x8a\x14\n" +
+	"\x06LOADED\x10\x032\xbe\x17\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
 	"\x06GetJob\x12\x14.braid.v1.JobRequest\x1a\r.braid.v1.Job\x123\n" +
 	"\x06Status\x12\x14.braid.v1.JobRequest\x1a\x13.braid.v1.JobStatus\x126\n" +
 	"\x05Watch\x12\x16.braid.v1.WatchRequest\x1a\x13.braid.v1.JobStatus0\x01\x12:\n" +
+	"\aHistory\x12\x18.braid.v1.HistoryRequest\x1a\x13.braid.v1.JobStatus0\x01\x12A\n" +
+	"\bForecast\x12\x19.braid.v1.ForecastRequest\x1a\x1a.braid.v1.ForecastResponse\x12:\n" +
 	"\aExplain\x12\x18.braid.v1.ExplainRequest\x1a\x15.braid.v1.Explanation\x12?\n" +
 	"\n" +
 	"TablesRead\x12\x1b.braid.v1.TablesReadRequest\x1a\x14.braid.v1.TableNames\x123\n" +
 	"\x06Cancel\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x122\n" +
 	"\x05Retry\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x126\n" +
 	"\tGetOutput\x12\x17.braid.v1.OutputRequest\x1a\x10.braid.v1.Output\x128\n" +
-	"\bReadPart\x12\x19.braid.v1.ReadPartRequest\x1a\x0f.braid.v1.Chunk0\x01\x12;\n" +
+	"\bReadPart\x12\x19.braid.v1.ReadPartRequest\x1a\x0f.braid.v1.Chunk0\x01\x129\n" +
+	"\bPlanRead\x12\x19.braid.v1.PlanReadRequest\x1a\x12.braid.v1.ReadPlan\x12C\n" +
+	"\n" +
+	"SelectPart\x12\x1b.braid.v1.SelectPartRequest\x1a\x16.braid.v1.SelectedPart0\x01\x12;\n" +
 	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x12>\n" +
-	"\aCatalog\x12\x18.braid.v1.CatalogRequest\x1a\x19.braid.v1.CatalogResponse\x123\n" +
-	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x121\n" +
+	"\aCatalog\x12\x18.braid.v1.CatalogRequest\x1a\x19.braid.v1.CatalogResponse\x12;\n" +
+	"\x06Grants\x12\x17.braid.v1.GrantsRequest\x1a\x18.braid.v1.GrantsResponse\x123\n" +
+	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12A\n" +
+	"\bRestrict\x12\x19.braid.v1.RestrictRequest\x1a\x1a.braid.v1.RestrictResponse\x123\n" +
+	"\aRelease\x12\x18.braid.v1.ReleaseRequest\x1a\x0e.braid.v1.Done\x121\n" +
 	"\x06Retain\x12\x17.braid.v1.RetainRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Seal\x12\x15.braid.v1.SealRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x128\n" +
@@ -8555,7 +10780,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 131)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(LoadStage)(0),                // 1: braid.v1.LoadStage
@@ -8564,310 +10789,380 @@ var file_braid_proto_goTypes = []any{
 	(*Job)(nil),                   // 4: braid.v1.Job
 	(*Shortfall)(nil),             // 5: braid.v1.Shortfall
 	(*SubmitRequest)(nil),         // 6: braid.v1.SubmitRequest
-	(*Limits)(nil),                // 7: braid.v1.Limits
-	(*Program)(nil),               // 8: braid.v1.Program
-	(*JobRequest)(nil),            // 9: braid.v1.JobRequest
-	(*JobsRequest)(nil),           // 10: braid.v1.JobsRequest
-	(*WatchRequest)(nil),          // 11: braid.v1.WatchRequest
-	(*ChangeRequest)(nil),         // 12: braid.v1.ChangeRequest
-	(*Change)(nil),                // 13: braid.v1.Change
-	(*JobStatus)(nil),             // 14: braid.v1.JobStatus
-	(*LastLoad)(nil),              // 15: braid.v1.LastLoad
-	(*StageStatus)(nil),           // 16: braid.v1.StageStatus
-	(*Market)(nil),                // 17: braid.v1.Market
-	(*Bid)(nil),                   // 18: braid.v1.Bid
-	(*Seats)(nil),                 // 19: braid.v1.Seats
-	(*Prices)(nil),                // 20: braid.v1.Prices
-	(*SiteProgress)(nil),          // 21: braid.v1.SiteProgress
-	(*Group)(nil),                 // 22: braid.v1.Group
-	(*Move)(nil),                  // 23: braid.v1.Move
-	(*ExplainRequest)(nil),        // 24: braid.v1.ExplainRequest
-	(*TablesReadRequest)(nil),     // 25: braid.v1.TablesReadRequest
-	(*TableNames)(nil),            // 26: braid.v1.TableNames
-	(*Explanation)(nil),           // 27: braid.v1.Explanation
-	(*ExpectedTraffic)(nil),       // 28: braid.v1.ExpectedTraffic
-	(*Stage)(nil),                 // 29: braid.v1.Stage
-	(*Side)(nil),                  // 30: braid.v1.Side
-	(*Column)(nil),                // 31: braid.v1.Column
-	(*OutputRequest)(nil),         // 32: braid.v1.OutputRequest
-	(*Output)(nil),                // 33: braid.v1.Output
-	(*File)(nil),                  // 34: braid.v1.File
-	(*Part)(nil),                  // 35: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 36: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 37: braid.v1.Chunk
-	(*CatalogRequest)(nil),        // 38: braid.v1.CatalogRequest
-	(*CatalogResponse)(nil),       // 39: braid.v1.CatalogResponse
-	(*Relation)(nil),              // 40: braid.v1.Relation
-	(*TablesRequest)(nil),         // 41: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 42: braid.v1.TablesResponse
-	(*Table)(nil),                 // 43: braid.v1.Table
-	(*TableSite)(nil),             // 44: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 45: braid.v1.AttachRequest
-	(*TextOptions)(nil),           // 46: braid.v1.TextOptions
-	(*AttachResponse)(nil),        // 47: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 48: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 49: braid.v1.DeclareRequest
-	(*RetainRequest)(nil),         // 50: braid.v1.RetainRequest
-	(*SealRequest)(nil),           // 51: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 52: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 53: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 54: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 55: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 56: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 57: braid.v1.RevertResponse
-	(*Source)(nil),                // 58: braid.v1.Source
-	(*Fingerprint)(nil),           // 59: braid.v1.Fingerprint
-	(*AnnounceLoadRequest)(nil),   // 60: braid.v1.AnnounceLoadRequest
-	(*LoadCommand)(nil),           // 61: braid.v1.LoadCommand
-	(*FoundPartition)(nil),        // 62: braid.v1.FoundPartition
-	(*ForgoRequest)(nil),          // 63: braid.v1.ForgoRequest
-	(*BeginLoadRequest)(nil),      // 64: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 65: braid.v1.BeginLoadResponse
-	(*Lookalike)(nil),             // 66: braid.v1.Lookalike
-	(*Load)(nil),                  // 67: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 68: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 69: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 70: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 71: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 72: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 73: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 74: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 75: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 76: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 77: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 78: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 79: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 80: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 81: braid.v1.FileDescription
-	(*Split)(nil),                 // 82: braid.v1.Split
-	(*ColumnStats)(nil),           // 83: braid.v1.ColumnStats
-	(*User)(nil),                  // 84: braid.v1.User
-	(*CapPriorityRequest)(nil),    // 85: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 86: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 87: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 88: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 89: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 90: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 91: braid.v1.Node
-	(*NodesRequest)(nil),          // 92: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 93: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 94: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 95: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 96: braid.v1.Finding
-	(*InviteRequest)(nil),         // 97: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 98: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 99: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 100: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 101: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 102: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 103: braid.v1.Policy
-	(*BackupRequest)(nil),         // 104: braid.v1.BackupRequest
-	nil,                           // 105: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 106: braid.v1.Program.FilesEntry
-	nil,                           // 107: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 108: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 109: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 110: google.protobuf.Duration
+	(*Deferral)(nil),              // 7: braid.v1.Deferral
+	(*Limits)(nil),                // 8: braid.v1.Limits
+	(*Program)(nil),               // 9: braid.v1.Program
+	(*JobRequest)(nil),            // 10: braid.v1.JobRequest
+	(*JobsRequest)(nil),           // 11: braid.v1.JobsRequest
+	(*WatchRequest)(nil),          // 12: braid.v1.WatchRequest
+	(*ChangeRequest)(nil),         // 13: braid.v1.ChangeRequest
+	(*Change)(nil),                // 14: braid.v1.Change
+	(*JobStatus)(nil),             // 15: braid.v1.JobStatus
+	(*Wait)(nil),                  // 16: braid.v1.Wait
+	(*StageTimes)(nil),            // 17: braid.v1.StageTimes
+	(*HistoryRequest)(nil),        // 18: braid.v1.HistoryRequest
+	(*ForecastRequest)(nil),       // 19: braid.v1.ForecastRequest
+	(*ForecastResponse)(nil),      // 20: braid.v1.ForecastResponse
+	(*ForecastJob)(nil),           // 21: braid.v1.ForecastJob
+	(*LinkTraffic)(nil),           // 22: braid.v1.LinkTraffic
+	(*LastLoad)(nil),              // 23: braid.v1.LastLoad
+	(*StageStatus)(nil),           // 24: braid.v1.StageStatus
+	(*Reuse)(nil),                 // 25: braid.v1.Reuse
+	(*Market)(nil),                // 26: braid.v1.Market
+	(*Bid)(nil),                   // 27: braid.v1.Bid
+	(*Seats)(nil),                 // 28: braid.v1.Seats
+	(*Prices)(nil),                // 29: braid.v1.Prices
+	(*SiteProgress)(nil),          // 30: braid.v1.SiteProgress
+	(*Group)(nil),                 // 31: braid.v1.Group
+	(*Move)(nil),                  // 32: braid.v1.Move
+	(*ExplainRequest)(nil),        // 33: braid.v1.ExplainRequest
+	(*TablesReadRequest)(nil),     // 34: braid.v1.TablesReadRequest
+	(*TableNames)(nil),            // 35: braid.v1.TableNames
+	(*Explanation)(nil),           // 36: braid.v1.Explanation
+	(*ExpectedTraffic)(nil),       // 37: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                 // 38: braid.v1.Stage
+	(*Side)(nil),                  // 39: braid.v1.Side
+	(*Column)(nil),                // 40: braid.v1.Column
+	(*OutputRequest)(nil),         // 41: braid.v1.OutputRequest
+	(*Output)(nil),                // 42: braid.v1.Output
+	(*File)(nil),                  // 43: braid.v1.File
+	(*Part)(nil),                  // 44: braid.v1.Part
+	(*Segment)(nil),               // 45: braid.v1.Segment
+	(*ReadPartRequest)(nil),       // 46: braid.v1.ReadPartRequest
+	(*PlanReadRequest)(nil),       // 47: braid.v1.PlanReadRequest
+	(*ReadPlan)(nil),              // 48: braid.v1.ReadPlan
+	(*Selection)(nil),             // 49: braid.v1.Selection
+	(*SelectPartRequest)(nil),     // 50: braid.v1.SelectPartRequest
+	(*SelectedPart)(nil),          // 51: braid.v1.SelectedPart
+	(*Chunk)(nil),                 // 52: braid.v1.Chunk
+	(*CatalogRequest)(nil),        // 53: braid.v1.CatalogRequest
+	(*CatalogResponse)(nil),       // 54: braid.v1.CatalogResponse
+	(*Relation)(nil),              // 55: braid.v1.Relation
+	(*TablesRequest)(nil),         // 56: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 57: braid.v1.TablesResponse
+	(*Table)(nil),                 // 58: braid.v1.Table
+	(*TableSite)(nil),             // 59: braid.v1.TableSite
+	(*AttachRequest)(nil),         // 60: braid.v1.AttachRequest
+	(*TextOptions)(nil),           // 61: braid.v1.TextOptions
+	(*AttachResponse)(nil),        // 62: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 63: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 64: braid.v1.DeclareRequest
+	(*Residency)(nil),             // 65: braid.v1.Residency
+	(*RestrictRequest)(nil),       // 66: braid.v1.RestrictRequest
+	(*RestrictResponse)(nil),      // 67: braid.v1.RestrictResponse
+	(*ReleaseRequest)(nil),        // 68: braid.v1.ReleaseRequest
+	(*RetainRequest)(nil),         // 69: braid.v1.RetainRequest
+	(*SealRequest)(nil),           // 70: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 71: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 72: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 73: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 74: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 75: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 76: braid.v1.RevertResponse
+	(*Source)(nil),                // 77: braid.v1.Source
+	(*Fingerprint)(nil),           // 78: braid.v1.Fingerprint
+	(*AnnounceLoadRequest)(nil),   // 79: braid.v1.AnnounceLoadRequest
+	(*LoadCommand)(nil),           // 80: braid.v1.LoadCommand
+	(*FoundPartition)(nil),        // 81: braid.v1.FoundPartition
+	(*FoundFile)(nil),             // 82: braid.v1.FoundFile
+	(*UnsearchedPath)(nil),        // 83: braid.v1.UnsearchedPath
+	(*ForgoRequest)(nil),          // 84: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),      // 85: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 86: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),             // 87: braid.v1.Lookalike
+	(*Load)(nil),                  // 88: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 89: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 90: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 91: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 92: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 93: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),    // 94: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 95: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 96: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 97: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 98: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 99: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 100: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 101: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 102: braid.v1.FileDescription
+	(*Split)(nil),                 // 103: braid.v1.Split
+	(*ColumnStats)(nil),           // 104: braid.v1.ColumnStats
+	(*User)(nil),                  // 105: braid.v1.User
+	(*GrantsRequest)(nil),         // 106: braid.v1.GrantsRequest
+	(*GrantsResponse)(nil),        // 107: braid.v1.GrantsResponse
+	(*Grant)(nil),                 // 108: braid.v1.Grant
+	(*CapPriorityRequest)(nil),    // 109: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 110: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 111: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 112: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 113: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 114: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 115: braid.v1.Node
+	(*NodesRequest)(nil),          // 116: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 117: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 118: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 119: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 120: braid.v1.Finding
+	(*InviteRequest)(nil),         // 121: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 122: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 123: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 124: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 125: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 126: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 127: braid.v1.Policy
+	(*BackupRequest)(nil),         // 128: braid.v1.BackupRequest
+	nil,                           // 129: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 130: braid.v1.Program.FilesEntry
+	nil,                           // 131: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 132: braid.v1.AttachRequest.TypesEntry
+	nil,                           // 133: braid.v1.Policy.EgressPricesEntry
+	(*timestamppb.Timestamp)(nil), // 134: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 135: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	109, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	109, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	109, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	134, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	134, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	134, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	5,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	110, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	105, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
-	8,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	7,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	110, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	106, // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	110, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
-	4,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
-	4,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	110, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	16,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	110, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
-	15,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	109, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
-	21,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	22,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	17,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	18,  // 22: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	19,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	20,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	23,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	110, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	29,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	31,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	14,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	28,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	110, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	30,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	4,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
-	31,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
-	35,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
-	34,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
-	40,  // 37: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
-	2,   // 38: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
-	31,  // 39: braid.v1.Relation.columns:type_name -> braid.v1.Column
-	43,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	31,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
-	44,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	107, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	108, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	46,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	55,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
-	4,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	109, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	109, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	4,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
-	59,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	61,  // 52: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
-	1,   // 53: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
-	62,  // 54: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
-	109, // 55: braid.v1.LoadCommand.began:type_name -> google.protobuf.Timestamp
-	109, // 56: braid.v1.LoadCommand.search_ended:type_name -> google.protobuf.Timestamp
-	109, // 57: braid.v1.FoundPartition.written:type_name -> google.protobuf.Timestamp
-	58,  // 58: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	61,  // 59: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	67,  // 60: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	58,  // 61: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	31,  // 62: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	58,  // 63: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	66,  // 64: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	109, // 65: braid.v1.Load.time:type_name -> google.protobuf.Timestamp
-	67,  // 66: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	34,  // 67: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	67,  // 68: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	31,  // 69: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	82,  // 70: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	67,  // 71: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	31,  // 72: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	34,  // 73: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	82,  // 74: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	67,  // 75: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	67,  // 76: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	34,  // 77: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	77,  // 78: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	46,  // 79: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	79,  // 80: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	67,  // 81: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	31,  // 82: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	81,  // 83: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	82,  // 84: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	59,  // 85: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	34,  // 86: braid.v1.Split.file:type_name -> braid.v1.File
-	83,  // 87: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	84,  // 88: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	84,  // 89: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	91,  // 90: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	96,  // 91: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	110, // 92: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	109, // 93: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	110, // 94: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	110, // 95: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	110, // 96: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	110, // 97: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	110, // 98: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	110, // 99: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	110, // 100: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	110, // 101: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	7,   // 102: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	6,   // 103: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	10,  // 104: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	9,   // 105: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	9,   // 106: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	11,  // 107: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	24,  // 108: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	25,  // 109: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	12,  // 110: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	12,  // 111: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	32,  // 112: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	36,  // 113: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	41,  // 114: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	38,  // 115: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	49,  // 116: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	50,  // 117: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	51,  // 118: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	52,  // 119: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	53,  // 120: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	56,  // 121: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	45,  // 122: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	48,  // 123: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	60,  // 124: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	63,  // 125: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	64,  // 126: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	68,  // 127: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	73,  // 128: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	75,  // 129: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	78,  // 130: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	70,  // 131: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	71,  // 132: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	67,  // 133: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	72,  // 134: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	103, // 135: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	104, // 136: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	87,  // 137: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	89,  // 138: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	90,  // 139: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	85,  // 140: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	86,  // 141: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	92,  // 142: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	94,  // 143: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	97,  // 144: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	99,  // 145: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	102, // 146: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	101, // 147: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 148: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 149: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 150: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	14,  // 151: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	14,  // 152: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	27,  // 153: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	26,  // 154: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	13,  // 155: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	13,  // 156: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	33,  // 157: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	37,  // 158: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	42,  // 159: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	39,  // 160: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	3,   // 161: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	3,   // 162: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 163: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 164: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	54,  // 165: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	57,  // 166: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	47,  // 167: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 168: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	67,  // 169: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 170: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	65,  // 171: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	69,  // 172: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	74,  // 173: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	76,  // 174: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	80,  // 175: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	34,  // 176: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 177: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 178: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 179: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	103, // 180: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	37,  // 181: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	88,  // 182: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 183: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 184: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 185: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 186: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	93,  // 187: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	95,  // 188: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	98,  // 189: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	100, // 190: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 191: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 192: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	148, // [148:193] is the sub-list for method output_type
-	103, // [103:148] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	135, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	129, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	9,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
+	8,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
+	7,   // 9: braid.v1.SubmitRequest.deferral:type_name -> braid.v1.Deferral
+	135, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	130, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	135, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	0,   // 13: braid.v1.JobsRequest.state:type_name -> braid.v1.State
+	4,   // 14: braid.v1.Change.job:type_name -> braid.v1.Job
+	4,   // 15: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	135, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	24,  // 17: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	135, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	23,  // 19: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
+	22,  // 20: braid.v1.JobStatus.links:type_name -> braid.v1.LinkTraffic
+	16,  // 21: braid.v1.JobStatus.waits:type_name -> braid.v1.Wait
+	135, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
+	17,  // 23: braid.v1.JobStatus.stage_times:type_name -> braid.v1.StageTimes
+	134, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
+	134, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
+	135, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
+	134, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
+	134, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
+	134, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
+	134, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
+	21,  // 31: braid.v1.ForecastResponse.chain:type_name -> braid.v1.ForecastJob
+	21,  // 32: braid.v1.ForecastResponse.held:type_name -> braid.v1.ForecastJob
+	134, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
+	134, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	30,  // 35: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	31,  // 36: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	26,  // 37: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	25,  // 38: braid.v1.StageStatus.reuse:type_name -> braid.v1.Reuse
+	27,  // 39: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	28,  // 40: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	29,  // 41: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	32,  // 42: braid.v1.Group.moves:type_name -> braid.v1.Move
+	135, // 43: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	38,  // 44: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	40,  // 45: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	15,  // 46: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	37,  // 47: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	135, // 48: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	39,  // 49: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	25,  // 50: braid.v1.Stage.reuse:type_name -> braid.v1.Reuse
+	4,   // 51: braid.v1.Output.job:type_name -> braid.v1.Job
+	40,  // 52: braid.v1.Output.columns:type_name -> braid.v1.Column
+	44,  // 53: braid.v1.Output.parts:type_name -> braid.v1.Part
+	43,  // 54: braid.v1.Part.file:type_name -> braid.v1.File
+	45,  // 55: braid.v1.Part.segment:type_name -> braid.v1.Segment
+	42,  // 56: braid.v1.ReadPlan.output:type_name -> braid.v1.Output
+	49,  // 57: braid.v1.ReadPlan.selection:type_name -> braid.v1.Selection
+	8,   // 58: braid.v1.ReadPlan.limits:type_name -> braid.v1.Limits
+	134, // 59: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
+	49,  // 60: braid.v1.SelectPartRequest.selection:type_name -> braid.v1.Selection
+	45,  // 61: braid.v1.SelectPartRequest.segment:type_name -> braid.v1.Segment
+	44,  // 62: braid.v1.SelectedPart.part:type_name -> braid.v1.Part
+	135, // 63: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
+	55,  // 64: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
+	2,   // 65: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
+	40,  // 66: braid.v1.Relation.columns:type_name -> braid.v1.Column
+	58,  // 67: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	40,  // 68: braid.v1.Table.columns:type_name -> braid.v1.Column
+	59,  // 69: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	65,  // 70: braid.v1.Table.residency:type_name -> braid.v1.Residency
+	131, // 71: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	134, // 72: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
+	132, // 73: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	61,  // 74: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	65,  // 75: braid.v1.RestrictRequest.residency:type_name -> braid.v1.Residency
+	65,  // 76: braid.v1.RestrictResponse.residency:type_name -> braid.v1.Residency
+	74,  // 77: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	4,   // 78: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	134, // 79: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	134, // 80: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	4,   // 81: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
+	78,  // 82: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	80,  // 83: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
+	1,   // 84: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
+	81,  // 85: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
+	82,  // 86: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
+	83,  // 87: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
+	77,  // 88: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	80,  // 89: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
+	88,  // 90: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	77,  // 91: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	40,  // 92: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	77,  // 93: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	87,  // 94: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	88,  // 95: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	43,  // 96: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	88,  // 97: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	40,  // 98: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	103, // 99: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	88,  // 100: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	40,  // 101: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	43,  // 102: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	103, // 103: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	88,  // 104: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	88,  // 105: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	43,  // 106: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	98,  // 107: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	61,  // 108: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	100, // 109: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	88,  // 110: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	40,  // 111: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	102, // 112: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	103, // 113: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	78,  // 114: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	43,  // 115: braid.v1.Split.file:type_name -> braid.v1.File
+	104, // 116: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	108, // 117: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
+	105, // 118: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	105, // 119: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	115, // 120: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	120, // 121: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	135, // 122: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	134, // 123: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	135, // 124: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	135, // 125: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	135, // 126: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	135, // 127: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	135, // 128: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	135, // 129: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	135, // 130: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	135, // 131: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	8,   // 132: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	133, // 133: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	6,   // 134: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	11,  // 135: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	10,  // 136: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	10,  // 137: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	12,  // 138: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18,  // 139: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
+	19,  // 140: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
+	33,  // 141: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	34,  // 142: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	13,  // 143: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	13,  // 144: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	41,  // 145: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	46,  // 146: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	47,  // 147: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
+	50,  // 148: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
+	56,  // 149: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	53,  // 150: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	106, // 151: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	64,  // 152: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	66,  // 153: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	68,  // 154: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	69,  // 155: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	70,  // 156: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	71,  // 157: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	72,  // 158: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	75,  // 159: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 160: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 161: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	79,  // 162: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	84,  // 163: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	85,  // 164: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	89,  // 165: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	94,  // 166: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	96,  // 167: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	99,  // 168: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	91,  // 169: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	92,  // 170: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	88,  // 171: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	93,  // 172: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	127, // 173: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	128, // 174: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	111, // 175: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	113, // 176: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	114, // 177: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	109, // 178: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	110, // 179: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	116, // 180: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	118, // 181: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	121, // 182: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	123, // 183: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	126, // 184: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	125, // 185: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 186: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 187: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 188: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 189: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 190: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 191: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 192: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 193: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 194: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 195: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 196: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 197: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 198: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 199: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 200: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 201: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 202: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	107, // 203: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 204: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	67,  // 205: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 206: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 207: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 208: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 209: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	73,  // 210: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	76,  // 211: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 212: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 213: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	88,  // 214: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 215: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	86,  // 216: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	90,  // 217: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	95,  // 218: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	97,  // 219: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	101, // 220: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 221: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 222: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 223: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 224: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	127, // 225: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 226: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	112, // 227: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 228: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 229: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 230: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 231: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	117, // 232: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	119, // 233: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	122, // 234: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	124, // 235: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 236: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 237: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	186, // [186:238] is the sub-list for method output_type
+	134, // [134:186] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -8875,28 +11170,30 @@ func file_braid_proto_init() {
 	if File_braid_proto != nil {
 		return
 	}
-	file_braid_proto_msgTypes[4].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[21].OneofWrappers = []any{
+	file_braid_proto_msgTypes[5].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[30].OneofWrappers = []any{
 		(*ExplainRequest_Job)(nil),
 		(*ExplainRequest_Sql)(nil),
 	}
-	file_braid_proto_msgTypes[27].OneofWrappers = []any{
+	file_braid_proto_msgTypes[36].OneofWrappers = []any{
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[49].OneofWrappers = []any{
+	file_braid_proto_msgTypes[45].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[47].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[68].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[81].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[82].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[102].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[106].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   106,
+			NumMessages:   131,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

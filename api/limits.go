@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // LimitsOf has the limits that are not zero. It is nil if all are.
@@ -31,6 +31,8 @@ func (l *Limits) Set(r piece.Resource, amount int64) {
 		l.Spill = &amount
 	case piece.Output:
 		l.Output = &amount
+	case piece.Egress:
+		l.Egress = &amount
 	case piece.Time:
 		l.Time = durationpb.New(time.Duration(amount))
 	}
@@ -42,7 +44,7 @@ func (l *Limits) Amounts() map[piece.Resource]int64 {
 	if l == nil {
 		return amounts
 	}
-	for r, bytes := range map[piece.Resource]*int64{piece.Scratch: l.Scratch, piece.Spill: l.Spill, piece.Output: l.Output} {
+	for r, bytes := range map[piece.Resource]*int64{piece.Scratch: l.Scratch, piece.Spill: l.Spill, piece.Output: l.Output, piece.Egress: l.Egress} {
 		if bytes != nil {
 			amounts[r] = *bytes
 		}

@@ -190,16 +190,28 @@ class Model:
             owners[stage].add(owner)
         self.common = {stage for stage in owners if len(owners[stage]) > 1}
 
-    def growth(self, now, before):
-        """What to multiply a size by, given what it was in the smaller run. Nearly in proportion counts as in proportion."""
+    def power(self, now, before):
+        """The power of the data by which a size grows, given what it was in the smaller run. Nearly in proportion counts as in proportion."""
         if not now or not before:
-            return self.times
+            return 1
         power = math.log(now / before) / math.log(self.run.scale / self.smaller.scale)
-        return self.times ** (1 if power > .85 else max(0, power))
+        return 1 if power > .85 else max(0, power)
+
+    def powers(self, name, stage):
+        """Those of a stage's pieces, and of its parts."""
+        before = self.smaller and self.smaller.find(name, stage.spec["Title"])
+        return self.power(stage.piece_bytes(), before and before.piece_bytes()), self.power(stage.part_bytes(), before and before.part_bytes())
+
+    def reading(self, name, stage, side):
+        """The share of its input that a side reads, and what its maps cost."""
+        return self.run.window(name, stage.spec["Title"], side), self.run.cost("map", [t for t in stage.ran("map") if t.side == side])
+
+    def packing(self, stage):
+        return stage.packing()
 
     def tables(self):
         before = self.smaller.tables() if self.smaller else {}
-        return {name: [amount(*held) for held in table * self.growth(table[:, 0].sum(), name in before and before[name][:, 0].sum())]
+        return {name: [amount(*held) for held in table * self.times ** self.power(table[:, 0].sum(), name in before and before[name][:, 0].sum())]
                 for name, table in self.run.tables().items()}
 
     def rename(self, value, job):
@@ -222,22 +234,49 @@ class Model:
         self.jobs[name] = [{"Stages": [ids[s] for s in plan], "Until": [ids[s] for s in dropped]} for plan, dropped in history]
 
     def stage(self, name, stage, spec):
-        before = self.smaller and self.smaller.find(name, spec["Title"])
-        pieces = self.growth(stage.piece_bytes(), before and before.piece_bytes())
-        parts = min(self.growth(stage.part_bytes(), before and before.part_bytes()), max(pieces, 1))
+        pieces, parts = (self.times ** power for power in self.powers(name, stage))
+        parts = min(parts, max(pieces, 1))
         spec.update(Bytes=round(spec["Bytes"] * pieces), Single=spec["Single"] and stage.piece_bytes() * pieces < TOO_LARGE_FOR_ONE_GROUP)
         by_site, sides = np.array([stage.flows(site) for site in range(len(SITES))]), []
         for s, side in enumerate(spec["Sides"] or []):
             flows = by_site[:, s] if side["Scan"] else by_site[:, s].sum(axis=0, keepdims=True)
             mapped = max(self.times, pieces) if side["Combine"] else pieces
+            window, cost = self.reading(name, stage, s)
             sides.append({
-                "Window": self.run.window(name, spec["Title"], s), "Cost": self.run.cost("map", [t for t in stage.ran("map") if t.side == s]),
+                "Window": window, "Cost": cost,
                 "Flows": [{"Mapped": amount(*f[:2] * mapped), "Tight": f[2] * mapped, "Pieces": amount(*f[3:] * pieces)} for f in flows]})
         # A few small tasks say little of what a byte costs.
         costs = {op: self.run.cost(op, stage.ran(op)) if sum(t.read for t in stage.ran(op)) > 1e6 else usual for op, usual in self.run.usual.items()}
-        packs, saves = stage.packing()
+        packs, saves = self.packing(stage)
         return {"Spec": spec, "Sides": sides, "Slabs": stage.slabs().tolist(), "Overlaps": stage.shared(), "Packs": packs, "Saves": saves,
                 "Parts": amount(sum(t.rows for t in stage.ran("reduce")) * parts, stage.part_bytes() * parts), "Costs": costs}
+
+
+class WarmModel(Model):
+    """Jobs that read slices. The simulator has no slices, so a site's share is what the recorded site mapped: its new rows, and its slices' parts.
+
+    Each range of keys then lies mostly at its home, and the router leaves it there. journal/reference-night.md lists what that leaves out.
+    """
+
+    def __init__(self, run, cold, scale):
+        super().__init__(run, None, scale)
+        self.cold, self.stored = cold, {name: sum(held["Bytes"] for held in table) for name, table in cold.tables().items()}
+
+    def powers(self, name, stage):
+        like = self.cold.run.find(name, stage.spec["Title"])
+        return self.cold.powers(name, like) if like else (1, 1)
+
+    def reading(self, name, stage, side):
+        """The whole table's splits stand for the slices' parts, and share the recorded maps' cost."""
+        _, cost = super().reading(name, stage, side)
+        if scan := stage.spec["Sides"][side]["Scan"]:
+            cost["Byte"] *= sum(t.read for t in stage.ran("map") if t.side == side) * self.times / self.stored[scan["Table"]]
+        return 1, cost
+
+    def packing(self, stage):
+        """The slices are no input of a simulated pack, so it shrinks a part as the recorded ones did, whatever its bases."""
+        saved = sum(t.first - t.wrote[0] for t in {t.group: t for t in stage.ran("pack")}.values())
+        return 1 - saved / max(1, stage.part_bytes()), 0
 
 
 def amount(rows, size):
@@ -251,15 +290,24 @@ def write_scenario(root, name, seed, scale, speed):
     scenario.write(root)
 
 
-def write_profile(root, runs, scale):
-    """Adds profile.json to a scenario's folder. Recorded jobs of a kind take turns."""
+def enlarged(runs, scale):
     run, *smaller = sorted(map(Run, runs), key=lambda run: -run.scale)
-    model, turns = Model(run, smaller[0] if smaller else None, scale), defaultdict(int)
+    return Model(run, smaller[0] if smaller else None, scale)
+
+
+def write_profile(root, models, split_rows=0):
+    """Adds profile.json to a scenario's folder. The first model gives the tables, and the last that has a job's kind gives the job.
+
+    Recorded jobs of a kind take turns.
+    """
+    turns, jobs = defaultdict(int), {}
     for name in sorted(path.stem for path in root.glob("jobs/*.sql")):
-        alike = run.alike(name) or sys.exit(f"no recorded job is like {name}")
+        model = next((model for model in reversed(models) if model.run.alike(name)), None) or sys.exit(f"no recorded job is like {name}")
+        alike = model.run.alike(name)
         model.add(name, alike[turns[kind(name)] % len(alike)])
-        turns[kind(name)] += 1
-    profile = {"Sites": SITES, "Tables": model.tables(), "Stages": list(model.stages.values()), "Jobs": model.jobs}
+        turns[kind(name)], jobs[name] = turns[kind(name)] + 1, model.jobs[name]
+    stages = {id: stage for model in models for id, stage in model.stages.items()}
+    profile = {"Sites": SITES, "Tables": models[0].tables(), "Stages": list(stages.values()), "Jobs": jobs, "SplitRows": split_rows}
     (root / "profile.json").write_text(json.dumps(profile) + "\n")
 
 
@@ -274,4 +322,4 @@ if __name__ == "__main__":
     args = parser.parse_args()
     if not (args.dir / "scenario.yaml").exists():
         write_scenario(args.dir, args.name, args.seed, args.scale, args.speed)
-    write_profile(args.dir, args.run, args.scale)
+    write_profile(args.dir, [enlarged(args.run, args.scale)])

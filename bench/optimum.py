@@ -4,6 +4,7 @@
 DIR is what model.py wrote, so unlike ideal.py this goes by the sizes that braid sends. It is a linear program over all
 merge trees, with foresight of the links, free compute and divisible groups. It leaves out broadcast tables and the
 stages that read other stages, and takes keys to be evenly mixed over the sites. So it is a yardstick, and no strict bound.
+With --by-home first, the keys are divided by the site that has most of them, as a night that reads slices needs.
 """
 import itertools
 import json
@@ -60,7 +61,18 @@ class Exchange:
         return load * self.count
 
 
-def exchanges(profile):
+def by_home(stage):
+    """Yields a stage for each site, with the stretches of keys of which that site has the most."""
+    slabs = np.array(stage["Slabs"])
+    for home in set(slabs.argmax(axis=0)):
+        held = slabs[:, slabs.argmax(axis=0) == home].sum(axis=1)
+        shares = held / np.maximum(1, slabs.sum(axis=1))
+        sides = [{"Flows": [{"Pieces": {"Bytes": flow["Pieces"]["Bytes"] * share}} for flow, share in zip(side["Flows"], shares)]}
+                 for side in stage["Sides"]]
+        yield stage | {"Sides": sides, "Parts": {"Bytes": stage["Parts"]["Bytes"] * held.sum() / slabs.sum()}}
+
+
+def exchanges(profile, divided):
     """Yields the stages that scan tables and send much. Those of one title and size count as one."""
     stages, trees, alike = {tuple(s["Spec"]["ID"]): s for s in profile["Stages"]}, Trees(len(profile["Sites"])), {}
     counts = Counter()
@@ -71,7 +83,8 @@ def exchanges(profile):
             if size > 5e5 and all(side["Scan"] for side in stage["Spec"]["Sides"]) and "each site" not in stage["Spec"]["Title"]:
                 key = stage["Spec"]["Title"], name == plans[-1]["Stages"][-1]
                 counts[key] += size / alike.setdefault(key, (stage, size))[1]
-    return [Exchange(alike[key][0], key[1], count, trees) for key, count in counts.items()]
+    return [Exchange(stage, key[1], count, trees) for key, count in counts.items()
+            for stage in (by_home(alike[key][0]) if divided and np.any(alike[key][0]["Slabs"]) else [alike[key][0]])]
 
 
 def fullest(night, room):
@@ -87,9 +100,9 @@ def fullest(night, room):
         value, price = result.fun, 1e-9 - result.ineqlin.marginals.reshape(room.shape)
 
 
-def optimum(root):
+def optimum(root, divided=False):
     scenario, profile = yaml.safe_load((root / "scenario.yaml").read_text()), json.loads((root / "profile.json").read_text())
-    night, seconds = exchanges(profile), 100
+    night, seconds = exchanges(profile, divided), 100
     for _ in range(5):  # links swing, so their room is not quite in proportion to the time
         room = ideal.capacity(scenario, seconds)
         seconds *= fullest(night, GOODPUT * np.array([[room.get((a, b), 0) for b in profile["Sites"]] for a in profile["Sites"]]))
@@ -97,5 +110,6 @@ def optimum(root):
 
 
 if __name__ == "__main__":
-    for path in sys.argv[1:]:
-        print(f"{path} optimum_s={optimum(Path(path)):.0f}")
+    divided = sys.argv[1:2] == ["--by-home"]
+    for path in sys.argv[1 + divided:]:
+        print(f"{path} optimum_s={optimum(Path(path), divided):.0f}")

@@ -14,7 +14,7 @@ def main(lines, picture):
         runs[name].append(dict(figure.split("=") for figure in figures if "=" in figure))
     _, axes = plt.subplots(figsize=(7.5, 3.2), layout="constrained")
     for row, figures in enumerate(runs.values()):
-        for key, colour, label in (("haul_s", "#b0b0b0", "hauling the input to one site"), ("makespan_s", "#1f6fb5", "braid, measured")):
+        for key, colour, label in (("haul_s", "#b0b0b0", "hauling the input over direct links"), ("makespan_s", "#1f6fb5", "braid, measured")):
             ratios = [float(f[key]) / float(f["ideal_s"]) for f in figures]
             axes.scatter(ratios, [row] * len(ratios), color=colour, alpha=.75, label=None if row else label)
     axes.axvline(1, color="black", linewidth=.8)

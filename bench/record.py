@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Keeps what model.py needs of a run in one small file.
 
-The run is what `BRAID_LOG=debug bench/run NAME --keep RUN` left.
+The run is what `BRAID_LOG=debug bench/run NAME --keep RUN` left, or `BRAID_LOG=debug bench/days.py DIR --logs RUN`.
 """
 import argparse
 import json
@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 LINE = re.compile(r'msg="profile (\w+)" (.*)')
+NAMED = re.compile(r'msg="profile plan" owner=(job-\S+) name=([\w-]+)')
 
 
 def read(run):
@@ -25,9 +26,27 @@ def read(run):
     return {"cpu_s": json.loads((run / "report.json").read_text())["cpu_s"], "logs": logs}
 
 
+def read_night(run, night, cpu_s):
+    """The same for one night of days.py's logs. Slices' own jobs are left out, and so are jobs that did not run on every night before."""
+    found = sorted((line, path.name.split("-")[1]) for path in run.iterdir() for line in path.read_text(errors="replace").splitlines() if LINE.search(line))
+    owners = {}  # by name and job, in the order in which they began
+    for owner, name in (named.groups() for line, _ in found if (named := NAMED.search(line))):
+        owners.setdefault(name, {})[owner.split("-")[1]] = owner
+    chosen = {f"owner={list(runs.values())[night - 1]}" for runs in owners.values() if len(runs) >= night}
+    logs = {}
+    for line, site in found:
+        what, text = LINE.search(line).groups()
+        if text.split()[0] in chosen:
+            logs.setdefault(site, []).append((what, text))
+    return {"cpu_s": cpu_s, "logs": logs}
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", type=Path)
     parser.add_argument("file", type=Path)
+    parser.add_argument("--night", type=int, help="which of days.py's nights to keep, from 1")
+    parser.add_argument("--cpu-s", type=float, default=0, help="its night_cpu_s, as days.py printed it")
     args = parser.parse_args()
-    args.file.write_bytes(lzma.compress(json.dumps(read(args.run)).encode(), preset=9 | lzma.PRESET_EXTREME))
+    recording = read_night(args.run, args.night, args.cpu_s) if args.night else read(args.run)
+    args.file.write_bytes(lzma.compress(json.dumps(recording).encode(), preset=9 | lzma.PRESET_EXTREME))

@@ -18,7 +18,16 @@ import model
 NODES, CORES = (400, 200, 150, 100, 70, 50, 30), 8
 SPEED = 40  # real links, to make.py's
 NIGHT, EXCHANGE_MB = 8400, 5e6  # times scale 1; of partials
-RECORDED = {"night": ["night-0.5.xz@0.5", "night-1.xz@1"], "exchange": ["common-keys-0.5.xz@0.5"]}
+# A load of a whole day makes a split for each slot (journal/split-size.md). These are the smallest tables'; the others' are a little larger.
+SPLIT_ROWS = 12e6 * NIGHT / (sum(NODES) * CORES)
+RECORDED = {"night": ["night-0.25.xz@0.25", "night-0.5.xz@0.5"], "exchange": ["common-keys-0.5.xz@0.5"]}
+# Two kinds of job have other plans at full size, so they were recorded apart (journal/reference-night.md).
+REPLANNED = ["replanned-0.5.xz@0.5", "replanned-1.xz@1"]
+WARM = "third-night-0.15.xz@0.15"  # of night_days.py
+
+
+def recorded(run):
+    return str(Path(__file__).parent / "recorded" / run)
 
 
 def night(spec, args):
@@ -26,6 +35,8 @@ def night(spec, args):
     for timed in spec["jobs"] + spec["events"]:
         for key in {"at", "for"} & timed.keys():
             timed[key] = f"{ideal.seconds(timed[key]) * NIGHT / SPEED / args.shrink:.3f}s"
+    for job in spec["jobs"] if args.at_once or args.warm else []:
+        job["at"] = "0s"
     spec["events"].append({"at": f"{3600 / args.shrink:.3f}s", "cut": "hamburg", "for": f"{1800 / args.shrink:.3f}s"})
     spec["events"].sort(key=lambda event: ideal.seconds(event["at"]))
     return NIGHT / args.shrink
@@ -63,8 +74,13 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--shrink", type=float, default=1, help="divides the data, and the times of jobs and events")
     parser.add_argument("--run", action="append", metavar="RUN@SCALE", help="in place of the recorded runs")
+    parser.add_argument("--at-once", action="store_true", help="submit every job at the last load, and not over 1.7 hours")
+    parser.add_argument("--warm", nargs="?", const=recorded(WARM), metavar="RUN@SCALE", help="play the third of three nights; implies --at-once")
     args = parser.parse_args()
-    args.run = args.run or [str(Path(__file__).parent / "recorded" / run) for run in RECORDED[args.what]]
+    if args.what != "night" and (args.warm or args.at_once):
+        parser.error("--warm and --at-once are for the night")
+    replanned = args.what == "night" and not args.run
+    args.run = args.run or [recorded(run) for run in RECORDED[args.what]]
     name, enlarge = {"night": ("night", night), "exchange": ("drift", exchange)}[args.what]
     model.write_scenario(args.dir, name, args.seed, 1, SPEED)
     spec = yaml.safe_load((args.dir / "scenario.yaml").read_text())
@@ -72,5 +88,11 @@ if __name__ == "__main__":
         site.update(nodes=nodes, cores=CORES)
     scale = enlarge(spec, args)
     (args.dir / "scenario.yaml").write_text(yaml.safe_dump(spec, default_flow_style=None, sort_keys=False))
-    model.write_profile(args.dir, args.run, scale)
+    split_rows = max(make.ROWS_PER_FILE, SPLIT_ROWS / args.shrink) if args.what == "night" else 0
+    models = [model.enlarged(args.run, scale)]
+    if args.warm:
+        models.append(model.WarmModel(model.Run(args.warm), models[0], scale))
+    if replanned:
+        models.append(model.enlarged(map(recorded, REPLANNED), scale))
+    model.write_profile(args.dir, models, split_rows)
     print(f"scale={scale:.1f}")

@@ -125,6 +125,21 @@ HEAVY = {
         | {"invented rows": "SELECT parcel, id FROM got EXCEPT SELECT parcel, id FROM scans"},
     ),
 }
+# These exchange a few kB. Two sites that reduce the second may get different parts.
+SMALL = {
+    "depots": Query("SELECT depot, count(*) + {salt} AS n, sum(kg) AS kg FROM trips GROUP BY depot", EXACT),
+    "depots with any note": Query(
+        "SELECT depot, count(*) + {salt} AS n, any_value(note) AS note FROM trips GROUP BY depot",
+        same("depot, n") | {"invented rows": "SELECT depot, note FROM got EXCEPT SELECT depot, note FROM trips"},
+    ),
+    "depots arbitrary": Query(
+        """SELECT depot, note, note[:1] || {salt} AS bin, count(*) OVER (PARTITION BY note[:1]) AS peers
+        FROM (SELECT depot, any_value(note) AS note FROM trips GROUP BY depot)""",
+        same("depot")
+        | peers_agree("bin")
+        | {"invented rows": "SELECT depot, note FROM got EXCEPT SELECT depot, note FROM trips"},
+    ),
+}
 
 
 def program(mapper, reducer, *flags, table="trips"):
@@ -251,11 +266,22 @@ NAMINGS = {
         rank() OVER (ORDER BY day) AS place FROM daily GROUP BY day, lot, tag) WHERE day = '{date}' AND place > 0""",
 }
 DATED |= {name: Query(sql, EXACT) for name, sql in NAMINGS.items()}
+# Most meters are in only one lot, so every lot shows in the answer. The others are combined across days and sites.
+METERS = """SELECT meter, min(lot) AS lot, count(*) AS n, sum(units) AS units, max(tag) AS tag
+    FROM meters WHERE day BETWEEN DATE '{first}' AND DATE '{last}' GROUP BY meter"""
+WINDOWS = {
+    "meters": Query(METERS, EXACT),
+    "meters joined": Query(
+        """SELECT lot, tag, units, plate FROM meters JOIN trucks ON meter % 30000 = truck
+        WHERE day BETWEEN DATE '{first}' AND DATE '{last}'""",
+        EXACT,
+    ),
+}
 # These read a table that changes. Its rows come in numbered lots, and the answer says which it saw.
 CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates", "books": "books"}
 CHANGING |= {"crates": "crates", "aging": "aging", "lake": "lake", "cargo": "cargo", "stock": "stock"}
-CHANGING |= dict.fromkeys(DATED, "daily")
-QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
+CHANGING |= dict.fromkeys(DATED, "daily") | dict.fromkeys(WINDOWS, "meters")
+QUERIES = STEADY | HEAVY | SMALL | WINDOWS | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     "books": Query(
         """SELECT lot, depot, count(*) AS n, sum(kg * units) AS fare, max(tag) AS tag
         FROM trips JOIN books ON trips.id % 1000 = books.units GROUP BY ALL""",

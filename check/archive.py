@@ -1,6 +1,7 @@
 """Clients whose loads and outputs have lists that are files, whose rows expire, and whose downloads are cut short."""
 
 import datetime
+import functools
 import itertools
 import shutil
 import time
@@ -40,7 +41,8 @@ def offer_again(client, load):
         folder = copy_of(client, client.world.folder / load["sent"][2], load["partition"])
         homes = [site for site in client.world.homes() if site in client.shift.sites]
         site = client.draw.choice(homes or [load["site"]])  # The only site with input may be the one that was healed.
-        client.ask("load", "crates", folder, *flags, site=site, what="copy", lot=load["lot"])
+        call = functools.partial(client.lab.call, site, "load", "crates", folder, *flags, what="copy", lot=load["lot"])
+        client.offer_loaded(call, site, "crates", load["partition"])
 
 
 def many_files(client):

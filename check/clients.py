@@ -5,9 +5,11 @@ import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from answers import HEAVY, PROGRAMS, STATEMENTS, STEADY, job_of
 from history import FOUND_PARTIAL, OUTDATED, REMOVED
+from searches import late_search, named_debt
 from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
@@ -56,6 +58,18 @@ class Client:
             lambda reply: reply["exit"] in (0, 3) or (site and site not in self.world.sites),
         )
 
+    def offer_loaded(self, call, site, table, partition):
+        """Repeats a load of files that the table has. A try that broke off may owe them unread, and a refusal pays nothing."""
+        tries = []
+
+        def counted():
+            tries.append(call())
+            return tries[-1]
+
+        reply = self.insist(counted, lambda reply: reply["exit"] in (0, 3) or site not in self.world.sites)
+        if reply["exit"] == 3 and len(tries) > 1:
+            self.ask("forgo", table, partition, site=site)
+
     def at_once(self, *calls, site=None):
         with ThreadPoolExecutor() as pool:
             return list(pool.map(lambda args: self.lab.call(site or self.site(), *args[:-1], **args[-1]), calls))
@@ -98,8 +112,10 @@ class Client:
         def call():
             reply = self.lab.call(self.site(), "wait", job["id"], "--timeout", "6s")
             if reply["exit"] == 5:  # Only a status tells a job that starves from one that waits for its input.
-                for seen in self.lab.call(self.site(), "status", job["id"])["got"]:
+                status = self.lab.call(self.site(), "status", job["id"])
+                for seen in status["got"]:
                     self.forgo_abandoned(seen["waiting"])
+                self.settle_late_searches(status)
             return reply
 
         reply = self.insist(
@@ -115,6 +131,23 @@ class Client:
         for site, table, partition in list(self.world.abandoned) if "gave up" in reason else []:
             if re.search(rf"{partition}\b", reason) and site in self.world.sites:
                 self.lab.call(site, "forgo", table, partition)
+
+    def settle_late_searches(self, status: dict) -> None:
+        """A node may record a killed loader's search after its repeat has succeeded. Then only one more run pays for it.
+
+        Where another client may since have dropped or replaced those rows, a run would bring them back, so it forgoes.
+        """
+        late = named_debt(status) and late_search(self.lab.history(), status)
+        if not late or (site := late.repeat["site"]) not in self.world.sites:
+            return
+        sent, is_haul = late.repeat["sent"], late.repeat["what"] == "haul"
+        if is_haul and Path(sent[2]).parent.name != self.name:  # Its owner may be spoiling that folder.
+            return
+        if is_haul or late.repeat.get("lot") in self.world.lasting:
+            notes = {key: late.repeat[key] for key in ("what", "lot", "partition")}
+            if self.ask(*sent, site=site, **notes, late_search=True)["exit"] != 3:  # A draining site refuses it.
+                return
+        self.lab.call(site, *late.forgo, what="forgo of a late search")
 
     def get(self, job):
         return self.insist(lambda: self.lab.get(self.site(), job))
@@ -133,6 +166,8 @@ class Client:
         lot = next(self.lab.serial)
         args = ["load", table, self.world.write_lot(table, partition, lot)]
         notes = {"lot": lot, "partition": partition}
+        if persist:
+            self.world.lasting.add(lot)
         if interrupt:
             self.lab.call(site, *args, kill_after=self.draw.uniform(0.1, 0.7), **notes)
             if self.draw.random() < 0.5 and not persist:
@@ -277,11 +312,14 @@ class Client:
         time.sleep(self.draw.uniform(2, 8))
         if self.draw.random() < 0.5:
             lot = self.shelve(site, name, old=lot)
+            if name.endswith(".csv"):  # Jobs wait for a text file that has shrunk.
+                self.ask("attach", "gates", self.world.shelf(site) / "gates", site=site)
             time.sleep(self.draw.uniform(2, 8))
         if self.draw.random() < 0.4:
             began = self.lab.now()
             (self.world.shelf(site) / "gates" / name).unlink()
             self.lab.record("file", began, name=name, lot=None, old=lot)
+            self.ask("attach", "gates", self.world.shelf(site) / "gates", site=site)  # Or else jobs wait for its rows.
 
     def read_files(self):
         if (job := self.submit({"query": "gates"})) and not self.wait(job):
@@ -329,10 +367,12 @@ class Client:
         """Loads a partition of a table that jobs are reading, and may drop it again."""
         partition = f"batch={next(self.lab.serial)}"
         site = self.draw.choice([site for site in self.shift.sites if site in (*self.world.holders, NEW_SITE)])
-        self.load("feed", partition, site, interrupt=self.draw.random() < 0.3)
+        lot = self.load("feed", partition, site, interrupt=self.draw.random() < 0.3)
         time.sleep(self.draw.uniform(0, 2))
         if self.draw.random() < 0.4:
             self.ask("drop", "--table", "feed", "--partition", partition, partition=partition)
+        else:
+            self.world.lasting.add(lot)
 
     def read_feed(self):
         self.collect(self.submit({"query": "feed"}))

@@ -9,7 +9,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from answers import STATEMENTS
+from answers import HEAVY, PROGRAMS, SMALL, STATEMENTS, STEADY
 
 UNFOLLOWED = "/* psql */ "
 OUTDATED = "have been replaced since"  # What braid says of a job whose input was corrected after it had read it.
@@ -20,6 +20,8 @@ HALF_HANDED = "has handed some of these rows"  # Of a drop by site, during a dra
 DISK_FULL = "disk is full"
 NO_TABLE = "does not exist"
 OVERTAKEN = "has changed nothing"  # Of a statement whose table a later one has changed.
+UNANSWERED = "has yet to say whether a load failed"  # Of a site that a job with a provisional pin waits for.
+COMPACT = "COMPACT"  # The statement of a job that braid submits by itself. writes.py follows those.
 PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
 KEPT_DAYS = 2  # The policy of the table `aging`.
 
@@ -35,14 +37,18 @@ def night_failed(call):
 
 
 def progress(status):
-    """How much work each site has finished in each stage, if the reply is a status."""
+    """How much work each site has finished in each stage, and whether the job has a pin, if the reply is a status."""
     if "stages" not in status:
         return {}
     counts = {
         (stage["id"], site["site"], work): site[work]
         for stage in status["stages"] for site in stage["sites"] for work in ("batches_mapped", "groups_reduced")
     }  # fmt: skip
-    return {"progress": Counter(counts)}
+    return {"progress": Counter(counts), "has pin": bool(status["stages"]) or UNANSWERED in status["waiting"]}
+
+
+def in_window(job, load):
+    return f"day={job.ask['first']}" <= load["partition"] <= f"day={job.ask['last']}"
 
 
 def earliest(calls, edge):
@@ -60,6 +66,21 @@ class Job:
 
     def seen(self, *states):
         return [sighting for sighting in self.sightings if sighting["state"] in states]
+
+    def at_work(self, sighting: dict) -> bool:
+        """Whether the job ran then, or worked on a provisional pin, which braid reports as waiting.
+
+        An attempt keeps the pin that a status has shown. A job on the tables that never change has no input to wait for.
+        """
+        if sighting["state"] != "waiting":
+            return sighting["state"] == "running"
+        query = self.ask["query"]
+        if query in STEADY or query in HEAVY or query in SMALL or query in PROGRAMS or query.startswith("fickle"):
+            return True
+        return any(
+            seen.get("has pin") and seen["attempt"] == sighting["attempt"] and seen["began"] <= sighting["began"]
+            for seen in self.sightings
+        )
 
     @property
     def submitted_by(self):
@@ -104,9 +125,10 @@ class History:
         for entry in entries:
             self.by_kind[entry["what"]].append(entry)
         (self.start,) = self.all("start")
-        for entry in (entry for entry in entries if entry["what"] != "night"):
+        for entry in (entry for entry in entries if entry["what"] not in ("night", "write")):
             for reply in entry.get("got", []):
-                if "attempt" in (job := reply.get("job", reply)) and not job.get("sql", "").startswith(UNFOLLOWED):
+                job = reply.get("job", reply)
+                if "attempt" in job and not job.get("sql", "").startswith(UNFOLLOWED) and job.get("statement") != COMPACT:
                     self.sight(job | progress(reply), entry)
                 if "parts" in reply:
                     self.jobs[job["id"]].parts = [part["file"]["hash"] for part in reply["parts"]]

@@ -1,6 +1,6 @@
 """Judges a history against the promises. Each check yields a sentence for each violation that it can prove.
 
-docs/promises.md says which check covers which promise. `python judge.py FOLDER` judges a kept run again.
+check/promises.md says which check covers which promise. `python judge.py FOLDER` judges a kept run again.
 """
 
 import itertools
@@ -12,8 +12,11 @@ from collections import Counter, defaultdict
 from datetime import date, datetime
 from pathlib import Path
 
+import deletes
 import disks
-from answers import BAD, CHANGING, DATED, HEAVY, NAMINGS, STATEMENTS, STEADY, TABLE_READS, Oracle
+import regions
+import writes
+from answers import BAD, CHANGING, DATED, HEAVY, NAMINGS, STATEMENTS, STEADY, TABLE_READS, WINDOWS, Oracle
 from history import (
     EXPIRED,
     FOUND_PARTIAL,
@@ -26,6 +29,7 @@ from history import (
     REMOVED,
     History,
     earliest,
+    in_window,
     night_failed,
     settled,
 )  # fmt: skip
@@ -34,6 +38,7 @@ REPLACED = {"books": "replace", "stock": "restock"}  # The calls that replace ea
 SET_ASIDE = 15  # Seconds. A node has a file back some ten after its read errors have passed.
 RETURN = 5  # Seconds in which a node that has been started again tells its lead what it holds.
 QUIET = 15  # Seconds. Few jobs that need every site run at once, so some time passes between two of them.
+UNCHECKED = "has yet to check its input"  # What a driver says for want of a reason. Only a fault may make that last.
 EXITS = {"finished": 0, "failed": 1, "cancelled": 4}
 SKEW = 300  # Seconds by which a job may be misdated. The clocks that the check spoils are hours out.
 LOT = 2000  # Rows.
@@ -124,6 +129,34 @@ def replacing_is_atomic(history, oracle):
             possible = {v.lot for v, end in zip(versions, ends) if v.may_come < pinned and job.submitted < end}
             if len(seen) != 1 or not seen <= possible:
                 yield f"job {job.id} has the lots {sorted(seen)} of {site}, and not one of {sorted(possible)}"
+
+
+def windows_are_current(history, oracle):
+    """Of each site's day in its window, a job has the lots of some instant between its submission and its pin.
+    Every site loads every day, so it may lack none. right_answers wants each lot whole, and none from another day."""
+    for call in history.all("meter", exit=3):
+        yield f"{call['sent']} at {call['began']} was refused: {call['error']}"
+    for job, files in outputs(history):
+        if job.ask["query"] not in WINDOWS:
+            continue
+        lots, pinned = oracle.lots_in(files), history.first_pinned_by(job)
+        for site, partition in {(c["site"], c["partition"]) for c in history.all("meter") if in_window(job, c)}:
+            calls = history.all("meter", site=site, partition=partition)
+            steps = [list(tries) for _, tries in itertools.groupby(calls, lambda call: call["lot"])]
+            ends = [*(earliest([t for t in tries if t["exit"] == 0], "ended") for tries in steps[1:]), math.inf]
+            possible = [t[0]["lots"] for t, end in zip(steps, ends) if t[0]["began"] < pinned and job.submitted < end]
+            if (seen := sorted(lots & {call["lot"] for call in calls})) not in possible:
+                yield f"job {job.id} has the lots {seen} of {partition} at {site}, and not one of {possible}"
+
+
+def direct_reads_are_whole(history, oracle):
+    """A query of a name, which needs no job, gives the rows of that name's newest job."""
+    for call in history.all("direct read", exit=3):
+        yield f"{call['sent']} at {call['began']} was refused: {call['error']}"
+    for job, files in outputs(history):
+        for call in history.all("direct read", exit=0, ask={"job": job.id}):
+            for wrong in oracle.wrongs(job.ask, [call["file"]], oracle.lots_in(files)):
+                yield f"{call['sent']} at {call['began']} got {wrong}"
 
 
 def outdated_outputs_say_so(history, oracle):
@@ -253,12 +286,22 @@ def nights_are_fresh(history, _):
             yield f"{call['sent']} at {call['began']} exited with {call['exit']}: {call['error']}"
 
 
+def ended_after(history, job, instant):
+    """Whether braid dates the job's end after that instant. That proves nothing in a run with a wrong clock."""
+    stamp = job.seen("finished")[0]["own end"]
+    if not stamp or history.all("fault", kind="misdate node"):
+        return False
+    return datetime.fromisoformat(stamp).timestamp() - history.start["unix_time"] > instant
+
+
 def removal_loses_no_copy(history, _):
     """Between the two looks no disk is harmed but the one that the entry names, which may cost a file one copy.
     Input that is lost shows in failures_have_cause."""
     for removal in history.all("removal"):
         for job in history.finished():
-            # The files of a job that is seen running afterwards were no output yet. two_sites_at_success judges those.
+            # The files of a job that still ran afterwards were no output yet. two_sites_at_success judges those.
+            if ended_after(history, job, removal["ended"]):
+                continue
             for part in job.parts or [] if job.unfinished_at < removal["ended"] < history.safe_until(job) else []:
                 file = f"{job.seen('finished')[0]['attempt']}/{part}"
                 before, after = (disks.sites_with(removal[look], file) for look in ("before", "after"))
@@ -343,6 +386,21 @@ def marked(job):
     return {shortfall["site"] for shortfall in job.seen("finished")[0]["partial"]}
 
 
+def left_out(job):
+    """The sites of which a finished job's output says that it has no rows at all, since they were behind and out of reach."""
+    return {s["site"] for s in job.seen("finished")[0]["partial"] if "none of its rows were read" in s.get("why", "")}
+
+
+def was_struck(history, site, job):
+    """Whether a fault stopped a node of the site, or cut one of its links, while the job could be pinned."""
+    return any(
+        site in {node.split("/")[0] for node in fault["nodes"]} | {end for link in fault["links"] for end in link}
+        for fault in history.all("fault")
+        if fault["kind"].startswith(("kill", "pause", "wipe", "rewind", "cut"))
+        and fault["began"] < job.pinned_by and job.submitted < fault["ended"] + (fault["seconds"] or 0) + RETURN
+    )  # fmt: skip
+
+
 def late_sites(history, oracle):
     """Each site that has loaded an earlier date is in the answer, has sealed the date, was removed, or is in the mark."""
     loads = [load for load in history.all("load", forbidden=None) if load["sent"][1] == "daily"]
@@ -352,7 +410,14 @@ def late_sites(history, oracle):
         partition, seen = f"day={job.ask['date']}", oracle.lots_in(files)
         source = history.named(job.ask["source"])[0] if "source" in job.ask else job
         before = [load for load in loads if load["exit"] == 0 and load["ended"] < source.submitted]
+        for site in left_out(job):
+            if not was_struck(history, site, source):
+                yield f"job {job.id} left out {site}, which no fault had put out of reach"
+            if any(load["site"] == site and load["lot"] in seen for load in loads):
+                yield f"job {job.id} has rows of {site}, and says that it has none"
         for load in before:
+            if load["site"] in left_out(job):
+                continue
             if load["lot"] not in seen and (load["partition"] == partition or job.ask["query"] == "all dates"):
                 yield f"job {job.id} lacks lot {load['lot']}, which {load['site']} had loaded before it"
         if job.ask["query"] in ("all dates", *NAMINGS) and all(load["partition"] != partition for load in before):
@@ -671,8 +736,9 @@ def nothing_starves(history, _):
     as long after a later job of the same kind, and of no higher priority, has finished. Nor may a drain last so long."""
     good = [job for job in history.jobs.values() if job.ask["query"] not in BAD]
     for job in good:
-        for attempt in {seen["attempt"] for seen in job.seen("running")}:
-            running = [seen for seen in job.seen("running") if seen["attempt"] == attempt]
+        at_work = list(filter(job.at_work, job.sightings))
+        for attempt in {seen["attempt"] for seen in at_work}:
+            running = [seen for seen in at_work if seen["attempt"] == attempt]
             since, until = earliest(running, "ended"), max(seen["began"] for seen in running)
             if (calm := history.calm(since, until)) > PATIENCE:
                 yield f"job {job.id} ({job.ask}) ran from {since} to {until}, and {calm:.0f} s of that had no fault"
@@ -691,11 +757,11 @@ def nothing_starves(history, _):
 
 
 def standstills(job):
-    """The spans in which a job ran in one attempt, and no status of it had more finished work than an earlier one."""
+    """The spans in which a job was at work in one attempt, and no status of it had more finished work than an earlier one."""
     looks = sorted(job.sightings, key=lambda seen: seen["began"])
-    for (state, _), run in itertools.groupby(looks, lambda seen: (seen["state"], seen["attempt"])):
+    for (at_work, _), run in itertools.groupby(looks, lambda seen: (job.at_work(seen), seen["attempt"])):
         most, since, until = Counter(), None, None
-        for seen in run if state == "running" else []:
+        for seen in run if at_work else []:
             if since is None or seen.get("progress", Counter()) - most:
                 yield from [(since, until)] * (until is not None)
                 most, since, until = most | seen.get("progress", Counter()), seen["ended"], None
@@ -764,9 +830,11 @@ def reports_are_true(history, oracle):
     silent_since = {}  # A job is between two things for a moment, and then has nothing to say.
     for call, seen in ((status, got) for status in history.all("status", exit=0) for got in status["got"]):
         job = seen.get("job", seen)
-        if job["state"] != "waiting" or seen["waiting"] or job["reason"]:
+        if job["state"] != "waiting" or job["reason"] or (seen["waiting"] and UNCHECKED not in seen["waiting"]):
             silent_since.pop(job["id"], None)
-        elif call["began"] > (since := silent_since.setdefault(job["id"], call["ended"])) + QUIET:
+            continue
+        since = silent_since.setdefault(job["id"], call["ended"])
+        if (history.calm(since, call["began"]) if seen["waiting"] else call["began"] - since) > QUIET:
             yield f"job {job['id']} has waited from {since} to {call['began']}, and nothing says what for"
     for job, files in outputs(history):
         if (said := job.seen("finished")[0]["rows"]) != (rows := oracle.count(files)):
@@ -849,6 +917,7 @@ CHECKS = [
     failed_loads_stop_seals, nothing_starves, no_site_has_most_votes, failed_loads_hold_jobs, nights_are_fresh,
     removal_loses_no_copy, one_full_disk_stops_no_load, nothing_stands_still, tills_follow_their_steps,
     reports_are_true, nothing_outlives_the_lab, refused_loads_hold_jobs, no_clock_misdates_a_job,
+    windows_are_current, direct_reads_are_whole, *writes.CHECKS, *deletes.CHECKS, *regions.CHECKS,
 ]  # fmt: skip
 
 

@@ -128,10 +128,17 @@ class Lab:
 
     def psql(self, site, ask):
         """Runs a query through the Postgres protocol. Its job is not followed: only the rows are judged."""
-        began, file = self.now(), f"{next(self.serial)}.csv"
-        psql = ["psql", "-X", "--csv", "-o", self.folder / "received" / file, "-c", UNFOLLOWED + sql_of(ask)]
-        reply = self.run(site, ["env", "--profile", self.profile(site), "--", *psql], 30)
-        self.record("psql", began, **reply, ask=ask, file=file)
+        self.postgres("psql", site, [UNFOLLOWED + sql_of(ask)], ask)
+
+    def postgres(self, what, site, messages, ask, user=None, kill_after=30):
+        """Sends the messages in turn on one connection, until one fails."""
+        began, path = self.now(), self.folder / "received" / f"{next(self.serial)}.csv"
+        path.touch()
+        psql = ["psql", "-X", "--csv", "-v", "ON_ERROR_STOP=1", "-o", path]
+        psql += [arg for message in messages for arg in ("-c", message)]
+        profile = self.profile_as(user, site) if user else self.profile(site)
+        reply = self.run(site, ["env", "--profile", profile, "--", *psql], kill_after)
+        return self.record(what, began, **reply, ask=ask, file=path.name)
 
     def sql(self, site, ask):
         """The same through `braid sql`."""
@@ -141,10 +148,11 @@ class Lab:
         """The same for the rows under a name, which must be the answer to `ask`."""
         return self.printed("show", site, ["get", name, "-"], ask)
 
-    def printed(self, what, site, args, ask):
+    def printed(self, what, site, args, ask, user=None):
         began, file = self.now(), f"{next(self.serial)}.csv"
+        profile = self.profile_as(user, site) if user else self.profile(site)
         with open(self.folder / "received" / file, "w") as rows:
-            reply = self.run(site, args, 30, ["--patience", "4s", "--profile", self.profile(site)], rows)
+            reply = self.run(site, args, 30, ["--patience", "4s", "--profile", profile], rows)
         return self.record(what, began, **reply, ask=ask, file=file)
 
     def run(self, site, args, kill_after, flags=(), stdout=subprocess.PIPE, program=None):
@@ -173,7 +181,7 @@ class Lab:
         """Records where a job's groups went, without the bulky market."""
         began, reply = self.now(), self.client(site, ["explain", job], 10)
         stages = [stage for line in reply["got"] for stage in line.get("run", {}).get("stages", [])]
-        stages = [{key: stage[key] for key in ("title", "sites", "groups")} for stage in stages]
+        stages = [{key: stage[key] for key in ("title", "sites", "groups", "reuse") if key in stage} for stage in stages]
         self.record("explain", began, **reply | {"got": []}, job=job, stages=stages)
 
     def get(self, site, job, *flags, patience=4, what="get", target=None, kill_after=None, **notes):

@@ -108,7 +108,7 @@ def offer_copy(client, site, args, lot):
         newest = [reply["load"] for reply in replies if reply.get("load")][-1:]  # A load that heals has a new id.
         return lab.call(site, *args, what="copy", lot=lot, holders=lab.sound_holders(site, newest))
 
-    client.insist(call, lambda reply: reply["exit"] in (0, 3) or site not in client.world.sites)
+    client.offer_loaded(call, site, "feed", args[2].name)
 
 
 def write_bad_load(world, folder, lot, name):

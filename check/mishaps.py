@@ -40,17 +40,38 @@ class Haul:
         lot = client.world.write_lot("cargo", self.partition, self.lot)
         shutil.copytree(lot, self.folder / self.partition, dirs_exist_ok=True)
         self.notes = {"lot": self.lot, "partition": self.partition}
+        self.loader, self.tries = ["--loader", f"haul-{client.name.replace(' ', '-')}"], 0
 
     def call(self, spoiler=None):
-        return self.client.lab.call(self.site, "load", "cargo", self.folder, what="haul", spoiler=spoiler, **self.notes)
+        self.tries += 1
+        args = ["load", "cargo", self.folder, *self.loader]
+        return self.client.lab.call(self.site, *args, what="haul", spoiler=spoiler, **self.notes)
+
+    def forgo_broken_tries(self) -> None:
+        """A try that broke off in its search owes every day of the folder, and a later failure pays nothing."""
+        self.client.ask("forgo", "cargo", *self.loader, site=self.site)
+
+    def fail(self, spoiler: str) -> dict:
+        """Goes on until the only debt is that of one try which has met the spoiler."""
+        while True:
+            self.tries = 0
+            reply = self.client.insist(
+                lambda: self.call(spoiler), lambda reply: self.is_over(reply) or spoiler in reply["error"]
+            )
+            if reply["exit"] == 0 or self.tries == 1 or self.site not in self.client.world.sites:
+                return reply
+            self.forgo_broken_tries()
 
     def is_over(self, reply):
         return reply["exit"] in (0, 3) or self.site not in self.client.world.sites
 
     def load(self):
         """A site that is being drained may load no more, and says so."""
+        self.tries = 0
         if self.client.insist(self.call, self.is_over)["exit"] == 3:
             self.give_up("seal", "--despite-failure")
+            if self.tries > 1:
+                self.forgo_broken_tries()
 
     def give_up(self, verb, *flags):
         for file in (self.folder / self.partition).glob(f"{self.lot}-*"):
@@ -97,12 +118,14 @@ def spoil(client):
     haul = Haul(client, client.draw.choice(client.world.holders), day)
     path = haul.folder / f"day={SEALED if name == 'straggler.csv' else day}" / name
     SPOILERS[name](path)
-    reply = client.insist(lambda: haul.call(name), lambda reply: haul.is_over(reply) or name in reply["error"])
+    reply = haul.fail(name)
     held = haul.try_to_slip_past() if reply["exit"] != 0 and haul.site in client.world.sites else None
     shutil.rmtree(path) if path.is_dir() else path.unlink()
     if name == "straggler.csv":
         client.ask("forgo", "cargo", f"day={SEALED}", site=haul.site)
     haul.load() if reply["exit"] == 0 or client.draw.random() < 0.7 else haul.give_up("forgo")
+    if name in ("row.csv", "cut.csv.gz"):  # A file that was found is owed though it is deleted. Mere debris is not.
+        client.ask("forgo", "cargo", haul.partition, site=haul.site)
     client.collect(held)
 
 

@@ -10,20 +10,26 @@ import ailments
 import archive
 import asking
 import disks
+import errands
 import heirs
 import intern
 import lake
 import loaders
+import meters
 import mishaps
 import modeller
 import nights
 import pair
+import residents
 import restarts
 import steward
+import tickets
+import writers
 from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
 from history import PATIENCE
 from lab import POLICY, Lab
+from proofs import audited_reads
 from reach import traces
 from surplus import Watch
 from upkeep import Operator, done
@@ -42,8 +48,10 @@ CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*(?:driver|lead) p
 def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
     world = World(seed, folder / "world", extras)
     world.write()
-    with Lab(braid, world, folder) as lab:
+    with Lab(braid, world, folder) as lab, contextlib.ExitStack() as watchers:
         restart_configured(lab)
+        if "residency" in extras:
+            watchers.enter_context(residents.searching(lab))
         run = Run(lab, must_heal)
         try:
             if extras & {"hung-disk", "full-disk"}:
@@ -53,7 +61,8 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
                 steps = [run.solos, run.cut_power, run.heal, run.lose_one_of_two]
             else:
                 run.storm(faults, only, long_cut)
-                steps = [run.solos, run.cut_power, run.ask_first, run.heal, run.correct_at_heirs]
+                steps = [run.solos, run.cut_power, run.ask_first, run.read_slices, run.delete_alone]
+                steps += [run.darken_region, run.heal, run.correct_at_heirs]
                 steps += [run.make_surplus, run.lose_site, run.drop_everything]
             for step in steps:
                 if not run.history().all("gave up"):
@@ -66,6 +75,7 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
                 lab.record("crash", lab.now(), log=str(log.relative_to(lab.root)), error=line)
         for path, attempts in traces(logs).items():
             lab.record("trace", lab.now(), path=path, attempts=sorted(attempts))
+        lab.record("audit log", lab.now(), reads=audited_reads(logs))
 
 
 def restart_configured(lab):
@@ -75,7 +85,12 @@ def restart_configured(lab):
         lab.command("event", f"kill: {site}, for: 0.1s")
     shift = Shift(lab.world.sites)
     shift.give_up = lab.now() + PATIENCE
-    Client(lab, shift, "main").insist(
+    await_all_nodes(Client(lab, shift, "main"))
+
+
+def await_all_nodes(client):
+    lab = client.lab
+    client.insist(
         lambda: lab.call(lab.world.holders[0], "nodes"),
         lambda reply: sum(node["alive"] for node in reply["got"]) == len(lab.world.nodes()),
     )
@@ -109,7 +124,16 @@ class Run:
             self.renew_patience()
             prepare(Client(self.lab, self.shift, len(everyone)))  # It has the name of the client that carries on.
             everyone += [[task]]
+        if "slices" in self.world.extras:
+            meters.prepare(Client(self.lab, self.shift, "meters"), self.renew_patience)
+            meters.warm_up(Client(self.lab, self.shift, "calm meters"), self.renew_patience)
         everyone += steward.crew(self.world) + [[Client.watch]] * ("watch" in self.world.extras)
+        everyone += [[meters.night]] * ("slices" in self.world.extras) + errands.CREW * ("small-jobs" in self.world.extras)
+        self.only_with("small-jobs", errands.run)  # On busy links, no job need go the short way.
+        everyone += self.prepare_writers()
+        self.only_with("deletes", writers.define, tickets.CREATE)
+        self.only_with("residency", residents.prepare, self.renew_patience)
+        everyone += tickets.CREW * ("deletes" in self.world.extras) + residents.CREW * ("residency" in self.world.extras)
         with self.under_load(everyone) as pool:
             time.sleep(self.client.draw.uniform(1, 3))
             self.siege(*self.nemesis.siege())
@@ -132,8 +156,20 @@ class Run:
         self.set_policy()
         self.client.load("feed", "batch=0", self.world.holders[0])
         modeller.prepare(Client(self.lab, self.shift, "modeller"))
-        with self.under_load(pair.CREW + steward.crew(self.world)):
+        with self.under_load(pair.CREW + steward.crew(self.world) + self.prepare_writers()):
             self.nemesis.rounds(faults, only, lambda: False)
+
+    def prepare_writers(self):
+        self.only_with("writers", writers.define, writers.CREATE)
+        self.only_with("writers", writers.one_of_each)
+        return writers.CREW * ("writers" in self.world.extras)
+
+    def only_with(self, extra, task, *args):
+        """Runs a task of one of the further requests, if this run has that."""
+        if extra not in self.world.extras:
+            return None
+        self.renew_patience()
+        return task(Client(self.lab, self.shift, f"{extra} {task.__name__}"), *args)
 
     @contextlib.contextmanager
     def under_load(self, everyone):
@@ -254,6 +290,19 @@ class Run:
     def ask_first(self):
         asking.strike_verdicts(Client(self.lab, self.shift, "asking"), self.nemesis, self.renew_patience)
 
+    def read_slices(self):
+        if "slices" in self.world.extras:
+            meters.strike_readers(Client(self.lab, self.shift, "lone meters"), self.nemesis, self.renew_patience)
+
+    def delete_alone(self):
+        self.only_with("deletes", tickets.one_of_each, self.nemesis, self.renew_patience)
+
+    def darken_region(self):
+        for _ in range(3):  # A kill counts only with proof that all its nodes were running, and have gone.
+            if not self.history().all("fault", region=True, landed=True):
+                self.only_with("residency", await_all_nodes)
+                self.only_with("residency", residents.darken, self.nemesis, self.renew_patience)
+
     def await_disks(self, when, nodes, complaints, under="kept/*"):
         """Records the disks as soon as there is nothing to complain of, or when patience is over."""
         began = self.lab.now()
@@ -277,6 +326,9 @@ class Run:
         )
         self.renew_patience()
         self.read_all()
+        self.only_with("writers", writers.audit)
+        self.only_with("deletes", tickets.audit)
+        self.only_with("residency", residents.audit)
         self.await_disks("healed", self.world.nodes(), disks.short_of_copies)
         if "two-sites" not in self.world.extras:
             self.await_voters()
@@ -314,6 +366,7 @@ class Run:
         site, seconds = self.client.site(), draw.choice([None, 2])
         if self.must_heal:
             site, seconds = draw.choice(self.world.holders), 2
+        restricted = self.only_with("residency", residents.publish)
         spoilt = self.lab.spoilt()
         self.renew_patience()
         job = self.client.submit(self.client.salted("sort"), site=draw.choice([site, None]))
@@ -333,6 +386,9 @@ class Run:
             if job := self.client.submit(ask, *([] if seconds else ["--deadline", "3s"])):
                 self.client.wait(job)
                 self.client.get(job["id"])
+        self.only_with("writers", writers.audit)
+        self.only_with("deletes", tickets.audit)
+        self.only_with("residency", residents.read_after_loss, restricted)
         self.await_disks("site lost", self.survivors, disks.outputs_short_of_copies)
         if not seconds:
             self.give_up_site(site)
@@ -355,6 +411,9 @@ class Run:
             self.client.get(job["id"])
 
     def drop_everything(self):
+        self.only_with("writers", writers.define, f"DROP TABLE {writers.TABLE}")
+        self.only_with("deletes", writers.define, f"DROP TABLE {tickets.TABLE}")
+        self.only_with("residency", writers.define, "DROP TABLE cards")
         self.renew_patience()
         modeller.drop_all(Client(self.lab, self.shift, "last"))
         if "folders" in self.world.extras:
@@ -362,7 +421,7 @@ class Run:
         jobs = self.client.ask("jobs", "--limit", 0)["got"]
         drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not (job["reason"] or job["table"])]
         tables = ("trips", "trucks", "tolls", "scans", "rates", "feed", "days", "books", "daily", "crates", "aging")
-        drops += [["--table", table] for table in (*tables, "tallies", "cargo", "stock")]
+        drops += [["--table", table] for table in (*tables, "tallies", "cargo", "stock", "meters", "drivers")]
         for site in self.world.attachers:
             self.client.ask("detach", "gates", "--site", site)
         self.client.ask("detach", "lake", "--site", self.world.attachers[0])

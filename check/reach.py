@@ -3,9 +3,14 @@
 import re
 from datetime import datetime
 
-from answers import BAD, DATED, PROGRAMS, STATEMENTS, TABLE_READS
-from history import OVERTAKEN
+import deletes
+import proofs
+import regions
+import writes
+from answers import BAD, DATED, PROGRAMS, STATEMENTS, TABLE_READS, WINDOWS
+from history import OVERTAKEN, in_window
 
+SHORT_WAY = "too small to be worth a matching"
 TASK = re.compile(r'time=(\S+) .*"profile task" owner=(\S+) stage=(\S+) op=(map|combine) side=(\d+) .* batch=(\d+) ')
 
 
@@ -40,12 +45,19 @@ def reached(history):
     for job_id, stages in {look["job"]: look["stages"] for look in history.all("explain") if look["stages"]}.items():
         job = history.jobs[job_id]
         groups = [group for stage in stages for group in stage["groups"]]
+        sliced = [side for stage in stages for side in stage.get("reuse", []) if side["slices"]]
         facts = {
             "jobs with a relay around a cut link": went_around(history, job, stages),
             "jobs with a relay, in a group that never moved": any(g.get("via") and not g["moves"] for g in groups),
             "jobs with a group that moved": any(group["moves"] for group in groups),
             "joins of several stages": len(stages) > 1 and any("join" in stage["title"] for stage in stages),
             "jobs with a share of several batches": any(at["batches"] > 1 for s in stages for at in s["sites"]),
+            "jobs that read slices": bool(sliced),
+            "jobs that read slices, and scanned other rows": any(0 < s["reused_bytes"] < s["input_bytes"] for s in sliced),
+            "jobs that read slices, with a fault under them": sliced
+            and any(runs_at(history, job, fault["ended"]) for fault in history.all("fault", landed=True)),
+            "jobs that read slices of a window that had been amended": sliced and was_amended(history, job),
+            "jobs with a stage that went the short way": any(SHORT_WAY in g.get("why", "") for g in groups),
         }
         yield from (fact for fact, holds in facts.items() if holds)
     for job in history.finished():
@@ -99,12 +111,24 @@ def reached(history):
         yield from (f"copies that rotted during {watch['kind']}" for _ in range(watch["rotted"]))
     yield from ("failed loads that jobs tried to slip past" for _ in history.all("owed"))
     yield from changes(history)
+    yield from writes.reached(history)
+    yield from deletes.reached(history)
+    yield from regions.reached(history)
+    yield from proofs.direct_reads(history)
 
 
 def runs_at(history, job, instant):
     """The lab has one clock, so the end that braid gives can be compared with the check's times."""
     ended = datetime.fromisoformat(job.seen("finished")[0]["own end"]).timestamp() - history.start["unix_time"]
     return job.submitted_by < instant < ended
+
+
+def was_amended(history, job):
+    """Whether some site's day in the job's window had had a replacement or a late load before the job."""
+    if job.ask["query"] not in WINDOWS:
+        return False
+    loads = [call for call in history.all("meter", exit=0) if in_window(job, call) and call["ended"] < job.submitted]
+    return len({call["lot"] for call in loads}) > len({(call["site"], call["partition"]) for call in loads})
 
 
 def went_around(history, job, stages):

@@ -16,14 +16,18 @@ from answers import Oracle
 from history import History
 from judge import judge, outputs
 from play import play
+from proofs import unproved
 from reach import reached
 
 GROUPS = {
     "requests": ["folders", "dates", "failed-loads", "heir-replace"],
     "faults": ["unguarded", "rot-before-removal", "stopped-removal", *PASSING],
     "sick": list(LASTING),
+    "shortcuts": ["slices", "small-jobs"],
+    "features": ["slices", "small-jobs", "writers", "deletes", "residency"],
+    "nothing": [],
 }
-EXTRAS = [extra for group in GROUPS.values() for extra in group]
+EXTRAS = list(dict.fromkeys(extra for group in GROUPS.values() for extra in group))
 EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch"]
 
 
@@ -31,6 +35,8 @@ def extras(text):
     chosen = frozenset(extra for word in text.split(",") for extra in GROUPS.get(word, [word]))
     if unknown := chosen - set(EXTRAS):
         raise argparse.ArgumentTypeError(f"{', '.join(unknown)}: choose from {', '.join([*GROUPS, *EXTRAS])}")
+    if "two-sites" in chosen and chosen & {"slices", "small-jobs", "deletes", "residency"}:
+        raise argparse.ArgumentTypeError("of the features, a run with two sites has only writers")
     return chosen
 
 
@@ -43,6 +49,8 @@ def tally(history):
     counts.update(("outputs compared with DuckDB", "through psql") for _ in history.all("psql", exit=0))
     counts.update(("outputs compared with DuckDB", "through braid sql") for _ in history.all("sql", exit=0))
     counts.update(("outputs compared with DuckDB", "of folders") for _ in history.all("show", exit=0))
+    counts.update(("outputs compared with DuckDB", "read directly") for _ in history.all("direct read", exit=0))
+    counts.update(("reads of the written table", call["ask"]["how"]) for call in history.all("read writes", exit=0))
     counts.update(("paths provably taken", path) for path in reached(history))
     return counts
 
@@ -68,6 +76,8 @@ def one_seed(seed, options):
         counts, problems = tally(history), judge(history, Oracle(folder))
         if (landed := len(history.all("fault", landed=True, absence=None))) < options.faults:
             problems.append(("incomplete", f"only {landed} faults landed"))
+        paths = [path for _, path in counts]
+        problems += [("incomplete", f"the record shows no {path}") for path in unproved(options.extras, paths)]
     except Exception:  # noqa: BLE001 One broken run must not hide the others.
         counts, problems = Counter(), [("incomplete", traceback.format_exc())]
     lines = [f"  {check}: {text}" for check, text in problems]
@@ -102,7 +112,7 @@ def main():
     parser.add_argument("--long-cut", action="store_true", help="also cut a site off until it reads without the ledger")
     parser.add_argument("--heal", action="store_true", help="the site that is wiped has input, and always comes back")
     more = f"further requests and faults, with commas between: {', '.join([*GROUPS, *EXTRAS])}"
-    parser.add_argument("--with", dest="extras", type=extras, default=frozenset(), help=more)
+    parser.add_argument("--with", dest="extras", type=extras, default="features", help=more)
     parser.add_argument("--minutes", type=float, default=math.inf, help="start no seed after this long")
     parser.add_argument("--keep", action="store_true", help="keep the runs that pass, too")
     options = parser.parse_args()

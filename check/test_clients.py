@@ -8,6 +8,7 @@ from unittest.mock import Mock
 from clients import Client, Shift
 from history import OUTDATED
 from joiners import Joiner
+from mishaps import Haul
 from steward import Lot, Refused, Till
 from upkeep import Operator
 
@@ -46,6 +47,19 @@ class ClientTest(unittest.TestCase):
         self.assertRaises(Refused, till.revert)
         self.assertEqual(client.ask.call_args.args, ("revert", till.name, "new"))
         self.assertEqual(client.ask.call_args.kwargs["what"], "till change")  # The judge fails its refusal.
+
+    def test_a_spoilt_load_is_forgone_and_made_again_only_if_a_try_broke_off(self):
+        broken, spoilt = {"exit": 5, "error": ""}, {"exit": 1, "error": "row.csv: line 2"}
+        for replies, verbs in [
+            ([spoilt], ["load"]),
+            ([broken, spoilt, {"exit": 0}, spoilt], ["load", "load", "forgo", "load"]),
+        ]:
+            with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as lot:
+                world = Mock(folder=Path(folder), sites=["a"], write_lot=Mock(return_value=lot))
+                lab = Mock(serial=iter([1]), now=lambda: 0, world=world, call=Mock(side_effect=replies))
+                self.assertIs(Haul(Client(lab, Shift(["a"]), 7), "a", "2022-01-03").fail("row.csv"), spoilt)
+            self.assertEqual([call.args[1] for call in lab.call.call_args_list], verbs)
+            self.assertEqual({call.args[-2:] for call in lab.call.call_args_list}, {("--loader", "haul-7")})
 
     def test_a_file_with_two_names_is_corrupted_once(self):
         with tempfile.TemporaryDirectory() as folder:

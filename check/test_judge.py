@@ -10,13 +10,14 @@ from pathlib import Path
 import duckdb
 
 from answers import BAD, HEAVY, MODEL, NAMINGS, STEADY, Oracle, job_of, sql_of
-from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, History
+from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, UNANSWERED, History
 from judge import EXITS, judge, outputs
 from lab import POLICY, sha256
 from reach import reached
 from world import World
 
 ROLLUP = {"query": "rollup", "salt": 1}
+WINDOW = {"query": "meters", "first": "2010-01-01", "last": "2010-01-04"}
 RIGHT = sql_of(ROLLUP)
 
 
@@ -31,6 +32,7 @@ class Doctored(unittest.TestCase):
         for lot, day in [(1, 1), (2, 1), (3, 2), (4, 2)]:
             cls.world.write_lot("daily", f"day=2024-01-0{day}", lot)
             cls.world.write_book(lot)
+            cls.world.write_meters("day=2010-01-01", lot)
             cls.world.write_lot("cargo", "day=2024-01-01", lot)
             cls.world.write_lot("stock", "shelf=1", lot)
             cls.world.write_lot("lake", "all", lot)
@@ -51,6 +53,7 @@ class Doctored(unittest.TestCase):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
         for table in ("feed", "days", "rates", "gates", "books", "daily", "aging", "lake", "cargo", "stock", "till"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/lots/{table}/*/*/*.parquet'")
+        self.db.execute(f"CREATE VIEW meters AS FROM '{self.folder}/world/lots/meters/*/*/*.parquet'")
 
     def add(self, what, *sent, **fields):
         now = len(self.entries)
@@ -176,6 +179,38 @@ class Doctored(unittest.TestCase):
             ["lot = 1 + id % 2", "pinned_input", "right_answers"],
         ]:
             self.get_lots(where, "rates")
+            self.expect(*checks)
+            self.entries.pop()
+
+    def window(self, lots, more=""):
+        return sql_of(WINDOW).replace("FROM meters", f"FROM (FROM meters WHERE lot IN {lots} {more})")
+
+    def test_a_window_has_each_sites_current_lots_once(self):
+        for lots in ([1], [2], [2, 3]):
+            self.call("meter", site="a", partition="day=2010-01-01", lot=lots[-1], lots=lots)
+        self.call("submit", got=[self.job("waiting")], ask=WINDOW, request="j")
+        self.call("meter", site="b", partition="day=2010-01-01", lot=4, lots=[4])
+        for case, sql, *checks in [
+            ["sound", self.window([2, 3, 4])],
+            ["replaced rows", self.window([1, 4]), "windows_are_current"],
+            ["old rows beside new", self.window([1, 2, 3, 4]), "windows_are_current"],
+            ["no late load", self.window([2, 4]), "windows_are_current"],
+            ["no late site", self.window([2, 3]), "windows_are_current"],
+            ["a lot twice", self.window([2, 3, 4], "UNION ALL FROM meters WHERE lot = 2"), "right_answers"],
+            ["a lost range", self.window([2, 3, 4], "AND (lot <> 2 OR meter > 9000)"), "right_answers"],
+        ]:
+            with self.subTest(case):
+                self.get(sql)
+                self.expect(*checks)
+            self.entries.pop()
+
+    def test_a_direct_read_gives_all_of_the_newest_output(self):
+        self.submit(WINDOW)
+        self.get(right := self.window([2]))
+        wrong = "direct_reads_are_whole"
+        for sql, *checks in [[right], [f"{right} LIMIT 1000", wrong], [self.window([1]), wrong]]:
+            self.db.execute(f"COPY ({sql}) TO '{self.folder}/received/rows.csv'")
+            self.call("direct read", ask={"job": "j"}, file="rows.csv")
             self.expect(*checks)
             self.entries.pop()
 
@@ -695,6 +730,24 @@ class Doctored(unittest.TestCase):
         self.entries[-1]["got"][0]["job"]["partial"] = [{"site": site} for site in mark]
         self.entries[-1]["error"] = f"partial: {mark}"
 
+    def test_a_site_is_left_out_only_if_it_is_behind_and_struck_and_marked_so(self):
+        self.start_a_day()
+        whole = "it was out of reach, so none of its rows were read"
+        for cut, lots, site, why, allowed, *checks in [
+            ["b", [1, 3], "b", whole, True],
+            ["a", [1, 3], "b", whole, True, "late_sites"],
+            ["b", [1, 3], "b", "it is late", True, "late_sites"],
+            ["b", [1, 2, 3], "b", whole, True, "late_sites"],
+            ["b", [3], "b", whole, True, "late_sites"],
+            ["b", [1, 3], "b", whole, False, "partial_marks"],
+            ["a", [2], "a", whole, True, "late_sites", "partial_marks"],
+        ]:
+            self.call("fault", kind="cut link", landed=True, nodes=[], links=[[cut, "c"]], seconds=9)
+            self.read_the_day(lots, mark=[site], query="all dates", partial=allowed)
+            self.entries[-1]["got"][0]["job"]["partial"][0]["why"] = why
+            self.expect(*checks)
+            del self.entries[-3:]
+
     def test_finished_without_a_late_site(self):
         self.start_a_day()
         for lots, how, *checks in [
@@ -1125,10 +1178,71 @@ class Doctored(unittest.TestCase):
                 self.runs_until(111)
                 self.expect(*checks)
 
+    def test_a_job_starves_on_a_provisional_pin(self):
+        feed, late = {"query": "feed"}, "site a gave up a load"
+        for ask, mapped, waiting, *checks in [
+            [feed, None, late],
+            [feed, 0, "site a is dark", "nothing_starves"],
+            [feed, None, f"site a {UNANSWERED}", "nothing_starves"],
+            [ROLLUP, None, "no word from its driver", "nothing_starves"],
+        ]:
+            with self.subTest(ask=ask, mapped=mapped, waiting=waiting):
+                del self.entries[1:]
+                self.call("submit", got=[self.job("waiting")], ask=ask, request="j")
+                self.status(3, mapped, "waiting", waiting)
+                self.call("wait", "j", exit=5, got=[self.job("waiting")], began=120, ended=121)
+                self.call("wait", "j", got=[self.job("finished")], began=122, ended=123)
+                self.expect(*checks)
+
+    def test_a_wait_for_input_is_no_work_before_a_pin_or_after_it_is_dropped(self):
+        for pinned_at, attempt in [(100, 1), (3, 0)]:
+            del self.entries[1:]
+            self.call("submit", got=[self.job("waiting")], ask={"query": "feed"}, request="j")
+            self.status(pinned_at, 0, "waiting", "site a is dark")
+            self.entries[-1]["got"][0]["job"]["attempt"] = attempt
+            self.status(110, None, "waiting", "site a gave up a load")
+            self.runs_until(120)
+            self.expect()
+
+    def test_a_job_stands_still_on_a_provisional_pin(self):
+        for counts, states, *checks in [
+            [[1, 1, 1], 3 * ["waiting"], "nothing_stands_still"],
+            [[1, None, 1], 3 * ["waiting"], "nothing_stands_still"],
+            [[1, 1, 1], ["waiting", "running", "running"], "nothing_stands_still"],
+            [[1, 2, 2], 3 * ["waiting"]],
+            [3 * [None], 3 * ["waiting"]],  # It has no pin.
+        ]:
+            with self.subTest(counts=counts, states=states):
+                del self.entries[1:]
+                self.call("submit", got=[self.job("waiting")], ask={"query": "feed"}, request="j")
+                self.add("fault", kind="kill node", nodes=["a/0"], seconds=200)
+                for instant, mapped, state in zip([3, 55, 110], counts, states):
+                    self.status(instant, mapped, state, "site a is dark")
+                for began in range(10, 100, 20):
+                    got = [self.job("finished", f"k{began}")]
+                    self.call("submit", got=got, ask=ROLLUP, request=f"k{began}", began=began, ended=began + 9)
+                self.runs_until(111)
+                self.expect(*checks)
+
     def test_a_wait_without_a_reason(self):
         for waiting, *checks in [["site a is late"], ["", "reports_are_true"]]:
             del self.entries[1:]
             self.submit()
+            for instant in (5, 30):
+                self.status(instant, state="waiting", waiting=waiting)
+            self.runs_until(31)
+            self.expect(*checks)
+
+    def test_only_a_fault_lets_a_driver_take_long_to_find_a_reason(self):
+        unchecked = "its driver at a has yet to check its input"
+        for waiting, seconds, *checks in [
+            [unchecked, 20],
+            [unchecked, 2, "reports_are_true"],
+            ["", 20, "reports_are_true"],
+        ]:
+            del self.entries[1:]
+            self.submit()
+            self.add("fault", kind="kill node", nodes=["a/0"], seconds=seconds)
             for instant in (5, 30):
                 self.status(instant, state="waiting", waiting=waiting)
             self.runs_until(31)
@@ -1368,6 +1482,10 @@ class Doctored(unittest.TestCase):
         self.expect()
         del self.entries[3]
         self.expect("removal_loses_no_copy")
+        self.entries[0]["unix_time"] = 0
+        for second, *checks in [["02.4", "removal_loses_no_copy"], ["02.6"]]:
+            self.entries[3]["got"][0]["job"]["ended"] = f"1970-01-01T00:00:{second}Z"
+            self.expect(*checks)
 
     def test_a_disk_that_is_lost_during_a_removal_excuses_one_of_its_own_copies(self):
         self.submit()

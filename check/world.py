@@ -8,6 +8,8 @@ from pathlib import Path
 
 import duckdb
 
+from marks import MARK
+
 SITES = ["bern", "lima", "oslo", "pune", "suva"]
 NEW_SITE = "kyiv"
 TRUCKS = 30_000
@@ -26,6 +28,11 @@ COLUMNS = {
     "scans": """id, (hash(id, 1) % 60000)::INT AS parcel, (hash(id, 2) % 1000)::INT AS units,
         repeat('-', 100) || id % 50 AS label""",
     "rates": "(id // 1000000)::INT AS lot, (id % 1000000)::INT AS class, (hash(id, 1) % 1000)::INT AS cents",
+    "meters": """(id // 1000000)::INT AS lot, (hash(id) % 300000)::INT AS meter, md5(id::TEXT) AS tag,
+        (hash(id, 1) % 1000)::INT AS units""",
+    # An email is long and compresses well, so that braid's pieces hold it as zstd, which marks.py can search.
+    "drivers": f"""id::INT AS truck, (id % 7)::INT AS tier,
+        '{MARK}' || md5(id::TEXT) || '{MARK}@' || repeat('freight.', 8) AS email""",
     "lot": "(id // 1000000)::INT AS lot, md5('tag' || hash(id) % 3000) AS tag, (hash(id, 1) % 1000)::INT AS units",
 }
 
@@ -69,8 +76,13 @@ class World:
             self.changes.remove("add site")
             self.changes.insert(draw.randint(0, self.changes.index("retire site")), "add site")
         self.patient = draw.choice([node for node in self.members if sizes[node.split("/")[0]] > 1] or [None])
+        # The region has a site with input. The site that retires, and the one that joins, are outside it.
+        others = [site for site in sizes if site not in (self.retiree, *staying[:1])]
+        self.region = sorted(staying[:1] + draw.sample(others, min(len(others), draw.choice([1, 2]))))
+        self.barred_output = {}  # What a user made of the restricted table before losing the right to read it.
         self.leaving, self.heirs = set(), {}
         self.abandoned = []  # The site, table and partition of each load that was killed and not repeated.
+        self.lasting = set()  # The lots that no client will drop or replace, so that any may load them again.
         self.models = []  # The last names of the table that is changed in SQL.
         self.mirrored = None  # How the ids begin of the loads that have a list at every site.
 
@@ -127,6 +139,13 @@ class World:
         kind = "rates" if table == "rates" else "lot"
         for n in range(files):
             write_rows(folder / f"{lot}-{n}.parquet", kind, range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, files))
+        return folder
+
+    def write_meters(self, partition, lot):
+        """Makes a lot of `meters`. A day has some 400 kB to exchange, which is enough for a slice."""
+        folder, rows = self.folder / "lots" / "meters" / str(lot) / partition, 20_000 // len(self.homes())
+        for n in range(2):
+            write_rows(folder / f"{lot}-{n}.parquet", "meters", range(lot * 1_000_000 + n, lot * 1_000_000 + rows, 2))
         return folder
 
     def write_book(self, lot):

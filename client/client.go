@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"braid/api"
-	"braid/internal/pki"
+	"braid/internal/base/pki"
 )
 
 // A node's kernel goes on accepting bytes while the node is paused, so only

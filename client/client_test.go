@@ -17,7 +17,8 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/pki"
+	"braid/internal/base/pki"
+	"braid/internal/lab/tier"
 )
 
 // A fakeNode records submissions, and serves one part in pieces.
@@ -79,6 +80,7 @@ func (c deafConn) Read(p []byte) (int, error) {
 }
 
 func TestASubmissionThatIsNeverAnsweredIsRepeatedElsewhereWithItsID(t *testing.T) {
+	tier.Slow(t)
 	var deaf atomic.Bool
 	var first, paused sync.Map
 	profile := serve(t, fakeNode{submit: func(req *api.SubmitRequest) {

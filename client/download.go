@@ -95,8 +95,10 @@ func claim(dir string) (lock *os.File, ok bool) {
 func (d *Download) partsDir() string { return filepath.Join(d.Dir, "parts") }
 
 func (d *Download) finalName(part int) string {
-	return filepath.Join(d.partsDir(), fmt.Sprintf("part-%07d.parquet", part))
+	return filepath.Join(d.partsDir(), partName(part))
 }
+
+func partName(part int) string { return fmt.Sprintf("part-%07d.parquet", part) }
 
 // prepare names the parts, and deletes whatever else an earlier try left.
 func (d *Download) prepare(out *api.Output) error {

@@ -17,6 +17,8 @@ import (
 
 // Submit records a job, which outlives the client. A request without a request
 // id is given a new one.
+//
+// In a cluster of two sites the job may be Unconfirmed. Then wait for it, or submit it again with its RequestId until it is not.
 func (c *Client) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
 	if req.RequestId == "" {
 		req = proto.CloneOf(req)
@@ -43,6 +45,11 @@ func (c *Client) TablesRead(ctx context.Context, sql string, searchPath []string
 	return read.GetNames(), err
 }
 
+// MayRead is TablesRead for any statement, and for SQL that names things which are yet to be created.
+func MayRead(ctx context.Context, c *Client, sql string, searchPath []string) (*api.TableNames, error) {
+	return ask(ctx, c, api.BraidClient.TablesRead, &api.TablesReadRequest{Sql: sql, SearchPath: searchPath, Lenient: true})
+}
+
 // Status gives a job and its progress. Here and below, a job is named by its
 // id, or by a name, which means the newest job of that name.
 func (c *Client) Status(ctx context.Context, job string) (*api.JobStatus, error) {
@@ -50,19 +57,10 @@ func (c *Client) Status(ctx context.Context, job string) (*api.JobStatus, error)
 }
 
 // Jobs lists jobs, oldest first.
-func (c *Client) Jobs(ctx context.Context, req *api.JobsRequest) (jobs []*api.Job, err error) {
-	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
-		stream, err := node.Jobs(ctx, req)
-		if err != nil {
-			return err
-		}
-		defer stream.Close()
-		for jobs = nil; stream.Receive(); {
-			jobs = append(jobs, stream.Msg())
-		}
-		return stream.Err()
+func (c *Client) Jobs(ctx context.Context, req *api.JobsRequest) ([]*api.Job, error) {
+	return collect(ctx, c, func(node api.BraidClient) (*connect.ServerStreamForClient[api.Job], error) {
+		return node.Jobs(ctx, req)
 	})
-	return jobs, err
 }
 
 // Wait returns the job once it has finished, failed or been cancelled. If
@@ -149,11 +147,11 @@ func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(
 	return nil, err
 }
 
-// Discard drops a finished job's output if it can. If not, the output expires in time.
+// Discard has a finished job's output dropped, and does not wait for that. If it fails, the output expires in time.
 func (c *Client) Discard(job *api.Job) {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyLimit)
 	defer cancel()
-	_, _ = ask(ctx, c, api.BraidClient.Drop, &api.DropRequest{Subject: &api.DropRequest_Output{Output: job.Id}})
+	_, _ = ask(ctx, c, api.BraidClient.Drop, &api.DropRequest{Subject: &api.DropRequest_Output{Output: job.Id}, NoWait: true})
 }
 
 // Explain gives the stages of a query or a job, and where a job's groups went.

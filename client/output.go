@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/api"
-	"braid/internal/durable"
+	"braid/internal/base/durable"
 )
 
 // Output describes a finished job's output. A name means its newest job, and is
@@ -40,11 +40,15 @@ func (c *Client) Get(ctx context.Context, job, dir string) (*api.Output, error) 
 
 // Save puts an output in a new folder, as Parquet files whose name order is
 // their row order. The folder appears whole or not at all. If it exists
-// already, it must be empty. After a failure, saving to it again resumes.
+// already, it must be empty or hold just this output. After a failure, saving to it again resumes.
+// It writes only local folders, and refuses a URL.
 func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
+	if err := CheckLocal(dir); err != nil {
+		return err
+	}
 	dir = filepath.Clean(dir)
 	if err := checkFolder(dir); err != nil {
-		return err
+		return repeatSave(out, dir, err)
 	}
 	if err := durable.MakeFolder(filepath.Dir(dir), 0o777); err != nil {
 		return err
@@ -55,14 +59,55 @@ func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	}
 	parts, err := d.Folder()
 	if err == nil {
-		_ = syscall.Rmdir(dir) // never a file; if something stays, Rename says so
-		err = durable.Rename(parts, dir)
+		_ = syscall.Rmdir(dir)                                               // never a file; if something stays, Rename says so
+		if err = durable.Rename(parts, dir); err != nil && holds(dir, out) { // another download of it was sooner
+			err = SyncFile(filepath.Dir(dir))
+		}
 	}
 	return d.Close(err)
 }
 
+// repeatSave gives the refusal, unless the folder holds the output already. Then it does what a Save that was killed after its rename has left undone.
+func repeatSave(out *api.Output, dir string, refusal error) error {
+	if !holds(dir, out) {
+		return refusal
+	}
+	if d, err := openDownload(filepath.Dir(dir), filepath.Base(dir)); err == nil {
+		_ = d.Close(nil) // which gives back its argument
+	}
+	return SyncFile(filepath.Dir(dir))
+}
+
+// holds reports whether a folder has all of an output's parts, with the right bytes, and nothing else.
+func holds(dir string, out *api.Output) bool {
+	entries, err := os.ReadDir(dir)
+	if err != nil || len(entries) != len(out.Parts) {
+		return false
+	}
+	for i, entry := range entries {
+		if entry.Name() != partName(i) || !entry.Type().IsRegular() || !hasHash(filepath.Join(dir, entry.Name()), out.Parts[i].File.Hash) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasHash(path string, hash []byte) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	sum := sha256.New()
+	_, err = io.Copy(sum, file)
+	return err == nil && bytes.Equal(sum.Sum(nil), hash)
+}
+
 // SavePart saves one part of an output, and checks it against its hash.
 func (c *Client) SavePart(ctx context.Context, out *api.Output, index int, path string) error {
+	if err := CheckLocal(path); err != nil {
+		return err
+	}
 	if err := os.WriteFile(path, nil, 0o666); err != nil {
 		return err
 	}
@@ -75,13 +120,18 @@ func (c *Client) resumePart(ctx context.Context, out *api.Output, index int, pat
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	req := &api.ReadPartRequest{Job: out.Job.Id, Index: int32(index)}
+	if segment := out.Parts[index].Segment; segment.GetMasked() {
+		return saveMasked(ctx, c, out.Parts[index], path)
+	} else if segment != nil {
+		req.Job, req.Index = segment.Job, segment.Index
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	want, sum := out.Parts[index].File, sha256.New()
-	req := &api.ReadPartRequest{Job: out.Job.Id, Index: int32(index)}
 	if req.Offset, err = io.Copy(sum, file); err != nil || bytes.Equal(sum.Sum(nil), want.Hash) {
 		return err
 	}

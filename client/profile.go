@@ -11,7 +11,7 @@ import (
 
 	"sigs.k8s.io/yaml"
 
-	"braid/internal/pki"
+	"braid/internal/base/pki"
 )
 
 // A Profile is all that a client needs to reach a cluster. It holds a secret.

@@ -34,6 +34,17 @@ func (c *Client) Declare(ctx context.Context, req *api.DeclareRequest) error {
 	return err
 }
 
+// Restrict says at which sites the values of a table's columns must stay, or ends that.
+func Restrict(ctx context.Context, c *Client, req *api.RestrictRequest) (*api.RestrictResponse, error) {
+	return ask(ctx, c, api.BraidClient.Restrict, req)
+}
+
+// Release lets an output, or a table that was made in SQL, leave its region.
+func Release(ctx context.Context, c *Client, req *api.ReleaseRequest) error {
+	_, err := ask(ctx, c, api.BraidClient.Release, req)
+	return err
+}
+
 // Seal says that the client's site has loaded all of a partition.
 func (c *Client) Seal(ctx context.Context, table, partition string) error {
 	_, err := ask(ctx, c, api.BraidClient.Seal, &api.SealRequest{Table: table, Site: c.site, Partition: partition})
@@ -94,6 +105,11 @@ func (c *Client) Revert(ctx context.Context, table, load string) (*api.RevertRes
 // or none. It has what the site said when it began.
 type Load struct {
 	*api.BeginLoadResponse
+	// EndsCommand is set, before Commit, if the load's command has nothing more to load. It spares jobs a write's wait.
+	EndsCommand bool
+	// Allows may be set before Commit too. It becomes the widenings of CommitLoadRequest.
+	Allows []string
+
 	client *Client
 }
 
@@ -105,7 +121,7 @@ func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Loa
 	if err != nil {
 		return nil, err
 	}
-	return &Load{res, c}, nil
+	return &Load{BeginLoadResponse: res, client: c}, nil
 }
 
 // Put stores the load's index'th split, a Parquet file, on the site's nodes. The caller
@@ -168,6 +184,7 @@ func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.
 		}
 	}
 	commit := &api.CommitLoadRequest{Load: l.Load, Columns: columns, Pages: make([]*api.File, len(pages)), Splits: splits[first:]}
+	commit.EndsCommand, commit.Widenings = l.EndsCommand, l.Allows
 	listing, listCtx := errgroup.WithContext(ctx)
 	listing.SetLimit(pagesAtOnce)
 	for i, page := range pages {
@@ -187,20 +204,28 @@ func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.
 func (l *Load) Abort(ctx context.Context) error { return l.client.AbortLoad(ctx, l.Load.Id) }
 
 // AnnounceLoad says how far a command has come, and fills in the request's site. Without a command, it only gives
-// the site's time and, at SEARCHING, an id. Hold the result until the command has loaded its files or has given up.
+// an id. Hold the result until the command has loaded its files or has given up.
 func (c *Client) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*Load, error) {
 	req.Site = c.site
 	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, req)
 	if err != nil {
 		return nil, err
 	}
-	return &Load{&api.BeginLoadResponse{Load: load}, c}, nil
+	return &Load{BeginLoadResponse: &api.BeginLoadResponse{Load: load}, client: c}, nil
 }
 
 // Forgo says that the client's site will do without the files of its failed loads into some partitions, or into all if none is given.
-func (c *Client) Forgo(ctx context.Context, table string, partitions []string) error {
-	_, err := ask(ctx, c, api.BraidClient.Forgo, &api.ForgoRequest{Table: table, Site: c.site, Partitions: partitions})
-	return err
+// If any loaders are named, that goes only for theirs.
+func (c *Client) Forgo(ctx context.Context, table string, partitions []string, loaders ...string) error {
+	if len(loaders) == 0 {
+		loaders = []string{""}
+	}
+	for _, loader := range loaders {
+		if _, err := ask(ctx, c, api.BraidClient.Forgo, &api.ForgoRequest{Table: table, Site: c.site, Partitions: partitions, Loader: loader}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AbortLoad does what Abort does for a load at the client's site that is open or was interrupted, given its id.

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"braid/api"
-	"braid/internal/durable"
+	"braid/internal/base/durable"
 )
 
 // Policy changes the times that are set, if any, and returns the policy in force.

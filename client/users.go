@@ -42,3 +42,9 @@ func (c *Client) GiveName(ctx context.Context, user, name string) error {
 	_, err := ask(ctx, c, api.BraidClient.GiveName, &api.GiveNameRequest{User: user, Name: name})
 	return err
 }
+
+// Grants lists who may read one table, or each.
+func Grants(ctx context.Context, c *Client, req *api.GrantsRequest) ([]*api.Grant, error) {
+	res, err := ask(ctx, c, api.BraidClient.Grants, req)
+	return res.GetGrants(), err
+}

@@ -23,6 +23,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Job {{ $labels.name }} is expected to miss its deadline by {{ $value | humanizeDuration }}"
+      - alert: BraidJobFailed
+        expr: max by (name) (braid_job_last_run_failed) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The last run of {{ $labels.name }} failed; see braid jobs --name {{ $labels.name }}"
+      - alert: BraidJobHasNotSucceeded
+        # This also catches a night that was never submitted. Leave out weekly or one-off jobs by their names.
+        expr: time() - max by (name) (braid_job_last_success_timestamp_seconds) > 24 * 3600
+        for: 1h # a nightly job does not end at the same minute each night
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.name }} has not succeeded for {{ $value | humanizeDuration }}"
       - alert: BraidSiteDark
         expr: max by (site) (braid_site_up) == 0
         for: 2m

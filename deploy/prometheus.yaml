@@ -1,5 +1,5 @@
-# An example to merge into Prometheus's configuration. docs/operators.md says how
-# to get the token and the certificate.
+# An example to merge into Prometheus's configuration. docs/monitoring.md says how
+# to get the certificate, and a token with the role monitor, which can read no rows or SQL.
 rule_files: [alerts.yaml]
 
 scrape_configs:

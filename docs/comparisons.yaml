@@ -1,20 +1,15 @@
 # Seconds, one number a run. performance.md has each one's command and commit.
-common-keys, scale 1 (2c3af94):
-  Spark: [331.4]
-  one reducing site: [295]
-  braid: [24.4]
-night, scale 1 (9f03512):
-  Spark: [296.5]
-  braid: [33.4]
-common-keys, scale 0.5 (7ac5cb8):
-  the baseline: [57.07, 90.19, 56.02]
-  braid: [26.84, 16.57, 20.8]
-night, scale 0.5 (7ac5cb8):
-  the baseline: [56.35, 76.64, 79.65]
-  braid: [34.4, 48.88, 32.57]
-250 nodes, a 25 GB night (2c3af94):
-  the ideal: [149.9]
-  braid: [113.7]
-1,000 nodes, a 100 GB night (2c3af94):
-  the ideal: [145.3]
-  braid: [115.5, 108.4]
+"A recurring night (days)":
+  without slices (571efa79): [85.8, 78.6, 91.6]
+  braid: [43.6, 43.4, 58.4]
+"A night of 200 new jobs (backlog)":
+  copy to one site: [190.8, 198.6, 200.7]
+  merge at one site: [93.8, 130.3, 105.1]
+  tuned pipeline: [47.3, 72.1, 72.4]
+  braid: [38.9, 68.8, 68.7]
+"One large rollup (common-keys)":
+  ClickHouse 18: [166.6, 290.4, 213.5]
+  braid: [25.9, 27.4, 27.5]
+"Four large joins (joins)":
+  ClickHouse 18: [64.7, 144.2, 85.8]
+  braid: [10.4, 9.3, 8.9]

@@ -8,6 +8,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 ## Placing the work
 
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
+- [Many sites](many-sites.md): a matching among 64 sites, by shortlists and fewer repairs, and outside the lock
 - [What the work on the links gained](shorter-night.md): `backlog` is 1.06 times faster, not 1.3; another trade's night 1.2
 - [One market for all jobs](one-market.md): the largest job posts what a byte on each link costs it, and the others pay; 5% faster, since the links that bind were full already
 - [Half an hour without the largest site](outage.md): the endless traffic was probes; pieces now wait where the dark site's return will want them
@@ -25,6 +26,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
 - [Busy gateways](busy-gateways.md): tasks at nice 5 and a gateway for each link; kernel timestamps for the pacer gained nothing
 - [Small copies](small-copies.md): several at once beside jobs, since a drain waited behind them; what else made three runs of the check miss
+- [Lossy, long and fast links](bad-links.md): a longer horizon gained nothing; a receiver writes files side by side
+- [A budget for probes](probe-budget.md): a site probes only the links that its exchange pays for
 - [Less filler](less-filler.md): faster links are probed once a minute, which halves the filler and saves no time
 - [Dense text](dense-text.md): a slower coder for text where cores would wait for links; 7 to 26% fewer bytes on jobs with text
 - [Carrying parcels](carrying.md): one ordered stream of small batches over many connections, in place of a request for each file
@@ -35,6 +38,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [A strict binder](strict-binder.md): known shapes only, orders as row numbers, and a fuzzer that mutates hand-written queries; what it found, and what only reading did
 - [Named rules](planner-rules.md): each rewrite has a name, an example that is run, and a near miss; 5,715 recorded plans stayed the same
+- [Moving to DuckDB 2.0.1](duckdb-2.0.1.md): a patch release changed the syntax tree and the meaning of a HAVING
 - [Containing the planner](containing-the-planner.md): it runs in a child with limits on CPU time and memory; a driver's crashes count only on the runtime's own evidence
 - [Join order within a task](join-order.md): DuckDB reordered braid's joins without statistics; it now may only where unsplit SQL has commas
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
@@ -46,10 +50,11 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Pieces as lanes](lanes.md): braid's own codec in place of Parquet, which keeps every type and is 3 to 70% smaller
 - [Packed parts](packed-parts.md): the second copy is coded against the receiver's piece, and rebuilt to the same hash
 - [Asking before sending](asking.md): only a site whose minimum or maximum can win sends it; a fifth fewer bytes for such a rollup, but no shorter night was seen
-- [Sending a key once](sending-once.md): a dictionary for each link could save 4 to 16% at most, and nothing of the largest jobs; not built
+- Sending a key once (only this line was kept): a dictionary for each link could save 4 to 16% at most, and nothing of the largest jobs; not built
 
 ## The night, and its size
 
+- [Feeding the links](feeding-links.md): only the large jobs that the links need go before small ones; why `backlog` misses its targets
 - [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
 - [Small jobs at size](small-jobs-at-size.md): the links' quota starved them for minutes; now they go first in a long spell, which costs the night some time
 - [Small jobs in a burst](small-jobs-in-a-burst.md): when all were overdue they took turns, and all ended late; overdue jobs now have an eighth of the slots
@@ -64,10 +69,14 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The kernel's CPU and memory](kernel-cpu.md): one locked DuckDB a child, Parquet v2 splits, half a slot for DuckDB
 - [Scale](scale.md): the lead plans only what changed; the first, much reduced, simulations of the two large runs
 - [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
+- [The kernel's CPU time](kernel-cpu.md): the sorter groups rare keys, as packed words; a quarter less CPU, and every target missed
+- [The fixed costs of a task and a job](fixed-costs.md): a quarter less CPU in a small night, what asking costs a cold one, and why small jobs share no scan
 - [The shuffle inside a site](shuffle.md): maps write sorted, indexed files; combines read ranges and merge in Go; the cut is gone
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 - [The night of 1 TB](terabyte-night.md): all answers right on 100 machines, in half the time and under half the CPU; fast links are still under half full
+- [The night of 3 TB](three-terabytes.md): time grew in proportion and CPU time faster; the six largest answers were not checked
+- [Fast links between separate machines](fast-links-apart.md): spare cores did not fill them, and plain TCP did better
 
 ## Keeping the promises
 
@@ -78,10 +87,19 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Keeping outputs](keeping.md): holders push repairs; timers only propose, and a ledger write decides
 - [Absent or lost](absent-or-lost.md): a dark site is trusted for four hours; a surplus copy goes for two survivors that have never been dropped; the keeper works only when something changes
 - [Manifests](manifests.md): the list of parts is a file and their sites are in the ledger; the story was larger than the manifest
+- [Formats that can grow](formats.md): explicit keys, arrays that the decoder fits, a write that would erase a field is refused; formats 3 and 4 open, tested on real clusters
 - [Where data may go](permit.md): one function, asked by all that choose a site
+- [Residency as a constraint on the matching](residency-placement.md): column lineage, regions for each stage, and hash buckets for restricted keys
 - [Late sites](late-sites.md): a site is late by its own partitions and not by a clock; loads that never stopped starved the pin
+- [Declare the night's date](two-dates.md): a site owes both of two dates until one is declared, and a pattern of a time names every date; four places where the first design was wrong
+- [A job that reads its own last output](own-output.md): refused nights keep their turns, and a warning of a missing day ends with the run that adds it
+- [The short way](short-way.md): a small job in four round trips, by working beside its first write and putting its checks into guards
+- [Provisional pins](provisional-pins.md): a job's input is final when its sites have answered, so no clock orders a load and a pin
 - [A load is owed from the moment that it begins](owed-loads.md): a failure held jobs only if it was reported; now it is success that must be
+- [A failed load is a debt](debts.md): only the very files, or their own named loader, pay it; the guesses from disks, names and clocks went
 - [Reading the ledger on the ninetieth night](history.md): mirror records and fetch only what changed; loads and seals commute, and other writers queue; retention
+- [A table of 182,000 loads](many-loads.md): the version key is a log of changes; versions share arrays; memory needs folding, and what that should look like
+- [Thousands of jobs that wait](many-jobs.md): verdicts from a table's outline; one watcher; a backlog goes a few at a time
 - [A full ledger](full-ledger.md): the quota is braid's own and refuses only new work, since etcd's also refuses the writes that would make room
 - [Checking a copy](checking-a-copy.md): a wrong answer under faults, and why verifying after the read was not enough
 - [Reading after a drop](reading-after-a-drop.md): wait for the ledger, and only then read without it, by id and with a warning
@@ -92,6 +110,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 ## Users and operators
 
+- [Fitting a node to its machine](fitting-the-machine.md): fewer slots under a memory limit, not smaller ones; the unit loads BBR, and no sysctl is needed
 - [The client](client.md): pings find a stalled node, every call is repeated, and those that destroy are aimed at what they meant
 - [Loading](loading.md): the first identity of a file, its path and its bytes; tiny files cost a guess each, so they go in parallel lots
 - [Loading again](reloading.md): refuse a file that resembles a loaded one; heal and replace by swapping loads; compare with a bounded part of history
@@ -99,12 +118,21 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Maps where their splits lie](locality.md): batches by home node, and checks of only the blocks that were read
 - [How large a split is](split-size.md): it grows with its load, to 256 MB, once there is one for every slot; the reference night has 58,000
 - [Spreading and resuming a load](spread-loads.md): nodes read what they can prove is the loader's file, and the loader does the rest; a rerun is a new load that takes over stored splits
+- [Types on the way in](types-on-the-way-in.md): no two orders of loads give different answers, and a Parquet file's notes are heeded or it is refused
+- [Small loads](small-loads.md): three rounds of consensus in place of seven, with the same rules for debts
+- [Parsing once](parsing-once.md): a quick parser that never refuses, and statistics from a tap in the writer's query; why CSV stays short of 100 MB a CPU second
 - [Reading text strictly](strict-reading.md): Go parses and DuckDB only casts, at 1.2 times the CPU for CSV; two parsers would have been faster, but must agree for ever
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
+- [Attached rows do not leave without a word](attached-rows.md): every file that a listing has shown must be accounted for, in place of seven lists of exceptions
+- [A store that fails](store-faults.md): try a file again and then move its lot; an archived object holds only its partition
 - [Iceberg and Delta](table-formats.md): the log stands in for a listing; iceberg-go reads only manifests, since the rest of it adds 47 MB and 140 ms to each start
+- [Roles, Google and Azure](stores.md): the makers' own clients add 5 MB, and Go CDK would add over twice that; a metadata service is asked only on request
+- [Equality deletes](equality-deletes.md): an anti join in the map, by keys that outlast their columns
+- [Writing to Iceberg](iceberg-writes.md): a table property and an asserted parent make a commit happen once
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
 - [Tables in SQL, and dbt](sql-tables.md): every statement is a job; views are written out at submission; an adapter of our own, since dbt-postgres needs transactions
 - [Postgres clients](postgres.md): the catalog is our own tables in DuckDB, since 84 of 136 clients' queries fail on DuckDB's; ADBC is bound by its own CPU
+- [Exit statuses](exit-statuses.md): watch a program's processes with ptrace, in place of 1,417 lines that read its shell scripts; a failure that is meant needs `unchecked`
 - [Confining programs](confinement.md): namespaces that braid sets up itself, input from a file, and Docker's list of system calls
 - [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair
 - [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
@@ -119,6 +147,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Changed fault tests](changed-tests.md): reviewed by someone who changed none; those that were weaker are strict again, and one limit is still fitted
 - [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
 - [Finished work survives a restart](restart.md): labels and layouts are written down but never synced, and nothing that is found is trusted
+- [One DuckDB for the whole cluster](one-duckdb.md): the library's own version is in the handshake and in saved labels; what an older DuckDB has left on disk
 - [Behind firewalls, under systemd](behind-firewalls.md): a second set-up with all the upkeep; the doctor now finds a node that should be private
 - [The security claims, one by one](security-claims.md): what was run against each, and the four that were false
 - [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
@@ -129,4 +158,39 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The baseline](baseline.md): the first whole version, and its figures
 - [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
 - [Against Spark](spark.md): one command plays the benchmark on Spark; braid is 9 to 14 times faster, but only 1.2 to 3.6 on a starved machine
+- [ClickHouse and bespoke pipelines](rivals.md): relays give most of the lead over one site; a static pipeline that is tuned to the jobs is about as fast
+- [What the five rules cost](cost-of-the-five-rules.md): nothing that three pairs of runs can tell from noise
+- [The night, small jobs and windows on 32 quiet cores](night-against-571efa79.md): a fifth less CPU than 571efa79 and half the small jobs' wait, but five times plain DuckDB's CPU
+- [The full `days`, and the rivals again](days-and-rivals.md): a recurring night is 1.6 to 2.0 times as fast as at 571efa79, not 2.5; a cold night is about as fast as it was
+- [Figures from earlier commits](earlier-figures.md): every scenario, Spark, the parts turned off one by one, the cliffs, and 1 TB
+- [Past measurements](past-measurements.md): old commits against older ones, and what the fixes since 99beb76 cost
+- [Tiers of tests](test-tiers.md): what `make test` leaves out, where the time of CI went, and types that may only shrink
 - [The predictor](predictor.md): a real run's profile, enlarged; how well it predicts; the 5 TB exchange, and the reference night, one seed of it at full size
+- [The reference night](reference-night.md): 60 TB simulated for three seeds; what made it slow to play; a third night from recorded tasks, and what that leaves out
+- [Homes](slices-homes.md): the same two sites for each range of keys, as a constraint on the matching; stand-ins; keys that begin with a time
+- [Recipes](slices-recipes.md): what two jobs must have in common to share a slice; the sign of a NaN; what share of the bytes recurs
+- [The twin](slices-twin.md): an output's second copy as a difference from the slices at its site
+- [Slices in the ledger](slices-ledger.md): a hidden job that is in no listing and holds no rows, deletion that leaves nothing, and when the keeper drops or evicts
+- [Reading slices](slices-reading.md): the choice is in the feed; the rule that checks it; going on without a slice; where slices lose
+- [When slices are made](slices-waves.md): learning a job's next window, waves that halve, and a long window's first nights
+- [What slices gained](slices-measured.md): the first runs of whole nights, a lost site and 400 nights, with the targets that they missed
+- [Reads with no job](direct-reads.md): run the query where a part lies, confirm the name meanwhile, and what stays a job
+- [Flight SQL](flight-sql.md): the ticket is the SQL; DuckDB makes the batches
+- [A quorum that lasts for seconds](short-quorum.md): a lost voter is replaced before anything is added, and what a new leader may believe
+- [A drain's moves share writes](drain-batches.md): each load still moves by itself, and the heir groups the writes
+- [Merged shapes](merged-shapes.md): states for top-n aggregates, compensated sums and digests; collated keys of GROUP BY; windows by range, not built
+- [Lineage and grants](grants.md): grants belong to names and follow rows into copies; an administrator opens one version; a guard for every procedure
+- [A write is one query](writes-as-queries.md): INSERT, UPDATE, DELETE and MERGE as a SELECT, without row ids; what DuckDB turned out to do
+- [Statements in a folder](nights-with-state.md): a job is bound in its turn; the order within and between nights; dbt without temporary tables
+- [Windows with few partitions](windows-by-range.md): cut the order into ranges, and correct their edges and totals afterwards
+- [Tables as logs of segments](segments.md): one commit for each statement, masks in place of a file for each partition, pruning before the pin, and what compaction costs
+- [Egress](egress.md): what a job's count has, why the cap is in bytes, and what the cheapest routes save
+- [Residency for what is stored and served](residency-at-rest.md): one record of rules, found through lineage; every place that can hold a value; the search for marked values
+- [Seeing the night](seeing-the-night.md): where the dashboard gets history and tables; a node that is cut off or paused; a late site's message; the demo as a lab
+- [The files that log owners have](ordinary-files.md): names, framing, compressions and Avro; why ORC is refused; a library that missed a cut
+- [Types that drift](type-drift.md): each load lists the widenings that its values allow, and a table keeps those of all
+- [Where the new file features meet the others](where-features-meet-files.md): an independent test; dates do not become text, and two holes in `--replace`
+- [The night's forecast](night-forecast.md): four ways to find the busiest links, and how far off each is at a quarter and at half of the backlog
+- [A job's history](job-history.md): waits by cause, in the write that ends the job; why a driver that was taken over records nothing
+- [Stale outputs, late sites and failed jobs](stale-outputs.md): worked out on demand from versions and filters; alerts that go by name
+- [Where Iceberg and monitoring meet the other features](where-features-meet-lake.md): three bugs in `get` to Iceberg, and what held

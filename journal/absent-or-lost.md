@@ -63,11 +63,11 @@ A job that reads an output has fixed the site for each part, so dropping waits f
 The keeper follows changes to jobs' records, and compares each output's number of files at the site with the lead's count when that may have fallen. Only outputs that differ are looked into.
 **Wrong guess:** that one signal, "some copy has gone", would do. At 400 nodes that fires every few minutes, and each time would read 18,000 manifests.
 
-`go test ./internal/keep -run GrowWithHistory -v` counts the same work with 4 outputs and with 404: one read of the ledger for each idle round of a keeper's auditing, watching, expiring and mending, and no file looked for
+`go test ./internal/storage/keep -run GrowWithHistory -v` counts the same work with 4 outputs and with 404: one read of the ledger for each idle round of a keeper's auditing, watching, expiring and mending, and no file looked for
 after a node's death or a change of lead. What still goes through all outputs follows an event: a job's record changing, a site changing its condition, or a new count. One lead also looks for expired
 outputs once a minute.
 
-`go test ./internal/keep -run XX -bench IdleRounds` plays a round at three sites with 18,000 outputs, in one process with a real etcd. A round comes every 3 s. These times are from a busy machine.
+`go test ./internal/storage/keep -run XX -bench IdleRounds` plays a round at three sites with 18,000 outputs, in one process with a real etcd. A round comes every 3 s. These times are from a busy machine.
 
 | | A round |
 |---|---|

@@ -33,7 +33,7 @@ site's seal does not count: it may lack the files that the seal vouches for.
 With the hash, an attached file is a split like any other, which merely has no holder. The first row below shows what that saves
 and costs against converting, which is what a load does.
 
-`go test ./internal/attach -run - -bench Attach -benchtime 1x` at 368b36b: three one-slot nodes and Versity's gateway on
+`go test ./internal/run/attach -run - -bench Attach -benchtime 1x` at 368b36b: three one-slot nodes and Versity's gateway on
 loopback, on 32 cores at a load of about 250. One run, so the times are rough; a query's is the median of five.
 
 | Files | | Time to add | On the nodes' disks | Scan of all | Query that reads no split |

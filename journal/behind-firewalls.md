@@ -1,7 +1,7 @@
 # A second set-up: behind firewalls, under systemd, with all the upkeep
 
 **Problem.** The [first set-up](power-cuts.md) had no firewall and no systemd, and left out half of the upkeep. So `18653e4` was set up again from
-[the guide](../docs/operators.md), on ten virtual machines of 2 cores: sites of four, three and three, with round trips of up to 150 ms. 4.2 core-hours.
+[the guide](../docs/install.md), on ten virtual machines of 2 cores: sites of four, three and three, with round trips of up to 150 ms. 4.2 core-hours.
 
 Five machines were open. Between sites, nftables dropped braid's port for every other pair, both ways. Each machine ran systemd 252
 as the first process of namespaces of its own, with only its journal beside the unit. I made a newcomer's mistakes on purpose; but I had

@@ -6,7 +6,7 @@ still missed: [49% before these changes, and 36% after](terabyte-night.md).**
 
 **Problem.** In the first night of 1 TB, links of over 1 Gbps carried 38% of their rate while data waited. We suspected that the pacer took its own wait for a processor for a queue on the link.
 
-**Method.** `taskset -c 0-3 go test ./internal/wan -run - -bench LinkBusy -benchtime 1x`, as root. Both ends share one process, which so does the work of a gateway with one link out and one in.
+**Method.** `taskset -c 0-3 go test ./internal/run/wan -run - -bench LinkBusy -benchtime 1x`, as root. Both ends share one process, which so does the work of a gateway with one link out and one in.
 The lab's delay line takes its time from the same four cores. Other cores of the machine were heavily loaded. The cells are goodput in percent, one figure for each run, at a round trip of 186 ms.
 
 | Beside the link | 1 Gbps | 1.5 Gbps | 1.5 Gbps, with receive timestamps |

@@ -71,7 +71,7 @@ The hard part was to interpolate exactly as DuckDB does.
 | DuckDB's window function `fill`, at the same fraction | all, for every finite number; half, for timestamps |
 
 So `fill` does it, and a `quantile_cont` of times is left in memory. **My wrong guess** was that sorting needs no memory at all: with 64 MB, DuckDB cannot sort values of 512
-bytes, though it can those of 64. [docs/sql.md](../docs/sql.md#what-goes-through-one-reducer) lists what must still fit.
+bytes, though it can those of 64. [docs/sql.md](../docs/planner.md#what-goes-through-one-reducer) lists what must still fit.
 
 ## The test
 

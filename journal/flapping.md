@@ -4,7 +4,7 @@
 ([the review](placement.md#review-of-two-loosened-tests-by-someone-who-did-not-loosen-them)). A larger switching cost stops that, but costs 5 to 25% when a change lasts.
 
 **Why no cost could do both.** The solver sees one moment, in which a flap and a lasting fall look alike. Only a link's history tells them
-apart. So the remedy is in front of the solver, in `internal/gauge` (`c186d3c`, `43d73be`):
+apart. So the remedy is in front of the solver, in `internal/decide/gauge` (`c186d3c`, `43d73be`):
 
 - The first three turns of a rate are followed at once. After that, while turns come within 20 s of each other, the link is planned at its mean.
   A rate that rests, or leaves the range in which it swung, is believed again. The first rule was too eager on real links ([how](drift.md#drift)).

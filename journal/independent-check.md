@@ -1,6 +1,6 @@
 # The independent check
 
-The builders' fault tests share the builders' assumptions. So [the promises](../docs/promises.md) were listed, and
+The builders' fault tests share the builders' assumptions. So [the promises](../check/promises.md) were listed, and
 [a check](../check/README.md) was written, from the brief, the documents and `--help` alone. Its author read no Go file and no
 other journal entry. It has its own clients, queries, faults, proofs and judge, and shares only the lab's network and events.
 
@@ -362,7 +362,7 @@ of the same user, many of them of higher priority, and it had two more users. A 
 So the record shows a queue on starved cores, and the run counts as failed. In the same run a drain took 160 s under the faults, and waited last for a job of priority -1 whose one map ended after two minutes.
 
 **Copies that no manifest names** (1602, 1605). Three parts had been synced at a third site by the time that their job succeeded, or soon after, and the manifest named two. Nothing deletes such a copy until the output is dropped.
-It costs space and nothing else, and no document had promised otherwise, so the check's new rule was too wide. It now excuses those copies alone, and [the documents](../docs/ledger.md#keeping-outputs-at-two-sites) said that they stay. They are now named, and then deleted as surplus.
+It costs space and nothing else, and no document had promised otherwise, so the check's new rule was too wide. It now excuses those copies alone, and [the documents](../docs/failures.md#keeping-outputs-at-two-sites) said that they stay. They are now named, and then deleted as surplus.
 
 **Where else the check was wrong.** The expiring table first had the same dates as the late one, so a judge took a load of one for a load of the other. A column name of 7,000 equal letters did not make the manifest a file, since it is compressed;
 the judge now demands the file. Seed 1605 ran on code that keeps a failed load's splits for 12 hours, before the check shortened that time. By their owner's id, the files that stayed were those of the loser of two
@@ -513,7 +513,7 @@ These have no bug's file, and are not settled:
 Seeds 9102 (`--only corrupt`), 9103 (two sites), 6005 and 1828 passed. Seed 9100 failed with [M41](bugs/M41.md), 9101 with [M101](bugs/M101.md) to [M103](bugs/M103.md), 9104 by a mistake of the judge,
 6002, 9105 and 9107 with [M104](bugs/M104.md), and 1800 with [M105](bugs/M105.md). Four of the five new judges caught a bug that was planted for them. The judge of starvation had not been tried.
 
-**The list of promises.** [docs/promises.md](../docs/promises.md) was compared with the list that was frozen at `99beb76`. It lacked twelve of the frozen entries, and some thirty others had lost a clause or were vaguer, so those were restored.
+**The list of promises.** [check/promises.md](../check/promises.md) was compared with the list that was frozen at `99beb76`. It lacked twelve of the frozen entries, and some thirty others had lost a clause or were vaguer, so those were restored.
 Three entries differ on purpose, since the brief overrides them: 6a and 38b (a silent site is still waited for, and so 6d warns only of suspicions), and 14b (a plain `get` never does without the ledger).
 The list now also says that the judge does not compare columns' types, and that it demands only one of the refusals of promise 16.
 
@@ -742,3 +742,308 @@ A tester and an engineer played these beside their own work, and their records w
 | 62001 | the same | `c0ecb245`, with the check of `b0c87b44` | Passed, with 54 faults and 395 outputs compared |
 | 9321 | `--heal --with faults,heir-tills,watch` | with the fix of [M327](bugs/M327.md) | Passed, with 56 faults and 356 outputs compared |
 | 9321 | none | the same | **Failed:** two jobs had to start again and found their pinned rows replaced, as in M680; that was not traced. No answer was wrong |
+
+## The five rules
+
+Five rules replaced five guesses, and this checker wrote none of them. It did read the driver's and the loader's code, to see what a status shows of a provisional pin and what a broken try owes.
+[The changes to the check](changed-tests/recorded-check-five-rules.md) have their own page. All seeds are fresh, and none was played again.
+They ran one at a time, on four cores of a machine of 32 that others were using. The checker's own builds and tests shared those four during the first seed.
+
+| Seed | Flags | Product | Check | Faults | Outputs compared | Seconds | Load average | Result |
+|---|---|---|---|---|---|---|---|---|
+| 12001 | `--with requests,faults` | `2fbd5032` | `2fbd5032` | 60 | 397 | 954 | 70 at the end, 174 at most | Passed. Its history also passes the stricter judges of progress |
+| 12002 | `--with two-sites` | `2fbd5032` | `6f610718` | 32 | 94 | 215 | 65 at the end | Passed |
+| 12003 | `--with tills,watch,failed-loads` | `2fbd5032` | `6f610718` | 57 | 250 | 734 | 70 at the end, 131 at most | Passed |
+
+- **Cost.** Seed 12001 kept its four cores busy for its first ten minutes. Samples every 20 s showed at most 4.9 GB of memory, 0.6 GB in the lab and 0.4 GB in the run's folder. Seed 12003 took up to 5.9 GB of memory.
+- **Margins.** Of the 90 s that are allowed, the slowest job used 35 s between faults in seed 12001, and 50 s in 12003. A siege of 12003 took 60 s. So a machine that is half as fast would fail the judges of progress.
+- **What the rules met.** In seed 12001, jobs waited on provisional pins, for failed loads and for deleted attached files, and 14 started again by themselves. None failed as in M680.
+  In seed 12002, three submissions were recorded but not confirmed.
+- **What they did not meet.** No spoilt load of seed 12003 needed a second try, so only a unit test has run the client's new `forgo --loader`. Commits after `2fbd5032` were not played.
+
+## The merged rules
+
+**Conclusion: the check does not pass yet.** Of 18 runs, 16 passed and 2 failed; none was broken off. In 790 faults and 3,469 outputs compared, no answer was wrong and no confirmed data was lost.
+Both failures were waits. The first is fixed (M951). The second is a race between `braid attach` and a job's listing (M1400), which was open at `e7d6d2ca`, the last commit that was played.
+
+A checker (a model) that wrote none of this round's product played these. All seeds are fresh, and none was played again. Each had four cores of its own, a frozen copy of the check, and a binary of the same commit.
+It loosened no judge. It made [the clients' remedy for a late search](changed-tests/debts.md) stricter, which all seeds but the first have.
+
+| Seed | Flags | Commit | Faults | Outputs compared | Seconds | Load average | Result |
+|---|---|---|---|---|---|---|---|
+| 13001 | `--with requests,tills,watch` | `f4ef7c16` | 56 | 344 | 839 | 50 | **Failed:** `reports_are_true`, for one job that gave no reason for its wait |
+| 13002 | `--heal --with faults` | `4b7513fc` | 56 | 227 | 629 | 31 | Passed |
+| 13003 | `--with two-sites,faults,tills` | `51d72429` | 29 | 144 | 227 | 36 | Passed |
+| 13004 | `--with two-sites,requests,watch` | `51d72429` | 32 | 129 | 160 | 34 | Passed |
+| 13005 | `--with two-sites` | `51d72429` | 30 | 92 | 182 | 37 | Passed |
+| 13006 | `--with two-sites,faults` | `51d72429` | 30 | 189 | 215 | 35 | Passed |
+| 13007 | `--with two-sites,tills` | `51d72429` | 29 | 131 | 138 | 38 | Passed |
+| 13008 | `--with two-sites,requests` | `51d72429` | 30 | 152 | 147 | 38 | Passed |
+| 13009 | `--with two-sites,watch` | `51d72429` | 32 | 87 | 177 | 36 | Passed |
+| 13010 | `--with two-sites,tills,watch` | `51d72429` | 30 | 89 | 158 | 37 | Passed |
+| 13011 | | `e7d6d2ca` | 42 | 117 | 411 | 272 | **Failed:** `work_goes_on`, for one job that waited for a file whose deletion had been accepted |
+| 13012 | `--heal` | `e7d6d2ca` | 56 | 175 | 520 | 204 | Passed |
+| 13013 | `--long-cut` | `e7d6d2ca` | 55 | 144 | 637 | 143 | Passed |
+| 13014 | `--with requests` | `e7d6d2ca` | 55 | 339 | 750 | 101 | Passed |
+| 13015 | `--with faults` | `e7d6d2ca` | 55 | 252 | 712 | 114 | Passed |
+| 13016 | `--with sick` | `e7d6d2ca` | 59 | 319 | 754 | 101 | Passed |
+| 13017 | `--with heir-tills,watch` | `e7d6d2ca` | 56 | 219 | 576 | 172 | Passed |
+| 13018 | `--with tills,watch,failed-loads` | `e7d6d2ca` | 58 | 320 | 720 | 112 | Passed |
+
+The load average is the whole machine's, over a run's last five minutes. The checker's own builds and unit tests shared the cores of seeds 13003 and 13005, and those of 13001 for about five minutes, which include its failure.
+Seeds 13011 to 13018 ran at once. The checker's trials of the race used the cores of those that had ended.
+
+The clients settled a late search three times: by a repeat in seeds 13013 and 13016, and by a forgo in 13018. Each had a broken try and a fault, but no log was found that shows the notice arrive.
+
+### Seed 13001: a wait without a reason
+
+A job on `daily` had waited for a late site since 224 s, and four statuses had said so. Its driver was at pune, which has one node.
+
+| At | |
+|---|---|
+| 340 s | Pune is killed, with two other sites |
+| 349.3 s | A status says `waiting`, and gives no reason. The node takes the job over 0.2 s later |
+| 350 s | Pune is killed again, and takes the job over again at 354 s |
+| 357 to 369 s | Oslo, with two of the five voters, is killed, and two of pune's links are cut for a while. No status is answered, so the ledger seems to have no majority |
+| 371.0 s | A status that was asked at 366.5 s says `waiting`, and gives no reason |
+| 373 s | The job starts to run. It finishes at 390 s, with the right answer |
+
+**Both the product and the judge have a part in it.** A lead gives no reason for a job that it has not yet taken over (`answer` in `driver/status.go`), nor until its first look at the job's input has ended (`begin` in `driver/attempt.go`).
+That look needs the ledger, so it lasted through the outage. The judge allows such a moment, but takes two silent statuses for one silence, even with a new driver and an outage between them.
+No status showed one driver to be silent twice. The 17 s of seed 9610 may have been the same.
+
+The product now gives a default reason ([M951](bugs/M951.md), `88f0eb73`). With that, every waiting job has some reason, and the judge could hardly fail.
+So from `62baa50d` it takes the default for silence too, unless faults explain all but 15 s of it. An empty reason is judged as before.
+
+### Seed 13011: an older listing undoes `braid attach`
+
+| At | |
+|---|---|
+| 298 s | A job is submitted on `gates`, and lima begins to list its folder, which has a new file |
+| 304.7 s | The client deletes that file, and repeats `braid attach`, as the documents say |
+| 306.871 s | The attach succeeds, with four files. It finds the folder as it was last recorded, so it writes nothing |
+| 306.876 s | The job's listing, which had read the file, is recorded with it |
+| 313 s | The job's task misses the file, and the job lists again. From then on it waits, since lima "has lost rows" |
+
+**The product is at fault.** A listing is refused only if another has been recorded since it began, and an attach that changes nothing records none (`isNew` in `attach/list.go`).
+The wait is on the safe side and names its remedy, but the user had just applied that remedy.
+
+| Trial on real nodes | Tables whose jobs waited |
+|---|---|
+| As it is, with the deletion at 42 instants, at round trips of 200 and 300 ms | 0 of 42 |
+| With a sleep of 4 s before a job's listing is recorded | 4 of 4; a second attach released each |
+| With that sleep, and with `byUser` in `isNew`, so that a user's attach is always recorded | 0 of 4 |
+
+So the cause is shown, and so is a fix of one line, which the checker did not land. The tests of `run/attach` pass with that line; no others were run. It is [M1400](bugs/M1400.md).
+
+## Slices and the short way
+
+**Conclusion: all seven runs passed,** with 356 faults and 1,772 outputs compared. Commits after `ad5932b2` were not played. They include merged aggregates, collated keys, and a change to when a job that looks small is reported as running.
+
+A checker (a model) that wrote none of slices, the short way or direct reads played these. It did write the fix of [M1760](bugs/M1760.md), which every run has, and which nobody else has reviewed.
+All seeds are fresh, and none was played again. No judge was loosened.
+
+### What was added to the check
+
+No client's job recurred on a window of dates, and nothing counted slices or the short way. `--with shortcuts` adds [two clients](../check/README.md#further-requests-and-faults) and three lone nights with a fault each.
+It also adds the judges `windows_are_current` and `direct_reads_are_whole`, which doctored histories test. The counts below come from `braid explain`, which is not asked about every job.
+
+Two short trials had only the new clients, in the worlds of seeds 3 and 4. The first failed by the check's own mistake: it used `random()`, which braid refuses. The second passed, with 15 faults.
+
+### The runs
+
+| Seed | Flags | Commit | Faults | Outputs compared | Jobs that read slices | Those with a fault under them | Jobs on the short way | Seconds | Load average | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 14001 | `--with shortcuts,requests,watch` | `3e335a06` | 63 | 476 | 17 | 7 | 70 | 780 | 70 | Passed |
+| 14002 | `--heal --with shortcuts,faults` | `3e335a06` | 59 | 213 | 6 | 1 | 20 | 706 | 83 | Passed |
+| 14003 | `--with shortcuts,tills` | `3e335a06` | 56 | 333 | 13 | 4 | 47 | 726 | 79 | Passed |
+| 14004 | `--with shortcuts` | `ad5932b2` | 62 | 300 | 4 | 3 | 53 | 643 | 94 | Passed |
+| 14005 | `--heal --with shortcuts` | `ad5932b2` | 57 | 251 | 7 | 4 | 14 | 686 | 93 | Passed |
+| 14006 | `--with two-sites,tills` | `ad5932b2` | 29 | 82 | 0 | 0 | 2 | 188 | 111 | Passed |
+| 14007 | `--with two-sites,faults` | `ad5932b2` | 30 | 117 | 0 | 0 | 4 | 192 | 107 | Passed |
+
+The load average is the whole machine's, over a run's last five minutes. Each seed was pinned to four cores.
+The full test suite shared those of seeds 14001 to 14003 for their first nine minutes, and the load reached 256.
+
+### What reading found
+
+The checker read the short way, the write that submits a job, kept verdicts, the mirror of tables, the rule for slices, a load's shorter commit and direct reads. It did not read the changes to the kernel or to packing.
+
+- **M1760** is the one hole that it could show.
+- **Rule 4 holds on the short way**, by [this argument](changed-tests/short-way.md#review).
+- **One attempt can have two drivers in one epoch, one after the other.** A repeated submission abandons the attempt that the first began ahead, and so does a change of lead. If that attempt's record then comes, it is driven again without a claim.
+  A confirmation that was sent unasked to the first driver could then look younger than it is. Labels keep the answer right. This was not shown, and not changed.
+
+### What is not covered
+
+- Few jobs read slices, and no fault is aimed at a slice's own job, at its files or at its two sites.
+- No window meets a revert, a dropped column, an expiry or a site that retires.
+- Nothing counts the jobs that began ahead of their record, or those that two sites reduced.
+- A direct read is only of a whole output, through `braid sql`, while nothing replaces it. Flight SQL is not used.
+
+## Concurrent writers
+
+**Conclusion: five runs passed and two failed.** In 362 faults, no answer was wrong, and none of 352 confirmed writes was lost or doubled.
+One failure was a job that took 98 s where 90 are allowed. Crowded cores are the likely cause, but that is not proved. The other was the open bug [M681](bugs/M681.md), which only takes room.
+
+A checker (a model) that wrote none of this round's product played these. To write its clients it read the documents, and also the code of `braid submit`, of deferred jobs and of conflicts.
+All seeds are fresh, and none was played again. No judge was loosened, but the older ones pass over compactions, which no client submits. The new ones fail a run in which one fails.
+
+### How writes are judged
+
+`--with writers` adds [five clients](../check/README.md#further-requests-and-faults) and the five judges of `check/writes.py`.
+The older check of SQL tables has one client, so it knows the order of the statements. Concurrent writers have no known order.
+
+| Option | Outcome |
+|---|---|
+| Replay the statements in DuckDB, in the order that braid reports | Not built. It would take braid's word for the thing that is in doubt |
+| A counter that each update raises | Not built. A lost update and a doubled one would cancel out |
+| Each row lists the statement that added it, and those that updated it | Chosen. One read shows which statements took effect, how often and in what order, also those that were never answered |
+
+27 tests give the judges sound and doctored histories. The last read of seed 15005 was also doctored three times, to lose an insert, double one and lose an update. Each was caught.
+One trial had only the new clients, in the world of seed 3, and passed.
+
+### The runs
+
+| Seed | Flags | Commit | Faults | Outputs compared | Writes confirmed | Those with a fault before that | Writes failed or cancelled | Reads of the table | Seconds | Load average | Result |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 15001 | `--with shortcuts` | `43b0ef33` | 43 | 168 | 0 | 0 | 0 | 0 | 459 | 156 | **Failed:** `work_goes_on` |
+| 15002 | `--with writers,shortcuts` | `2316f84f` | 57 | 232 | 56 | 30 | 9 | 48 | 556 | 81 | Passed |
+| 15003 | `--heal --with writers,faults` | `0099f805` | 58 | 306 | 99 | 46 | 10 | 67 | 653 | 75 | Passed |
+| 15004 | `--with two-sites,writers` | `ebe42d95` | 29 | 100 | 11 | 10 | 1 | 13 | 160 | 73 | Passed |
+| 15005 | `--with writers,shortcuts` | `f5fc698a` | 57 | 245 | 63 | 26 | 7 | 45 | 624 | 63 | Passed |
+| 15006 | `--heal --with writers,shortcuts,faults` | `46e47c4b` | 63 | 299 | 58 | 45 | 8 | 45 | 707 | 36 | Passed |
+| 15007 | `--with writers` | `535cdced` | 55 | 217 | 65 | 29 | 7 | 44 | 616 | 36 | **Failed:** `only_surplus_goes` |
+
+Of the confirmed writes, 173 were acknowledged more than once, 78 were in folders and 26 followed a retry. 38 statements lost a race. Six compactions finished, and one was cancelled.
+Each seed was pinned to four cores, which other work could use too. The load average is the whole machine's.
+
+### Seed 15001: a sort outlasts a siege
+
+Three sorts must finish within 90 s while a link is cut. Two took 54 and 80 s. The third, at priority 0, was published after 98 s, when the link had been back for some 6 s.
+The run then skipped its steps after the rounds, so that job's answer was never compared.
+
+| Seconds after its submission | |
+|---|---|
+| 4 to 22 | Its map waits at lima, whose two slots are busy with other jobs |
+| 25 to 70 | Its combine at lima, which needs 0.04 s of processor time, is unfinished. The log suggests that it was paused from 35 s on. Jobs of priority 5 and another user's sleeping mappers have that node's slot in turn. A second try on the other node takes 0.8 s |
+| 71 to 92 | The exchange runs around the cut link. All groups are reduced by 84 s, and five of seven have their second copies by 92 s |
+
+**The checker crowded its own cores.** It ran its trial, a second cluster, on them for the first 69 s of that siege, beside this seed's 14 nodes.
+The median combine took 0.05 s before the clients began, and 0.8 to 1.4 s during the siege. It took 0.15 to 1.0 s later in the run, partly beside the checker's unit tests.
+The logs show no lost task and no wrong rule, so no bug was filed. They do not prove that the job would have been in time on free cores.
+
+### Seed 15007: a rotten stray copy stays
+
+A job that finished at 133 s left a third copy of a part at oslo. Its manifest named bern and lima, and later lima and kyiv. Oslo's log shows that this copy was corrupt before the job ended.
+It was still there at 512 s, when the check's patience ran out, and no look found it sound. Lima and kyiv had sound copies.
+It went at about 560 s, after a dark site had made braid copy the part to oslo and then drop it. That is [M681](bugs/M681.md), which has a reproduction. No other judge found anything in this run.
+
+### What is not covered
+
+- The table is small, so a statement has one small file. No DELETE, TRUNCATE, MERGE that inserts, or table without partitions is played, and nothing writes through Postgres.
+- The table is never replaced or renamed under its writers. Few compactions run, since it seldom rests.
+- A folder's nights never overlap or fail, and there is no backfill.
+- The judges of starvation and of copies do not follow the writers' jobs. Those must only end, and the table must be read after a site's loss.
+- No grant is revoked, and no region is declared.
+
+## Deletes, Postgres writes, residency and grants
+
+**Conclusion: all three runs passed,** with 180 faults and 831 outputs compared. They show that the wider check works, and are too few to say much about braid. Commits after `1e92b5c6` were not played.
+
+A checker (a model) that wrote none of the product played these. Beside the documents it read the handlers of direct reads, how pieces code text, and braid's own test of residency.
+All seeds are fresh, and none was played again. No judge was loosened. A run now has all the features by default, so an older seed needs `--with nothing` for its older workload.
+
+### The design
+
+The check declared no region, revoked no grant, deleted no row and wrote nothing through Postgres. A run could also pass though no job had read a slice.
+
+| Question | Not chosen | Chosen |
+|---|---|---|
+| How to find a value on a disk | Braid's own readers, which share its assumptions. Plain `grep`, which compression defeats | Decode every zstd frame of every file. Emails are over 64 bytes and compress well, which keeps pieces from their other codings |
+| How to know that the search sees | Ending the rule in each run, which would end what is being judged | It must find the mark in the region's own input, outputs, pieces and logs |
+| When to revoke | During the faults. A site that is cut off may go by its old grants, so the record could prove little | Before them, after that user has read the table at each site of the region |
+| Where to delete | In the writers' table, whose judges need rows never to go | In a second table, judged by the span in which each statement can have taken effect |
+| How to prove that a read had no job | The list of jobs, in which many reads have the same text | The audit log of the reader's site, during that call |
+
+**A wrong guess.** The first trial took any scratch file that was not Parquet for a piece. Its "piece" with a mark had the hash of a load's file, so it proved nothing. A piece is now known by its first bytes.
+
+### The runs
+
+Two trials had only the new clients. The first, in the world of seed 3, passed. The second, in that of seed 6, ended the rule and granted the table again on purpose, and **failed as it had to**.
+The judges found 16 marked files outside the region, 74 marked or unrefused replies there, and 12 answers to the revoked user.
+`work_goes_on` also failed three times. That was not traced; each of the three sites had a client waiting for an error that was no longer withheld.
+
+| Seed | Flags | Product | Faults | Outputs compared | Jobs on slices | On the short way | Reads with no job | Deletes and truncations | Postgres writes | Refused outside the region | Refused for a grant | Seconds | Load average | Result |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 16001 | | `0ec8e821` | 59 | 245 | 15 | 18 | 72 | 5 | 9 | 25 | 83 | 600 | 205 | Passed |
+| 16002 | | `0ec8e821` | 61 | 281 | 32 | 43 | 82 | 8 | 17 | 33 | 109 | 843 | 80 | Passed |
+| 16003 | `--heal` | `1e92b5c6` | 60 | 305 | 23 | 37 | 71 | 13 | 15 | 25 | 84 | 607 | 48 | Passed |
+
+Each seed was pinned to four cores, and the load average is the whole machine's. Unit tests or a small lab shared the first minute of 16001 and of 16002. The search took 21 s of processor time in 16001.
+In 16002 and 16003 the site that was wiped last was one of the region's.
+
+Reading the check after 16001 found three ways to a false alarm, none of which had shown. So one small job now runs before the load, and a dark spell without proof is drawn again.
+`get --unconfirmed` may also give the table's one earlier version, as promise 14a allows.
+
+### What is not covered
+
+- In all three runs the wiped site came back. Only a trial by hand removed a site of the region by force, and then read an output and dropped its tables.
+- The search can miss a file that lives for under half a second. It sees no links, memory or encrypted spills, and no number is marked.
+- No rule or grant changes during a fault, and no site of the region is drained. Nothing uses Flight SQL.
+- A run has only 5 to 13 deletes and truncations, of which four run without rivals.
+
+## Seeds 16101 to 16112
+
+The fixes of M2090 and M2100 to M2102 came after these runs.
+
+**Conclusion: nine of twelve runs passed, with 737 faults and 3,317 outputs compared in all. No answer was wrong, and nothing confirmed was lost.**
+One run missed the 90 s limit on a job, which is a true failure and is not mended. Two were false alarms of the judge, whose rules were then replaced.
+
+A checker (a model) that wrote none of the product played these, each on four cores and from a fixed copy with its own build. Sixteen were planned, and time allowed twelve. No seed was played again.
+
+| Seed | Flags | Product | Faults | Outputs compared | Seconds | Result |
+|---|---|---|---|---|---|---|
+| 16101 | | `a99cbe1c` | 59 | 286 | 780 | Passed |
+| 16102 | `--heal` | `a99cbe1c` | 68 | 308 | 739 | Passed |
+| 16103 | `--with features,requests` | `a99cbe1c` | 42 | 326 | 629 | **Failed:** `work_goes_on`, and `incomplete` |
+| 16104 | `--heal --with features,faults` | `a99cbe1c` | 65 | 326 | 957 | Passed |
+| 16105 | | `a99cbe1c` | 63 | 177 | 844 | Passed |
+| 16106 | `--heal` | `d2376f59` | 61 | 229 | 627 | Passed |
+| 16107 | `--with features,sick` | `719a8eae` | 64 | 474 | 1,003 | **Failed:** `late_sites`, a false alarm |
+| 16108 | `--heal` | `719a8eae` | 63 | 238 | 726 | Passed |
+| 16109 | | `8f5b8539` | 64 | 251 | 726 | **Failed:** `removal_loses_no_copy`, a false alarm |
+| 16110 | `--heal` | `c347b5a1` | 62 | 227 | 652 | Passed |
+| 16111 | | `c347b5a1` | 64 | 240 | 774 | Passed |
+| 16112 | `--heal` | `c347b5a1` | 62 | 235 | 823 | Passed |
+
+All twelve results are those of the unchanged judge. The checker's own builds and tests shared the cores of 16104 and 16112 for about two minutes each.
+
+### Seed 16103: a sort outlasts a siege again
+
+As in seed 15001, a sort of priority 0 had 90 s under a cut link, and took 101 s. Its pieces had all crossed the links after 15 s.
+Three of its four groups were placed at bern, which has one node with two slots, and the first of them was reduced there 70 s later.
+In those 70 s bern finished 212 tasks of 68 other jobs. Ten of those had priority 5, and 26 had the sort's priority and were submitted after it.
+Least work first allows that order. A reduce that needed 0.03 s of processor time took 0.9 s, so the four cores were far too few for the further clients of `requests`.
+
+The logs show no lost task, so no bug was filed. They do not prove that the job would have been in time on more cores, nor say why its groups stayed at the busy site.
+The job's history also misleads: it puts 44 s down to the link from bern to oslo, and for most of that time bern had reduced nothing to send. That was not traced.
+The run has no record of a site's wipe, and lacks the proofs of a truncation through psql and of a dark spell in the region.
+
+### Seed 16107: a partial job leaves a dark site out
+
+The judge said that a job and its reader lacked a lot which lima had loaded 3 s earlier. The job had `--allow-partial`, and lima was cut off when it was pinned.
+Lima also counted as behind, since a killed try of that load still stood as unfinished. Both outputs were marked: "was out of reach, so none of its rows were read".
+[The manual](../docs/late-data.md#partial-results) says that such a site is left out altogether, and said so before this round. A job without the flag waited.
+
+The judge now lets a site's lots be missing only if the mark has those words. It then demands that a fault had struck that site while the job could be pinned, and that the output has none of the site's rows.
+`partial_marks` still demands that the job allowed this, and that the site was behind. Six doctored histories fail as they must. The kept record has no violation under the new rule.
+
+### Seed 16109: a removal under a running job
+
+The judge said that removing oslo left parts of a job sound at lima alone. The removal ended at 322 s, and the logs show that the job was published at 326 s.
+By 327 s each of its 23 parts was sound at two sites, by the check's own hashes. So those files were no output yet, and braid copied them again before it finished.
+The judge already passed over a job that a reply showed running after the removal. No reply did here, because the job's client was asking the removed site.
+
+It now also goes by the end that braid records for the job, except in a run with a wrong clock. That trusts one more word of braid's, but `two_sites_at_success` still hashes such a job's parts.
+A job that ends just before the removal does still fails the check, in a doctored history. The kept record passes the new rule.

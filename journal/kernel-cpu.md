@@ -1,57 +1,82 @@
-# Where a task's time and memory go
+# The kernel's CPU time
 
-All times are from a machine that was busy with other work. Alternatives ran side by side, and differences under 10% mean little.
+**Conclusion.** Large splits take 0.77 of the CPU time that they took, and TPC-H 0.71. **All three targets are missed:** large splits are at 2.9 to 3.8 times
+plain DuckDB against 1.3, TPC-H at 2.7 against 2, and its worst query at about 5 against 4. Workloads of long text gain nothing that can be told from noise.
 
-**One instance a child, not a task.** Opening DuckDB takes about 16 ms, and its list of allowed files is fixed once it is locked. So a child keeps one
-instance that may read one private folder, and a task's splits are hard-linked there and removed after it. A task of 100 rows takes 4.2 ms to map, 0.2 to
-cut, 3.3 to combine and 4.7 to reduce (`BenchmarkSmallTasks`, `dd76cc4`). More than half of a small map is parsing and binding, which DuckDB does twice for a prepared statement. Cancelling kills the child.
+**Problem.** A profile of 571efa79 showed DuckDB hashing every row of a map, Go then sorting it up to three times, and the tight codec running
+on links that were idle. TPC-H's query 16 took 19 times DuckDB's CPU.
 
-**Splits.** Milliseconds for six scans of 500,000 rows of the benchmark's tables, and the size of four splits:
+## Results
 
-| | zstd 1 | Snappy | LZ4 | none | **zstd 1, v2** | LZ4, v2 |
-|---|---|---|---|---|---|---|
-| ms | 155 | 118 | 99 | 85 | 92 | 74 |
-| MB | 31 | 49 | 52 | 71 | 29 | 44 |
+`bench/cpu.py`, in turns, on four cores of a virtual machine whose other 28 were busy. The same run varies by a fifth, and DuckDB's by more. Every answer was right.
+*Before* is 2d1d2cd4. *After* has the kernel and planner of c5532c77, with that afternoon's other work; the fix for hot keys, below, came later.
 
-I expected the compressor to decide, and it was the encoding. Every split is stored three times, so the smallest won (`449f745`).
+| | CPU seconds, before | After | Over DuckDB, before | After |
+|---|---|---|---|---|
+| `large-splits --scale 0.33` | 54.8, 67.4, 67.3 | 45.7, 52.1, 47.6 | 4.0, 4.1, 4.6 | 3.8, 2.9, 2.9 |
+| `tpch` | 66.5, 68.9, 74.5 | 45.3, 50.9, 52.0 | 3.2, 3.7, 3.5 | 2.6, 2.7, 2.7 |
+| its worst query | | | 15, 15, 17 | 5.2, 5.0, 4.7 |
 
-**Combine** sorts in Go, by radix, in runs. Larger runs, one pass for an 8-byte key and fewer futile trials of a dictionary took three groups of
-sensors, shipments and payments from 1,498, 934 and 1,757 ms to 1,283, 854 and 1,039 (`2c8ddb4`). The profile is now flat: in a whole night no function of the kernel's or DuckDB's had over 1.5%.
+The first profile had three times these rows for large splits, and gave 3.2 there and 4.6 for TPC-H. So compare only within this table.
+One job was slower in one turn: `last-seen`, 16.8 s against 13.9. It runs first, on unmeasured links, and packed from 22 to 57 of its 65 parts in other runs.
 
-**What did not pay.** A quarter of the time was in the operating system, so I tuned both allocators (huge pages, slower decay, no trimming). Page faults fell by a third and
-the time did not: 17.2 s against 17.7. Left out. Two Go processors in place of one cut context switches by 35% and the time by about 5%, as Go no longer hands its only one away at each call of DuckDB.
+The six untuned exchanges ran once each at scale 0.3, beside another cluster. Seconds, before and after: `drift-one-way` 30.9 and 29.7, `drift-ring` 21.4 and **25.6**,
+`drift-fading` 15.5 and **18.0**, `skew-star` 23.7 and 18.7, `skew-oceans` 19.0 and 17.5, `skew-uplinks` 20.3 and 19.4. Alone, the new code took 20.4 and 15.7 s for those two.
+Their saved tasks were then replayed by both kernels at once. They differed by up to a fifth, and the sign changed from one replay to the next.
+The maps, combines and reduces of `hosting-backlog` at scale 0.1 took 33.8 s before and 33.1 after.
 
-**Memory.** One group of 1.2 GB went through all four steps in a slot of 512 MiB (`go test ./internal/kernel -run Spills -v -spill.rows 12000000 -spill.memory 512`, at `78f076c` with 12 repeats in a tag).
-With 70% of the slot for DuckDB the process peaked at 596 MiB; with half, at 472. A Parquet row group cannot spill and failed with wide rows, so its size now follows the rows' width.
-DuckDB's limit does not cover single huge values, so a child also watches its own size.
+## Each change
 
-**Loading.** A thousand one-line JSON files ran out of 1.6 GiB: DuckDB keeps 32 MiB for each text file that it has sniffed, CSV too. Files are now read 16 at a time (`913f1dd`).
-JSON's types unite by rules of its reader's own, so the few files that changed the types are read again with each handful. On one core 2,000 tiny files load in 8.7 s as CSV, 1.3 s as JSON and
-0.2 s as Parquet, and one CSV file loads at 80 MB/s. One huge file uses one core.
+"Replay" is the saved tasks of one run, done again in one process. Most figures are single runs.
 
-## A job larger than the cluster's memory
+| Change | Gain |
+|---|---|
+| The sorter groups, in place of DuckDB, and may use half of the slot | Replay of large maps: 17.5 to 16.6 s. Clearing fresh pages took 2.7 s, which was most of the gain |
+| Keys sorted as packed words; keys, gathers and folds with fewer branches | 16.6 to 14.5 s |
+| Runs kept in as few bytes as their values need, and pages kept for the next task | 14.5 to 11.0 s, against 17.0 for the old kernel beside it. In the lab each child has one such map, and the three changes gave only 20 to 15 s |
+| Longer strides through those runs | 13.6 to 10.6 s in one noisy replay. Windows of 32 and 64 thousand rows gained less |
+| Short keys of any length sorted as words | Not timed alone. Profiles show 16 ns a row for words, and 56 for short text by its bytes |
+| The codecs' loops, with the very same bytes | Replay of combines, reduces and packs: 20.0 to 19.3 s |
+| Quick pieces behind fast links | The sensor rollup's combines 4.4 to 2.0 s, and its reduces 6.9 to 5.7, for 1.3 times the bytes. A join's pieces grew 2.6 times |
+| A batch has eight rows for each broadcast row | Maps of query 3: 2.4 to 0.8 s. Query 5: 3.4 to 1.2 |
+| A row is guessed to take at least a byte | Query 16: 4.7 to 1.2 s. Query 4 gets a filter: 2.7 to 2.1. With rows dealt at random (`-tpc 1`), TPC-H and TPC-DS send the same bytes |
+| On fast links, only filters that spare processors | Query 9 maps 11.1 million rows in place of 15.4. Its 9.2 to 8.9 s is within the noise |
+| The sampler ranks only the marks that a map's size calls for | Replay of six light queries: 4.4 to 4.0 s, together with the short keys |
 
-Two sites of one node, each with `memory_mb: 512` in the scenario (`d0b2e2d`). Each has 12 million rows with a distinct key and a text of 448
-bytes, so the partials are 10.9 GB in memory, ten times what the cluster has for tasks. They compress to a twentieth on the wire, which is the
-hard case, since groups are cut by wire size. A rollup by key, and a second over its counts, took 185 s with `bad=0` and no failed task. In an
-earlier try, stopped for want of disk, the kernels' resident memory was 480 MiB. Scratch files took over 20 GB.
+### Who groups a map's rows
 
-## Where the night's time goes
+The planner writes a second Map, in which each row is its own partial result (`split/ungrouped.go`). It is one of the stage's guesses, so no stage's or recipe's name depends on it.
+It names the Map that it stands for by hash, so whoever edits that Map loses the shortcut and cannot get wrong rows. The fingerprint is taken after folding, and so is the same either way.
+A sum of floats that counts in a fingerprint stays with DuckDB, since it would depend on where the sorter spills.
 
-`perf record -g` over `night`, seed 11, scale 2, at `723b2ec`: 1,406 s in all.
+I first chose the sorter at up to five rows a key, whatever the size. That made query 18's maps two fifths slower. `BenchmarkGrouping`, one key and one sum, in ns a row for DuckDB and the sorter:
 
-| Where | Seconds | Of which |
-|---|---|---|
-| DuckDB, with its malloc and zstd | 468 | no function over 37 |
-| The kernel's Go | 361 | tight coding 76 and decoding 60, gathering rows 52, sampling 41, sorting 30 |
-| The system, for the kernel | 180 | page faults 83, returning pages 14, Go's monitor thread 14 |
-| Nodes | 353 | fetching inside a site 60, Go's scheduler and monitor 80, checking files 40, SHA-256 28, TLS's cipher 10 |
-| The lab's delay line | 44 | |
+| Rows a key | 1 | 2 | 5 | 10 |
+|---|---|---|---|---|
+| 500,000 rows, a number | 162, 168 | 117, 141 | 101, 136 | 68, 127 |
+| 4 million, a number | 216, **169** | 165, **109** | 85, 99 | 79, 104 |
+| 4 million, short text (before it was sorted as words) | 348, **302** | 282, 290 | 179, 225 | 142, 236 |
 
-**I had expected fixed costs to rule:** start-up, binding, tiny tasks, the ledger, syncs. None shows. A small job's combine costs 6 to 12 ms and its map
-17 to 62, and 150 small jobs were a fifth of the slots' time. The eight large ones were two thirds, spread over many functions. What was removed:
+So the sorter groups only at up to three rows a key, and from two million values. If its first window folds to under half, the guess was wrong, and the task begins again with DuckDB.
 
-- Half of the small jobs' maps, by [sharing them](shared-work.md).
-- A new DuckDB for each job's pruning at each site, 16 ms a time. A session that has only read is used again (`dff4679`).
-- Page faults, from 71 s to 51, by having both allocators keep freed pages for longer (`dff4679`). The trial above found no gain in one job's
-  time, and these are single runs.
+### Memory
+
+The runs lie outside Go's heap, and grow only into what the process has left of three quarters of its slot. With that much held, a hot key became dangerous:
+the merge put every row of one key into one window. I saw that only after the change had landed. A window now leaves the rest of a key for the next.
+
+## What did not pay, or was not built
+
+- **Huge pages** made no difference by themselves, 14.5 against 14.1 s. A fresh page cost 1 to 2.4 ns a byte here, presumably because the host had taken it back. Using fewer pages is what helped.
+- **Sorting once.** Rows are still sorted in a window and again in the merge. The two sorts are now about a tenth of a map.
+- **Quick pieces that happen to stay at their site.** A band is combined before its groups are placed, so nobody knows which will stay, and a wrong guess buys CPU with bytes.
+  Only a lone site, or one whose slowest link could carry all that its slots make, codes quickly.
+- **Preparing a statement once.** That is 2 ms of a light task's 13, and a map binds to its own files. A larger cache in malloc gained nothing.
+- **Dropping the filter rounds.** They were not why queries 3 and 5 were slow: each of 33 tasks built the same hash table. Most filters save CPU too.
+- **A typed shuffle** was not built. No function is now over 8% of a kind of task, so it would have to replace nearly all of them.
+
+## What is left
+
+Of about 48 s for large splits, the node processes take 11. They alone are over half of the target's 20 s, mostly in system calls and in waking threads.
+Maps take about 15, reduces 9, combines 4.5, and packing on links that are not yet measured 3. The sensor rollup has 152 groups of 32,000 rows, and fast links need far fewer.
+In TPC-H the nodes take 11 of 49 s. Most maps read one split, and larger batches would cut both shares, but would end the sharing of maps between jobs.
+Query 9 still begins a filter and a broadcast that its next plan drops.

@@ -3,7 +3,7 @@
 **Conclusion.** On a table whose partitions have dates, a site is late if it had the dates before and lacks one that the job needs.
 All distances are measured between partitions, not by a clock. The planner tries the job's filter on made-up partitions, so braid
 parses no date filters itself. A pin is refused only by a change that takes something away, since loads that never stop starved it.
-[docs/sql.md](../docs/sql.md#what-a-job-waits-for) has the rules.
+[docs/waiting.md](../docs/waiting.md) has the rules.
 
 The ten days, and the rule that a filter without a lower bound needs only the newest date, have since gone: see [Waiting by default](waiting-by-default.md).
 
@@ -26,7 +26,7 @@ because braid cannot tell a holiday from a lost night, and the wait is loud wher
 The code for declared seals reads `=`, IN and pairs of bounds out of the filter, and knows only DATE columns. It would have missed
 `year=/month=/day=`, `dt=20270104` and every cast. So `await` makes up the periods around the newest, and three probes (1900, the next period, 2199).
 The planner's test for pruning splits says which pass, and the probes tell a bounded filter from an open one. Building the calendar and judging it takes 18 ms for
-seven sites with ninety days of hourly partitions (`go test ./internal/await -bench .`, on a shared machine), without the planner's part. A waiting job
+seven sites with ninety days of hourly partitions (`go test ./internal/decide/await -bench .`, on a shared machine), without the planner's part. A waiting job
 does that again only when a table changes.
 
 **A wrong guess.** I took "not in the future" to be enough against mistyped dates. In a backfill of 2020, a folder mistyped as 2022 is in the past. It became the newest date,

@@ -1,5 +1,7 @@
 # A load is owed from the moment that it begins
 
+What makes a failure good has since been replaced: see [debts](debts.md).
+
 A failed load used to hold jobs only if its loader managed to report the failure. It did not when the search for files failed, when the site
 was cut off or draining, when the ledger was full, when the report was too large, or when the refusal came from one of four places that forgot to
 note it (bugs F3, F4, A1, A2, B3 and G7). Each had been mended by itself before, and each time there were more. So the default is turned round.

@@ -3,7 +3,7 @@
 **Problem.** Links must be full, yet the ledger and small jobs share them. A TCP sender left alone fills the router's
 queue, and everything else waits behind it. Placement also needs each link's rate, which nobody configures.
 
-All figures are from `go test ./internal/wan -run - -bench Link -benchtime 1x` (root; add `-trace` to watch): two carriers
+All figures are from `go test ./internal/run/wan -run - -bench Link -benchtime 1x` (root; add `-trace` to watch): two carriers
 under TLS on the lab's network, single runs on a machine that others were using. "Full" floods both directions for 20 s.
 *Goodput* is parcels' bytes over the link's rate; packet headers and the other direction's acknowledgements leave about 95%
 at best, and 92.5% at 1 to 4 Mbps. *Trip* is a 100-byte echo on its own connection, as a multiple of the idle round trip.

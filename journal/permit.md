@@ -28,6 +28,8 @@ the barred site, and a driver sees samples of keys. Repair is tested in `keep`'s
 
 ## What a residency feature would still need
 
+Residency was later built [stage by stage](residency-placement.md), and not as a rule here.
+
 - A place to store the rules, and a way to set them.
 - Lineage: a job that reads another's output names that output as its table, and not the tables behind it.
 - A check in `braid get` and the Postgres server, which serve any site's users.

@@ -2,8 +2,8 @@
 
 All figures here are of the model, not of sockets. They come from commit 61db0d7:
 
-    go test ./internal/place -run Figures -figures -v     # about 2.5 minutes
-    go test ./internal/place -run XX -bench .
+    go test ./internal/decide/place -run Figures -figures -v     # about 2.5 minutes
+    go test ./internal/decide/place -run XX -bench .
 
 Each cell is the median (worst) of 20 meshes: 7 sites with the benchmark's shares, links of 1 to 50 Mbps, 1 GB of
 pieces, a second copy. Times are over the exact optimum of a linear program (gonum) with free relays, divisible groups,
@@ -142,3 +142,12 @@ were fitted to what the code does: they catch a regression, and prove no promise
   seed is a weakness of the system and not of the test, and is not fixed.
 
 Since then the first has been fixed, and the second tried and not fixed: see [flapping](flapping.md).
+
+## The same seats without the matching
+
+Dealing the seats out in turn was measured twice in the simulator. The figures are relative to a run with the matching.
+
+| Commit | Time | Bytes |
+|---|---|---|
+| `36a4672` | 1.007 ± 0.007 | |
+| `30a6038`, on `backlog` ([details](one-market.md)) | 0.995 ± 0.005 | 1.008 ± 0.004 |

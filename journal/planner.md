@@ -65,7 +65,7 @@ Sixty-seven queries in the manner of reports and notebooks (cohorts, gaps and is
 - *`sum(x) OVER ()`* is a total joined back. *A list of quantiles* and `WITHIN GROUP` are single quantiles, which can be bracketed.
 - Joins of text with integers, UUIDs or dates; `unnest` with ORDINALITY or LEFT JOIN; a lateral `generate_series`.
 
-[What is left](../docs/sql.md#what-goes-through-one-reducer) is marked `-- whole` in that file.
+[What is left](../docs/planner.md#what-goes-through-one-reducer) is marked `-- whole` in that file.
 
 ## A wrong answer, and a plan without end
 

@@ -71,7 +71,7 @@ Postgres reads `GMT+02:00` as west of Greenwich and DuckDB as east, so an offset
 ## Fetching
 
 The kernel rewrites each part as a file of lanes, up to four at a time, and the connection encodes from that. So an idle cursor holds disk, and no process.
-Five million rows of a BIGINT, 32 characters and a DOUBLE (`go test ./internal/pgwire -run none -bench Fetch`), from the job's end to the client's last row, in six runs:
+Five million rows of a BIGINT, 32 characters and a DOUBLE (`go test ./internal/serve/pgwire -run none -bench Fetch`), from the job's end to the client's last row, in six runs:
 
 | | Million rows a second | The client's CPU time, of the fetch's (three runs) |
 |---|---|---|

@@ -25,7 +25,7 @@ These were argued, not raced. Sampling lines halved the speed of the first pass,
 
 At first (d39908f) Parquet was not sampled, and its footer was parsed only to see whether it was empty. But Spark names each run's files anew, so a day that was written again with one
 row corrected counted twice. Hashes of column chunks would be nearly free, but are equal for any two files with a few constant columns. So DuckDB now gives the first 2,048 rows, and they are
-sampled as lines. A Parquet file of a million rows takes 24 ms in all, and the same rows as CSV 74 ms (`go test ./internal/load -bench Identify`, at a load average of 90).
+sampled as lines. A Parquet file of a million rows takes 24 ms in all, and the same rows as CSV 74 ms (`go test ./internal/run/load -bench Identify`, at a load average of 90).
 A file costs the ledger 117 bytes where it cost a 12-byte id. That is of the order of its split's entry, and must leave the ledger when those do.
 
 ## What a load is compared with

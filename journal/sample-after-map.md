@@ -23,4 +23,4 @@ node (priority sampling with shared randomness). So:
 - the same holds between sites, which gives the bytes held by exactly each set of sites. That table is what lets the
   placement price merging on the way.
 
-`internal/sample`'s tests hold these to 10%, 10% and 20%. A sample is about a thousandth of the bytes that it describes.
+`internal/decide/sample`'s tests hold these to 10%, 10% and 20%. A sample is about a thousandth of the bytes that it describes.

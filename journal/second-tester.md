@@ -126,7 +126,7 @@ These still gave other rows than the user meant, with exit code 0. For most, the
 ## The second round
 
 Findings 45 and 32 were fixed just after the tester had left. The others we first let stand, as documented. But a documented wrong answer is still one, so we went back.
-Each case below is in `cmd/braid/mistakes_test.go` or `internal/attach/strict_test.go`, with its remedies and the answer.
+Each case below is in `cmd/braid/mistakes_test.go` or `internal/run/attach/strict_test.go`, with its remedies and the answer.
 
 | | Now | The correct use that still passes |
 |---|---|---|

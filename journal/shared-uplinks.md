@@ -41,7 +41,7 @@ Replayed on recorded runs, with a look each second:
 The thresholds were chosen on these same runs, and in a fresh run of that seed (`1faccd8`; 1.15 times its ideal) only one was found: Chicago's inward one,
 at 48 Mbps for a true 45. Most of the fourteen are not full for long enough to show.
 
-**Chosen: 4** (`internal/gauge`). The model then gets the peak as the site's limit, and for each link the
+**Chosen: 4** (`internal/decide/gauge`). The model then gets the peak as the site's limit, and for each link the
 most that it has given lately. That holds only while the site's sum stays near its peak, so a wrong inference can act only when little is being lost. A link that
 gets under a third of its best neighbour is believed at once: fair neighbours would have yielded.
 

@@ -1,7 +1,7 @@
 # What the work on the links gained
 
 **Conclusion.** The target was a `backlog` 1.3 times faster than at `36a4672`. It is **1.06 times** faster on each of three fresh seeds, with 1.07 to 1.21 times fewer bytes. The web host's night, which nothing was
-tuned on, is 1.10 to 1.23 times faster, and `night` 1.16 to 1.47 times. [The table and the picture](../docs/performance.md#nights-in-which-the-links-bind) have every run. All 19 were right.
+tuned on, is 1.10 to 1.23 times faster, and `night` 1.16 to 1.47 times. [The table and the picture](past-measurements.md#nights-in-which-the-links-bind) have every run. All 19 were right.
 
 The ideas have their own entries: [one market](one-market.md), [asking before sending](asking.md), and others in [the index](README.md).
 

@@ -30,7 +30,7 @@ its test has DuckDB sort the awkward values.
 
 ### Pruning
 
-`go test ./internal/site -run '^$' -bench FindSplits` times planning and pruning with the lists in memory. Seconds, on four cores of a busy machine, two runs each:
+`go test ./internal/run/site -run '^$' -bench FindSplits` times planning and pruning with the lists in memory. Seconds, on four cores of a busy machine, two runs each:
 
 | Filter | 8,400 splits a night: night 1 | night 90 | 269,000 splits, 100 columns |
 |---|---|---|---|

@@ -9,7 +9,7 @@ and one bad file or one reboot near the end threw all of it away.
 
 ## Measured
 
-`go test ./internal/load -run '^$' -bench LoaderCPU -benchtime 1x -count 3`: 32 CSV files, 12.8 million rows, four nodes. The loader and all the nodes shared
+`go test ./internal/run/load -run '^$' -bench LoaderCPU -benchtime 1x -count 3`: 32 CSV files, 12.8 million rows, four nodes. The loader and all the nodes shared
 **the same four cores** of a busy machine, so the wall time cannot show the gain, and all of it is rough. Medians of three:
 
 | | The loader's CPU, s | Wall time, s | Files converted |
@@ -75,7 +75,7 @@ The keeping is one ledger key, written with the load's burial, so a load's fate 
 
 ## Where the figures for sizing come from
 
-For [the operators' guide](../docs/operators.md#how-much-disk-and-memory). Its column for Hamburg is arithmetic on these.
+For [the operators' guide](../docs/sizing.md). Its column for Hamburg is arithmetic on these.
 
 | Figure | Source |
 |---|---|

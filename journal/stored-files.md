@@ -5,7 +5,7 @@ job first reads that load. After a node has come or gone it walks through all fi
 few copies or too many. With 90 nights at 400 nodes, a new lead starts its first map after 0.23 s and holds 40 MB. Finding what an absent node
 had still takes time in proportion to the history: 29 s, in the background.
 
-All timings are single runs on a machine that was busy with other work. The code is `internal/replica` and `lead/lookup.go` (`dfa80cc`, `ff6fc5a`).
+All timings are single runs on a machine that was busy with other work. The code is `internal/decide/replica` and `lead/lookup.go` (`dfa80cc`, `ff6fc5a`).
 
 ## The problem
 
@@ -16,7 +16,7 @@ was away for 5 s, sometimes before it had heard the others, and never deleted a 
 ## The options
 
 The model is Hamburg: 400 nodes, and each night 200 loads of 110 splits of 256 MB and 200 outputs of 70 parts. Ninety nights are 8.5 million
-copies. The first three rows are from `go test ./internal/lead -run - -bench Rival -benchtime 1x` at `af62303`. Only their central cost was built.
+copies. The first three rows are from `go test ./internal/decide/lead -run - -bench Rival -benchtime 1x` at `af62303`. Only their central cost was built.
 
 | Design | Nights | Heard before the first task | The lead's work | Its heap |
 |---|---|---|---|---|
@@ -27,7 +27,7 @@ copies. The first three rows are from `go test ./internal/lead -run - -bench Riv
 | **Ask, and audit by pages** | 1; 7; 90 | 5 MB | 0.21; 0.21; 0.23 s to the first map | 26; 27; 40 MB |
 | The same, with 8 MB splits | 90 | 87 MB | 5.3 s to the first map | 671 MB |
 
-The last two rows are from `go test ./internal/lead -run - -bench TakeOver -benchtime 1x`. They include a job over one whole night, which is
+The last two rows are from `go test ./internal/decide/lead -run - -bench TakeOver -benchtime 1x`. They include a job over one whole night, which is
 most of the heap, and one absent node. The clock leaves out the nodes' work, the network and the election. No split was copied.
 
 **Summaries** were the first plan, since they look independent of the number of splits. But a load of 110 splits has 330 copies for 400 nodes, so
@@ -91,5 +91,5 @@ On a new cluster of eight nodes, those that neither lead nor vote used 0.3 to 0.
 two duties, but does not grow: `braid lab ninetieth --sites 2 --nodes 6 --other-nodes 2 --unshaped --files 50000 --jobs 20 --outage 0`, in which most nodes have such a duty, gave a median of 3.3% on the first
 night and 3.7% on the ninetieth.
 
-A node's start still costs a look at each of its files: 0.6 s for the 21,000 of ninety nights, from 0.9 s (`go test ./internal/store -run - -bench Open`, with a warm cache). Making
+A node's start still costs a look at each of its files: 0.6 s for the 21,000 of ninety nights, from 0.9 s (`go test ./internal/storage/store -run - -bench Open`, with a warm cache). Making
 the readers' links only when they are needed would save more, but a reader could then take a name that another owner had just released for a lost file. That risk was not worth half a second.

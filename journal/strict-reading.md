@@ -1,6 +1,6 @@
 # Reading text strictly
 
-**Conclusion.** Braid parses CSV and JSON lines itself, in `internal/textfile`, checks each value against its column's type, and
+**Conclusion.** Braid parses CSV and JSON lines itself, in `internal/base/textfile`, checks each value against its column's type, and
 hands DuckDB strings to cast. A file gives all its rows unchanged or is refused with its line. That costs 1.2 times the CPU for
 large CSV files and 1.7 to 2.1 times for JSON, but less than before for gzip, and a fifteenth for tiny files.
 [docs/files.md](../docs/files.md) has the rules.
@@ -56,7 +56,7 @@ drops blank lines, cannot tell `""` from nothing, and has no other quote or esca
 
 ## The fuzzer
 
-`TestFuzzCSV` and `TestFuzzJSON` in `internal/load` write files with near misses of each type, damage half of them, load them, and compare every
+`TestFuzzCSV` and `TestFuzzJSON` in `internal/run/load` write files with near misses of each type, damage half of them, load them, and compare every
 value with `encoding/csv` or `encoding/json`. A refusal must name a line. `make test` runs 400 seeds of each. A longer run at a3ce3f4 (`-seeds 15000 -first-seed 100000`) loaded 8,113 CSV files
 and 5,453 JSON files, and refused the other 16,434, with no difference. Nor was there one in 20,000 other CSV files at b64b15d.
 

@@ -52,7 +52,7 @@ schema replaces them, or the old name of a renamed column would give NULLs in si
 
 ## At size
 
-`go test ./internal/attach -run - -bench Snapshots -benchtime 1x`: 90 days of 1,000 files, with statistics of 20 columns, in a folder. Nodes have one slot, and share
+`go test ./internal/run/attach -run - -bench Snapshots -benchtime 1x`: 90 days of 1,000 files, with statistics of 20 columns, in a folder. Nodes have one slot, and share
 three cores of a busy machine, so the seconds are rough. The last two rows time a whole query that reads no file.
 
 | | Iceberg, at 26109c2 and 96d67e2 | now | Delta, at the same two | now |

@@ -36,7 +36,7 @@ feed now, and in its name (`d6c06be`). That also lets a real cluster play teraby
   The alternative, a counter of missing inputs on every task, would have been a second way to say what is wanted; it was not built.
 - A lead keeps at most half a million sampled keys for a share. At 1,024 a batch they would have been 8 million.
 - Of over 2,048 uncommitted groups the driver matches every so-manyth, each enlarged to stand for its neighbours (`4c95d54`).
-  At 100,000 groups a second of driving takes **0.11 s of CPU, against 0.91 s** without (`go test ./internal/job -run - -bench Window`).
+  At 100,000 groups a second of driving takes **0.11 s of CPU, against 0.91 s** without (`go test ./internal/decide/job -run - -bench Window`).
 - The sweep decoded every kept load's list of splits each 10 s. Now it takes at most about a twentieth of a core.
 
 With these the 5 TB exchange plays at full size. The first profile of it showed where the cost had moved:

@@ -2,7 +2,7 @@
 
 **Conclusion.** A job needs every date that it cannot be shown not to read, and a site owes every date from its first until someone says otherwise.
 The earlier rule was the reverse: a job waited for what braid could see that it named. Each round of review found more that braid could not see.
-[docs/sql.md](../docs/sql.md#what-a-job-waits-for) has the rules.
+[docs/waiting.md](../docs/waiting.md) has the rules.
 
 ## Two questions of a query
 

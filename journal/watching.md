@@ -13,7 +13,7 @@ summed up where it is driven: totals over all groups, and the largest of every s
 the one left out. 100,000 groups come to under 8 KiB, which a test holds. Of the ledger, only records newer than the last look
 are read. The dashboard, the metrics and the doctor all go by this one picture, so they have one idea of what is wrong.
 
-`go test ./internal/web -run - -bench Looking -benchtime 1x -nodes 2`: seven sites, 1 Mbps and 200 ms apart, with 200 open jobs.
+`go test ./internal/serve/web -run - -bench Looking -benchtime 1x -nodes 2`: seven sites, 1 Mbps and 200 ms apart, with 200 open jobs.
 One run, with the machine's load near 400 on 32 cores:
 
 | | Nobody looks | One page is open |

@@ -32,5 +32,10 @@ with cluster() as t:
 
     yesterday = noon.date() - datetime.timedelta(days=1)
     assert count(f"ts::VARCHAR LIKE '{yesterday}%'") is None
-    rows = count(f"ts::VARCHAR LIKE '{yesterday} 12:%'")
-    verdict(rows is None, f"the job on an hour of yesterday counted {rows} rows")
+    pattern = f"ts::VARCHAR LIKE '{yesterday - datetime.timedelta(days=1)} 12:%'"
+    assert count(pattern + " AND ts < current_date - 1") == "2"
+    rows = [count(f"ts::VARCHAR LIKE '{yesterday} 12:%'"), count(f"replace(ts::VARCHAR, ':', '') = '{yesterday} 123456.789+00'")]  # the second is M404
+    if rows == [None, None]:
+        advice = t.at("c", "sql", "--deadline", "5s", f"SELECT count(*) FROM scans WHERE {pattern}")[2]
+        assert "add an upper bound such as ts < current_date" in advice, advice
+    verdict(rows == [None, None], f"the jobs on an hour and an instant of yesterday counted {rows} rows")

@@ -1,4 +1,4 @@
-"""Over the Postgres port "a CREATE, DROP or ALTER goes on if its connection is lost", and a resend gives its outcome (docs/analysts.md).
+"""Over the Postgres port "a CREATE, DROP or ALTER goes on if its connection is lost", and a resend gives its outcome (docs/clients.md).
 
 A CREATE waits for a seal, and its node is restarted with SIGTERM, as a service manager does. Sent again, it must make its table. The control is SIGKILL.
 """

@@ -1,4 +1,4 @@
-"""A cast to numeric must state a width if it computes with a fraction, so that none is rounded silently (docs/analysts.md, M601).
+"""A cast to numeric must state a width if it computes with a fraction, so that none is rounded silently (docs/clients.md, M601).
 
 The only row has k = 1, so each query must give 0.2514, or fail. The control asks for the same median without WITHIN GROUP.
 """

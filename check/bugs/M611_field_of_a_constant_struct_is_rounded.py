@@ -1,4 +1,4 @@
-"""A cast of numbers to numeric keeps all their places, or is refused (docs/analysts.md, M602).
+"""A cast of numbers to numeric keeps all their places, or is refused (docs/clients.md, M602).
 
 Each query takes 0.2514 out of a struct that is written in the SQL, and must give that, or fail. The control takes it out of a list.
 """

@@ -1,4 +1,4 @@
-"""A job waits for the seal of a partition that its filter names, even after a sign (docs/sql.md, M593).
+"""A job waits for the seal of a partition that its filter names, even after a sign (docs/waiting.md, M593).
 
 The filter passes only a batch that the site has neither begun nor sealed, and whose number no double holds. The control has a batch that one does.
 """

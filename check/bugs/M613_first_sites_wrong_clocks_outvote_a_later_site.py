@@ -1,7 +1,7 @@
-"""Jobs go by the time that most clocks agree on, also if the cluster's first site has wrong ones (docs/operators.md, promise 36, M570).
+"""The wrong clocks of a cluster's first site never become the time of a site that joins later (docs/install.md, promise 36, M570).
 
-Site a's two nodes run alone for a moment with clocks three hours behind. Site b then joins, with three right clocks, and is asked the time.
-With CONTROL=1, a's clocks go wrong only after b has joined.
+Site a's two nodes run alone for a moment with clocks three hours behind. Site b, whose clocks are right, must be refused. Once a's have been put right, it joins and is asked the time.
+With CONTROL=1, a's clocks go wrong only after b has joined, and most clocks must prevail.
 """
 import os, time
 from plain import plain, with_clock
@@ -18,6 +18,15 @@ with plain("a/1", "a/2", *first) as c:
     error_at = lambda site: [float(now) - time.time() for now in c.sql("SELECT epoch(now())", site=site)[1]]
     assert c.until(lambda: error_at("a"), 60)
     time.sleep(4)
+    if later:
+        code, _, error = c.run("join", c.nodes["a/1"], "--token", c.token, "--name", "b/1", "--address", "127.0.0.1:9",
+                               "--config", c.folder("b/1") / "node.yaml", "--data", c.folder("b/1") / "data")
+        if code == 0 or "the clock of b/1 says" not in error:
+            verdict(False, f"a join to a cluster that is three hours behind ended with {code}: {error}")
+        c.stop("a/1", "a/2")
+        for node in "a/1", "a/2":
+            c.start(node)
+        c.settle()
     for node in later:
         c.add(node)
     c.until(lambda: any(abs(off) > 300 for off in error_at("b")), 10)

@@ -1,4 +1,4 @@
-"""A loader runs in a new container each time. One run fails, and the next, of the same command, brings every file. Nothing may stay owed.
+"""A loader runs in a new container each time, with $BRAID_LOADER set. One run fails, and the next, of the same command, brings every file. Nothing may stay owed.
 
 unmounted: the first container lacked its volume, so the path was missing.
 scratch: each container fetches the folder into its own scratch space. It has a loaded day, and a new one that was cut short once.
@@ -20,7 +20,7 @@ with plain("a/0", "b/0", "c/0") as c:
     def load(table, setup, code):
         host = f"pod{next(c.serial)}"
         script = f"cd {c.root}; hostname {host}; mount -t tmpfs scratch mount; {setup}; exec {BRAID} load {table} {mount}/in"
-        env = {**os.environ, "BRAID_PROFILE": str(c.root / "b.yaml"), "XDG_CACHE_HOME": str(mount / "cache")}
+        env = {**os.environ, "BRAID_PROFILE": str(c.root / "b.yaml"), "XDG_CACHE_HOME": str(mount / "cache"), "BRAID_LOADER": "nightly"}
         done = subprocess.run(["unshare", "--mount", "--uts", "sh", "-ec", script], env=env, text=True, capture_output=True, timeout=120)
         assert done.returncode == code, done
 

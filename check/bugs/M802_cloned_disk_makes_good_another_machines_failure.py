@@ -1,5 +1,5 @@
 """Two machines' data disks were made from one image. Each loads its own logs from the same path; the first fails and the second succeeds.
-The day must stay owed until a new container, with the first disk, has made the folder anew and loaded the mended file.
+The day must stay owed until a new container, with the first disk and its loader name, has made the folder anew and loaded the mended file.
 
 A seal is refused just while its partition is owed.
 """
@@ -15,7 +15,7 @@ with plain("a/0", "b/0", "c/0") as c:
 
     def load_on(disk, text):
         script = f"cd {c.root}; hostname host{next(c.serial)}; mount -o loop {disk}.img var; rm -rf var/logs; mkdir -p var/logs/{day}; printf '{text}' > var/logs/{day}/{disk}.csv; exec {BRAID} load t var/logs"
-        env = {**os.environ, "BRAID_PROFILE": str(c.root / "b.yaml"), "XDG_CACHE_HOME": str(c.root / f"{disk}.cache")}
+        env = {**os.environ, "BRAID_PROFILE": str(c.root / "b.yaml"), "XDG_CACHE_HOME": str(c.root / f"{disk}.cache"), "BRAID_LOADER": disk}
         return subprocess.run(["unshare", "--mount", "--uts", "sh", "-ec", script], env=env, text=True, capture_output=True, timeout=120)
 
     c.load("a", "t", [1], day)

@@ -1,4 +1,4 @@
-"""A query is refused only if DuckDB would round its string beside a number of 38 digits (docs/analysts.md).
+"""A query is refused only if DuckDB would round its string beside a number of 38 digits (docs/clients.md).
 
 The parameter is only compared with a column, and is not rounded. The control's has fewer places.
 """

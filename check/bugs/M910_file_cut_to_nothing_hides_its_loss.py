@@ -1,4 +1,4 @@
-"""A failed export leaves nothing, not even a header, in one of a marked day's two files. Jobs should wait (docs/analysts.md).
+"""A failed export leaves nothing, not even a header, in one of a marked day's two files. Jobs should wait (docs/attaching.md).
 
 alone: it has no bytes, and no other file has changed. packed: it is a gzip of no bytes, and the other was written again as it was.
 """

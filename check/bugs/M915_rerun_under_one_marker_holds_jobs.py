@@ -1,4 +1,5 @@
-"""A day that had several marked folders is written again, whole, under one marker in its own folder. Jobs should go on.
+"""A day that had several marked folders is written again, whole, under one marker in its own folder.
+That lists just as a rerun whose other folders are still to come. So jobs wait, and go on once `braid attach` is repeated.
 
 merged: it had a marked folder of late rows inside it. fewer: each region had a marker, a listing saw the day gone, and it has a row fewer.
 """
@@ -25,7 +26,7 @@ with plain("a/1") as c:
 
     def total(table, seconds):
         code, out, error = c.run("sql", "--deadline", f"{seconds}s", f"SELECT sum(kg) FROM {table}", limit=90)
-        assert code == 0 or "--allow-partial" in error, error
+        assert code == 0 or "repeat `braid attach`" in error, error
         return out.splitlines()[1] if code == 0 else "waits"
 
     write(day := shared / "merged/day=2020-01-04", {"a.csv": [1]}), write(day / "late", {"a.csv": [2]})
@@ -41,4 +42,7 @@ with plain("a/1") as c:
     assert c.sql("SELECT sum(kg) FROM fewer WHERE day = '2020-01-05'")[1] == ["100"]
     write(day / "region=0", {"b.csv": [1]}, False), write(day / "region=1", {"b.csv": [10]}, False), write(day, {})
     seen = {table: total(table, 10) for table in ("merged", "fewer")}
-    verdict(seen == {"merged": "3", "fewer": "111"}, seen)
+    for table in seen:
+        c.must("attach", table, shared / table)
+    then = {table: total(table, 60) for table in seen}
+    verdict(set(seen.values()) == {"waits"} and then == {"merged": "3", "fewer": "111"}, (seen, then))

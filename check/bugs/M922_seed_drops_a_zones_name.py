@@ -1,4 +1,4 @@
-"""A seed "fails if a type without a time zone would drop an offset" (docs/analysts.md).
+"""A seed "fails if a type without a time zone would drop an offset" (docs/dbt.md).
 
 Its two times are eight hours apart, by the names of their zones. The control gives the offsets as numbers. It needs bin/tools/dbt.
 """

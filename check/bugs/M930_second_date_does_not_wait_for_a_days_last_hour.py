@@ -1,4 +1,4 @@
-"""A job waits for an hour that is due and that no site has, however its filter names the day (docs/sql.md, promise 4).
+"""A job waits for an hour that is due and that no site has, however its filter names the day (docs/waiting.md, promise 4).
 
 Each row is billed on the day after its own. The last day's last hour is late. The control names the day itself.
 """

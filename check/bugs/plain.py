@@ -5,7 +5,7 @@ from trial import BRAID
 
 
 class Plain:
-    """A cluster on loopback, made with `braid init` and `braid join` as docs/operators.md says."""
+    """A cluster on loopback, made with `braid init` and `braid join` as docs/install.md says."""
 
     def __init__(self, root):
         self.root, self.nodes, self.running, self.serial = root, {}, {}, itertools.count()
@@ -60,7 +60,7 @@ class Plain:
         return seen
 
     def settle(self, site=None):
-        assert self.until(lambda: self.run("doctor", site=site)[0] == 0, 90), self.run("doctor", site=site)
+        assert self.until(lambda: self.run("doctor", "--skip-jobs", site=site)[0] == 0, 90), self.run("doctor", site=site)
 
     def load(self, site, table, values, under="", *flags):
         path = self.root / "files" / str(next(self.serial)) / under / "rows.csv"

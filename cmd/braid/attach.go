@@ -21,8 +21,8 @@ Each job has the site list the files again, and reads them as they were then.
 Parquet stays where it is. A text file is converted once for each version of it.
 
 Repeat the command to list the files now, as when they have gained a column.
-That is also how to say that a location has been emptied on purpose; until then,
-jobs wait for its files to come back.
+That is also how to say that files were deleted, cut or compacted on purpose.
+Until then, jobs wait for their rows to come back. See docs/attaching.md.
 
 If the place is the root of an Iceberg or Delta table, or a table in one of the
 site's Iceberg REST catalogs, each job reads the snapshot that is current when it
@@ -40,6 +40,9 @@ starts. Columns and partitions are then the table's own. See docs/table-formats.
 	// that failed, so turn it on only if no writer can have left one. The gain was not measured. See
 	// journal/table-formats.md.
 	trusting := cmd.Flags().Bool("trust-newest", false, "read an Iceberg table without its catalog, by its newest metadata file, which a failed commit may have left")
+	// This attaches a folder on a FUSE, SMB or 9p mount. It is off because two files with one size and time look the same there,
+	// so turn it on only if no file or folder is swapped for one that was written with it. See journal/attached-rows.md.
+	byTimes := cmd.Flags().Bool("trust-times", false, "on a FUSE, SMB or 9p mount, take a file with the same size and time for unchanged")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, err := readTypes()
 		if err != nil {
@@ -50,7 +53,9 @@ starts. Columns and partitions are then the table's own. See docs/table-formats.
 			return err
 		}
 		var live display
-		done, err := s.Attach(ctx, &api.AttachRequest{Table: args[0], Location: args[1], Types: types, Text: text, Append: *appending, TrustNewest: *trusting}, live.show)
+		done, err := s.Attach(ctx, &api.AttachRequest{
+			Table: args[0], Location: args[1], Types: types, Text: text, Append: *appending, TrustNewest: *trusting, TrustTimes: *byTimes,
+		}, live.show)
 		if live.show(""); err != nil {
 			return err
 		}

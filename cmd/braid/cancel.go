@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/api"
+	"braid/internal/base/ddl"
 )
 
 // cancelsAtOnce ends 2,000 jobs in about half a minute, at two round trips of 250 ms each.
@@ -31,7 +32,7 @@ func cancelVerb() *cobra.Command {
 finished job changes nothing, says so, and exits with 3.
 
 With a folder of .sql files, it stops every waiting or running job that has the
-name of one of them. With --all it stops all of yours, and with --user all of that
+name or the statement of one of them. --all stops all of yours, and --user all of that
 user's, which needs an administrator. Either flag narrows a folder to that user.
 Jobs that have ended stay as they are, and jobs submitted later are not stopped.`,
 		Example: "  braid cancel rollup\n  braid cancel /etc/night\n  braid cancel --all\n  braid cancel --user ivan",
@@ -67,7 +68,7 @@ Jobs that have ended stay as they are, and jobs submitted later are not stopped.
 			return err
 		}
 		jobs = slices.DeleteFunc(jobs, func(job *api.Job) bool {
-			return *user != "" && job.User != *user || names != nil && !slices.Contains(names, job.Name)
+			return *user != "" && job.User != *user || names != nil && !slices.Contains(names, job.Name) && !slices.Contains(names, job.Label)
 		})
 		if len(jobs) > 0 {
 			return s.cancelEach(ctx, jobs)
@@ -81,7 +82,7 @@ Jobs that have ended stay as they are, and jobs submitted later are not stopped.
 	})
 }
 
-// jobNamesIn lists the names that `braid submit` gives to a folder's jobs. It gives none
+// jobNamesIn lists the names and labels that `braid submit` gives to a folder's jobs. It gives none
 // for what could be a job's name, as `braid get rollup` leaves a folder named rollup.
 func jobNamesIn(path string) (names []string, err error) {
 	files, err := os.ReadDir(path)
@@ -89,6 +90,10 @@ func jobNamesIn(path string) (names []string, err error) {
 		if isJobFile(file.Name()) {
 			name, _ := jobNameOf(file.Name())
 			names = append(names, name)
+			sql, _ := os.ReadFile(filepath.Join(path, file.Name())) // one that cannot be read or parsed has no statement's job
+			if statement, _ := ddl.Parse(string(sql)); statement != nil {
+				names = append(names, statementLabel(name, statement))
+			}
 		}
 	}
 	switch {

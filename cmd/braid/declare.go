@@ -11,8 +11,8 @@ import (
 
 func declareVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "declare TABLE [--sites SITE,... [--seal-by COLUMN,...]] [--irregular] | TABLE --end",
-		Short: "Say which sites a table has, so that jobs wait for late logs",
+		Use:   "declare TABLE [--sites SITE,... [--seal-by COLUMN,...]] [--date COLUMN] [--irregular] | TABLE --end | TABLE --stay-in SITE,... [--columns COLUMN,...] | TABLE --end-stay-in",
+		Short: "Say which sites a table has, so that jobs wait for late logs; or where its values must stay",
 		Long: `Say which sites a table has. With --seal-by, a job on the table waits until each
 of them has sealed every partition that the job's filter names, or that any site
 has begun and the filter does not exclude. See "braid seal".
@@ -22,29 +22,48 @@ that loads it and lacks a date. --sites limits that to the sites named,
 and extends it to one that has never loaded. --irregular ends it, for a table
 that sites do not load date by date; jobs then wait only for loads under way.
 
-A new declaration replaces the old one, and --end ends it.`,
-		Example: "  braid declare scans --sites hamburg,lagos,osaka --seal-by day",
-		Args:    cobra.ExactArgs(1),
+If partitions have two dates, as in due=.../made=..., a site owes the values of
+both until --date names the one that comes with each night's load. The other then
+counts only where a filter bounds it. For year=/month=/day=, name any of the three.
+
+A new declaration replaces the old one, but --date is kept apart: alone it changes
+nothing else, and without it the date stays. --end ends all of it.
+
+--stay-in keeps the values of the table's columns, and all that is computed from them
+except counts, at two or more sites. Declare it before the first load. Declared later,
+it says what has left, and removes what it can. When it is repeated, the sites are
+replaced and the columns add up. It outlasts --end, other declarations and a drop of
+the table. Only --end-stay-in ends it. docs/residency.md has its limits.`,
+		Example: "  braid declare scans --sites hamburg,lagos,osaka --seal-by day\n  braid declare forecasts --date made\n" +
+			"  braid declare customers --stay-in hamburg,rotterdam --columns name,email,iban",
+		Args: cobra.ExactArgs(1),
 	}
 	var req api.DeclareRequest
 	cmd.Flags().StringSliceVar(&req.Sites, "sites", nil, "the sites that hold the table's rows")
 	cmd.Flags().StringSliceVar(&req.SealBy, "seal-by", nil, "the partition columns that seals go by, such as day")
+	cmd.Flags().StringVar(&req.Date, "date", "", "of two dates in the partitions, the column of the one that comes with each night")
 	// This keeps jobs from waiting for dates that a site will never have. It is off because it also hides a site that
 	// is late, so turn it on only for a table that is not loaded date by date. The gain was not measured. See
 	// journal/late-sites.md.
 	cmd.Flags().BoolVar(&req.Irregular, "irregular", false, "a site that lacks a date is not late")
 	end := cmd.Flags().Bool("end", false, "end the table's declaration")
-	cmd.MarkFlagsOneRequired("sites", "irregular", "end")
-	for _, other := range []string{"sites", "seal-by", "irregular"} {
+	residency := addResidencyFlags(cmd)
+	cmd.MarkFlagsOneRequired("sites", "date", "irregular", "end", "stay-in", "end-stay-in")
+	for _, other := range []string{"sites", "seal-by", "date", "irregular"} {
 		cmd.MarkFlagsMutuallyExclusive("end", other)
 	}
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		if residency.given() {
+			return residency.declare(ctx, s, args[0])
+		}
 		req.Table = args[0]
 		// A script's unset variable must not end the wait for sites or for seals.
 		switch {
 		case cmd.Flags().Changed("seal-by") && len(req.SealBy) == 0:
 			return usageError("--seal-by is empty; name the columns, or leave it out")
-		case len(req.Sites) == 0 && (cmd.Flags().Changed("sites") || !req.Irregular && !*end):
+		case cmd.Flags().Changed("date") && req.Date == "":
+			return usageError("--date is empty; name the column, or leave it out")
+		case len(req.Sites) == 0 && (cmd.Flags().Changed("sites") || !req.Irregular && req.Date == "" && !*end):
 			return usageError("--sites is empty; name the sites, or end the declaration with --end")
 		}
 		if err := s.Declare(ctx, &req); err != nil {
@@ -54,6 +73,8 @@ A new declaration replaces the old one, and --end ends it.`,
 			return s.say(&req, "ended the declaration of %s", req.Table)
 		} else if req.Irregular {
 			return s.say(&req, "declared %s irregular: no job will wait for a site that lacks a date", req.Table)
+		} else if len(req.Sites) == 0 {
+			return s.say(&req, "declared that the nights of %s go by %s", req.Table, req.Date)
 		}
 		return s.say(&req, "declared %s at %s", req.Table, strings.Join(req.Sites, ", "))
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/internal/lab"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/freight"
 	"braid/internal/lab/network"
@@ -28,13 +29,30 @@ data. Run a rollup, a join, a count and a sort, check each against single-machin
 DuckDB, and show where its merge ran. Nothing is left behind.
 
 It prints the address of the cluster's dashboard. As root, the links between the
-sites have real limits and delays, and one slows in mid-run, so that work moves.`,
+sites have real limits and delays, and one slows in mid-run, so that work moves.
+
+With --stay the cluster then stays up as a lab. The demo prints the "braid lab"
+commands that submit your own jobs, cut a site off and slow a link.`,
 		Args: cobra.NoArgs,
 	}
 	rows := cmd.Flags().Int("rows", 150_000, "the rows of each table, for each node")
-	stay := cmd.Flags().Bool("stay", false, "afterwards, keep running jobs for the dashboard until interrupted")
-	listen := listenFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return runDemo(cmd.Context(), *rows, *listen, *stay) }
+	stay := cmd.Flags().Bool("stay", false, "afterwards, keep the cluster up for your own jobs and faults, until interrupted")
+	listen, name := listenFlag(cmd), addLabName(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx := cmd.Context()
+		if !*stay {
+			return runDemo(ctx, *rows, *listen, func(*demo) error {
+				_, err := fmt.Printf("next: `%s demo --stay` keeps the cluster up, to run your own jobs and break things\n", os.Args[0])
+				return err
+			})
+		}
+		control, err := lab.Listen(*name) // first, so that a name which is taken wastes no time
+		if err != nil {
+			return err
+		}
+		defer control.Close()
+		return runDemo(ctx, *rows, *listen, func(d *demo) error { return d.stay(ctx, *name, control) })
+	}
 	return cmd
 }
 
@@ -69,7 +87,7 @@ type demo struct {
 	slowed    string // what was last done to a link
 }
 
-func runDemo(ctx context.Context, rows int, listen string, stay bool) (err error) {
+func runDemo(ctx context.Context, rows int, listen string, afterwards func(*demo) error) (err error) {
 	var d demo
 	if d.Cluster, err = startDemoCluster(ctx); err != nil {
 		return err
@@ -92,11 +110,8 @@ func runDemo(ctx context.Context, rows int, listen string, stay bool) (err error
 			return fmt.Errorf("%s: %w", job.Name, err)
 		}
 	}
-	if fmt.Println("\nAll four answers are right."); stay {
-		return d.stay(ctx)
-	}
-	fmt.Println("next: `make demo STAY=1` keeps the cluster and its dashboard up; docs/lab.md shows how to break one")
-	return nil
+	fmt.Println("\nAll four answers are right.")
+	return afterwards(&d)
 }
 
 func startDemoCluster(ctx context.Context) (*cluster.Cluster, error) {

@@ -8,15 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/freight"
 	"braid/internal/lab/network"
-	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // slowLink waits until a job's first groups are under way, and then takes most
@@ -77,37 +73,6 @@ func moved(stage *api.StageStatus) (n int) {
 		}
 	}
 	return n
-}
-
-// stay gives the dashboard something to show, until the demo is interrupted.
-func (d *demo) stay(ctx context.Context) error {
-	fmt.Printf("\nThe jobs now run again and again, with deadlines, and a link slows each time.\nWatch at %s\nPress Ctrl-C to end it.\n", d.dashboard)
-	for {
-		round, roundCtx := errgroup.WithContext(ctx)
-		for i, spec := range demoJobs {
-			round.Go(func() error {
-				cluster.Sleep(roundCtx, time.Duration(i)*3*time.Second)
-				return d.repeat(roundCtx, spec, time.Duration(20+2*i)*time.Second)
-			})
-		}
-		if err := round.Wait(); err != nil && ctx.Err() == nil {
-			return err
-		}
-		if !cluster.Sleep(ctx, 5*time.Second) {
-			return nil
-		}
-	}
-}
-
-func (d *demo) repeat(ctx context.Context, spec scenario.Job, deadline time.Duration) error {
-	job, err := d.session.Submit(ctx, &api.SubmitRequest{Name: spec.Name, Sql: spec.SQL, Deadline: durationpb.New(deadline)})
-	if err != nil {
-		return err
-	}
-	return d.await(ctx, job, func(ctx context.Context) error {
-		_, err := d.session.Wait(ctx, job.Id, nil)
-		return err
-	})
 }
 
 // await slows a link under one of the jobs.

@@ -14,7 +14,7 @@ func detachVerb() *cobra.Command {
 		Use:   "detach TABLE",
 		Short: "Take a site's attached files out of a table",
 		Long: `Take a site's attached files out of a table. The files are not touched, and jobs
-that have pinned them still read them. A table that has nothing else is gone.
+that are running still read them. A table that has nothing else is gone.
 A detach also takes the seals that covered its rows, as a drop does. If you attach
 or load those partitions again, seal them again.`,
 		Args: cobra.ExactArgs(1),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,21 +13,23 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/survey"
+	"braid/internal/serve/survey"
 )
 
 func doctorVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check reachability, quorum, copies, disks and clocks, and say what to do",
-		Long: `Check reachability, versions, copies, disks, clocks, certificates and jobs at every
-site, and the ledger's quorum and size. Say what to do about each thing that is
-wrong. It changes nothing, and works while the ledger has no quorum.
+		Long: `Check reachability, versions, copies, disks, machines, clocks, certificates and
+jobs at every site, and the ledger's quorum and size. Say what to do about each
+thing that is wrong. It changes nothing, and works while the ledger has no quorum.
 
 The exit code is 0 if all is well, 1 after any warning or failure, and 5 if no
-node answered.`,
+node answered. A job that is held or has failed is a warning, so a script that
+waits only for the cluster should give --skip-jobs.`,
 		Args: cobra.NoArgs,
 	}
+	skipJobs := cmd.Flags().Bool("skip-jobs", false, "leave out the findings on jobs")
 	withSession(cmd, func(ctx context.Context, s *session, _ []string) error {
 		report, err := s.Doctor(ctx)
 		if client.IsUnavailable(err) {
@@ -34,6 +37,7 @@ node answered.`,
 		} else if err != nil {
 			return err
 		}
+		report.Findings = slices.DeleteFunc(report.Findings, func(f *api.Finding) bool { return *skipJobs && f.Check == "jobs" })
 		findings, wrong := append(checkProfile(s.profile.Addresses), report.Findings...), 0
 		err = list(s, findings, []string{"CHECK", "RESULT", "FINDING"}, func(f *api.Finding) [][]string {
 			if f.Advice == "" {

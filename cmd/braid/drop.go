@@ -14,7 +14,7 @@ import (
 
 const dropHelp = `Remove an output, given by its name or its job's id; or a table, or some of it.
 A partition is dropped at every site, unless --site names one. "braid loads" lists
-a table's loads. Jobs that have pinned the rows still read them, and the disk space
+a table's loads. Jobs that are running still read the rows, and the disk space
 is freed when they end. A drop cannot be undone.
 
 --site takes the rows that the site loaded, and leaves those that it holds as

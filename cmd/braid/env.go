@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"braid/internal/base/pki"
 )
 
 func envVerb() *cobra.Command {
@@ -21,12 +24,14 @@ func envVerb() *cobra.Command {
 		Short: "Point psql, psycopg or pandas at the cluster",
 		Long: `Print the variables that point Postgres clients at the cluster, or run a command
 with them. Every node answers Postgres on its ordinary port, over TLS; the
-password is your token. The cluster's certificate is saved beside your profile.`,
+password is your token. The cluster's certificate is saved beside your profile.
+
+BRAID_FLIGHT_URI and BRAID_FLIGHT_OPTIONS do the same for ADBC's Flight SQL driver.`,
 		Example: `  braid env -- psql
   eval "$(braid env)"`,
 	}
 	return withSession(cmd, func(_ context.Context, s *session, args []string) error {
-		variables, err := s.postgresVariables()
+		variables, err := s.clientVariables()
 		if err != nil {
 			return err
 		}
@@ -51,7 +56,7 @@ password is your token. The cluster's certificate is saved beside your profile.`
 	})
 }
 
-func (s *session) postgresVariables() (map[string]string, error) {
+func (s *session) clientVariables() (map[string]string, error) {
 	var hosts, ports []string
 	for _, address := range s.profile.Addresses {
 		host, port, err := net.SplitHostPort(address)
@@ -67,7 +72,13 @@ func (s *session) postgresVariables() (map[string]string, error) {
 	if saved, _ := os.ReadFile(authority); string(saved) != s.profile.Authority {
 		err = os.WriteFile(authority, []byte(s.profile.Authority), 0o644)
 	}
+	flightOptions, _ := json.Marshal(map[string]string{ // strings cannot fail
+		"adbc.flight.sql.authorization_header":                "Bearer " + s.profile.Token,
+		"adbc.flight.sql.client_option.tls_root_certs":        s.profile.Authority,
+		"adbc.flight.sql.client_option.tls_override_hostname": pki.ServerName,
+	})
 	return map[string]string{
+		"BRAID_FLIGHT_URI": "grpc+tls://" + s.profile.Addresses[0], "BRAID_FLIGHT_OPTIONS": string(flightOptions),
 		"PGHOST": strings.Join(hosts, ","), "PGPORT": strings.Join(ports, ","), "PGCONNECT_TIMEOUT": "5",
 		"PGUSER": "braid", "PGDATABASE": "braid", "PGPASSWORD": s.profile.Token,
 		// The authority signs only this cluster's nodes, so their host names add nothing.

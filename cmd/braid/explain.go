@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
-	"braid/internal/render"
+	"braid/internal/serve/render"
 )
 
 func explainVerb() *cobra.Command {
@@ -55,7 +55,11 @@ func explainRun(run *api.JobStatus, every bool) string {
 	}
 	text := headline(run) + "\n"
 	for i, stage := range run.Stages {
-		text += fmt.Sprintf("\nstage %d: %s\n", i+1, stage.Title) + explainSites(stage)
+		text += fmt.Sprintf("\nstage %d: %s\n", i+1, stage.Title)
+		if stage.Residency != "" {
+			text += "  " + stage.Residency + "\n"
+		}
+		text += render.Reuse(stage.Reuse) + explainSites(stage)
 		groups := stage.Groups
 		if !every {
 			groups = groups[:min(len(groups), groupsShown)]

@@ -8,7 +8,7 @@ import (
 
 	"braid/api"
 	"braid/internal/lab/garble"
-	"braid/internal/render"
+	"braid/internal/serve/render"
 )
 
 // FuzzAnswers prints whatever a node says of a job.

@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"os"
@@ -14,10 +16,10 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/durable"
+	"braid/internal/base/durable"
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/origin"
-	"braid/internal/piece"
+	"braid/internal/source/origin"
 )
 
 var formats = []kernel.Format{kernel.Parquet, kernel.CSV, kernel.JSONLines}
@@ -25,11 +27,7 @@ var formats = []kernel.Format{kernel.Parquet, kernel.CSV, kernel.JSONLines}
 // otherFormats end the names of those who want a file, and would not expect a folder.
 var otherFormats = []string{"json", "tsv", "txt", "xlsx", "gz", "zst"}
 
-func getVerb() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "get JOB [FOLDER | FILE | s3://BUCKET/KEY | -]",
-		Short: "Fetch a finished job's output",
-		Long: `Fetch a finished job's output. JOB is an id, or a name, which means the newest
+const aboutGet = `Fetch a finished job's output. JOB is an id, or a name, which means the newest
 job of that name. If that job has failed, was cancelled or has not ended, this
 says so and exits with 3. --last-finished, or the older job's id, then fetches
 the older output.
@@ -38,7 +36,8 @@ A folder gets Parquet files whose name order is their row order; the default is
 a new folder named JOB. A path that ends in .parquet, .csv or .jsonl gets one
 file, and - prints CSV. Every byte is checked against its hash, and nothing
 appears until all of it is there. After a failure or an interrupt, what has
-arrived stays in a hidden folder, and the same command resumes from it.
+arrived stays in a hidden folder, and the same command resumes from it. A folder
+or a prefix must be empty, or hold only this output, so a repeat succeeds.
 
 In JSON lines, floats that are not finite are the strings "NaN", "Infinity" and
 "-Infinity".
@@ -47,16 +46,30 @@ The ledger confirms that the output is still kept, which takes most of its
 voters. While they are out of reach, --unconfirmed fetches the output all the
 same: whole and right, but perhaps dropped or replaced since.
 
-In an S3-compatible store, a prefix is whole once it has the object _SUCCESS.
-The store and your keys are taken from $AWS_ENDPOINT_URL, $AWS_REGION, and
-$AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
+In a store (s3://, gs:// or abfss://), a prefix is whole once it has the object
+_SUCCESS. The store and your keys are taken from the variables of each cloud's
+own tools, such as $AWS_ENDPOINT_URL, $AWS_ACCESS_KEY_ID and $AWS_PROFILE,
+$GOOGLE_APPLICATION_CREDENTIALS, or $AZURE_STORAGE_KEY. See docs/stores.md.
+
+An Iceberg table gets the rows in one commit, and is created if it is missing.
+They are appended or, with --replace, take the place of all its rows. A job is
+written to a table only once, however often this is repeated or killed. The REST
+catalog named lake is at $PYICEBERG_CATALOG__LAKE__URI. See docs/table-formats.md.`
+
+func getVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "get JOB [FOLDER | FILE | s3://BUCKET/KEY | iceberg://CATALOG/NAMESPACE/TABLE | -]",
+		Short: "Fetch a finished job's output",
+		Long:  aboutGet,
 		Example: `  braid get rollup
   braid get rollup rollup.csv
   braid get rollup s3://reports/rollup/2027-01-04
+  braid get rollup iceberg://lake/reports/rollup
   braid get rollup - --format jsonl`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	flag := cmd.Flags().String("format", "", "write one file of parquet, csv or jsonl, whatever its name")
+	replace := cmd.Flags().Bool("replace", false, "replace all the rows of an Iceberg table, and do not append")
 	var req api.OutputRequest
 	// This reads an output at a site that cannot reach the ledger. It is off because the output may have been dropped
 	// or replaced since, so turn it on only in an outage, when old rows are better than none. The gain was not
@@ -68,6 +81,11 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		to := args[len(args)-1]
 		suffix := strings.ToLower(strings.TrimPrefix(filepath.Ext(to), "."))
+		if origin.InCatalog(to) && *flag != "" || !origin.InCatalog(to) && *replace {
+			return usageError("--replace is only for an iceberg:// table, and --format only for a file")
+		} else if origin.InCatalog(to) {
+			suffix = ""
+		}
 		format := kernel.Format(cmp.Or(*flag, suffix))
 		oneFile := slices.Contains(formats, format)
 		if *flag != "" && !oneFile {
@@ -89,6 +107,9 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 		}
 		warnIfPartial(out.Job)
 		warnOfInput(out.Job)
+		if origin.InCatalog(to) {
+			return s.saveToTable(ctx, out, to, *replace)
+		}
 		if err := s.save(ctx, out, to, cmp.Or(format, kernel.CSV), oneFile || to == "-"); err != nil || to == "-" {
 			return err
 		}
@@ -136,7 +157,7 @@ func (s *session) saveToStore(ctx context.Context, out *api.Output, to string, f
 	}
 	if !oneFile {
 		if _, err = d.Folder(); err == nil {
-			err = bucket.PutFolder(ctx, d.Parts)
+			err = bucket.PutFolder(ctx, contentID(out), d.Parts)
 		}
 		return d.close(err)
 	}
@@ -145,6 +166,15 @@ func (s *session) saveToStore(ctx context.Context, out *api.Output, to string, f
 		err = bucket.PutFile(ctx, file)
 	}
 	return d.close(err)
+}
+
+// contentID is the same for two outputs only if they have the same parts.
+func contentID(out *api.Output) string {
+	sum := sha256.New()
+	for _, part := range out.Parts {
+		sum.Write(part.File.Hash)
+	}
+	return hex.EncodeToString(sum.Sum(nil))
 }
 
 // A download is an output whose parts have been fetched, with the means to read them.

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/client"
+	"braid/internal/base/pki"
 	"braid/internal/node"
-	"braid/internal/pki"
 )
 
 func initVerb() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"braid/internal/base/pki"
 	"braid/internal/node"
-	"braid/internal/pki"
 )
 
 func joinVerb() *cobra.Command {
@@ -19,7 +19,10 @@ func joinVerb() *cobra.Command {
 		Long: `Add this machine to a cluster, through any running node that it can reach. A
 name with a new site adds that site. The token comes from "braid init" or "braid
 invite"; it is sent only once the node has proved that it is of the token's
-cluster. This writes the node's configuration and certificate, and starts nothing.`,
+cluster. This writes the node's configuration and certificate, and starts nothing.
+
+It is refused if this machine has another wire version or DuckDB than the cluster,
+or if its clock is over 30 seconds from the cluster's.`,
 		Example: "  braid join 10.1.0.1:7400 --token braid-join-1... --name lagos/1 --address 10.2.0.1:7400",
 		Args:    cobra.ExactArgs(1),
 	}

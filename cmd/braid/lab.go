@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 func labVerb() *cobra.Command {
@@ -63,6 +63,7 @@ however the jobs ended.`,
 	cmd.Flags().StringVar(&o.Placement, "placement", "", "how every job's reducers are chosen, as for submit")
 	cmd.Flags().DurationVar(&o.Timeout, "timeout", time.Hour, "end the night this long after time 0")
 	cmd.Flags().IntVar(&o.EarlierNights, "earlier-nights", 0, "first run all the jobs so many times, keep those outputs, and count how many the faults have copied again")
+	cmd.Flags().DurationVar(&o.ForecastEvery, "forecast-every", 0, "note the expected end of the night in the report this often")
 	cmd.MarkFlagRequired("out")
 	return cmd
 }
@@ -83,8 +84,10 @@ func summary(report *lab.Report) string {
 		finished, count(len(report.Jobs), "job"), makespan, size(bytes), report.CPUS)
 }
 
+const defaultLab = "lab"
+
 func addLabName(cmd *cobra.Command) *string {
-	return cmd.Flags().String("name", cmp.Or(os.Getenv("BRAID_LAB"), "lab"), "which lab, if several are up; $BRAID_LAB sets it too")
+	return cmd.Flags().String("name", cmp.Or(os.Getenv("BRAID_LAB"), defaultLab), "which lab, if several are up; $BRAID_LAB sets it too")
 }
 
 func labUpVerb() *cobra.Command {

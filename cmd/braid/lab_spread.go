@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab"
 	"braid/internal/lab/scenario"
 	"braid/internal/node"
-	"braid/internal/piece"
 )
 
 func labSpreadVerb() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
-	"braid/internal/piece"
 )
 
 func (o operator) isHeld(sql, reason string) {

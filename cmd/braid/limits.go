@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"braid/api"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // aboutLimits says what each limit bounds, and what applies if nobody sets it.
@@ -13,6 +13,7 @@ var aboutLimits = map[piece.Resource]struct{ bounds, byDefault string }{
 	piece.Spill:   {"what any one task writes to its node's disk", "half of the node's room"},
 	piece.Output:  {"a job's output", "what would fill half of all disks with its copies"},
 	piece.Time:    {"a job's running time, without its waits", "6h"},
+	piece.Egress:  {"what a job sends between sites", "any amount"},
 }
 
 func addLimitFlags(flags *pflag.FlagSet, limits *piece.Limits) {

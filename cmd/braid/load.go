@@ -14,10 +14,46 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"braid/client"
 	"braid/internal/kernel"
-	"braid/internal/load"
-	"braid/internal/origin"
+	"braid/internal/ledger"
+	"braid/internal/run/load"
+	"braid/internal/source/origin"
 )
+
+const loadHelp = `Add Parquet, Avro, CSV or JSON files (text also compressed) to a table, at the
+profile's site. The rows stay at that site, on three of its nodes. Folders named
+column=value are partitions. CSV files have a header line. Names that begin with
+. or _ are passed over, and so are those that --exclude matches. If a name does
+not say its file's format, as app.log does not, give it with --format.
+
+A load is all or nothing, and repeating it adds only the files that are new. A
+file that may be one that the table has (moved, copied, corrected, grown, or read
+with other options) is refused, until --skip-loaded, --append or --replace says
+what it is. Equal files within one load all count.
+
+If a load is interrupted, run the same command again, on the same machine: it
+converts only what was not stored yet. Files in a folder that the site's nodes
+share, and that the operator has allowed, are converted by those nodes.
+
+A job that needs a date waits while a load into it has failed. Load those files
+again, or say with "braid forgo" that they will not come. A file that was mended
+where it lies counts only if the same loader loads it, without --append. Each user
+of a machine is a loader. Containers and pools of workers that see the same files
+should share a name, by --loader or $BRAID_LOADER.
+
+If the site has lost the splits of an earlier load, loading the same files with
+the same options heals it, from any folder.
+
+--replace swaps this site's rows of the files' partitions, or all its rows of a
+table without partitions, for the files' rows in one step. Give it every file of
+those partitions. "braid revert" brings the old rows back for a day.
+
+The table gains columns that it lacks, and a number's type widens as needed. A
+row that does not fit its header, or a value that would be rounded, fails the
+load with its file and line. So does a file that shares no column with the table,
+or that belongs to a Delta, Iceberg or Hudi table (braid attach reads the first
+two). See docs/files.md.`
 
 // loadVerb has four switches that let a load go on which would be refused. Their gain was not measured.
 //
@@ -31,35 +67,7 @@ func loadVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "load TABLE FILE|FOLDER...",
 		Short: "Add files to a table, at this site",
-		Long: `Add Parquet, CSV or JSON lines files (the last two also as .gz or .zst) to a
-table, at the profile's site. The rows stay at that site, on three of its nodes.
-Folders named column=value are partitions. CSV files have a header line. Names
-that begin with . or _ are passed over.
-
-A load is all or nothing, and repeating it adds only the files that are new. A
-file that may be one that the table has (moved, copied, corrected, grown, or read
-with other options) is refused, until --skip-loaded, --append or --replace says
-what it is. Equal files within one load all count.
-
-If a load is interrupted, run the same command again, on the same machine: it
-converts only what was not stored yet. Files in a folder that the site's nodes
-share, and that the operator has allowed, are converted by those nodes.
-
-A job that needs a date waits while a load into it has failed. Load those files
-again, or say with "braid forgo" that they will not come.
-
-If the site has lost the splits of an earlier load, loading the same files with
-the same options heals it, from any folder.
-
---replace swaps this site's rows of the files' partitions, or all its rows of a
-table without partitions, for the files' rows in one step. Give it every file of
-those partitions. "braid revert" brings the old rows back for a day.
-
-The table gains columns that it lacks, and a number's type widens as needed. A
-row that does not fit its header, or a value that would be rounded, fails the
-load with its file and line. So does a file that shares no column with the table,
-or that belongs to a Delta, Iceberg or Hudi table (braid attach reads the first
-two). See docs/files.md.`,
+		Long:  loadHelp,
 		Example: `  braid load scans /var/log/scans/day=2027-01-04
   braid load scans --replace corrected/day=2027-01-04
   braid load depots depots.csv --type zip=VARCHAR`,
@@ -72,6 +80,7 @@ two). See docs/files.md.`,
 	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
 	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although only others of their partition have a new version")
+	loader := cmd.Flags().String("loader", "", "the `name` of the commands that see the same files at the same paths (default: $BRAID_LOADER, or one for this user and machine)")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nthis command could not be read, so its failure holds no job", err)
 	})
@@ -80,7 +89,9 @@ two). See docs/files.md.`,
 		types, badTypes := readTypes()
 		text, badText := readText()
 		spec := load.Spec{Table: args[0], Paths: args[1:], Types: types, Append: *appending, SkipLoaded: *skipping, Replace: *replacing, DropUnmatched: *dropping}
-		if misuse := cmp.Or(badValue, badTypes, badText, checkLoad(spec)); misuse != nil {
+		var badLoader error
+		spec.Loader, spec.Receipts, badLoader = identifyLoader(*loader)
+		if misuse := cmp.Or(badValue, badLoader, badTypes, badText, checkLoad(spec)); misuse != nil {
 			return s.refuseLoad(ctx, spec, misuse)
 		}
 		spec.Text = text.Options()
@@ -92,6 +103,20 @@ two). See docs/files.md.`,
 		}
 	})
 	return cmd
+}
+
+// identifyLoader gives the loader's name, and its folder for receipts if it has one. In place of a bad name it gives the
+// default, so that the command's failure can still be recorded.
+func identifyLoader(flag string) (name, receipts string, misuse error) {
+	var folder string
+	if cache, err := os.UserCacheDir(); err == nil {
+		folder, receipts = filepath.Join(cache, "braid"), filepath.Join(cache, "braid", "loads")
+	}
+	name = cmp.Or(flag, os.Getenv("BRAID_LOADER"))
+	if misuse = ledger.CheckLoaderName(name); name == "" || misuse != nil {
+		name = load.DefaultLoader(folder)
+	}
+	return name, receipts, misuse
 }
 
 // A lenientValue notes a flag's malformed value, so that the rest of the line is still read, and the load can say which files it fails to bring.
@@ -123,12 +148,17 @@ func checkLoad(spec load.Spec) error {
 	if i := slices.IndexFunc(spec.Paths, origin.InStore); i >= 0 {
 		return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", spec.Table, spec.Paths[i])
 	}
+	for _, path := range spec.Paths {
+		if err := checkScheme("braid load", path); err != nil {
+			return usageError("%v", err)
+		}
+	}
 	return nil
 }
 
 // refuseLoad fails a command that is wrongly written. Its files are as missing as those of any other that fails.
 func (s *session) refuseLoad(ctx context.Context, spec load.Spec, misuse error) error {
-	if spec.Paths = slices.DeleteFunc(spec.Paths, func(path string) bool { return path == "" || origin.InStore(path) }); len(spec.Paths) == 0 {
+	if spec.Paths = slices.DeleteFunc(spec.Paths, func(path string) bool { return path == "" || client.CheckLocal(path) != nil }); len(spec.Paths) == 0 {
 		return usageError("%v\nthis command names no local file, so its failure holds no job", misuse)
 	}
 	return exitError{exitUsage, load.GiveUp(ctx, s.Client, spec, misuse)}
@@ -153,9 +183,6 @@ func typeFlag(cmd *cobra.Command) func() (map[string]string, error) {
 func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 	pool := kernel.NewPool(kernel.Config{Slots: workers})
 	defer pool.Close()
-	if cache, err := os.UserCacheDir(); err == nil {
-		spec.Receipts = filepath.Join(cache, "braid", "loads")
-	}
 	var live display
 	live.show("looking for new files")
 	spec.Progress = func(p load.Progress) {

@@ -6,14 +6,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/internal/base/fileformat"
 )
 
-// textFlags adds the flags that say how text files are written, and returns what reads them.
+// textFlags adds the flags that say which files are read and how, and returns what reads them.
 func textFlags(cmd *cobra.Command) func() (*api.TextOptions, error) {
 	text, flags := new(api.TextOptions), cmd.Flags()
+	flags.StringVar(&text.Format, "format", "", "the `name` of the files' format, where their own names do not say it: "+fileformat.Flags)
+	flags.StringArrayVar(&text.Exclude, "exclude", nil, "pass over the files and folders whose names match a `pattern` such as '*.tmp'; may be repeated")
 	flags.StringVar(&text.Delimiter, "delimiter", "", "the `text` between CSV fields, or tab (default: the comma, tab, ; or | in the header)")
 	flags.StringVar(&text.Quote, "quote", "", "the `character` around a CSV field, or none (default \")")
 	flags.StringVar(&text.Escape, "escape", "", "the `character` before a quote inside quotes (default: the quote is doubled)")
+	flags.StringVar(&text.Comment, "comment", "", "pass over the lines of CSV that begin with this `text`, such as '#'")
 	flags.StringVar(&text.Encoding, "encoding", "", "the `name` of the files' encoding, such as windows-1252 (default utf-8)")
 	flags.StringArrayVar(&text.Nulls, "null", nil, "`text` that means NULL in CSV when it has no quotes; may be repeated (default: an empty field)")
 	flags.StringSliceVar(&text.Columns, "columns", nil, "the `names` of the columns, for CSV files without a header line")

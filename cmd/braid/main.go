@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -19,8 +18,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/client"
+	"braid/internal/base/host"
 	"braid/internal/kernel"
+	"braid/internal/kernel/duck"
 	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
 )
 
 // The exit codes, which scripts rely on.
@@ -72,17 +74,16 @@ func allVerbs() *cobra.Command {
 		root.AddCommand(verbs...)
 	}
 	section("Try it on this machine", demoVerb(), labVerb())
-	section("Tables", loadVerb(), attachVerb(), detachVerb(), tablesVerb(), declareVerb(), sealVerb(), forgoVerb(), retainVerb(), loadsVerb(), revertVerb(), dropVerb())
-	section("Jobs", sqlVerb(), submitVerb(), jobsVerb(), statusVerb(), waitVerb(), getVerb(), explainVerb(), cancelVerb(), retryVerb(), envVerb())
-	section("Set a cluster up", initVerb(), inviteVerb(), joinVerb(), nodeVerb(), userVerb())
-	section("Look after it", doctorVerb(), dashboardVerb(), nodesVerb(), drainVerb(), removeVerb(), lostVerb(), policyVerb(), backupVerb(), restoreVerb())
+	section("Tables", loadVerb(), attachVerb(), detachVerb(), tablesVerb(), declareVerb(), releaseVerb(), sealVerb(), forgoVerb(), retainVerb(), loadsVerb(), revertVerb(), dropVerb())
+	section("Jobs", sqlVerb(), submitVerb(), jobsVerb(), statusVerb(), forecastVerb(), waitVerb(), getVerb(), explainVerb(), cancelVerb(), retryVerb(), envVerb())
+	section("Set a cluster up", initVerb(), inviteVerb(), joinVerb(), nodeVerb(), userVerb(), grantsVerb())
+	section("Look after it", doctorVerb(), dashboardVerb(), nodesVerb(), drainVerb(), removeVerb(), lostVerb(), policyVerb(), costVerb(), backupVerb(), restoreVerb())
 	return root
 }
 
-// version is what the go command has stamped in the program: a tag, or a commit and its time.
+// version has the release, and on a second line what must be equal on all nodes.
 func version() string {
-	info, _ := debug.ReadBuildInfo() // which every program of a module has
-	return info.Main.Version
+	return host.Release() + "\n" + mesh.VersionWith(duck.Version()).String()
 }
 
 // withSubverbs makes a verb of several others. Left to itself, cobra would
@@ -96,8 +97,8 @@ func withSubverbs(cmd *cobra.Command, verbs ...*cobra.Command) *cobra.Command {
 
 func run(ctx context.Context) int {
 	root, parsed := allVerbs(), false
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkSchemes(cmd, args))
 		parsed = err == nil
 		return err
 	}

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
-	"braid/internal/piece"
 )
 
 // numbers is a CSV file of the numbers in a range.
@@ -76,6 +76,8 @@ var mistakes = map[string]func(o operator){
 		o.heldByFailure(sum, true)
 		o.write("mended/"+firstDay+"/h2.csv", numbers(300, 300))
 		o.says("load held ./mended", "^loaded 1 row")
+		o.heldByFailure(sum, true) // nor does its name in another folder, which may be another depot's
+		o.says("forgo held "+firstDay, "^jobs no longer wait")
 		o.gives(job, complete, "321")
 	},
 	"a failed load that is given up": func(o operator) {
@@ -129,6 +131,8 @@ var mistakes = map[string]func(o operator){
 		o.says("load sites ./fix", "has rows in common with a file that site a loaded")
 		o.says("load sites --replace ./fix/"+firstDay, "load it with --replace at site a")
 		o.Do("a", "load", "sites", "--replace", o.dir+"/fix/"+firstDay)
+		o.heldByFailure("FROM sites", true)
+		o.says("forgo sites", "^jobs no longer wait")
 		o.answer("SELECT count(*), sum(n) FROM sites", "200,20200")
 	},
 	"a correction at the wrong site, under a new name": func(o operator) {
@@ -136,6 +140,8 @@ var mistakes = map[string]func(o operator){
 		o.Do("a", "load", "renamed", o.dir+"/a")
 		o.says("load renamed ./fix", "load it with --replace at site a")
 		o.Do("a", "load", "renamed", "--replace", o.dir+"/fix")
+		o.heldByFailure("FROM renamed", true)
+		o.says("forgo renamed", "^jobs no longer wait")
 		o.answer("SELECT count(*), sum(n) FROM renamed", "100,5150")
 	},
 	"a replacement under the wrong day": func(o operator) {
@@ -148,6 +154,8 @@ var mistakes = map[string]func(o operator){
 		}
 		o.Must(os.Rename(o.dir+"/fix/day=2024-03-03", o.dir+"/fix/"+firstDay))
 		o.says("load astray --replace ./fix/"+firstDay, "replaced 100 rows")
+		o.heldByFailure(byDay, true)
+		o.says("forgo astray day=2024-03-02 day=2024-03-03", "^jobs no longer wait")
 		o.answer(byDay, "5150 25050")
 		o.write("new/day=2024-03-03/a.csv", numbers(202, 301))
 		o.says("load astray --replace ./new", "has rows in common with")
@@ -351,7 +359,9 @@ var mistakes = map[string]func(o operator){
 		o.says("load marks ./in/"+firstDay+"/good.csv", "^loaded 1 row")
 		waits(true)
 		o.Must(os.Remove(o.dir + "/in/" + firstDay + "/bad.csv"))
-		o.says("load marks ./in", "^nothing to load")
+		remedy := o.says("load marks ./in", "(?s)^nothing to load.*bad.csv.*`braid (forgo [^`]*)`")
+		waits(true)
+		o.says(remedy, "^jobs no longer wait")
 		waits(false)
 
 		o.write("in/README.txt", "")

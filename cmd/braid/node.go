@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"braid/internal/base/piece"
 	"braid/internal/mesh"
 	"braid/internal/node"
-	"braid/internal/piece"
 )
 
 const (
@@ -78,8 +78,8 @@ func nodeFlags(cmd *cobra.Command, data string) (path *string, c *node.Config) {
 	flags.StringVar(&c.Listen, "listen", "", "the HOST:PORT to bind, if not the address")
 	flags.StringVar(&c.Data, "data", data, "the folder for splits, outputs and the ledger")
 	flags.StringVar(&c.Rack, "rack", "", "a name shared by the machines that can fail together; a file's copies avoid sharing one")
-	flags.IntVar(&c.Slots, "slots", 0, "how many tasks run at once (default one a core)")
-	flags.Var(&c.Memory, "memory", "memory for all tasks together, such as 32GiB (default 2GiB a slot)")
+	flags.IntVar(&c.Slots, "slots", 0, "how many tasks run at once (default one a core, if the memory allows)")
+	flags.Var(&c.Memory, "memory", "memory for all tasks together, such as 32GiB (default 2GiB a slot, within the machine's and the cgroup's limits)")
 	return path, c
 }
 

@@ -67,10 +67,53 @@ var failedLoads = map[string]func(o operator){
 		o.Must(syscall.Mkfifo(o.dir+"/"+day+"/0.csv", 0o600))
 		return day + "/0.csv"
 	}),
-	"a truncated file": spoiled("truncated", "b.csv.gz", func(o operator, day string) string {
-		o.write(day+"/b.csv.gz", "\x1f\x8b\x08")
-		return day + "/b.csv.gz"
-	}),
+	"a truncated file": func(o operator) {
+		bad := "in/" + secondDay + "/b.csv.gz"
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1), "in/"+secondDay+"/a.csv", numbers(2, 2), bad, "\x1f\x8b\x08")
+		o.says("load truncated ./in/"+firstDay, "^loaded 1 row")
+		o.says("load truncated ./in --loader dock", "(?s)b.csv.gz.*`braid forgo truncated`")
+		o.seals("truncated", firstDay)
+		o.Must(os.Remove(o.dir + "/" + bad))
+		o.says("load truncated ./in --loader dock", "(?s)^loaded 1 row.*loader dock owes 1 file of "+secondDay+", /\\S+/b.csv.gz; .*`braid forgo truncated "+secondDay+" --loader dock`")
+		o.owes("truncated", secondDay)
+		o.says("forgo truncated --loader yard", "no load by loader yard has failed")
+		o.says("forgo truncated --loader=", "--loader is empty")
+		o.says("forgo truncated "+secondDay+" --loader dock", "^jobs no longer wait")
+		o.seals("truncated", secondDay)
+	},
+	"a file of an unknown format that leaves a spool": func(o operator) {
+		o.write("in/"+firstDay+"/01.csv.zip", "PK")
+		o.says("load spooled ./in", "does not say its format")
+		o.Must(os.RemoveAll(o.dir + "/in"))
+		o.write("in/"+firstDay+"/02.csv", numbers(1, 1))
+		o.says("load spooled ./in", "(?s)^loaded 1 row.*01.csv.zip")
+		o.owes("spooled", firstDay)
+	},
+	"another loader's file at the same path": func(o operator) {
+		path := "in/" + firstDay + "/a.csv"
+		o.write(path, badRow)
+		o.says("load twins ./in --loader dock", "line 2")
+		o.write(path, numbers(1, 1))
+		o.says("load twins ./in --loader yard", "^loaded 1 row")
+		o.owes("twins", firstDay)
+		o.says("load twins ./in --loader dock", "^nothing to load")
+		o.seals("twins", firstDay)
+	},
+	"a loader's name that is too long": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1), "in/"+secondDay+"/a.csv", numbers(2, 2))
+		o.says("load misnamed ./in/"+firstDay, "^loaded 1 row")
+		o.says("load misnamed ./in --loader "+strings.Repeat("x", 129), "at most 128 bytes")
+		o.owes("misnamed", secondDay)
+	},
+	"a bad file in a folder that has moved": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 1))
+		o.says("load moved ./in", "^loaded 1 row")
+		o.Must(os.Rename(o.dir+"/in", o.dir+"/moved"))
+		o.write("moved/day=2024-02-28/a.csv.gz", "\x1f\x8b\x08") // which is read first
+		o.says("load moved ./moved --skip-loaded", "a.csv.gz")
+		o.owes("moved", "day=2024-02-28")
+		o.seals("moved", firstDay)
+	},
 	"a folder that is not mounted": func(o operator) {
 		o.write("in/"+firstDay+"/a.csv", numbers(1, 1))
 		o.says("load unmounted ./in", "^loaded 1 row")
@@ -158,6 +201,8 @@ var failedLoads = map[string]func(o operator){
 		}
 		o.write(day+"/latest.csv", numbers(5, 5), day+"/newer.csv", numbers(6, 6))
 		o.says("load rewritten --append ./"+day+"/latest.csv ./"+day+"/newer.csv", "^loaded 2 rows")
+		o.owes("rewritten", firstDay) // with --append, those may be the next night's
+		o.says("forgo rewritten "+firstDay, "^jobs no longer wait")
 		o.seals("rewritten", firstDay)
 	},
 	"a truncated file with the name of another folder's loaded one": func(o operator) {
@@ -180,6 +225,8 @@ var failedLoads = map[string]func(o operator){
 			south := table + "/south/" + firstDay + "/scans.csv"
 			o.write(south, numbers(3, 3))
 			o.says("load "+table+" --append ./"+south, "^loaded 1 row")
+			o.owes(table, firstDay)
+			o.says("load "+table+" ./"+south, "^nothing to load")
 			o.seals(table, firstDay)
 		}
 	},
@@ -191,6 +238,8 @@ var failedLoads = map[string]func(o operator){
 		o.owes("few", firstDay)
 		o.write("south/"+firstDay+"/scans.csv", rows+"4\n")
 		o.says("load few --append ./south", "^loaded 7 rows")
+		o.owes("few", firstDay)
+		o.says("load few ./south", "^nothing to load")
 		o.seals("few", firstDay)
 	},
 	"a day that is rotated away before the repeat": func(o operator) {

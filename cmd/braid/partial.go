@@ -31,7 +31,17 @@ func warnOfInput(job *api.Job) {
 	}
 	if job.ReplacedInput != "" {
 		fmt.Fprintf(os.Stderr, "braid: warning: %s read rows of %s that have been replaced since; for the new ones, submit it again, after any job whose output it reads\n", label(job), job.ReplacedInput)
+	} else if job.StaleInput != "" {
+		fmt.Fprintf(os.Stderr, "braid: warning: %s is stale: %s; to bring it up to date, submit it again, after any job whose output it reads\n",
+			label(job), whyStale(job))
 	}
+}
+
+func whyStale(job *api.Job) string {
+	if job.StaleInput == "" {
+		return ""
+	}
+	return job.StaleInput + " has gained or lost rows since it was read"
 }
 
 // warnIfPartial goes to standard error, since the rows may be on standard output.

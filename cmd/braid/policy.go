@@ -2,15 +2,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/node"
-	"braid/internal/piece"
 )
 
 // policyTimes names the fields of a policy.
@@ -28,6 +30,30 @@ var policyTimes = []struct {
 	{"interrupted-load", "the splits of a load that was given up, for a rerun to reuse", func(p *api.Policy) **durationpb.Duration { return &p.InterruptedLoad }},
 }
 
+const sliceBytesMeaning, sliceDiskMeaning = "what slices send over all links in a day", "the disk space that slices take at each site"
+
+// A sizeOrDefault is a flag for a cap. It is negative for "default", as the API has that.
+type sizeOrDefault struct{ node.Bytes }
+
+func (s *sizeOrDefault) Set(text string) error {
+	if text == "default" {
+		s.Bytes = -1
+		return nil
+	}
+	err := s.Bytes.Set(text)
+	if err == nil && s.Bytes == 0 {
+		return errors.New(`it must be more than 0, or "default"; to have no slices, use --slices off`)
+	}
+	return err
+}
+
+func sizeOr(bytes int64, unset string) string {
+	if bytes == 0 {
+		return unset
+	}
+	return humanize.IBytes(uint64(bytes))
+}
+
 func policyVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "policy",
@@ -37,7 +63,7 @@ administrator, change that. A change applies to what is there already, and to
 jobs that are running. Tables never expire.
 
 A job may ask for lower limits than those that are set here, but not for higher
-ones. The value "default" takes a limit out of the policy again.`,
+ones. The value "default" takes a limit or a cap out of the policy again.`,
 		Example: "  braid policy\n  braid policy --outputs 168h --history 2160h\n  braid policy --max-time 2h --max-output default",
 		Args:    cobra.NoArgs,
 	}
@@ -46,10 +72,23 @@ ones. The value "default" takes a limit out of the policy again.`,
 	}
 	var ledgerQuota node.Bytes
 	cmd.Flags().Var(&ledgerQuota, "ledger-quota", "the size of the ledger above which it takes no new job or load")
+	slicing := cmd.Flags().String("slices", "", "on, to exchange recurring jobs' rows as they arrive, or off, which drops all slices")
+	var sliceBytes, sliceDisk sizeOrDefault
+	cmd.Flags().Var(&sliceBytes, "slice-bytes-per-day", "a cap on "+sliceBytesMeaning)
+	cmd.Flags().Var(&sliceDisk, "slice-disk", "a cap on "+sliceDiskMeaning)
+	prices := cmd.Flags().StringToString("egress-price", nil, "SITE=PRICE for each GB that jobs send from that site; 0 takes it away")
 	var limits piece.Limits
 	addLimitFlags(cmd.Flags(), &limits)
-	return withSession(cmd, func(ctx context.Context, s *session, _ []string) error {
-		change := &api.Policy{Limits: new(api.Limits), LedgerQuota: int64(ledgerQuota)}
+	return withSession(cmd, func(ctx context.Context, s *session, _ []string) (err error) {
+		change := &api.Policy{
+			Limits: new(api.Limits), LedgerQuota: int64(ledgerQuota), Slices: *slicing, SliceBytesPerDay: int64(sliceBytes.Bytes), SliceDisk: int64(sliceDisk.Bytes),
+		}
+		if change.EgressPrices, err = parsePrices(*prices); err != nil {
+			return err
+		}
+		if cmd.Flags().Changed("slices") && *slicing != "on" && *slicing != "off" {
+			return usageError("--slices must be on or off")
+		}
 		if cmd.Flags().Changed("ledger-quota") && ledgerQuota == 0 {
 			return usageError("--ledger-quota must be more than 0")
 		}
@@ -74,7 +113,9 @@ ones. The value "default" takes a limit out of the policy again.`,
 				rows = append(rows, []string{t.flag, fmt.Sprint((*t.field(p)).AsDuration()), t.meaning})
 			}
 			rows = append(rows, []string{"ledger-quota", humanize.IBytes(uint64(p.LedgerQuota)), "the ledger, which above this takes no new job or load"})
-			return append(rows, limitRows(p.Limits)...)
+			rows = append(rows, []string{"slices", p.Slices, "recurring jobs, whose rows are exchanged as they arrive"},
+				[]string{"slice-bytes-per-day", sizeOr(p.SliceBytesPerDay, "none"), sliceBytesMeaning}, []string{"slice-disk", sizeOr(p.SliceDisk, "20%"), sliceDiskMeaning})
+			return slices.Concat(rows, limitRows(p.Limits), priceRows(p.EgressPrices))
 		})
 	})
 }

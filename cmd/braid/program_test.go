@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/kernel/confine"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // needPrograms skips a test on a machine that allows no namespaces.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"braid/api"
+	"braid/internal/serve/render"
 )
 
 // A display is some lines on standard error that are redrawn in place. Unless
@@ -96,7 +98,7 @@ func progress(status *api.JobStatus) string {
 		if stage.GroupCount > 0 {
 			text += fmt.Sprintf(" (%d of %s done)", stage.GroupsDone, count(stage.GroupCount, "group"))
 		}
-		text += "\n"
+		text += "\n" + render.Reuse(slices.DeleteFunc(slices.Clone(stage.Reuse), func(r *api.Reuse) bool { return r.InputBytes == 0 }))
 		if stage.GroupCount > 0 && stage.GroupsDone == stage.GroupCount {
 			continue
 		}

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 )
 
 // jobFlags are how a job is to be run.
@@ -27,8 +27,10 @@ type jobFlags struct {
 	deadline                   time.Duration
 	retry                      bool
 	limits                     piece.Limits
-	allowPartial               bool
+	allowPartial, anyDates     bool
 	params
+	// date is the one of a backfill that these flags are for.
+	date string
 	// badValue is why a flag's value could not be read. Every job is refused for it.
 	badValue error
 }
@@ -38,7 +40,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringVar(&f.name, "name", "", "the name of the job and of its output")
 	flags.Int32Var(&f.priority, "priority", 0, "higher goes first, and pauses lower jobs' tasks; users of one priority share equally")
 	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for late sites then, in place of after 6h")
-	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
+	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default, and fastest), cheapest (in egress, within the deadline), matching, single or hash")
 	flags.StringVar(&f.requestID, "request-id", "", "the same submission with the same id gives the first one's job")
 	flags.StringVar(&f.timeZone, "time-zone", "", "the zone in which the SQL computes, such as Europe/Berlin (default UTC)")
 	flags.StringSliceVar(&f.searchPath, "search-path", nil, "the schemas in which to look for names, before public")
@@ -80,6 +82,7 @@ func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
 	req := &api.SubmitRequest{Sql: sql, Name: cmp.Or(f.name, name), RequestId: f.requestID, Priority: f.priority, Placement: f.placement}
 	req.Limits = api.LimitsOf(f.limits)
 	req.AllowPartial, req.TimeZone, req.SearchPath = f.allowPartial, f.timeZone, f.searchPath
+	req.Params, req.AnyDates = f.params.asText(), f.anyDates
 	if f.deadline != 0 {
 		req.Deadline = durationpb.New(f.deadline)
 	}
@@ -92,9 +95,15 @@ var setting = regexp.MustCompile(`(?m)^--\s*(priority|deadline|max-(?:scratch|sp
 // read makes the job for an argument. Its own settings come before the flags.
 func (f *jobFlags) read(arg string) (*api.SubmitRequest, error) {
 	sql, name, err := readQuery(arg)
-	if err == nil {
-		sql, err = f.bind(sql)
+	if err != nil {
+		return nil, err
 	}
+	return f.withParams(sql, name)
+}
+
+// withParams is withSettings for SQL that may have parameters.
+func (f *jobFlags) withParams(sql, name string) (*api.SubmitRequest, error) {
+	sql, err := f.bind(sql)
 	if err != nil {
 		return nil, err
 	}
@@ -130,12 +139,23 @@ func (p *params) addFlag(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar((*[]string)(p), "param", nil, "give $NAME in the SQL a value, as NAME=VALUE: a number, or text if it is not one or is in single quotes")
 }
 
+// asText leaves out bytes that are not UTF-8, which no request can carry.
+func (p params) asText() (pairs []string) {
+	for _, pair := range p {
+		pairs = append(pairs, strings.ToValidUTF8(pair, ""))
+	}
+	return pairs
+}
+
 func (p params) bind(sql string) (string, error) {
 	values := map[string]string{}
 	for _, pair := range p {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok {
 			return "", usageError("--param %s lacks a value; write NAME=VALUE", pair)
+		}
+		if dateRange.MatchString(pair) {
+			return "", usageError("only `braid submit` takes a range of dates; if %s is meant as text, put it in single quotes", value)
 		}
 		if was, twice := values[name]; twice && was != value {
 			return "", usageError("--param %s is given twice, as %s and as %s; give it once", name, was, value)

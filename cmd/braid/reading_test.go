@@ -3,8 +3,8 @@ package main
 import (
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
-	"braid/internal/piece"
 )
 
 func TestAJobReadsAnOutputWhoseReducerIsDead(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"braid/api"
-	"braid/internal/crash"
+	"braid/internal/base/crash"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
@@ -132,13 +132,13 @@ func TestAReplacementThatIsInterruptedHappensOnceAndSparesRunningJobs(t *testing
 	resume := o.Fault("pause: b/0")
 	job := o.Submit("a", "SELECT sum(n), sum(kg) FROM t")
 	labtest.Eventually(t, func() error {
-		if status := o.Do("a", "status", job.Id); !strings.Contains(status, "is running") {
+		if status := o.Do("a", "status", job.Id); !strings.Contains(status, "stage 1") {
 			return errors.New(status)
 		}
 		return nil
 	})
 	o.write("c/x.csv", "n\n2\n")
-	o.says("load t ./c --replace", job.Id+", of admin, running")
+	o.says("load t ./c --replace", job.Id+", of admin, waiting")
 	o.says("drop --table t --column kg", "^dropped")
 	c := o.Nodes("c/0")[0]
 	o.Must(errors.Join(c.Kill(), c.LoseScratch(), c.Restart())) // so that it maps again

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"braid/internal/crash"
+	"braid/internal/base/crash"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
@@ -147,7 +147,7 @@ func TestTheTypeThatAnErrorAdvisesLoadsTheFile(t *testing.T) {
 	t.Parallel()
 	o := operator{labtest.Start(t, labtest.Sites(3, 1)), t, t.TempDir()}
 	foreign := func(name string) string { // written by pyarrow
-		content, err := os.ReadFile("../../internal/load/testdata/" + name + ".parquet")
+		content, err := os.ReadFile("../../internal/run/load/testdata/" + name + ".parquet")
 		o.Must(err)
 		return string(content)
 	}
@@ -158,7 +158,7 @@ func TestTheTypeThatAnErrorAdvisesLoadsTheFile(t *testing.T) {
 		},
 		"zeros":    {"x\n12\n", "", "a.csv", "x\n007\n", "its leading zero or plus sign would be lost", "12 7"},
 		"rounded":  {"x\n1.5\n", "--type x=DOUBLE", "a.csv", "x\n9007199254740993\n", "it would be rounded", "1.5 9007199254740992.0"},
-		"int96":    {"", "", "a.parquet", foreign("int96"), "has nanoseconds in the old INT96 form", "2027-01-04 23:30:00.123456 2027-01-04 23:30:00.123456"},
+		"int96":    {"", "", "a.parquet", foreign("int96"), "has nanoseconds in the old INT96 form", "2027-01-04 23:30:00.123456+00 2027-01-04 23:30:00.123456+00"},
 		"duration": {"", "", "a.parquet", foreign("duration"), "is a duration in us", "1000000"},
 		"wide":     {"", "", "a.parquet", foreign("decimal76"), "has decimals of 76 digits", "{'x': 1.2345678901234568e+16}"},
 	} {

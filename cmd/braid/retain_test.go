@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
-	"braid/internal/piece"
 )
 
 func TestAJobThatReachesExpiredRowsSaysSo(t *testing.T) {

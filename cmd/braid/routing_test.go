@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // startChain has the data at a and b, whose only quick way to each other is through c and then d.

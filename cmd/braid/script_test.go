@@ -17,8 +17,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
-	"braid/internal/piece"
 )
 
 // TestScripts runs the real program against real nodes at sites a, b and c. The
@@ -32,18 +32,22 @@ func TestScripts(t *testing.T) {
 			env.Vars = append(env.Vars, userEnv(t, c, "a", env.WorkDir)...)
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"at": func(ts *testscript.TestScript, _ bool, args []string) {
-				ts.Setenv(client.ProfileEnv, c.Profile(piece.Site(args[0])))
-			},
-			"exits":      exits,
-			"eventually": eventually,
-			"answer":     answer,
-			"capture":    capture,
-			"follow":     follow,
-			"gzip":       compress,
-		},
+		Cmds: scriptCommands(c),
 	})
+}
+
+func scriptCommands(c *labtest.Cluster) map[string]func(*testscript.TestScript, bool, []string) {
+	return map[string]func(*testscript.TestScript, bool, []string){
+		"at": func(ts *testscript.TestScript, _ bool, args []string) {
+			ts.Setenv(client.ProfileEnv, c.Profile(piece.Site(args[0])))
+		},
+		"exits":      exits,
+		"eventually": eventually,
+		"answer":     answer,
+		"capture":    capture,
+		"follow":     follow,
+		"gzip":       compress,
+	}
 }
 
 // userEnv is the environment of a user at a site.

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/internal/base/period"
 )
 
 func sealVerb() *cobra.Command {
@@ -18,8 +19,9 @@ site can load no more into it. While a load of it is under way there, the seal
 waits, for as long as --patience.
 
 A table that is partitioned by date needs no declaration. Give the date alone,
-without columns such as region. Sealing a day seals all of its hours.`,
-		Example: "  braid seal scans day=2027-01-04",
+without columns such as region. Sealing a day seals all of its hours.
+FIRST..LAST names every day or hour from the one to the other, both included.`,
+		Example: "  braid seal scans day=2027-01-04\n  braid seal scans day=2027-01-04/hour=06..day=2027-01-04/hour=23",
 		Args:    cobra.MinimumNArgs(2),
 	}
 	// This releases the jobs that wait for a failed load. It is off because they then finish without its rows, so turn
@@ -30,7 +32,15 @@ without columns such as region. Sealing a day seals all of its hours.`,
 		if *despiteFailure {
 			seal = s.SealDespiteFailure
 		}
-		for _, partition := range args[1:] {
+		var partitions []string
+		for _, word := range args[1:] {
+			named, err := period.Expand(word)
+			if err != nil {
+				return usageError("%v", err)
+			}
+			partitions = append(partitions, named...)
+		}
+		for _, partition := range partitions {
 			if err := seal(ctx, args[0], partition); err != nil {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 	"charm.land/bubbles/v2/textarea"
 	tea "charm.land/bubbletea/v2"
 
-	"braid/internal/sqltext"
+	"braid/internal/base/sqltext"
 )
 
 const (

@@ -21,7 +21,7 @@ var (
 )
 
 // printTable prints the first rows of an output in a box that fits the screen.
-func printTable(ctx context.Context, d *download, maxRows int) error {
+func printTable(ctx context.Context, d *download, maxRows int, rows int64, origin string) error {
 	box := table.New().Wrap(false).StyleFunc(func(_, column int) lipgloss.Style {
 		style := lipgloss.NewStyle().Padding(0, 1)
 		if numericType.MatchString(d.columns[column].Type) {
@@ -53,11 +53,11 @@ func printTable(ctx context.Context, d *download, maxRows int) error {
 	if width, _, err := term.GetSize(int(os.Stdout.Fd())); err == nil && width > 0 && lipgloss.Width(box.String()) > width {
 		box.Width(width)
 	}
-	footer := count(d.job.Rows, "row")
-	if int64(shown) < d.job.Rows {
+	footer := count(rows, "row")
+	if int64(shown) < rows {
 		footer += fmt.Sprintf(" (the first %d shown; see --max-rows)", shown)
 	}
-	_, err = fmt.Printf("%s\n%s; %s took %v\n", box, footer, label(d.job), age(d.job))
+	_, err = fmt.Printf("%s\n%s; %s\n", box, footer, origin)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,8 +19,14 @@ An older job that finishes later does not take the name back.
 A scheduler that may run this command twice should pass --request-id. An id
 that was first used with other SQL, parameters or another name is refused.
 
+In a cluster of two sites, a submission without --wait exits with 5 if the other
+site does not get its record within --patience. The job is submitted all the same.
+
 A query may read another job's output as a table, by that job's name. It waits
 for that job, and fails if that one does. A job cannot have a table's name.
+By its own name a job reads its last run. If a night of such a job has failed,
+repeat that night and the later ones in order, with --retry and the same ids.
+Without --any-dates, such a job neither repeats a night nor passes over a date.
 
 On a table that is partitioned by date or time, a job waits for each site that
 loads the table and lacks a date that the job may read, and for loads
@@ -33,6 +40,12 @@ Given a folder, it submits every .sql file in it and waits for them all. The exi
 code is 0 if all finished, else that of the first that did not. A file may have
 its own "-- priority: 10", "-- deadline: 2h" and "-- max-time: 30m" lines, and
 likewise for the other limits.
+
+A file may also be a CREATE, INSERT, MERGE, UPDATE or DELETE. A job runs after all
+that write the tables which it reads. Those that write one table run in the order of
+their files' names, after its CREATE. The cluster keeps that order if this command
+stops. With --param day=2027-01-01..2027-01-07 it submits each of those dates in turn,
+and adds "-DATE" to the request id. See docs/tables.md.
 
 A job that goes over one of its --max limits fails, and says which. Without the
 flag, the limit is the one that ` + "`braid policy`" + ` shows. A flag may raise a default,
@@ -57,12 +70,19 @@ func submitVerb() *cobra.Command {
 	// must not undo a cancel, so turn it on once the cause of the failure is mended. The gain was not measured. See
 	// journal/client.md.
 	cmd.Flags().BoolVar(&flags.retry, "retry", false, "if --request-id finds a job that failed or was cancelled, start it again")
+	// This lets a running total take one date twice, or only some dates. It is off because either is more often a mistake, which
+	// spoils the total for good. Turn it on for a job that replaces a date's rows, or samples dates. See journal/own-output.md.
+	cmd.Flags().BoolVar(&flags.anyDates, "any-dates", false, "let a job that reads its own last output repeat a night, or pass over dates")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		read := flags.read
+		read, waitForAll := flags.read, *wait || !cmd.Flags().Changed("wait")
 		if program.given() {
 			read = func(table string) (*api.SubmitRequest, error) { return program.request(flags, table) }
 		} else if info, err := os.Stat(args[0]); err == nil && info.IsDir() {
-			return s.submitNight(ctx, args[0], flags, *wait || !cmd.Flags().Changed("wait"))
+			return s.submitNight(ctx, flags, waitForAll, func(f *jobFlags) ([]*entry, error) { return readNight(args[0], f) })
+		} else if flags.hasRange() && args[0] == "-" {
+			return usageError("a range of dates needs its SQL in an argument, a file or a folder")
+		} else if flags.hasRange() {
+			return s.submitNight(ctx, flags, waitForAll, func(f *jobFlags) ([]*entry, error) { return []*entry{readEntry(args[0], f, nil)}, nil })
 		}
 		req, err := read(args[0])
 		if err != nil {
@@ -71,30 +91,38 @@ func submitVerb() *cobra.Command {
 			}
 			return err
 		}
-		job, err := s.submit(ctx, req, flags.retry, *wait)
+		job, err := s.submit(ctx, req, flags.retry, *wait, chain{})
 		if err != nil {
 			return err
 		}
 		if *wait {
 			return s.waitFor(ctx, job.Id)
 		}
-		if flags.requestID != "" && job.State.Ended() {
-			return s.say(job, "%s\nthat is the job of this request id; --retry starts it again, unless it has finished", headline(&api.JobStatus{Job: job}))
-		}
-		if job.State == api.State_WAITING && job.Reason != "" {
-			return s.say(job, "%s is submitted, and is waiting: %s\nnext: `braid wait %s`", label(job), job.Reason, job.Id)
-		}
-		return s.say(job, "%s is submitted\nnext: `braid wait %s`", label(job), job.Id)
+		unconfirmed := s.confirm(ctx, req, job)
+		return cmp.Or(s.saySubmitted(job, flags.requestID != ""), unconfirmed)
 	})
 }
 
-// submit gives the new job or, for a request id that has been used, the old one.
-func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry, wait bool) (*api.Job, error) {
-	job, err := s.Submit(ctx, req)
-	if err == nil && req.RequestId != "" {
-		err = checkFound(job, req, wait)
+func (s *session) saySubmitted(job *api.Job, hasRequestID bool) error {
+	if hasRequestID && job.State.Ended() {
+		return s.say(job, "%s\nthat is the job of this request id; --retry starts it again, unless it has finished", headline(&api.JobStatus{Job: job}))
 	}
-	restart := err == nil && retry && job.State.Ended() && job.State != api.State_FINISHED
+	if job.State == api.State_WAITING && job.Reason != "" {
+		return s.say(job, "%s is submitted, and is waiting: %s\nnext: `braid wait %s`", label(job), job.Reason, job.Id)
+	}
+	return s.say(job, "%s is submitted\nnext: `braid wait %s`", label(job), job.Id)
+}
+
+// submit gives the new job or, for a request id that has been used, the old one.
+func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry, wait bool, c chain) (*api.Job, error) {
+	job, err := s.Submit(ctx, req)
+	if c = c.of(job); err == nil && retry && (c.name != "" || c.changesTables) && job.NameTakenBy != "" {
+		err = s.repeatOldNight(ctx, job, req, c)
+	}
+	if err == nil && req.RequestId != "" {
+		err = c.checkFound(job, req, wait)
+	}
+	restart := err == nil && retry && isUnfinished(job)
 	if err == nil && job.AllowPartial && !req.AllowPartial && (restart || !job.State.Ended()) {
 		return job, fmt.Errorf("the request id %s belongs to %s, which was started with --allow-partial, and so may finish without a late site's rows; "+
 			"give that flag, or use a new request id", req.RequestId, label(job))
@@ -111,8 +139,16 @@ func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry, wai
 // checkFound fails if the job that a request id has found cannot give what the command
 // promises. One that waits promises that the rows are then there under the job's name.
 func checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error {
-	if job.ChangedInput != "" && job.ReplacedInput == "" && job.RemovedInput == "" {
-		fmt.Fprintf(os.Stderr, "braid: warning: %s had finished under this request id, and is not run again, though table %s has changed since; a new request id runs it afresh\n", label(job), job.ChangedInput)
+	return chain{}.of(job).checkFound(job, req, wait)
+}
+
+func (c chain) checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error {
+	if c.changesTables && job.State == api.State_FINISHED && job.Statement != "" && (len(job.Partial) == 0 || req.AllowPartial) {
+		return nil // it has taken effect, and the folder's later statements may well have changed what it read
+	}
+	if job.State == api.State_FINISHED && job.ChangedInput != "" && job.ReplacedInput == "" && job.RemovedInput == "" {
+		fmt.Fprintf(os.Stderr, "braid: warning: %s had finished under this request id, and is not run again, though table %s has changed since; %s\n",
+			label(job), job.ChangedInput, c.advice("a new request id runs it afresh"))
 	}
 	var why string
 	switch {
@@ -132,5 +168,5 @@ func checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("the request id %s belongs to %s, which %s; to run it again, use a new request id", req.RequestId, label(job), why)
+	return fmt.Errorf("the request id %s belongs to %s, which %s; %s", req.RequestId, label(job), why, c.advice("to run it again, use a new request id"))
 }

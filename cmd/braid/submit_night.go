@@ -14,8 +14,10 @@ import (
 	"unicode/utf8"
 
 	"braid/api"
+	"braid/client"
+	"braid/internal/base/ddl"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // jobsShown is how many jobs of a night show their progress at once.
@@ -37,31 +39,53 @@ type night struct {
 
 // An entry is one file of a night.
 type entry struct {
-	req   *api.SubmitRequest
-	reads []*entry
+	// file is the file's name, without .sql. In a backfill, date goes before it in messages.
+	file, date string
+	req        *api.SubmitRequest
+	// statement is nil for a query. A file that could not be read mayBeStatement all the same.
+	statement      *ddl.Statement
+	mayBeStatement bool
+	// definitions are those that its names may stand for, as ddl.Key.Unique has them.
+	definitions []string
+	// It reads the outputs of some jobs, and comes after others. It is submitted after those of the dayBefore.
+	reads, after, dayBefore []*entry
+	// readsItself says that it reads its own last output.
+	readsItself bool
+	chain       chain
 	// unlinked is set if no node could say what the job reads.
 	unlinked error
+	// malformed says why the cluster could not parse it.
+	malformed string
 	// submitted is closed once id is set, or never will be.
-	submitted chan struct{}
-	id        string
-	refused   bool
-	err       error
+	submitted   chan struct{}
+	id          string
+	unconfirmed *api.Job // set if only one of two sites had its record
+	refused     bool
+	err         error
 }
 
 // submitNight submits each job as soon as those that it reads have ids. The
 // cluster does the waiting, so the night goes on if this command stops. One bad
 // job holds up only those that read it.
-func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, wait bool) (err error) {
+func (s *session) submitNight(ctx context.Context, flags *jobFlags, wait bool, read func(*jobFlags) ([]*entry, error)) error {
 	n := &night{session: s, retry: flags.retry, wait: wait, shown: make(chan struct{}, jobsShown), lines: map[*entry]string{}}
-	if n.entries, err = readNight(dir, flags); err != nil {
+	dates, err := flags.byDate()
+	if err != nil {
 		return err
 	}
-	if err := n.link(ctx); err != nil {
-		return err
-	}
-	if err := cmp.Or(refuseNamesakes(n.entries), refuseCircles(n.entries, nil, map[*entry]bool{})); err != nil {
-		n.recordRefusal(ctx, err)
-		return err
+	var before []*entry
+	for _, flags := range dates {
+		entries, err := read(flags)
+		if err == nil && len(dates) > 1 && len(entries)*len(dates) > mostBackfilled {
+			err = usageError("that range makes %d jobs, and the limit is %d; submit it in parts", len(entries)*len(dates), mostBackfilled)
+		} else if err == nil {
+			err = n.arrange(ctx, entries)
+		}
+		if err != nil {
+			return err
+		}
+		followDay(entries, before)
+		n.entries, before = append(n.entries, entries...), entries
 	}
 	var all sync.WaitGroup
 	for _, e := range n.entries {
@@ -73,6 +97,27 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 		bad := exitError{exitCode(n.entries[i].err), fmt.Errorf("%d of %s did not finish", n.bad, count(len(n.entries), "job"))}
 		return cmp.Or(ctx.Err(), error(bad))
 	}
+	if i := slices.IndexFunc(n.entries, func(e *entry) bool { return e.unconfirmed != nil }); i >= 0 && !wait {
+		return n.confirm(ctx, n.entries[i].req, n.entries[i].unconfirmed) // which confirms them all
+	}
+	return nil
+}
+
+// arrange finds the order of one date's jobs.
+func (n *night) arrange(ctx context.Context, entries []*entry) error {
+	if err := n.link(ctx, entries); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(entries, func(e *entry) bool { return e.unlinked != nil }); i >= 0 && hasStatement(entries) {
+		return entries[i].unlinked // without which the others' order is not known
+	}
+	err := cmp.Or(refuseNamesakes(entries), refuseUnreadable(entries), orderStatements(entries), refuseCircles(entries, nil, map[*entry]bool{}))
+	if err != nil {
+		n.recordRefusal(ctx, entries, err)
+		return err
+	}
+	markChain(entries)
+	deferStatements(entries)
 	return nil
 }
 
@@ -117,15 +162,10 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 		if !isJobFile(file.Name()) {
 			continue
 		}
-		req, err := flags.read(filepath.Join(dir, file.Name()))
-		if err = cmp.Or(err, unused); err != nil { // a file's own error costs only its job, and those that read it
-			name, _ := jobNameOf(file.Name())
-			req = flags.refused(name, err)
+		entries = append(entries, readEntry(filepath.Join(dir, file.Name()), flags, unused))
+		if e := entries[len(entries)-1]; e.req.RequestId != "" {
+			e.req.RequestId += "/" + e.file
 		}
-		if req.RequestId != "" {
-			req.RequestId += "/" + req.Name
-		}
-		entries = append(entries, &entry{req: req, submitted: make(chan struct{})})
 	}
 	if len(entries) == 0 {
 		return nil, usageError("there are no .sql files in %s", dir)
@@ -133,29 +173,51 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 	return entries, nil
 }
 
+// readEntry makes a job that will be refused, if its file cannot be read. A query's own error costs only its job, and those that read it.
+func readEntry(arg string, flags *jobFlags, refusal error) *entry {
+	e := &entry{submitted: make(chan struct{})}
+	sql, name, unread := readQuery(arg)
+	req, err := flags.withParams(sql, name)
+	if err = cmp.Or(unread, err, refusal); err != nil {
+		statement, malformed := ddl.Parse(sql)
+		req, e.mayBeStatement = flags.refused(name, err), statement != nil || malformed != nil
+	}
+	if flags.date != "" {
+		e.date = flags.date + " "
+	}
+	e.req, e.file = req, cmp.Or(req.Name, "SQL")
+	e.asStatement()
+	return e
+}
+
 // link finds which jobs read which, so that each reads this night's run of the other and not
 // whichever is newest. Only the cluster can tell, since a job may read another through a view or a macro.
 //
 // A query that the cluster refuses is left without links. Its submission will be refused too: for
 // the same reason or, if a view has changed in between, because it reads one of SubmittedWith.
-func (n *night) link(ctx context.Context) error {
+func (n *night) link(ctx context.Context, entries []*entry) error {
 	byName := map[string]*entry{}
 	var all []string
-	for _, e := range n.entries {
-		if byName[syntax.Fold(e.req.Name)] = e; utf8.ValidString(e.req.Name) {
+	for _, e := range entries {
+		if byName[syntax.Fold(e.req.Name)] = e; e.req.Name != "" && utf8.ValidString(e.req.Name) {
 			all = append(all, e.req.Name)
 		}
 	}
 	var asking sync.WaitGroup
-	for _, e := range n.entries {
+	for _, e := range entries {
 		e.req.SubmittedWith = all
 		asking.Go(func() {
-			names, err := n.TablesRead(ctx, e.req.Sql, e.req.SearchPath)
+			read, err := client.MayRead(ctx, n.Client, e.req.Sql, e.req.SearchPath)
 			if err != nil && exitCode(err) == exitUnavailable {
 				e.unlinked = err
+			} else if err != nil {
+				e.malformed = message(err)
 			}
-			for _, name := range names {
-				if other := byName[name]; other != nil && other != e { // its own name means its last run
+			e.definitions = read.GetDefinitions()
+			for _, name := range read.GetNames() {
+				if other := byName[name]; other == e { // its own name means its last run
+					e.readsItself = true
+				} else if other != nil {
 					e.reads = append(e.reads, other)
 				}
 			}
@@ -166,9 +228,9 @@ func (n *night) link(ctx context.Context) error {
 }
 
 // recordRefusal tells the cluster that the whole folder was refused, so that its names do not go on giving last night's rows.
-func (n *night) recordRefusal(ctx context.Context, refusal error) {
+func (n *night) recordRefusal(ctx context.Context, entries []*entry, refusal error) {
 	var telling sync.WaitGroup
-	for _, e := range n.entries {
+	for _, e := range entries {
 		e.req.ClientRefusal = strings.ToValidUTF8(refusal.Error(), "?")
 		telling.Go(func() { _, _ = n.Submit(ctx, e.req) }) // which can only repeat the error
 	}
@@ -177,8 +239,8 @@ func (n *night) recordRefusal(ctx context.Context, refusal error) {
 
 func refuseNamesakes(entries []*entry) error {
 	for i, e := range entries {
-		if first := slices.IndexFunc(entries, func(other *entry) bool { return syntax.Fold(other.req.Name) == syntax.Fold(e.req.Name) }); first != i {
-			return usageError("%s.sql would run under the same name as %s, since names ignore case; remove or rename one", e.req.Name, entries[first].req.Name)
+		if first := slices.IndexFunc(entries, func(other *entry) bool { return syntax.Fold(other.file) == syntax.Fold(e.file) }); first != i {
+			return usageError("%s.sql would run under the same name as %s, since names ignore case; remove or rename one", e.file, entries[first].file)
 		}
 	}
 	return nil
@@ -186,11 +248,11 @@ func refuseNamesakes(entries []*entry) error {
 
 func refuseCircles(entries []*entry, path []string, clear map[*entry]bool) error {
 	for _, e := range entries {
-		if i := slices.Index(path, e.req.Name); i >= 0 {
-			return usageError("these jobs wait for each other: %s reads %s", strings.Join(path[i:], " reads "), e.req.Name)
+		if i := slices.Index(path, e.file); i >= 0 {
+			return usageError("these jobs wait for each other: %s reads %s", strings.Join(path[i:], " reads "), e.file)
 		}
 		if !clear[e] {
-			if err := refuseCircles(e.reads, append(path, e.req.Name), clear); err != nil {
+			if err := refuseCircles(slices.Concat(e.reads, e.after), append(path, e.file), clear); err != nil {
 				return err
 			}
 			clear[e] = true
@@ -207,7 +269,7 @@ func (n *night) run(ctx context.Context, e *entry) {
 		}
 	}
 	if err != nil {
-		job, e.err = &api.Job{Id: e.id, Name: e.req.Name, State: api.State_FAILED, Reason: message(err)}, err
+		job, e.err = &api.Job{Id: e.id, Name: e.file, State: api.State_FAILED, Reason: message(err)}, err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -219,12 +281,19 @@ func (n *night) run(ctx context.Context, e *entry) {
 	switch {
 	case ctx.Err() != nil:
 	case err != nil:
-		e.err = errors.Join(e.err, n.say(job, "%s: %s", job.Name, job.Reason))
+		e.err = errors.Join(e.err, n.say(job, "%s%s: %s", e.date, job.Name, job.Reason))
 	default:
-		e.err = errors.Join(e.err, n.say(job, "%s", headline(&api.JobStatus{Job: job})))
+		e.err = errors.Join(e.err, n.say(job, "%s", e.headline(&api.JobStatus{Job: job})))
 		warnOfInput(job)
 	}
 	n.draw()
+}
+
+func (e *entry) headline(status *api.JobStatus) string {
+	if e.statement != nil {
+		return e.date + e.file + ": " + headline(status)
+	}
+	return e.date + headline(status)
 }
 
 func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
@@ -232,16 +301,15 @@ func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
 	if e.unlinked != nil {
 		return nil, e.unlinked
 	}
-	e.req.Inputs = map[string]string{}
-	for _, other := range e.reads {
-		// After a refusal the cluster is left to refuse this job too, and so learns that its name's output is out of date.
-		if <-other.submitted; other.id == "" && !other.refused {
-			return nil, exitError{exitUnavailable, fmt.Errorf("it reads %s, which may not have been submitted", other.req.Name)}
-		}
-		e.req.Inputs[other.req.Name] = other.id
+	if err := e.awaitEarlier(); err != nil {
+		return nil, err
 	}
-	job, err := n.submit(ctx, e.req, n.retry, n.wait)
+	isLastDate := e.date == n.entries[len(n.entries)-1].date // the others lose their names to it
+	job, err := n.submit(ctx, e.req, n.retry, n.wait && isLastDate, e.chain)
 	e.id, e.refused = job.GetId(), err != nil && exitCode(err) != exitUnavailable
+	if job.GetUnconfirmed() {
+		e.unconfirmed = job
+	}
 	return job, err
 }
 
@@ -267,14 +335,14 @@ func (n *night) watch(ctx context.Context, e *entry) {
 	_, _ = n.Wait(ctx, e.id, func(status *api.JobStatus) { // await reports any error
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.lines[e] = "  " + headline(status) + "\n"
+		n.lines[e] = "  " + e.headline(status) + "\n"
 		n.draw()
 	})
 }
 
 func (n *night) draw() {
 	text := fmt.Sprintf("%s %d of %s ended, %d badly\n", bar(n.ended, len(n.entries)), n.ended, count(len(n.entries), "job"), n.bad)
-	for _, e := range slices.SortedFunc(maps.Keys(n.lines), func(a, b *entry) int { return cmp.Compare(a.req.Name, b.req.Name) }) {
+	for _, e := range slices.SortedFunc(maps.Keys(n.lines), func(a, b *entry) int { return cmp.Compare(a.file, b.file) }) {
 		text += n.lines[e]
 	}
 	n.live.show(text)

@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
-	"braid/internal/ddl"
+	"braid/client"
+	"braid/internal/base/ddl"
 )
 
 func tablesVerb() *cobra.Command {
@@ -27,7 +28,7 @@ func tablesVerb() *cobra.Command {
 
 // showTables lists all tables, or describes the one that is named.
 func (s *session) showTables(ctx context.Context, named []string) error {
-	tables, err := s.Tables(ctx)
+	tables, err := client.TablesWithLateSites(ctx, s.Client)
 	if err != nil {
 		return err
 	}
@@ -107,14 +108,25 @@ func describeTable(table *api.Table) string {
 	} else if len(table.DeclaredSites) > 0 {
 		text += "\nDeclared sites: " + strings.Join(table.DeclaredSites, ", ")
 	}
+	if table.Date != "" {
+		text += "\nDeclared date of the nights: " + table.Date
+	}
 	if table.Irregular {
 		text += "\nDeclared irregular: no job waits for a site that lacks a date"
+	}
+	if table.Residency != nil {
+		text += "\nResidency: " + describeResidency(table.Residency)
 	}
 	if table.RetentionDays > 0 {
 		text += "\nPartitions are kept for " + count(int(table.RetentionDays), "day")
 	}
 	if table.ExpiredUpTo != "" {
 		text += "\nRows up to " + table.ExpiredUpTo + " have expired"
+	}
+	for _, site := range table.Sites {
+		if site.Late != "" {
+			text += "\nLate: " + site.Late
+		}
 	}
 	return text + "\n" + describeEmptied(table)
 }

@@ -12,10 +12,10 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 var (
@@ -32,7 +32,7 @@ func TestTutorials(t *testing.T) {
 	start := func(t *testing.T) *labtest.Cluster {
 		return labtest.StartWith(t, cluster.Config{Sites: night.Sites, Programs: true})
 	}
-	t.Run("analysts", func(t *testing.T) { followTutorial(t, start(t), "../../docs/analysts.md") })
+	t.Run("tutorial", func(t *testing.T) { followTutorial(t, start(t), "../../docs/tutorial.md") })
 	t.Run("programs", func(t *testing.T) {
 		c := start(t)
 		needPrograms(t, c, "osaka")
@@ -80,11 +80,11 @@ var crontab = regexp.MustCompile(`(?m)^    (PATH=.*)\n    (?:\S+ ){5} *(.*)$`)
 // The line runs as cron would run it: in sh, with next to no variables, and up to its first bare %.
 func TestTheCronExampleRunsANightOnce(t *testing.T) {
 	c, night := labtest.Start(t, labtest.Sites(1, 1)), t.TempDir()
-	text, err := os.ReadFile("../../docs/analysts.md")
+	text, err := os.ReadFile("../../docs/scheduling.md")
 	c.Must(errors.Join(err, os.WriteFile(filepath.Join(night, "yesterday.sql"), []byte("SELECT $day::DATE"), 0o600)))
 	example := crontab.FindStringSubmatch(strings.NewReplacer("/usr/local/bin", filepath.Dir(labtest.Program(t)), "/etc/night", night).Replace(string(text)))
 	if example == nil {
-		t.Fatal("the tutorial has no crontab")
+		t.Fatal("docs/scheduling.md has no crontab")
 	}
 	line := strings.ReplaceAll(regexp.MustCompile(`^(\\%|[^%])*`).FindString(example[2]), `\%`, "%")
 	for range 2 {

@@ -14,7 +14,7 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/auth"
+	"braid/internal/serve/auth"
 )
 
 func userVerb() *cobra.Command {
@@ -30,7 +30,8 @@ func userAddVerb() *cobra.Command {
 keeps only the token's hash. Adding a name again revokes its old token.
 
 Roles:
-  read        list tables and jobs, and fetch any output
+  monitor     see metrics, nodes, the doctor and the dashboard; no rows or SQL
+  read        monitor, list tables and jobs, and fetch outputs; see braid grants
   submit      read, start jobs, and cancel, retry, replace or drop one's own
   load        load, attach and seal data, at one site
   administer  everything`,

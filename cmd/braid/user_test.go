@@ -7,7 +7,7 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/pki"
+	"braid/internal/base/pki"
 )
 
 func TestANewTokenIsKeptIfTheOldOneMayHaveBeenRevoked(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"braid/api"
-	"braid/internal/render"
+	"braid/internal/serve/render"
 )
 
 func size(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
@@ -28,8 +28,10 @@ func label(job *api.Job) string {
 	return fmt.Sprintf("job %s (%s)", job.Id, job.Name)
 }
 
-// hasOutput is false for a statement that only changes definitions.
-func hasOutput(job *api.Job) bool { return job.Statement == "" || job.Table != "" }
+// hasOutput is false for a statement that only changes definitions, or the rows of a table.
+func hasOutput(job *api.Job) bool {
+	return job.Statement == "" || job.Statement == "CREATE TABLE" && job.Table != ""
+}
 
 // age is how long a job took, or has taken so far.
 func age(job *api.Job) time.Duration {

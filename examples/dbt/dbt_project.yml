@@ -1,4 +1,4 @@
-# A small night over the table `shipments` of the tutorial. docs/analysts.md says how to run it.
+# A small night over the table `shipments` of the tutorial. docs/dbt.md says how to run it.
 name: freight
 profile: freight
 

@@ -1,4 +1,4 @@
-# The cluster of docs/analysts.md. It begins with no data: the tutorial loads it.
+# The cluster of docs/tutorial.md. It begins with no data: the tutorial loads it.
 sites:
   - {name: hamburg, nodes: 1}
   - {name: lagos, nodes: 1}

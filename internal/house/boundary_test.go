@@ -11,18 +11,37 @@ import (
 
 const mostMethods = 50
 
-func TestDecidersTypesHaveFewMethods(t *testing.T) {
+// largeTypes have more methods than that. Their limits may only fall: give new work a type of its own.
+var largeTypes = map[string]int{
+	"client.Client":                     58,
+	"internal/ledger.Ledger":            167,
+	"internal/ledger.Table":             56,
+	"internal/ledger.txn":               82,
+	"internal/mesh.Mesh":                101,
+	"internal/plan/bind.block":          73,
+	"internal/plan/split.splitter":      75,
+	"internal/serve/membership.Manager": 67,
+	"internal/serve/service.Service":    122,
+	"internal/storage/store.Store":      81,
+}
+
+func TestTypesHaveFewMethods(t *testing.T) {
 	methods := map[string]int{}
 	for _, s := range sources(t) {
 		for _, declaration := range s.Decls {
-			if f, ok := declaration.(*ast.FuncDecl); ok && f.Recv != nil && !s.isTest() && slices.Contains(pure, family(s.path)) {
+			if f, ok := declaration.(*ast.FuncDecl); ok && f.Recv != nil && !s.isTest() {
 				methods[path.Dir(s.path)+"."+receiver(f)]++
 			}
 		}
 	}
 	for name, n := range methods {
-		if n > mostMethods {
-			t.Errorf("%s has %d methods; the most is %d", name, n, mostMethods)
+		if most := max(mostMethods, largeTypes[name]); n > most {
+			t.Errorf("%s has %d methods; the most is %d", name, n, most)
+		}
+	}
+	for name, most := range largeTypes {
+		if methods[name] < most {
+			t.Errorf("%s is down to %d methods; lower its limit, so that it stays there", name, methods[name])
 		}
 	}
 }
@@ -34,10 +53,10 @@ func receiver(f *ast.FuncDecl) string {
 // The compiler keeps a lead's fields from packages schedule and explain. This shuts the other ways in (rule 7).
 func TestALeadIsOnlyReadThroughItsView(t *testing.T) {
 	// Whoever has one of these can change a lead.
-	barred := map[string][]string{"internal/lead/schedule": {"Lead", "New"}, "internal/lead/explain": {"Lead", "New", "Proposals"}}
+	barred := map[string][]string{"internal/decide/lead/schedule": {"Lead", "New"}, "internal/decide/lead/explain": {"Lead", "New", "Proposals"}}
 	seen := 0
 	for _, s := range sources(t) {
-		if !strings.HasPrefix(s.path, "internal/lead/") || s.isTest() {
+		if !strings.HasPrefix(s.path, "internal/decide/lead/") || s.isTest() {
 			continue
 		}
 		dir := path.Dir(s.path)
@@ -46,13 +65,13 @@ func TestALeadIsOnlyReadThroughItsView(t *testing.T) {
 				if types.ExprString(e.X) == "lead" && slices.Contains(barred[dir], e.Sel.Name) {
 					t.Errorf("%v: this package may not name lead.%s", files.Position(e.Pos()), e.Sel.Name)
 				}
-				if dir == "internal/lead" && e.Sel.Name == "Note" {
+				if dir == "internal/decide/lead" && e.Sel.Name == "Note" {
 					t.Errorf("%v: the rules may not depend on the scheduler's notes", files.Position(e.Pos()))
 				}
 			}
 			return true
 		})
-		if dir == "internal/lead" {
+		if dir == "internal/decide/lead" {
 			seen += checkViewed(t, s)
 		}
 	}

@@ -8,17 +8,16 @@ import (
 	"testing"
 )
 
-// The README's known issues must be just the bugs that the journal calls open, and each must have a reproduction that shows it.
+// The known issues must be just the bugs that the journal calls open or a limit, and each must have a reproduction that shows it.
 func TestEveryOpenBugIsAKnownIssueWithAReproduction(t *testing.T) {
 	const root = "../../"
-	readme, err := os.ReadFile(root + "README.md")
+	page, err := os.ReadFile(root + "docs/known-issues.md")
 	entries, _ := filepath.Glob(root + "journal/bugs/[A-Z][0-9]*.md")
 	if err != nil || len(entries) == 0 {
 		t.Fatalf("found %d bugs: %v", len(entries), err)
 	}
-	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	status := regexp.MustCompile(`(?m)^Status: (fixed|open|open, a race)$`)
+	bugs, limits, _ := strings.Cut(string(page), "\n## Limits\n")
+	status := regexp.MustCompile(`(?m)^Status: (fixed|no bug|a limit|open|open, a race)$`)
 	for _, path := range entries {
 		id := strings.TrimSuffix(filepath.Base(path), ".md")
 		text, err := os.ReadFile(path)
@@ -27,11 +26,11 @@ func TestEveryOpenBugIsAKnownIssueWithAReproduction(t *testing.T) {
 			t.Errorf("%s has no line that matches %v: %v", path, status, err)
 			continue
 		}
-		open, listed := string(found[1]) != "fixed", strings.Contains(issues, "\n- ["+id+"](")
-		if open != listed {
-			t.Errorf("%s is %s, and the README's known issues list it: %v", id, found[1], listed)
+		open, limit := strings.HasPrefix(string(found[1]), "open"), string(found[1]) == "a limit"
+		if line := "\n- [" + id + "]("; open != strings.Contains(bugs, line) || limit != strings.Contains(limits, line) {
+			t.Errorf("%s is %s, but docs/known-issues.md says otherwise", id, found[1])
 		}
-		if open && !hasReproduction(root+"check/bugs/", id) {
+		if (open || limit) && !hasReproduction(root+"check/bugs/", id) {
 			t.Errorf("%s is open, so give it a reproduction in check/bugs", id)
 		}
 	}

@@ -21,22 +21,22 @@ var layers = [][]string{
 	{"cmd"},
 	{"lab", "sim"},
 	{"node"},
-	{"web", "pgwire"},
+	{"web", "pgwire", "flight"},
 	{"service"},
-	{"survey", "membership"},
+	{"survey", "membership", "slicer", "compact", "direct"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
 	{"plan", "job", "lead", "outbox"},
 	{"ledger", "store", "kernel", "origin", "lake"},
-	{"mesh", "client", "render"},
-	{"order", "replica", "splitlist", "permit", "await", "gauge", "place", "sample"},
+	{"mesh", "homes", "client", "render"},
+	{"slicing", "order", "replica", "splitlist", "permit", "access", "await", "waves", "intact", "gauge", "place", "sample", "forecast"},
 	{"pki", "api"},
-	{"piece", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile"},
-	{"readsum"},
+	{"piece", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile", "fileformat", "drift"},
+	{"ctxtime", "readsum", "codec", "running", "host"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,
 // so that the simulator can replay them.
-var pure = []string{"piece", "period", "permit", "await", "sample", "order", "place", "gauge", "job", "lead", "replica"}
+var pure = []string{"slicing", "sqltext", "piece", "period", "permit", "access", "await", "waves", "intact", "sample", "order", "place", "homes", "gauge", "job", "lead", "replica", "forecast"}
 
 var (
 	impureImports = []string{"context", "crypto/rand", "io/fs", "log", "math/rand", "net", "os", "runtime", "sync", "syscall"}
@@ -66,7 +66,10 @@ func (s source) imports() (paths []string) {
 
 // family is the top-most package that a path of the module lies in.
 func family(path string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(path, "braid/"), "internal/"), "/")
+	name, rest, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(path, "braid/"), "internal/"), "/")
+	if slices.Contains([]string{"serve", "run", "storage", "source", "decide", "base"}, name) {
+		name, _, _ = strings.Cut(rest, "/")
+	}
 	return name
 }
 

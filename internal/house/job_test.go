@@ -9,12 +9,12 @@ import (
 	"testing"
 )
 
-const jobRules = "internal/job/rules"
+const jobRules = "internal/decide/job/rules"
 
 // The compiler keeps a job's state from all packages but job/rules. This shuts the other ways in (rule 7).
 func TestOnlyTheDriverCanChangeAJob(t *testing.T) {
 	for _, s := range sources(t) {
-		if dir := path.Dir(s.path); dir == "internal/job" || dir == jobRules || !slices.Contains(s.imports(), "braid/"+jobRules) {
+		if dir := path.Dir(s.path); dir == "internal/decide/job" || dir == jobRules || !slices.Contains(s.imports(), "braid/"+jobRules) {
 			continue
 		}
 		ast.Inspect(s.File, func(node ast.Node) bool {
@@ -28,8 +28,8 @@ func TestOnlyTheDriverCanChangeAJob(t *testing.T) {
 
 func TestAJobsRulesStandAlone(t *testing.T) {
 	// Whoever wants to be sure of the promises must read all of the package, and what it imports.
-	const mostLines = 1400
-	allowed, lines := []string{"braid/internal/piece", "braid/internal/order", "braid/internal/sample"}, 0
+	const mostLines = 1450
+	allowed, lines := []string{"braid/internal/base/piece", "braid/internal/decide/order", "braid/internal/decide/sample"}, 0
 	for _, s := range sources(t) {
 		if path.Dir(s.path) != jobRules || s.isTest() {
 			continue

@@ -6,9 +6,9 @@ import (
 	"os"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // flip changes one bit of a file, as a bad disk might. Doing it again undoes it.
@@ -64,7 +64,8 @@ func TestAnyBitThatFlipsInASortedRunFailsTheTask(t *testing.T) {
 	check(t, err)
 	s := e.newSorter(&Task{Dir: r.folder()}, f)
 	check(t, (&scope{engine: e}).streamKeyed(side, f, "SELECT (hash(range) >> 1)::BIGINT AS k FROM range(20)", s.add))
-	s.endRun()
+	defer s.close()
+	check(t, s.endRun())
 	check(t, s.spillRuns())
 	merge := func() error { return s.merge(s.spilled, func(lane.Sorted) error { return nil }) }
 	check(t, merge())

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A shape is a stage whose input is made from row numbers i.

@@ -3,9 +3,9 @@ package kernel
 import (
 	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // A block is large enough to code well, and small enough that a few of them

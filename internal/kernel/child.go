@@ -8,12 +8,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
-	"braid/internal/crash"
+	"braid/internal/base/crash"
+	"braid/internal/base/readsum"
+	"braid/internal/base/running"
 	"braid/internal/kernel/proctree"
-	"braid/internal/readsum"
 )
 
 // A child is the parent's end of one child process.
@@ -30,6 +32,8 @@ type child struct {
 	reaped   chan struct{}
 	// background children have the lowest CPU priority, and serve only background tasks.
 	background bool
+	// ranCommands says that it has been given a user's program. No other child has descendants, and to look for them is costly.
+	ranCommands atomic.Bool
 }
 
 func startChild(ctx context.Context, parentDir string, memory int64) (*child, error) {
@@ -58,7 +62,7 @@ func makeChildDir(parent string) (string, error) {
 }
 
 func (c *child) start(memory int64) error {
-	program, err := thisProgram()
+	program, err := running.Program()
 	if err != nil {
 		return err
 	}
@@ -80,6 +84,7 @@ func (c *child) start(memory int64) error {
 	// None of the node's environment, which may hold secrets. With one processor,
 	// Go would hand it to another thread at every call of DuckDB.
 	c.cmd.Env = []string{fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=2"}
+	c.cmd.Env = append(c.cmd.Env, "GOGC=off") // until tuneCollector, since collecting while packages start is a quarter of a start's CPU
 	c.cmd.Env = append(c.cmd.Env, allocators...)
 	c.cmd.Env = append(c.cmd.Env, crash.DirEnv+"="+os.Getenv(crash.DirEnv))
 	c.cmd.ExtraFiles = []*os.File{theirRequests, theirReplies}
@@ -101,15 +106,6 @@ func (c *child) start(memory int64) error {
 // as calls go in and out of DuckDB. No timer of a child's needs to be exact (journal/locality.md).
 const timerSlack = 4 * time.Millisecond
 
-// thisProgram stays the running one when an upgrade replaces its file.
-func thisProgram() (string, error) {
-	const running = "/proc/self/exe"
-	if _, err := os.Stat(running); err == nil {
-		return running, nil
-	}
-	return os.Executable()
-}
-
 // reap waits for the process to end, and cleans up.
 func (c *child) reap() {
 	_ = c.cmd.Wait() // call reads the outcome from ProcessState
@@ -117,11 +113,20 @@ func (c *child) reap() {
 	close(c.reaped)
 }
 
+// lastRepliesKept is far longer than a busy machine keeps a ready goroutine waiting.
+const lastRepliesKept = 2 * time.Second
+
 func (c *child) release() {
-	c.kill()
-	for _, pipe := range c.pipes {
-		_ = pipe.Close()
+	requests, replies := c.pipes[0], c.pipes[1]
+	if c.life.Err() == nil && c.cmd != nil && c.cmd.ProcessState != nil {
+		// It died by itself, and its unread replies show whose fault that was. A reader
+		// normally meets the pipe's end after them, but a user's command may hold it open.
+		time.AfterFunc(lastRepliesKept, func() { _ = replies.Close() })
+	} else {
+		_ = replies.Close()
 	}
+	c.kill()
+	_ = requests.Close()
 	_ = os.RemoveAll(c.dir)
 }
 
@@ -138,6 +143,9 @@ func (c *child) call(ctx context.Context, req request, each func(*reply) error) 
 			c.kill()
 		}
 	}()
+	if req.Task != nil && req.Task.runsProgram() {
+		c.ranCommands.Store(true)
+	}
 	reads := readsum.From(ctx)
 	req.Watch = reads.Paths()
 	for err := c.requests.Encode(req); err == nil; {

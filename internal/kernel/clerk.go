@@ -1,12 +1,14 @@
 package kernel
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // A clerk works on the user's own files. It runs no SQL of a job's, so its
@@ -25,6 +27,11 @@ func (w *worker) withClerk(use func(clerk) error) (err error) {
 	c := clerk{db: w.unlocked, dir: filepath.Join(w.dir, "clerk")}
 	defer os.RemoveAll(c.dir)
 	return use(c)
+}
+
+// StartClerk readies a child for a user's files, so that a caller can have that done while it waits for something else.
+func StartClerk(ctx context.Context, p *Pool) {
+	_, _ = p.ask(ctx, request{Inspect: &inspection{Extent: textfile.Sample}}, nil) // the first real request meets any error again
 }
 
 func (c clerk) describe(query string) ([]piece.Column, error) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 func (e *engine) combine(t *Task) (Result, error) {
@@ -34,7 +34,7 @@ func (e *engine) combineSide(t *Task, side int, runs [][]lane.Extent, files []*l
 	}
 	out := &pieceWriter{side: side, files: files, coding: t.linkCoding(), bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
 	sorted := e.newSorter(t, f)
-	defer sorted.removeSpills()
+	defer sorted.close()
 	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil
 	if f.merges {
 		err = sorted.merge(runs, out.add)

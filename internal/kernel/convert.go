@@ -7,15 +7,18 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/drift"
+	"braid/internal/base/fileformat"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
-	"braid/internal/textfile"
 )
 
 const (
 	// A row group is what a map decodes at a time, and what its filter can skip, however large the split.
-	splitOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}', OVERWRITE_OR_IGNORE"
+	splitGroupRows = 63488
+	splitOptions   = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, FILENAME_PATTERN '{i}', OVERWRITE_OR_IGNORE"
 	// A small split, of about half a million rows, is one short task. Few rows are so wide that it reaches the second limit.
 	smallRowGroups, mostSmallBytes = 8, 128 << 20
 	// A large split goes by bytes. Few rows are so narrow that it reaches this limit, of 32 million.
@@ -55,7 +58,9 @@ type Converted struct {
 	File  piece.File
 	Rows  int64
 	Stats []piece.Stats
-	Fixed map[string]string // from Survey, for a Plain
+	// Widenings are those that its values allow.
+	Widenings drift.Widenings
+	Fixed     map[string]string // from Survey, for a Plain
 	// Respelled is all that Survey gives for a file that must be converted, since a job would not find its columns by name.
 	Respelled bool
 }
@@ -78,6 +83,8 @@ type converter struct {
 	fixed map[string]string // SQL for each of the partition's columns, by its name in lower case
 	// respelled has the own columns of those Parquet files that checkParquet has found not to be readable by name, or to need recoding.
 	respelled map[string][]piece.Column
+	// hasBlanks is textfile.Column's HasBlanks for each column.
+	hasBlanks []bool
 }
 
 func (c clerk) converter(v *Conversion) (converter, error) {
@@ -85,7 +92,7 @@ func (c clerk) converter(v *Conversion) (converter, error) {
 		return converter{}, err
 	}
 	fixed, err := c.partitionValues(v)
-	return converter{c, v, fixed, map[string][]piece.Column{}}, err
+	return converter{c, v, fixed, map[string][]piece.Column{}, make([]bool, len(v.Columns))}, err
 }
 
 func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
@@ -98,54 +105,62 @@ func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
 	}
 	var paths []string
 	for _, source := range v.Sources {
-		if paths = append(paths, source.Path); formatOf(source.Path) == parquet {
-			if err := v.checkParquet(source.Path); err != nil {
-				return nil, blame([]string{source.Path}, err, nil)
-			}
+		format, err := formatOf(source.Path, v.Text)
+		if paths = append(paths, source.Path); format == fileformat.Parquet {
+			err = v.checkParquet(source.Path)
+		}
+		if err != nil {
+			return nil, blame([]string{source.Path}, err, nil)
 		}
 	}
-	// A split may lack a column, and so one without values is left out.
-	kept := slices.DeleteFunc(slices.Clone(v.Columns), func(c piece.Column) bool { return c.Type == textfile.NoType })
+	// A split may lack a column, and so one without values is left out. A folder's stays, so that the rows are compared with it.
+	kept := slices.DeleteFunc(slices.Clone(v.Columns), func(c piece.Column) bool {
+		return c.Type == textfile.NoType && v.fixed[strings.ToLower(c.Name)] == ""
+	})
 	if len(kept) == 0 {
 		kept = v.Columns
 	}
 	dir := filepath.Join(v.Dir, "splits")
-	splits, err := v.writeSplits(v.Sources, kept, dir)
+	splits, tap, err := v.writeSplits(v.Sources, kept, dir)
 	if err != nil {
 		return nil, blame(paths, err, func(path string) error {
-			_, err := v.writeSplits([]Source{{Path: path}}, kept, dir)
+			_, _, err := v.writeSplits([]Source{{Path: path}}, kept, dir)
 			return err
 		})
 	}
-	return c.measureAll(splits, kept)
+	return v.measureAll(splits, kept, tap)
 }
 
-// writeSplits gives the splits in the order of the rows, each with only its path and its hash.
-func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string) (splits []Converted, err error) {
-	all, err := batches(sources)
+// writeSplits gives the splits in the order of the rows, each with only its path and its hash, and the tap that saw those rows.
+func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string) (splits []Converted, tap *statsTap, err error) {
+	all, err := batches(sources, v.Text)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var queries []string
 	var scans []*duck.Source
 	for _, b := range all {
-		if b.format == parquet {
+		if b.format == fileformat.Parquet {
 			queries = append(queries, v.readParquetFiles(b.paths, kept)...)
 			continue
 		}
 		text, err := v.scanText(b)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		defer text.close()
-		queries, scans = append(queries, v.castText(kept, duck.Scan(len(scans)))), append(scans, text.source)
+		queries, scans = append(queries, v.castText(text, kept, duck.Scan(len(scans)))), append(scans, text.source)
 	}
-	query := strings.Join(queries, " UNION ALL ")
+	if tap, err = newStatsTap(v.db, kept); err != nil {
+		return nil, nil, err
+	}
+	query := tap.around(strings.Join(queries, " UNION ALL "))
 	err = exactly(kept, func(stored []piece.Column) error {
+		for i, c := range stored {
+			stored[i].Type = withNoKeysAsText(c.Type)
+		}
 		write := func(limit string) (err error) {
-			splits, err = receiveSplits(dir, func(pipes string) error {
-				return v.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), sqltext.Quote(pipes), splitOptions, limit), scans...)
-			})
+			splits, err = v.copyToSplits(shaped(stored, query), scans, tap, dir, limit)
 			return err
 		}
 		// DuckDB takes one limit at a time, so the rare split that passes the other is written again.
@@ -163,7 +178,30 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 		}
 		return write(fmt.Sprint("FILE_SIZE_BYTES ", mostSmallBytes/2))
 	})
+	return splits, tap, err
+}
+
+// copyToSplits writes a query's rows again if the tap finds NaNs that dictionaries would have merged.
+func (v converter) copyToSplits(query string, scans []*duck.Source, tap *statsTap, dir, limit string) ([]Converted, error) {
+	options, foreseen := fmt.Sprintf("%s, ROW_GROUP_SIZE %d, %s", splitOptions, splitGroupRows, limit), tap.nans.differ
+	if tap.groups, tap.rows = nil, 0; foreseen {
+		options += withoutDictionaries
+	}
+	splits, err := receiveSplits(dir, func(pipes string) error {
+		return v.db.RunTapped(fmt.Sprintf("COPY (%s) TO %s (%s)", query, sqltext.Quote(pipes), options), tap.Tap, scans...)
+	})
+	if err == nil && tap.nans.differ && !foreseen {
+		return v.copyToSplits(query, scans, tap, dir, limit)
+	}
 	return splits, err
+}
+
+// withNoKeysAsText stores an empty object as the text {}, which DuckDB casts to whichever STRUCT or MAP the column becomes.
+func withNoKeysAsText(typ string) string {
+	if typ == textfile.NoKeys {
+		return "VARCHAR"
+	}
+	return sqltext.WithInner(typ, withNoKeysAsText)
 }
 
 func (v converter) mostRowGroupsIn(splits []Converted) (int64, error) {

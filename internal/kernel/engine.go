@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/readsum"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
-	"braid/internal/readsum"
-	"braid/internal/sqltext"
 )
 
 // An engine is the locked instance that runs tasks. It lasts from task to task,
@@ -28,7 +28,6 @@ type engine struct {
 	keys    map[piece.ID]string
 	memory  int64
 	hidden  []string // from programs
-	shared  string   // the folder of all the pool's children
 	tasks   int
 	// disabled lists those of DuckDB's optimizers that are off.
 	disabled string
@@ -44,8 +43,8 @@ func (w *worker) openEngine() (*engine, error) {
 	if err != nil {
 		return nil, errorf(Crash, "%v", err)
 	}
-	e := &engine{db: db, jail: jail, shared: filepath.Dir(w.dir), memory: w.memory, keys: map[piece.ID]string{}}
-	if err := errors.Join(db.WatchFiles(e.reads.note), db.Exec(lockDown)); err != nil {
+	e := &engine{db: db, jail: jail, memory: w.memory, keys: map[piece.ID]string{}}
+	if err := errors.Join(db.WatchFiles(e.reads.note), db.Exec(storedHugeint+lockDown)); err != nil {
 		db.Close()
 		return nil, errorf(Crash, "set up DuckDB: %v", err)
 	}
@@ -74,7 +73,7 @@ func (w *worker) withEngine(use func(*engine) error) (err error) {
 }
 
 func (e *engine) run(t *Task, hidden []string) (Result, error) {
-	if t.Stage != nil && t.Stage.Program != nil {
+	if t.runsProgram() {
 		e.hidden = hidden
 		defer os.Remove(t.programRows())
 	}

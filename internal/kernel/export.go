@@ -7,10 +7,10 @@ import (
 	"regexp"
 	"slices"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // A Format is a kind of file that Export writes.
@@ -31,6 +31,10 @@ type export struct {
 	Path    string
 	// As has the types that Spool casts the columns to.
 	As []piece.Column
+	// Query stands in for the Parts in WritePart.
+	Query string
+	// TimeZone is for SpoolArrow.
+	TimeZone string
 }
 
 // Export writes the rows of one or more published parts as one file.
@@ -39,10 +43,30 @@ func (p *Pool) Export(ctx context.Context, parts []string, columns []piece.Colum
 	return err
 }
 
+// WritePart writes rows, as Read gives them, to a file that can be read as a published part.
+func WritePart(ctx context.Context, p *Pool, columns []piece.Column, rows [][]*string, path string) error {
+	query := noRows(columns)
+	if len(rows) > 0 {
+		query = shaped(columns, "VALUES "+join(rows, func(_ int, row []*string) string { return "(" + join(row, textOrNull) + ")" }))
+	}
+	_, err := p.ask(ctx, request{Export: &export{Query: query, Columns: columns, Format: Parquet, Path: path}}, nil)
+	return err
+}
+
+func textOrNull(_ int, value *string) string {
+	if value == nil {
+		return "NULL"
+	}
+	return sqltext.Quote(*value)
+}
+
+// Warm starts a child ahead of the request that will need it. That request reports any failure.
+func Warm(ctx context.Context, p *Pool) { _, _ = p.ask(ctx, request{EndSession: true}, nil) }
+
 // Read calls each for the rows of one or more published parts, in order. A value
 // is its column's type cast to VARCHAR, or nil for NULL. It holds a slot meanwhile.
 func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column, each func(row []*string) error) error {
-	_, err := p.ask(ctx, request{Read: &export{Parts: parts, Columns: columns}}, func(rep *reply) error { return eachRow(rep.Block, len(columns), each) })
+	_, err := p.ask(ctx, request{Read: &export{Parts: parts, Columns: columns}}, func(rep *reply) error { return EachRow(rep.Block, len(columns), each) })
 	return err
 }
 
@@ -56,8 +80,8 @@ func (p *Pool) Spool(ctx context.Context, part string, file piece.File, columns,
 	return lane.OpenWritten(path, rep.Spooled)
 }
 
-// eachRow reads a child's block of text. Each column has its NULL flags, and then its strings.
-func eachRow(block *lane.Block, columns int, each func(row []*string) error) error {
+// EachRow reads a child's block of text. Each column has its NULL flags, and then its strings.
+func EachRow(block *lane.Block, columns int, each func(row []*string) error) error {
 	if !isText(block, columns) {
 		return errorf(Crash, "the kernel's process sent malformed rows")
 	}
@@ -103,7 +127,11 @@ func (c clerk) export(x *export) error {
 		return err
 	}
 	write := func(columns []piece.Column, options string) error {
-		return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", readParts(literally(x.Parts), columns), sqltext.Quote(path), options))
+		rows := readParts(literally(x.Parts), columns)
+		if x.Query != "" {
+			rows = shaped(columns, x.Query)
+		}
+		return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", rows, sqltext.Quote(path), options))
 	}
 	switch x.Format {
 	case Parquet:

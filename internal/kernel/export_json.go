@@ -21,10 +21,10 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // jsonTypes finds JSON and VARIANT outside quotes.

@@ -13,7 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 )
 
 const endless = "SELECT max(hash(range)) AS h FROM range(1 << 60::BIGINT)"
@@ -62,6 +63,7 @@ func TestSQLReachesOnlyItsOwnInputs(t *testing.T) {
 }
 
 func TestErrorsHaveClasses(t *testing.T) {
+	tier.Slow(t)
 	r := newRig(t, Config{Memory: 100 << 20})
 	stage := r.withMap("FROM input")
 	rows := paths(r.run(Task{Op: Map, Stage: r.withMap("FROM range(1000)")}))[0]

@@ -7,9 +7,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // fewKeys are too few for their range to tell how many the other parts of a filter have.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // However little room a filter has, it passes every key, and about as many others as the planner expects.

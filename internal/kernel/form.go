@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // A form is how a side's rows are sorted and combined. It follows from the side alone, so every
@@ -94,6 +94,26 @@ func foldOf(fold piece.Fold, typeName string, t *duck.Type, field lane.Field) (f
 		return f, false
 	}
 	return f, f.By.Form != lane.Unordered
+}
+
+// foldsInAnyOrder reports whether the side has folds, and its fingerprint is the same however its rows are divided
+// into runs that are folded first. Only a sum of floats depends on that, and a loose one is in no fingerprint.
+func (f form) foldsInAnyOrder(side *piece.Side) bool {
+	for i, fold := range f.folds {
+		if fold.Op == lane.Sum && fold.Form == lane.Double && !side.Columns[i].Loose {
+			return false
+		}
+	}
+	return f.folds != nil
+}
+
+// keyedFolder folds keyed blocks.
+func (f form) keyedFolder() (folder lane.Folder) {
+	if f.folds != nil {
+		key := lane.Fold{Op: lane.Keep, Field: lane.Field{Lane: len(duck.Kinds(f.types...)), Lanes: 2}}
+		folder.Folds = append(slices.Clip(f.folds), key)
+	}
+	return folder
 }
 
 // newBlock is for the side's columns.

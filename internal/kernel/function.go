@@ -15,11 +15,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"braid/internal/crash"
-	"braid/internal/fair"
-	"braid/internal/piece"
+	"braid/internal/base/codec"
+	"braid/internal/base/crash"
+	"braid/internal/base/fair"
+	"braid/internal/base/piece"
 )
 
 // This file runs Go code in a child process. Go can neither stop a goroutine nor bound
@@ -68,12 +67,6 @@ type Function[In, Out any] struct{ name string }
 // functions is filled while the program starts, so a child has the same as its parent.
 var functions = map[string]func(*Database, []byte) ([]byte, error){}
 
-var (
-	callEncoding, _ = cbor.EncOptions{Sort: cbor.SortCanonical, Time: cbor.TimeRFC3339Nano}.EncMode()
-	// Both ends are this program, so no length is suspect. SQL may hold any bytes.
-	callDecoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 30, MaxMapPairs: 1 << 30, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
-)
-
 // Define makes a Function, and may only initialize a package's variable. Only the
 // exported fields of In and Out reach the other process. Unless it is Run, the body must give
 // the same result for the same argument, since results are cached. An error that is
@@ -84,14 +77,14 @@ func Define[In, Out any](name string, body func(*Database, In) (Out, error)) Fun
 	}
 	functions[name] = func(db *Database, argument []byte) ([]byte, error) {
 		var in In
-		if err := callDecoding.Unmarshal(argument, &in); err != nil {
+		if err := codec.Canonical.Unmarshal(argument, &in); err != nil {
 			return nil, err
 		}
 		out, err := body(db, in)
 		if err != nil {
 			return nil, err
 		}
-		return callEncoding.Marshal(out)
+		return codec.Canonical.Marshal(out)
 	}
 	return Function[In, Out]{name}
 }
@@ -112,7 +105,7 @@ func (f Function[In, Out]) Try(ctx context.Context, p *Pool, in In, cpu time.Dur
 // Run is for a function that talks to its caller, and so may take long and give another result each time. It waits for no
 // other call, and has one try, with the full memory and so much CPU time.
 func (f Function[In, Out]) Run(ctx context.Context, p *Pool, in In, cpu time.Duration) (out Out, err error) {
-	argument, err := callEncoding.Marshal(in)
+	argument, err := codec.Canonical.Marshal(in)
 	if err != nil {
 		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
 	}
@@ -121,13 +114,13 @@ func (f Function[In, Out]) Run(ctx context.Context, p *Pool, in In, cpu time.Dur
 		if err != nil {
 			return err
 		}
-		return callDecoding.Unmarshal(result, &out)
+		return codec.Canonical.Unmarshal(result, &out)
 	})
 	return out, err
 }
 
 func (f Function[In, Out]) call(ctx context.Context, p *Pool, in In, firstCPU time.Duration, insist bool) (out Out, err error) {
-	argument, err := callEncoding.Marshal(in)
+	argument, err := codec.Canonical.Marshal(in)
 	if err != nil {
 		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
 	}
@@ -135,7 +128,7 @@ func (f Function[In, Out]) call(ctx context.Context, p *Pool, in In, firstCPU ti
 	if err != nil {
 		return out, err
 	}
-	return out, callDecoding.Unmarshal(result, &out)
+	return out, codec.Canonical.Unmarshal(result, &out)
 }
 
 // A call is a request to run a Function.
@@ -155,10 +148,10 @@ type caller struct {
 	lostChild atomic.Bool
 
 	mu sync.Mutex
-	// results spares the children the jobs that wait for their input, each of which
-	// asks the same twice a second.
-	results map[[sha256.Size]byte][]byte
-	bytes   int
+	// results spares the children what a job's driver asks again after its submission. Once they have half of
+	// resultCacheBytes they become the older ones, so that the latest are never dropped.
+	results, older map[[sha256.Size]byte][]byte
+	bytes          int
 }
 
 func newCaller(config Config) *caller {
@@ -214,15 +207,17 @@ func (p *Pool) LostChild() bool { return p.caller.lostChild.Swap(false) }
 func (c *caller) cached(key [sha256.Size]byte) (result []byte, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	result, known = c.results[key]
+	if result, known = c.results[key]; !known {
+		result, known = c.older[key]
+	}
 	return result, known
 }
 
 func (c *caller) cache(key [sha256.Size]byte, result []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.results == nil || c.bytes > resultCacheBytes {
-		c.results, c.bytes = map[[sha256.Size]byte][]byte{}, 0
+	if c.results == nil || c.bytes > resultCacheBytes/2 {
+		c.older, c.results, c.bytes = c.results, map[[sha256.Size]byte][]byte{}, 0
 	}
 	c.results[key] = result
 	c.bytes += 2*len(key) + len(result)

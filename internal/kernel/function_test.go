@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"braid/internal/base/codec"
 )
 
 // spoiled is state that one call leaves behind in its child.
@@ -65,6 +67,25 @@ func TestOnlyACallsOwnFaultIsABreakdown(t *testing.T) {
 		if broke != (c.breakdown != "") || broke && !strings.HasPrefix(b.How, c.breakdown) || ClassOf(err) != c.class || !broke && c.class == Other && got != c.order {
 			t.Errorf("%s: got %.20q and %v, want class %v and breakdown %q", c.order, got, err, c.class, c.breakdown)
 		}
+	}
+}
+
+// On a busy machine, a child can be reaped before its parent has read that the call began.
+func TestTheRepliesOfAChildThatCrashedCanStillBeRead(t *testing.T) {
+	t.Parallel()
+	p := NewPool(Config{Dir: t.TempDir()})
+	defer p.Close()
+	argument, _ := codec.Canonical.Marshal("abort") // a string always encodes
+	var began reply
+	err := p.caller.runs.lend(func(c *child) error {
+		if err := c.requests.Encode(request{Call: &call{act.name, argument, time.Minute, true}, EndSession: true}); err != nil {
+			return err
+		}
+		<-c.reaped
+		return c.replies.Decode(&began)
+	})
+	if err != nil || !began.More {
+		t.Errorf("got %+v and %v, want the reply that the call has begun", began, err)
 	}
 }
 

@@ -32,7 +32,7 @@ func FuzzReplies(f *testing.F) {
 				_ = rep.Err.Error()
 			}
 			if rep.More {
-				_ = eachRow(rep.Block, 1, func([]*string) error { return nil })
+				_ = EachRow(rep.Block, 1, func([]*string) error { return nil })
 			}
 		}
 	})

@@ -7,8 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"braid/internal/piece"
-	"braid/internal/readsum"
+	"braid/internal/base/piece"
+	"braid/internal/base/readsum"
+	"braid/internal/lab/tier"
 )
 
 // requireGarblesAreSeen has a bit of a file be wrong just while it is used, at each of many places. Use gives something that
@@ -78,6 +79,7 @@ func TestAWrongByteAmongATablesDeletedRowsIsSeenInTheReads(t *testing.T) {
 }
 
 func TestEveryWrongByteThatChangesAConversionIsSeenInItsReads(t *testing.T) {
+	tier.Slow(t)
 	r := newRig(t, Config{})
 	const rows = "SELECT range * 7919 AS n FROM range(300)"
 	for _, name := range []string{"n.csv", "n.jsonl", "n.parquet"} {

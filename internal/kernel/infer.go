@@ -1,14 +1,17 @@
 package kernel
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/piece"
-	"braid/internal/textfile"
+	"braid/internal/base/fileformat"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 )
 
 const (
@@ -25,14 +28,23 @@ type Inference struct {
 	Columns []piece.Column
 	// Partitions are those of the columns that folders give.
 	Partitions []piece.Column
+	// OnlyNullWord names those whose only value is the word NULL. That is text in a text column, and NULL in any other.
+	OnlyNullWord []string
 	// Schemas has each different list of columns that a file has.
 	Schemas []Schema
+	// Shapes sum up the values of the text files.
+	Shapes map[fileformat.Format]*textfile.Shape
 }
 
-// A Schema is a file's own columns. They have types only if it is Parquet.
+// A Schema is a file's own columns. They have types only if it is Parquet or Avro.
 type Schema struct {
 	Path    string // of the first file that has it
+	Format  fileformat.Format
 	Columns []piece.Column
+	// Stored has a Parquet file's columns as DuckDB reads them, which is without the zone of an INT96.
+	Stored []piece.Column
+	// Empty names the columns that have only NULLs in every such Parquet file, by their footers.
+	Empty []string
 	// Unended says that the file may have been cut inside its last value.
 	Unended bool
 }
@@ -47,8 +59,8 @@ type inspection struct {
 // Findings are what some files hold, before their columns are united.
 type Findings struct {
 	Schemas []Schema
-	Shapes  map[textfile.Format]*textfile.Shape
-	known   map[piece.ID]bool // the schemas
+	Shapes  map[fileformat.Format]*textfile.Shape
+	known   map[piece.ID]int // the places of the schemas
 }
 
 // An inference asks a child to unite the columns that were found, which only DuckDB can do for Parquet's types.
@@ -99,7 +111,7 @@ func (p *Pool) Unite(ctx context.Context, sources []Source, all *Findings) (Infe
 	if err != nil {
 		return Inference{}, err
 	}
-	rep.Inferred.Schemas = all.Schemas
+	rep.Inferred.Schemas, rep.Inferred.Shapes = all.Schemas, all.Shapes
 	return *rep.Inferred, nil
 }
 
@@ -111,7 +123,8 @@ func inspections(sources []Source, empty inspection) (lots []*inspection) {
 		}
 		last := lots[len(lots)-1]
 		last.Sources = append(last.Sources, source)
-		if info, err := os.Stat(source.Path); err == nil && formatOf(source.Path) != parquet { // the child reports the error
+		format, _ := formatOf(source.Path, empty.Text) // the child reports any error
+		if info, err := os.Stat(source.Path); err == nil && format.IsText() {
 			bytes += info.Size()
 		}
 	}
@@ -121,11 +134,15 @@ func inspections(sources []Source, empty inspection) (lots []*inspection) {
 // Add takes in the findings of the next files.
 func (f *Findings) Add(more *Findings) {
 	if f.Shapes == nil {
-		f.Shapes, f.known = map[textfile.Format]*textfile.Shape{textfile.CSV: {}, textfile.JSON: {}}, map[piece.ID]bool{}
+		f.Shapes, f.known = map[fileformat.Format]*textfile.Shape{fileformat.CSV: {}, fileformat.JSON: {}}, map[piece.ID]int{}
 	}
 	for _, schema := range more.Schemas { // each JSON file may have its keys in an order of its own
-		if id := piece.Name(formatOf(schema.Path), schema.Columns, schema.Unended); len(schema.Columns) > 0 && !f.known[id] {
-			f.Schemas, f.known[id] = append(f.Schemas, schema), true
+		id := piece.Name(schema.Format, schema.Columns, schema.Unended)
+		if i, known := f.known[id]; known {
+			f.Schemas[i].Empty = slices.DeleteFunc(f.Schemas[i].Empty, func(name string) bool { return !slices.Contains(schema.Empty, name) })
+		} else if len(schema.Columns) > 0 {
+			f.known[id] = len(f.Schemas)
+			f.Schemas = append(f.Schemas, schema)
 		}
 	}
 	for format, shape := range more.Shapes {
@@ -137,9 +154,9 @@ func (f *Findings) Add(more *Findings) {
 
 // columns lists the columns of each format of text and of each Parquet schema, those of the first file first.
 func (f *Findings) columns() (lists [][]piece.Column) {
-	listed := map[textfile.Format]bool{}
+	listed := map[fileformat.Format]bool{}
 	for _, schema := range f.Schemas {
-		if format := formatOf(schema.Path); format == parquet {
+		if format := schema.Format; !format.IsText() {
 			lists = append(lists, schema.Columns)
 		} else if !listed[format] {
 			lists, listed[format] = append(lists, f.Shapes[format].Columns(format)), true
@@ -149,37 +166,56 @@ func (f *Findings) columns() (lists [][]piece.Column) {
 }
 
 func (c clerk) inspect(lot *inspection) (*Findings, error) {
-	if _, err := batches(lot.Sources); err != nil {
+	if _, err := batches(lot.Sources, lot.Text); err != nil {
 		return nil, err
 	}
 	found := new(Findings)
 	for _, source := range lot.Sources {
-		path, format := source.Path, formatOf(source.Path)
-		if format == parquet {
-			columns, err := c.describe(ownRows(path))
+		path := source.Path
+		format, err := formatOf(path, lot.Text)
+		if err != nil {
+			return nil, err
+		}
+		if !format.IsText() {
+			schema, err := c.schemaOf(path, format)
 			if err != nil {
 				return nil, blame([]string{path}, err, nil)
 			}
-			if _, err := c.footerOf(path); err != nil {
-				return nil, err
-			}
-			if err := refuseNamesakes(path, columns); err != nil {
-				return nil, err
-			}
-			found.Add(&Findings{Schemas: []Schema{{Path: path, Columns: columns}}})
+			found.Add(&Findings{Schemas: []Schema{schema}})
 			continue
 		}
 		shape, err := textfile.Infer(path, lot.Text, lot.Extent)
 		if err != nil {
 			return nil, errorf(Input, "%v", err)
 		}
-		schema := Schema{Path: path, Unended: textfile.IsUnended(path)}
+		schema := Schema{Path: path, Format: format, Unended: format == fileformat.CSV && textfile.IsUnended(path)}
 		for _, field := range shape.Fields {
 			schema.Columns = append(schema.Columns, piece.Column{Name: field.Name})
 		}
-		found.Add(&Findings{Schemas: []Schema{schema}, Shapes: map[textfile.Format]*textfile.Shape{format: shape}})
+		found.Add(&Findings{Schemas: []Schema{schema}, Shapes: map[fileformat.Format]*textfile.Shape{format: shape}})
 	}
 	return found, nil
+}
+
+func (c clerk) schemaOf(path string, format fileformat.Format) (_ Schema, err error) {
+	if format == fileformat.Avro {
+		return c.schemaOfAvro(path)
+	}
+	schema := Schema{Path: path, Format: fileformat.Parquet}
+	if schema.Stored, err = c.describe(ownRows(path)); err != nil {
+		return schema, err
+	}
+	footer, err := c.footerOf(path)
+	if err := cmp.Or(err, refuseNamesakes(path, schema.Stored)); err != nil {
+		return schema, err
+	}
+	empty, err := c.db.Script("SELECT path_in_schema FROM parquet_metadata(" + sqltext.List(literally([]string{path})) +
+		") GROUP BY ALL HAVING bool_and(stats_null_count IS NOT DISTINCT FROM row_group_num_rows) ORDER BY ALL")
+	if schema.Empty = slices.Concat(empty...); err != nil {
+		return schema, err
+	}
+	schema.Columns, err = c.withInstants(path, schema.Stored, footer)
+	return schema, err
 }
 
 func (c clerk) infer(all *inference) (_ *Inference, err error) {
@@ -198,7 +234,7 @@ func (c clerk) infer(all *inference) (_ *Inference, err error) {
 		}
 	}
 	widenFloats(result.Columns, all.Found)
-	if result.Partitions, err = c.partitionColumns(all.Sources); err != nil {
+	if err := c.partitionColumns(all.Sources, &result); err != nil {
 		return nil, err
 	}
 	for _, column := range result.Partitions {

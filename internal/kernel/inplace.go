@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 )
 
 // A Plain is a user's own Parquet file, read as it is.
@@ -41,6 +41,9 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 		return []Converted{{Respelled: true}}, nil
 	} else if err == nil {
 		split, err = c.measure(path, v.Columns, v.fixed)
+	}
+	if err == nil {
+		err = v.addWidenings(&split)
 	}
 	if err != nil {
 		return nil, blame([]string{path}, err, nil)
@@ -78,22 +81,29 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 	e.reads.begin(splits)
 	var reads, alike []string
 	if len(splits) > 0 || len(t.Plain) == 0 {
-		reads = append(reads, e.readFields(splits, columns, nulls))
+		reads = append(reads, masked(t.Mask, columns, func(columns []piece.Column) string { return e.readFields(splits, columns, nulls) }))
 	}
 	ofTables, err := e.readTableFiles(t.Plain, columns)
 	if err != nil {
 		return "", err
 	}
 	plain := slices.DeleteFunc(slices.Clone(t.Plain), func(file Plain) bool { return file.Table != nil })
+	cells, unzoned := make([]string, len(plain)), make([][]string, len(plain))
 	for i, file := range plain {
-		if alike = append(alike, file.Path); i+1 < len(plain) && maps.Equal(file.Fixed, plain[i+1].Fixed) {
-			continue
-		}
-		cells, err := e.admit(alike)
+		admitted, err := e.admit([]string{file.Path})
 		if err != nil {
 			return "", err
 		}
-		reads, alike = append(reads, e.readFields(cells, columns, file.Fixed)), nil
+		cells[i] = admitted[0]
+		if unzoned[i], err = e.unzoned(cells[i], columns, file.Fixed); err != nil {
+			return "", err
+		}
+	}
+	for i, file := range plain {
+		alike = append(alike, cells[i])
+		if i+1 == len(plain) || !maps.Equal(file.Fixed, plain[i+1].Fixed) || !slices.Equal(unzoned[i], unzoned[i+1]) {
+			reads, alike = append(reads, e.readPlain(alike, columns, file.Fixed, unzoned[i])), nil
+		}
 	}
 	return strings.Join(append(reads, ofTables...), " UNION ALL "), nil
 }

@@ -3,8 +3,8 @@ package kernel
 import (
 	"fmt"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
 )
 
 // keyProbe is a query with the types of a side's key terms.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
-	"braid/internal/sqltext"
-	"braid/internal/textfile"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 )
 
 // source writes a file, from text or from a query.
@@ -125,7 +125,7 @@ func TestBadSourceIsNamed(t *testing.T) {
 		"bad.jsonl":   {"{\"a\": 1}\n{\"a\": }\n", "line 2: it is not JSON"},
 		"bad.parquet": {"this is no Parquet file", "magic bytes"},
 		"bad.csv.gz":  {"a,b\n1,2\n3,4\n5,6\n", "gzip: invalid header"},
-		"notes.txt":   {"hello", "unknown format"},
+		"notes.txt":   {"hello", "does not say its format"},
 	} {
 		bad := r.source(name, c.content)
 		_, _, err := r.load([]Source{good, bad})

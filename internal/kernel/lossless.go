@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
-	"braid/internal/textfile"
 )
 
 var integerType = regexp.MustCompile(`^U?((TINY|SMALL|BIG|HUGE)INT|INTEGER)$`)
@@ -29,7 +29,7 @@ func (v converter) checkParquet(path string) error {
 		return err
 	}
 	stored, err := v.checkStoredTypes(path)
-	if err := cmp.Or(err, v.refuseDurations(path)); err != nil {
+	if err := cmp.Or(err, v.checkNotes(path)); err != nil {
 		return err
 	}
 	if !v.foundByName(own, stored) {
@@ -40,7 +40,7 @@ func (v converter) checkParquet(path string) error {
 			if err := v.checkColumn(path, from, v.Columns[i]); err != nil {
 				return err
 			}
-			if recoding(from.Type, v.Columns[i].Type) != "" {
+			if to := v.Columns[i].Type; recoding(from.Type, to) != "" || gainsZoneWithin(from.Type, to) || cutting(from.Type, to) != from.Type {
 				v.respelled[path] = own
 			}
 		}
@@ -48,9 +48,33 @@ func (v converter) checkParquet(path string) error {
 	return nil
 }
 
+// checkNotes refuses a file whose notes say that some values mean something other than what DuckDB reads.
+func (v converter) checkNotes(path string) error {
+	literal := literally([]string{path})[0]
+	n, err := notesOf(v.db, literal)
+	if err := cmp.Or(err, v.refuseUnits(path, n)); err != nil {
+		return err
+	}
+	err = n.calendar().refuseShifted(v.db, literal, Input)
+	if ClassOf(err) == Input {
+		return errorf(Input, "%s: %v", path, err)
+	}
+	return err
+}
+
 // recoding names the function that takes the place of a cast between text and bytes, which would add or undo escapes.
 func recoding(from, to string) string {
 	return map[string]string{"BLOB>VARCHAR": "decode", "VARCHAR>BLOB": "encode"}[from+">"+to]
+}
+
+// cutting gives a type to cast through, so that nanoseconds are cut as those of text are. A cast would round them, even into the next day.
+func cutting(from, to string) string {
+	return sqltext.WithPaired(from, to, func(own, its string) string {
+		if own == "TIMESTAMPTZ_NS" && its == withZone {
+			return "VARCHAR"
+		}
+		return own
+	})
 }
 
 func (v converter) checkColumn(path string, from, to piece.Column) error {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"braid/internal/kernel/lane"
 )
 
 // exitMemory is the status of a child that found itself far over its limit.
@@ -24,8 +26,18 @@ var allocators = []string{
 // DuckDB does not count.
 func duckMemory(slot int64) int64 { return max(slot/2, slot-400<<20, 64<<20) }
 
-// runBytes is how much a sorter holds before it spills.
+// runBytes is how much a sorter may hold, whatever DuckDB takes.
 func runBytes(slot int64) int { return int(min(max(slot/16, 8<<20), 128<<20)) }
+
+// moreRunBytes is what a sorter that holds so much may take of the memory that DuckDB has left. DuckDB has built its hash
+// tables by the time that it gives rows. If a later branch of a UNION builds more, the cap keeps the task within guardMemory's limit.
+func moreRunBytes(slot int64, held int) int {
+	used := privateMemory()
+	if used == 0 {
+		return 0
+	}
+	return int(max(min(slot*3/4-used+int64(lane.Spare()), min(slot/2, 1<<30)-int64(held)), 0))
+}
 
 // mergeBytes is how much a merge holds of all its runs. It is enough for the pieces of seven sites.
 func mergeBytes(slot int64) int { return int(min(max(slot/8, 64<<20), 256<<20)) }
@@ -35,6 +47,7 @@ func mergeBytes(slot int64) int { return int(min(max(slot/8, 64<<20), 256<<20)) 
 func tuneCollector(slot int64) []byte {
 	ballast := make([]byte, min(slot/16, 48<<20))
 	debug.SetMemoryLimit(max(slot/4, 96<<20) + int64(len(ballast)))
+	debug.SetGCPercent(100)
 	return ballast
 }
 
@@ -42,6 +55,9 @@ func tuneCollector(slot int64) []byte {
 // called. DuckDB's own limit does not cover single huge values.
 func guardMemory(slot int64) (stop func()) {
 	return guard(func() {
+		if lane.Spare() > 0 && privateMemory() > slot*3/4 {
+			lane.FreeSpare()
+		}
 		if privateMemory() > slot+slot/4+memorySlack {
 			os.Exit(exitMemory)
 		}

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // This file merges sorted runs. It does not pick row after row from a heap, which takes a mispredicted
@@ -20,6 +20,8 @@ const (
 	windowRows, windowBytes = 16 << 10, 4 << 20
 	// leastStride is the rows of each run in a window, below which copying them costs more by the run than by the row.
 	leastStride = 128
+	// keptStrides is how many a sorter's run is cut into at most. It lies in no cache, so each visit costs a miss for every lane.
+	keptStrides = 40
 )
 
 // A merger merges runs of one side's rows.
@@ -47,13 +49,50 @@ func (m *merger) spillPath() string { return filepath.Join(m.dir, fmt.Sprint(len
 // A run is sorted rows: those of a keyed block from a row on, and then those of more blocks.
 type run struct {
 	block *lane.Block
+	kept  *lane.Narrow // in place of the block, if all the rows are in memory
 	row   int
 	rest  []lane.Extent
 }
 
-func (r *run) left() int { return r.block.Rows - r.row }
+func (r *run) left() int {
+	if r.kept != nil {
+		return r.kept.Rows - r.row
+	}
+	return r.block.Rows - r.row
+}
 
-func (r *run) key(i int) []byte { return keysOf(r.block).At(r.row + i) }
+func (r *run) key(i int) []byte {
+	if r.kept != nil {
+		return r.kept.Key(r.row + i)
+	}
+	return keysOf(r.block).At(r.row + i)
+}
+
+// give moves the next n rows to a block.
+func (r *run) give(to *lane.Block, n int) {
+	if r.kept != nil {
+		r.kept.AppendTo(to, r.row, r.row+n)
+	} else {
+		to.Append(r.block, r.row, r.row+n)
+	}
+	r.row += n
+}
+
+// upTo counts the rows in memory whose keys are below a limit, if there is one, or at it unless that is excluded.
+// They are mostly within a stride, and a search further on would read memory that is in no cache.
+func (r *run) upTo(limit []byte, excluded bool, stride int) int {
+	least := 1
+	if excluded {
+		least = 0
+	}
+	beyond, n := func(i int) bool { return limit != nil && bytes.Compare(r.key(i), limit) >= least }, r.left()
+	if beyond(0) {
+		return 0
+	} else if stride < n && beyond(stride) {
+		n = stride
+	}
+	return sort.Search(n, beyond)
+}
 
 // merge gives all the runs' rows in order, a window at a time. If the runs are too many
 // to hold a block of each, it first merges some of them into one on disk.
@@ -83,8 +122,15 @@ func (m *merger) merge(waiting [][]lane.Extent, each func(lane.Sorted) error) er
 func (m *merger) sweep(runs []*run, each func(lane.Sorted) error) error {
 	window := m.newKeyedBlock()
 	var given []byte // the last key
+	kept := 0
+	for _, r := range runs {
+		if r.kept != nil {
+			kept += r.kept.Rows
+		}
+	}
+	least := max(leastStride, kept/max(len(runs), 1)/keptStrides)
 	for {
-		stride := max(leastStride, windowRows/max(len(runs), 1))
+		stride := max(least, windowRows/max(len(runs), 1))
 		for _, r := range runs {
 			if err := m.refill(r, stride, windowBytes/len(runs)); err != nil {
 				return err
@@ -96,9 +142,11 @@ func (m *merger) sweep(runs []*run, each func(lane.Sorted) error) error {
 		limit := limitOf(runs, stride)
 		window.Reset()
 		for _, r := range runs {
-			n := sort.Search(r.left(), func(i int) bool { return limit != nil && bytes.Compare(r.key(i), limit) > 0 })
-			window.Append(r.block, r.row, r.row+n)
-			r.row += n
+			// A sorter may hold a gigabyte with one key. Once the window is full, the later runs keep that key for the next.
+			full := r.kept != nil && window.Rows > len(runs)*stride
+			if n := r.upTo(limit, full, stride); n > 0 {
+				r.give(window, n)
+			}
 		}
 		rows := m.order.Sort(window)
 		if window.Rows == 0 || bytes.Compare(rows.Key(0), given) < 0 {

@@ -9,16 +9,17 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // awkward has each type's least and greatest value and NULL, and more values where an order could go wrong.
 const awkward = `(FROM test_all_types()) UNION ALL BY NAME (SELECT
 	unnest(['0.0', '-0.0', 'nan', '-nan', 'inf', '-inf', '1', '-1', '5e-324', '-5e-324']::DOUBLE[]) AS double,
 	unnest(['', 'a', 'a' || chr(0), 'A', 'ä', 'abcdefgh', 'abcdefghi', 'abcdefg', repeat('é', 40), chr(1114111)]) AS varchar,
+	unnest(['', '\x00', '\x01', '\x02', '\x00\x00', '\x01\x00', '\xFF', '\xFF\x00', 'abcdefg\xFF', 'abcdefg\xFF\x01']::BLOB[]) AS blob,
 	unnest([0, 1, -1, 9223372036854775807, 9223372036854775808, -9223372036854775809, 18446744073709551616]::HUGEINT[]) AS hugeint,
 	unnest([1, 9223372036854775807, 9223372036854775808]::UBIGINT[]) AS ubigint, unnest([1, 2147483648]::UINTEGER[]) AS uint,
 	unnest([0, 1, -1]::INT[]) AS int, unnest(['infinity', '-infinity', '1970-01-01']::DATE[]) AS date,

@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/readsum"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/readsum"
 )
 
 // This file and verdict.go send a piece without those minimums and maximums that another site beats.

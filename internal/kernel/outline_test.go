@@ -6,9 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
+	"braid/internal/lab/tier"
 )
 
 // An asker is a site on a route, with the sites that send to it.
@@ -103,6 +104,7 @@ func (r *rig) hold(rows string, folds ...piece.Fold) *dialogue {
 }
 
 func TestOutlinesSendLessAndGiveWhatDuckDBDoes(t *testing.T) {
+	tier.Slow(t)
 	const rows = `SELECT hash(hash(range) % 90000) >> 24 AS k, 1::BIGINT AS n, make_timestamp((hash(range, 1) % 86400000000)::BIGINT) AS first,
 		hex(hash(range, 2)) AS frame, {v: md5(range::VARCHAR), k: hash(hash(range), 3)} AS latest, hash(hash(range), 4) % 9 % 5 AS share FROM range(400000)`
 	a := newBench(t).hold(rows, piece.GroupBy, piece.Sum, piece.Min, piece.Max, piece.ArgMax)
@@ -112,6 +114,7 @@ func TestOutlinesSendLessAndGiveWhatDuckDBDoes(t *testing.T) {
 }
 
 func TestOutlinesKeepEveryWinnerOfEveryType(t *testing.T) {
+	tier.Slow(t)
 	r := newRig(t, Config{})
 	// Each value meets others, itself and NULL, at every site. The rows are enough for each value to have a range of its own.
 	const meetings = `(WITH a AS (SELECT row_number() OVER () AS n, * EXCLUDE (empty_struct) FROM (` + awkward + `))

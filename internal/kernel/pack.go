@@ -2,24 +2,20 @@ package kernel
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
-
-// maxBaseBytes bounds how much of a piece is held in memory to pack against.
-const maxBaseBytes = 48 << 20
 
 // reduced stands for what the stage's Reduce makes of the pieces, in place of a side.
 const reduced = -1
 
 // A packLabel says how a packed part relates to its base, which is one side of
-// some pieces. One without a base is a plain file of rows, and has no label.
+// some pieces and slices. One without a base is a plain file of rows, and has no label.
 type packLabel struct {
 	Side  int
 	Pairs []int
@@ -41,32 +37,52 @@ func (e *engine) pack(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	query, block, widths := readParts(part, t.Stage.Columns), lane.NewBlock(duck.Kinds(types...)), widthsOf(types)
-	var diff *lane.Diff
-	var label []byte
-	if len(t.Inputs) > 1 {
-		if err := e.db.Stream(fmt.Sprint(query, " LIMIT ", duck.ChunkRows), nil, types, block, func() error { return nil }); err != nil {
-			return Result{}, err
+	query, block := partLanes(part, t.Stage.Columns, "true"), lane.NewBlock(duck.Kinds(types...))
+	if len(t.Inputs) > 1 || len(t.Slices) > 0 {
+		if result, err := e.packAgainst(t, query, types); err != nil || result.Outputs != nil {
+			return result, err
 		}
-		if diff, label, err = e.bestDiff(t, block.Columns(widths)); err != nil {
-			return Result{}, err
-		}
-		block.Reset()
 	}
-	file := lane.NewWriter(t.output(0), label)
-	var rows int64 // a patch has more
+	file := lane.NewWriter(t.output(0), nil)
 	err = (&scope{engine: e}).fill(query, types, block, func() error {
 		defer block.Reset()
-		if rows += int64(block.Rows); diff == nil {
-			return file.Write(0, block, t.linkCoding())
-		}
-		return writePatch(file, diff.Split(block, widths), t.linkCoding())
+		return file.Write(0, block, t.linkCoding())
 	})
 	if err != nil {
 		return Result{}, err
 	}
-	err = file.Close()
-	return Result{Outputs: []Output{{Path: file.Path, Rows: rows, Checksum: file.Checksum()}}}, err
+	return closeAll([]*lane.Writer{file})
+}
+
+// packAgainst writes the query's rows as patches. It writes nothing if no base makes them smaller.
+func (e *engine) packAgainst(t *Task, query string, types []*duck.Type) (Result, error) {
+	m, err := e.newBaseMaker(t)
+	if err != nil {
+		return Result{}, err
+	}
+	defer m.close()
+	block, widths := lane.NewBlock(duck.Kinds(types...)), widthsOf(types)
+	rows, whole, err := m.hold(block.Kinds(), func(add func(*lane.Block) error) error {
+		return (&scope{engine: e}).stream(query, types, block, func() error { return add(block) })
+	})
+	if err != nil || !whole || rows.Rows == 0 {
+		return Result{}, err
+	}
+	diff, label, err := m.bestDiff(lane.NewSample(rows, widths))
+	if err != nil || diff == nil {
+		return Result{}, err
+	}
+	file, step := lane.NewWriter(t.output(0), label), min(duck.ChunkRows, 1+blockBytes*rows.Rows/(rows.Size()+1))
+	for at := 0; at < rows.Rows; block.Reset() {
+		for ; at < rows.Rows && !isFull(block); at += step {
+			block.Append(rows, at, min(at+step, rows.Rows))
+		}
+		if err := writePatch(file, diff.Split(block, widths), t.linkCoding()); err != nil {
+			return Result{}, err
+		}
+	}
+	file.Rows = int64(rows.Rows) // the patches have more
+	return closeAll([]*lane.Writer{file})
 }
 
 func writePatch(file *lane.Writer, patch lane.Patch, coding lane.Coding) error {
@@ -78,34 +94,42 @@ func writePatch(file *lane.Writer, patch lane.Patch, coding lane.Coding) error {
 	return nil
 }
 
-// bestDiff picks the base that has the most in common with the rows, if any has.
-func (e *engine) bestDiff(t *Task, rows lane.Table) (best *lane.Diff, label []byte, err error) {
-	if rows[0].Rows == 0 {
-		return nil, nil, nil
-	}
-	worth := 0.1 // less would not pay for saying which rows match
-	try := func(side int, keys []int) error {
-		base, err := e.readBase(t, side)
-		if err != nil {
-			return err
-		}
-		if d := lane.NewDiff(rows, base, keys); d.Worth > worth {
-			best, worth = d, d.Worth
+// bestDiff picks the base against which the sample is smallest, if any helps.
+func (m *baseMaker) bestDiff(sample *lane.Sample) (best *lane.Diff, label []byte, err error) {
+	stage, least, unpaired := m.task.Stage, sample.Size, 0
+	try := func(side int, d *lane.Diff) {
+		if size, rest := sample.Try(d); size < least {
+			best, least, unpaired = d, size, rest
 			label, _ = json.Marshal(packLabel{side, d.Pairs}) // numbers cannot fail
 		}
-		return nil
 	}
-	for i, side := range t.Stage.Sides {
-		if err := try(i, keyColumns(side)); err != nil {
+	isSmall := func() bool { return 10*least < sample.Size }
+	var keys []int
+	for i, side := range stage.Sides {
+		base, err := m.base(i)
+		if err != nil {
 			return nil, nil, err
 		}
-	}
-	// Reducing costs time at both ends. It pays where it merges several pieces, or
-	// gives columns that no side has, such as a mean. SQL may fail on too few rows.
-	if best != nil && len(t.Stage.Wholes) == 0 && t.Stage.Program == nil && (len(t.Inputs) > 2 || best.Unpaired > worth/2) {
-		if err := try(reduced, best.Keys); err != nil && classify(err).Class != Query {
-			return nil, nil, err
+		if d := sample.Learn(base, keyColumns(side)); d != nil {
+			if try(i, d); keys == nil || d == best {
+				keys = d.Keys
+			}
 		}
+	}
+	// Reducing costs time at both ends. It pays for columns that no side has, such as a mean. With slices it gives
+	// nearly all of the part's rows and their order, so it is tried unless the side of a rollup has done that.
+	sliced, rolledUp := len(m.task.Slices) > 0, len(stage.Sides) == 1 && stage.Sides[0].Combine != "" && isSmall()
+	if len(stage.Wholes) > 0 || stage.Program != nil || 5*unpaired < least && (!sliced || rolledUp) {
+		return best, label, nil
+	}
+	base, err := m.base(reduced)
+	if err != nil && classify(err).Class == Query { // SQL may fail on too few rows
+		return best, label, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	if try(reduced, sample.Alike(base, keys)); sliced && !isSmall() {
+		try(reduced, sample.Alike(base, sample.Telling(base)))
 	}
 	return best, label, nil
 }
@@ -118,36 +142,6 @@ func keyColumns(side piece.Side) (columns []int) {
 		}
 	}
 	return columns
-}
-
-var errEnough = errors.New("the base is large enough")
-
-func (e *engine) readBase(t *Task, side int) (lane.Table, error) {
-	pieces := *t
-	pieces.Inputs = t.Inputs[1:]
-	s, err := e.sidesScope(&pieces)
-	if err != nil {
-		return nil, err
-	}
-	columns, query := t.Stage.Columns, t.Stage.Reduce
-	if side != reduced {
-		columns, query = t.Stage.Sides[side].Columns, fmt.Sprint("FROM side", side)
-	}
-	types, err := typesOf(e.db, columns)
-	if err != nil {
-		return nil, err
-	}
-	base := lane.NewBlock(duck.Kinds(types...))
-	err = s.stream(shaped(columns, query), types, base, func() error {
-		if base.Size() >= maxBaseBytes {
-			return errEnough
-		}
-		return nil
-	})
-	if err != nil && !errors.Is(err, errEnough) {
-		return nil, err
-	}
-	return base.Columns(widthsOf(types)), nil
 }
 
 func (e *engine) unpack(t *Task) (Result, error) {
@@ -165,7 +159,12 @@ func (e *engine) unpack(t *Task) (Result, error) {
 		if json.Unmarshal(files[0].Label, &label) != nil || label.Side < reduced || label.Side >= len(t.Stage.Sides) || len(label.Pairs) != len(types) {
 			return Result{}, errorf(Input, "unpack %s: it is not a packed part of this stage", t.Inputs[0])
 		}
-		base, err := e.readBase(t, label.Side)
+		m, err := e.newBaseMaker(t)
+		if err != nil {
+			return Result{}, err
+		}
+		defer m.close()
+		base, err := m.base(label.Side)
 		if err != nil {
 			return Result{}, err
 		}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // repack packs and unpacks a part, and gives the packed size.
@@ -79,6 +79,11 @@ func TestDenseCodingChangesNoPart(t *testing.T) {
 		rebuilt := paths(r.run(Task{Op: Unpack, Stage: stage, Inputs: packed}))
 		parts = append(parts, r.read(part[0]), r.read(rebuilt[0]))
 		pieceSizes, packedSizes = append(pieceSizes, len(r.read(pieces[0]))), append(packedSizes, len(r.read(packed[0])))
+	}
+	quick := paths(r.run(Task{Op: Combine, Stage: stage, Inputs: mapped, Quick: true}))
+	parts = append(parts, r.read(paths(r.run(Task{Op: Reduce, Stage: stage, Inputs: quick, Publish: true, Quick: true}))[0]))
+	if size := len(r.read(quick[0])); size <= pieceSizes[0] {
+		t.Errorf("a quick piece takes %d bytes, and a tight one %d", size, pieceSizes[0])
 	}
 	if len(slices.CompactFunc(parts, bytes.Equal)) > 1 {
 		t.Error("the parts differ")

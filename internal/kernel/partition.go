@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/piece"
-	"braid/internal/sqltext"
-	"braid/internal/textfile"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 )
 
 // readPartitions is a query with a row for each partition. It reads made-up
@@ -37,24 +37,50 @@ func (c clerk) readPartitions(partitions []string, options string) (string, erro
 		sqltext.List(literally(paths)), options), nil
 }
 
-func (c clerk) partitionColumns(sources []Source) ([]piece.Column, error) {
+func (c clerk) partitionColumns(sources []Source, into *Inference) error {
 	partitions := map[string]bool{}
 	for _, source := range sources {
 		partitions[source.Partition] = true
 	}
 	if len(partitions) == 1 && partitions[""] {
-		return nil, nil
+		return nil
 	}
 	query, err := c.readPartitions(slices.Sorted(maps.Keys(partitions)), "")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	added, err := c.describe(query)
-	if err != nil {
+	if into.Partitions, err = c.describe(query); err != nil {
 		complaint, _, _ := strings.Cut(err.Error(), "\n")
-		return nil, errorf(Input, "%s; give every file's folders the same columns", strings.ReplaceAll(complaint, c.dir+"/", ""))
+		return errorf(Input, "%s; give every file's folders the same columns", strings.ReplaceAll(complaint, c.dir+"/", ""))
 	}
-	return added, nil
+	return c.retype(into, slices.Sorted(maps.Keys(partitions)))
+}
+
+// retype corrects the types that DuckDB gives to folders. It calls a column VARCHAR if it is NULL in all the partitions, or is a
+// padded field of a time, as in hour=07. Numbers that came later would then be text, and would be numbers had they come first.
+// It also calls a time with a zone a TIMESTAMP.
+func (c clerk) retype(found *Inference, partitions []string) error {
+	columns := found.Partitions
+	query, err := c.readPartitions(partitions, ", hive_types_autocast = false")
+	if err != nil {
+		return err
+	}
+	rows, err := c.db.Script(`SELECT CASE WHEN count(COLUMNS(*)) = 0 THEN 'null' WHEN bool_and(COLUMNS(*) ILIKE 'null') THEN 'word'
+		WHEN bool_and(COLUMNS(*) SIMILAR TO '\d{1,18}|(?i:null)') THEN 'digits'
+		WHEN bool_or(COLUMNS(*) SIMILAR TO '.*:[\d.]+(Z| UTC|[+-][\d:]+)') THEN 'zoned' ELSE 'other' END FROM (` + query + ")")
+	for i, values := range slices.Concat(rows...) {
+		switch {
+		case values == "null":
+			columns[i].Type = textfile.NoType
+		case values == "word":
+			columns[i].Type, found.OnlyNullWord = textfile.NoType, append(found.OnlyNullWord, columns[i].Name)
+		case values == "digits" && timeField.MatchString(columns[i].Name):
+			columns[i].Type = "BIGINT"
+		case values == "zoned" && columns[i].Type == "TIMESTAMP":
+			columns[i].Type = withZone
+		}
+	}
+	return err
 }
 
 // partitionValues gives SQL for each of the partition's columns, by its name in lower case.
@@ -71,12 +97,14 @@ func (c clerk) partitionValues(v *Conversion) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := c.db.Texts("SELECT lower(name), value IS NULL, value FROM (" + query + ") UNPIVOT INCLUDE NULLS (value FOR name IN (COLUMNS(*)))")
+	rows, err := c.db.Select("SELECT lower(name), value IS NULL, value FROM (" + query + ") UNPIVOT INCLUDE NULLS (value FOR name IN (COLUMNS(*)))")
 	values := map[string]string{}
 	for _, row := range rows {
-		if values[row[0]] = sqltext.Quote(row[2]); row[1] == "true" {
+		i := find(columns, row[0])
+		isNull := row[1] == "true" || i >= 0 && columns[i].Type != "VARCHAR" && strings.EqualFold(row[2], "NULL") // as in DuckDB
+		if values[row[0]] = sqltext.Quote(row[2]); isNull {
 			values[row[0]] = "NULL"
-		} else if i := find(columns, row[0]); i >= 0 {
+		} else if i >= 0 {
 			if err := checkPartitionValue(row[2], columns[i], v.forgives(columns[i])); err != nil {
 				return nil, errorf(Input, "%s: in the folder %s, %v", sources[0].Path, partition, err)
 			}
@@ -119,6 +147,9 @@ func checkPartitionValue(value string, column piece.Column, declared bool) error
 // differsFromFolder is SQL that is true where a file gives a partition's column another value than its folder does.
 // The number 7 agrees with the folder hour=07.
 func differsFromFolder(value, folder, typ string) string {
+	if folder == "NULL" {
+		return value + " IS NOT NULL"
+	}
 	return fmt.Sprintf("%s IS NOT NULL AND TRY_CAST(%[1]s AS %[3]s) IS DISTINCT FROM CAST(%[2]s AS %[3]s) AND NOT coalesce(CAST(%[1]s AS VARCHAR) = ltrim(%[2]s, '0') OR CAST(%[1]s AS VARCHAR) = '0' AND %[2]s SIMILAR TO '0+', false)",
 		value, folder, typ)
 }

@@ -164,7 +164,7 @@ func (ts *tenants) pause(t *tenant) (startWeighing bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	t.paused, t.wasPaused = true, true
-	t.whileAlive(proctree.Stop)
+	t.stop()
 	startWeighing, ts.weighing = !ts.weighing, true
 	return startWeighing
 }
@@ -174,6 +174,14 @@ func (ts *tenants) resume(t *tenant) {
 	defer ts.mu.Unlock()
 	t.paused = false
 	t.whileAlive(proctree.Continue)
+}
+
+func (c *child) stop() {
+	if c.ranCommands.Load() {
+		c.whileAlive(proctree.Stop)
+	} else {
+		_ = c.cmd.Process.Signal(syscall.SIGSTOP) // it fails only for a process that has ended
+	}
 }
 
 // whileAlive acts on the child's process id, unless that may be another's by now.
@@ -203,7 +211,7 @@ func (p *Pool) shed() (goOn bool) {
 		goOn = goOn || t.wasPaused
 		if total += size; t.paused {
 			paused[t] = size
-			t.whileAlive(proctree.Stop) // again, for a process that was being born or that someone has continued
+			t.stop() // again, for a process that was being born or that someone has continued
 		}
 	}
 	if ts.weighing = goOn; !goOn {
@@ -234,6 +242,10 @@ func (p *Pool) shedIdle(room int64) {
 // weigh is a child's memory in bytes, with that of a user's command and of the files that this keeps in memory.
 func (p *Pool) weigh(c *child) (size int64) {
 	c.whileAlive(func(pid int) {
+		if !c.ranCommands.Load() {
+			size = proctree.OwnMemory(pid)
+			return
+		}
 		size = proctree.Memory(pid)
 		for _, command := range proctree.Children(pid) {
 			// Until the command has entered its own small root, it still has the machine's.

@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/textfile"
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/proctree"
-	"braid/internal/piece"
-	"braid/internal/textfile"
+	"braid/internal/lab/tier"
 )
 
-// states has a letter for a process and for each of its descendants: T if it is stopped.
+// states has a letter for a process and for each of its descendants: T if it is stopped, or t if it is traced too.
 func states(pid int) (letters string) {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if _, rest, alive := strings.Cut(string(stat), ") "); alive && rest[0] != 'Z' {
@@ -100,20 +101,22 @@ func TestARequestDoesNotWaitForATaskThatNeverEnds(t *testing.T) {
 }
 
 func TestAPauseStopsAllOfACommandAndIsNotItsSilence(t *testing.T) {
+	tier.Slow(t)
 	const patience = 2 * time.Second
 	r := newRig(t, Config{Programs: true})
 	// The command's last process has a session of its own, and lasts until the test ends it.
-	mapper := r.startPausable(r.withMapper("setsid -w sleep 3600 || cat", patience))
+	mapper := r.startPausable(r.withMapper("unchecked setsid -w sleep 3600 || cat", patience))
 	last := mapper.pid
 	eventually(t, "the command sleeps", func() bool {
-		for last = mapper.pid; len(proctree.Children(last)) > 0; {
-			last = proctree.Children(last)[0]
+		last = mapper.pid
+		for children := proctree.Children(last); len(children) > 0; children = proctree.Children(last) {
+			last = children[0]
 		}
 		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", last))
 		return strings.HasPrefix(string(line), "sleep")
 	})
 	mapper.Set(true)
-	allStopped := func() bool { return strings.Trim(states(mapper.pid), "T") == "" }
+	allStopped := func() bool { return strings.Trim(states(mapper.pid), "Tt") == "" }
 	eventually(t, "all its processes are stopped", allStopped)
 	check(t, syscall.Kill(last, syscall.SIGCONT))
 	eventually(t, "one that was continued is stopped again", allStopped)
@@ -146,6 +149,19 @@ func TestAPausedTaskIsEndedOnlyWhenItsMemoryIsNeeded(t *testing.T) {
 	}
 	cancel()
 	equal(t, <-second, context.Canceled)
+}
+
+func TestAChildThatRanNoCommandIsWeighedWithoutItsTree(t *testing.T) {
+	r := newRig(t, Config{Programs: true})
+	r.through(r.literal("SELECT 1"), false)
+	c, err := r.pool.take(false)
+	check(t, err)
+	c.stop()
+	eventually(t, "it weighs what its tree does", func() bool {
+		pid, size := c.cmd.Process.Pid, r.pool.weigh(c)
+		return states(pid) == "T" && size > 0 && size == proctree.Memory(pid)
+	})
+	equal(t, c.ranCommands.Load(), false)
 }
 
 func TestAPausedChildDiesWithItsParent(t *testing.T) {
@@ -203,6 +219,7 @@ func TestOnlyBackgroundTasksHaveTheLowestCPUPriority(t *testing.T) {
 
 // A command that is being born still has its parent's pipes, and has yet to ask to die with that parent.
 func TestATaskThatIsPausedAsItsCommandStartsCanBeEnded(t *testing.T) {
+	tier.Slow(t)
 	r := newRig(t, Config{Programs: true})
 	stage := r.withMapper("sleep 1000", time.Hour)
 	for range 50 { // the moment lasts about a millisecond
@@ -234,6 +251,7 @@ func TestATaskThatIsPausedAsItsCommandStartsCanBeEnded(t *testing.T) {
 
 // Linux kills a command with its parent only once it has asked for that, and again after its change of user. A stopped one asks nothing.
 func TestACommandThatIsPausedAsItStartsDiesWithItsKilledParent(t *testing.T) {
+	tier.Slow(t)
 	strikeAsACommandStarts(t, func(c *child, _ []int) {
 		proctree.Stop(c.cmd.Process.Pid)
 		_ = c.cmd.Process.Kill()
@@ -241,6 +259,7 @@ func TestACommandThatIsPausedAsItStartsDiesWithItsKilledParent(t *testing.T) {
 }
 
 func TestACommandThatIsStoppedFromOutsideAsItStartsDiesWithItsNode(t *testing.T) {
+	tier.Slow(t)
 	strikeAsACommandStarts(t, func(c *child, commands []int) {
 		for _, command := range commands {
 			proctree.Stop(command)

@@ -26,12 +26,13 @@ import (
 	"sync"
 	"time"
 
-	"braid/internal/fair"
+	"braid/internal/base/fair"
 	"braid/internal/kernel/proctree"
 )
 
 const (
-	defaultSlotMemory = 2 << 30
+	// DefaultSlotMemory is in bytes.
+	DefaultSlotMemory = 2 << 30
 	asideMemory       = 256 << 20
 	// maxSessions bounds the children that plan, which a burst of jobs would
 	// otherwise start by the hundred.
@@ -84,7 +85,7 @@ type Pool struct {
 func NewPool(config Config) *Pool {
 	config.Slots = max(config.Slots, 1)
 	if config.Memory <= 0 {
-		config.Memory = int64(config.Slots) * defaultSlotMemory
+		config.Memory = int64(config.Slots) * DefaultSlotMemory
 	}
 	if config.Dir == "" {
 		config.Dir = os.TempDir()

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/fair"
+	"braid/internal/base/fair"
 )
 
 func TestMain(m *testing.M) {
@@ -57,6 +57,28 @@ func TestSessionGivesTextAndForgets(t *testing.T) {
 	rows, err = query(t.Context(), p, "CREATE TABLE t (b INT)", "DESCRIBE t")
 	check(t, err)
 	equal(t, rows[0][:2], []string{"b", "INTEGER"})
+}
+
+// Opening an instance costs more than most plans do.
+func TestASessionIsEmptiedAndNotOpenedAgain(t *testing.T) {
+	const script = `CREATE VIEW v AS SELECT 1; CREATE TEMP TABLE t (a INT); CREATE MACRO m() AS 1; CREATE TEMP MACRO now() AS 1;
+		CREATE SCHEMA s; CREATE TYPE mood AS ENUM ('a'); SET TimeZone = 'Asia/Tokyo'; SET VARIABLE x = 1; BEGIN; CREATE TABLE open (a INT)`
+	w := &worker{memory: DefaultSlotMemory}
+	check(t, w.needSession())
+	first, db := w.session, Database{w}
+	defer func() { w.session.Close() }()
+	for range 3 {
+		rows, err := db.Query(`SELECT current_setting('TimeZone'), getvariable('x'), typeof(now()), current_database(), current_schema(),
+			(SELECT count(*) FROM duckdb_databases() WHERE NOT internal), current_setting('enable_external_access')`)
+		check(t, err)
+		equal(t, rows, [][]string{{"UTC", "", "TIMESTAMP WITH TIME ZONE", "memory", "main", "1", "false"}})
+		check(t, db.Exec(script)) // which fails if any of its names is taken
+		_, err = db.Query("SELECT 'a'::INT")
+		equal(t, ClassOf(err), Query)
+		if w.renewSession(); w.session != first {
+			t.Fatal("another instance was opened")
+		}
+	}
 }
 
 func TestSessionReachesNoFileOrSetting(t *testing.T) {

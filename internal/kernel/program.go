@@ -14,10 +14,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 const (
@@ -31,6 +31,14 @@ const (
 // ProgramColumns are those of a program's side, and of its output.
 func ProgramColumns() []piece.Column {
 	return []piece.Column{{Name: "key", Type: "VARCHAR"}, {Name: "value", Type: "VARCHAR"}}
+}
+
+// CheckPrograms says why this machine cannot run programs, if they are allowed.
+func (p *Pool) CheckPrograms() error {
+	if !p.config.Programs {
+		return nil
+	}
+	return confine.Probe(p.config.Hidden)
 }
 
 // A step is one of a program's commands.
@@ -57,7 +65,7 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 		err = read(lines)
 	} else {
 		box := confine.Box{
-			Command: st.command, Files: t.Stage.Program.Files, Hidden: s.engine.hidden, Spare: s.engine.shared, Memory: s.engine.memory / 2,
+			Command: st.command, Files: t.Stage.Program.Files, Hidden: s.engine.hidden, Memory: s.engine.memory / 2,
 			Patience: cmp.Or(t.Stage.Program.Patience, defaultPatience), Output: max(outputFloor+outputFactor*size, t.ProgramOutput),
 		}
 		err = box.Run(lines, read)

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/confine"
-	"braid/internal/piece"
 )
 
 func TestACommandThatGotAWrongByteFailsThoughItsFileIsSoundAgain(t *testing.T) {
@@ -23,7 +23,7 @@ func TestACommandThatGotAWrongByteFailsThoughItsFileIsSoundAgain(t *testing.T) {
 	before, after := fmt.Sprint("9001.", os.Getpid()), fmt.Sprint("9002.", os.Getpid())
 	task, ended := &Task{Dir: r.folder(), Stage: &piece.Stage{Program: &piece.Program{}}}, make(chan error, 1)
 	go func() {
-		command := fmt.Sprintf("sleep %s || true; cat; sleep %s || true", before, after)
+		command := fmt.Sprintf("unchecked sleep %s; cat; unchecked sleep %s || true", before, after)
 		_, err := (&scope{engine: e}).through(task, step{"mapper", command, "SELECT 'line ' || range FROM range(200000)", "mapped"})
 		ended <- err
 	}()

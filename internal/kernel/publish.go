@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -8,10 +9,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // partOptions asks for version 1, which every reader takes. Under version 2 DuckDB writes the differences
@@ -69,19 +70,24 @@ func exactly(columns []piece.Column, write func(stored []piece.Column) error) er
 
 // publish writes a part for users. Its bytes depend on the rows alone.
 func (e *engine) publish(rows *duck.Source, columns []piece.Column, to string) (checksum uint64, err error) {
-	err = exactly(columns, func(stored []piece.Column) error {
-		chunks := &chunker{next: rows.Open(nil), from: new(lane.Block), chunk: lane.NewBlock(duck.Kinds(rows.Types...))}
+	options, seen := partOptions, watchNaNs(rows.Types)
+	write := func(stored []piece.Column) error {
+		chunks := &chunker{see: seen.add, next: rows.Open(nil), from: new(lane.Block), chunk: lane.NewBlock(duck.Kinds(rows.Types...))}
 		if err := chunks.fill(); err != nil {
 			return err
 		}
 		pipe, source := e.cell(), &duck.Source{Types: rows.Types, Rows: rows.Rows}
 		source.Open = func([]bool) func() (*lane.Block, error) { return chunks.take }
-		sql := fmt.Sprintf("COPY (%s) TO %s (%s, USE_TMP_FILE false, ROW_GROUP_SIZE %d)", named(stored, duck.Scan(0)), sqltext.Quote(pipe), partOptions, rowGroupRows(chunks.chunk))
+		sql := fmt.Sprintf("COPY (%s) TO %s (%s, USE_TMP_FILE false, ROW_GROUP_SIZE %d)", named(stored, duck.Scan(0)), sqltext.Quote(pipe), options, rowGroupRows(chunks.chunk))
 		sum := xxh3.New()
 		err := receive(pipe, to, sum, func() error { return e.db.Run(sql, source) })
 		checksum = sum.Sum64()
 		return err
-	})
+	}
+	if err = exactly(columns, write); err == nil && seen.differ {
+		options += withoutDictionaries
+		err = exactly(columns, write)
+	}
 	return checksum, err
 }
 
@@ -103,6 +109,7 @@ type chunker struct {
 	row   int
 	chunk *lane.Block
 	taken bool
+	see   func(*lane.Block) error // is shown each chunk
 }
 
 func (c *chunker) fill() (err error) {
@@ -126,5 +133,5 @@ func (c *chunker) take() (_ *lane.Block, err error) {
 	if c.taken = true; c.chunk.Rows == 0 {
 		return nil, err
 	}
-	return c.chunk, err
+	return c.chunk, cmp.Or(err, c.see(c.chunk))
 }

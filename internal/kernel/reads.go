@@ -1,8 +1,8 @@
 package kernel
 
 import (
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
 )
 
 // A readLog notes which bytes of its splits a map reads, so that only those need be checked (rule 3).

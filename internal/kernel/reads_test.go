@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // Rule 3 rests on this, since only the reported bytes of a split are checked.

@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/readsum"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/readsum"
 )
 
 // receive makes a pipe, and stores and sums what write puts into it.

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 func (e *engine) reduce(t *Task) (Result, error) {
+	if t.Unshuffled {
+		defer e.reads.end()
+	}
 	s, err := e.reduceScope(t)
 	if err != nil {
 		return Result{}, err
@@ -21,7 +24,7 @@ func (e *engine) reduce(t *Task) (Result, error) {
 		return Result{}, err
 	}
 	label, _ := json.Marshal(columns) // strings and booleans cannot fail
-	part := &partWriter{file: lane.NewWriter(t.output(0), label), coding: lane.Tight}
+	part := &partWriter{file: lane.NewWriter(t.output(0), label), coding: t.linkCoding()}
 	if t.Publish {
 		part.coding, part.room = lane.Quick, runBytes(e.memory)
 	} else if t.Stage.Filter != nil { // the file is only read back
@@ -102,6 +105,13 @@ func (e *engine) reduceScope(t *Task) (*scope, error) {
 }
 
 func (e *engine) sidesScope(t *Task) (*scope, error) {
+	if t.Unshuffled {
+		s, rows, err := e.mapRows(t, &t.Stage.Sides[0])
+		if err == nil {
+			s.define("side0", rows)
+		}
+		return s, err
+	}
 	files, err := openAll(t.Inputs)
 	if err != nil {
 		return nil, err

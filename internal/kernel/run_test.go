@@ -11,10 +11,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/readsum"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
-	"braid/internal/readsum"
-	"braid/internal/sqltext"
 )
 
 // A rig runs tasks, beside a plain DuckDB to compare them with.

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 const (
@@ -25,6 +26,8 @@ type sampler struct {
 	form
 	side       int
 	rows, keys int64
+	// most is the marks that the rows could call for.
+	most int
 	// last is the latest key, which the next block may go on with, and its rows so far.
 	last     []byte
 	lastRows int64
@@ -34,12 +37,15 @@ type sampler struct {
 	bar  float64
 	// heaviest has the keys with the most rows, in order, whatever their lots.
 	heaviest []piece.Mark
-	// trial has the first rows that the Map gave.
+	// trial has the first rows that the Map gave or, if they are folded afterwards, some that are drawn from the result.
 	trial *lane.Block
+	// The next row to be drawn is skip rows on, and gap is the mean between two.
+	random    *rand.Rand
+	skip, gap int
 }
 
 func newSampler(side int, f form) *sampler {
-	return &sampler{form: f, side: side, trial: f.newKeyedBlock()}
+	return &sampler{form: f, side: side, most: maxMarks, trial: f.newKeyedBlock(), random: rand.New(rand.NewPCG(0, 0))}
 }
 
 func marksFor(tight float64) int { return int(min(max(tight/bytesPerMark, minMarks), maxMarks)) }
@@ -47,10 +53,39 @@ func marksFor(tight float64) int { return int(min(max(tight/bytesPerMark, minMar
 func lotOf(hash uint64) uint32 { return uint32(hash >> 32) }
 
 // try takes rows before they are sorted. The first in key order would be no fair sample.
-func (s *sampler) try(b *lane.Block) { s.trial.Append(b, 0, min(b.Rows, trialRows-s.trial.Rows)) }
+func (s *sampler) try(b *lane.Block) {
+	if s.folds == nil {
+		s.trial.Append(b, 0, min(b.Rows, trialRows-s.trial.Rows))
+	}
+}
+
+// expect says how much memory the rows take. Their piece will be no larger, so a small map need not rank a thousand keys.
+func (s *sampler) expect(size int) { s.most = marksFor(float64(size)) }
+
+// draw takes folded rows at random, and drops half of the trial whenever that is full.
+func (s *sampler) draw(b *lane.Block) {
+	for ; s.skip < b.Rows; s.skip += 1 + s.random.IntN(2*s.gap+1) {
+		if s.trial.Append(b, s.skip, s.skip+1); s.trial.Rows < trialRows*3/2 {
+			continue
+		}
+		var rows []int32
+		for row := range int32(s.trial.Rows) {
+			if s.random.IntN(2) == 0 {
+				rows = append(rows, row)
+			}
+		}
+		half := s.newKeyedBlock()
+		half.Gather(s.trial, rows)
+		s.trial, s.gap = half, 2*s.gap+1
+	}
+	s.skip -= b.Rows
+}
 
 // add takes the next rows in key order.
 func (s *sampler) add(b *lane.Block) {
+	if s.folds != nil {
+		s.draw(b)
+	}
 	keys := keysOf(b)
 	if s.finer != nil {
 		keys = &s.plain
@@ -77,8 +112,8 @@ func (s *sampler) count(key []byte, rows int64) {
 		return piece.Mark{Key: bytes.Clone(key[:min(len(key), maxMarkKey)]), Side: s.side, Lot: lot, Rows: rows}
 	}
 	if float64(rows) >= s.bar*(float64(lot)+1) {
-		if s.kept = append(s.kept, mark()); len(s.kept) >= 2*maxMarks {
-			s.trim(maxMarks)
+		if s.kept = append(s.kept, mark()); len(s.kept) >= 2*s.most {
+			s.trim(s.most)
 		}
 	}
 	if rows < piece.LeastHeavy {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 func TestSampleHasTheKeysOfGreatestPriority(t *testing.T) {

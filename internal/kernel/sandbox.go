@@ -1,9 +1,9 @@
 package kernel
 
 import (
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // A Sandbox is a DuckDB that reaches no file, like a Function's own, but that keeps what is put

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // A scope is the views that one statement reads.

@@ -11,13 +11,13 @@ import (
 	"syscall"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/readsum"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/kernel/proctree"
-	"braid/internal/piece"
-	"braid/internal/readsum"
-	"braid/internal/sqltext"
 )
 
 // childVariable holds a child's memory limit and its folder.
@@ -33,10 +33,12 @@ type request struct {
 	Infer        *inference
 	Convert      *Conversion
 	Survey       *Conversion
-	FirstRows    string
+	FirstRows    *typedFile
+	Census       *census
 	Transcribe   *transcription
 	Export, Read *export
-	Spool        *export
+	Spool, Arrow *export
+	ExportTable  *TableExport
 	EndSession   bool
 	Watch        []string // the files whose reads the reply gives
 }
@@ -49,8 +51,10 @@ type reply struct {
 	Block       *lane.Block
 	Returned    []byte   // by a Function
 	Spooled     []uint64 // the checksums of the blocks
+	Batches     []arrowBatch
 	Transcribed piece.Hash
 	Result      Result
+	Census      piece.Census
 	Found       *Findings
 	Inferred    *Inference
 	Reads       map[string][]readsum.Read // also if the request failed, which a bad read may have caused
@@ -143,20 +147,26 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task, req.Hidden); return err })
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
+	case req.Census != nil:
+		return w.withEngine(func(e *engine) error { rep.Census, err = takeCensus(e, req.Census); return err })
 	case req.Spool != nil:
 		return w.withEngine(func(e *engine) error { rep.Spooled, err = e.spool(req.Spool); return err })
+	case req.Arrow != nil:
+		return w.withEngine(func(e *engine) error { rep.Batches, err = spoolArrow(e, req.Arrow); return err })
 	case req.Inspect != nil:
 		return w.withClerk(func(c clerk) error { rep.Found, err = c.inspect(req.Inspect); return err })
 	case req.Infer != nil:
 		return w.withClerk(func(c clerk) error { rep.Inferred, err = c.infer(req.Infer); return err })
 	case req.Convert != nil:
-		return w.withClerk(func(c clerk) error { rep.Splits, err = c.convert(req.Convert); return err })
+		return w.withClerk(func(c clerk) error { rep.Splits, err = c.withAvroAsParquet(*req.Convert, c.convert); return err })
 	case req.Survey != nil:
 		return w.withClerk(func(c clerk) error { rep.Splits, err = c.survey(req.Survey); return err })
-	case req.FirstRows != "":
+	case req.FirstRows != nil:
 		return w.withClerk(func(c clerk) error { rep.Rows, err = c.firstRows(req.FirstRows); return err })
 	case req.Transcribe != nil:
 		return w.withClerk(func(c clerk) error { rep.Transcribed, err = c.transcribe(req.Transcribe); return err })
+	case req.ExportTable != nil:
+		return w.withClerk(func(c clerk) error { rep.Rows, err = c.exportTable(req.ExportTable); return err })
 	case req.Export != nil:
 		return w.withClerk(func(c clerk) error { return c.export(req.Export) })
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"strings"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
 )
 
 // A Session is an empty DuckDB that reaches no file. It is for one goroutine.
@@ -82,12 +82,12 @@ func (w *worker) openSession() (err error) {
 	return err
 }
 
-// renewSession opens the next session's instance while nobody waits for it.
-// One that has only read will do again, and opening costs more than most questions.
+// renewSession empties the instance for the next session, while nobody waits for it.
+// Opening another takes 30 ms, which is more than most plans do.
 func (w *worker) renewSession() {
-	if w.session != nil && w.marked {
-		w.marked = false
+	if w.session != nil && w.marked && w.session.Empty() != nil {
 		w.session.Close()
 		_ = w.openSession() // the next statement tries again, and reports
 	}
+	w.marked = false
 }

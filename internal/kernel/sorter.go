@@ -2,50 +2,75 @@ package kernel
 
 import (
 	"os"
-	"slices"
 
 	"braid/internal/kernel/lane"
 )
 
-// A sorter orders keyed rows. It sorts a window's worth at a time, while those are in the processor's cache,
+// A sorter orders keyed rows. It sorts and folds a window's worth at a time, while those are in the processor's cache,
 // and merges these short runs in the end. If the rows are too many for memory, it makes longer runs on disk.
 type sorter struct {
 	merger
-	unsorted *lane.Block
-	runs     []*lane.Block
+	unsorted, folded *lane.Block
+	folder           lane.Folder
+	arena            lane.Arena
+	runs             []*lane.Narrow // in the arena
 	// size is the bytes of those runs, and runBytes the most.
 	size, runBytes int
-	spilled        [][]lane.Extent
+	// slot, if it is set, is the task's memory. runBytes then grows into what is unused of that, so where the sorter spills may differ from run to run.
+	slot    int64
+	spilled [][]lane.Extent
+	// beganWithFewKeys says that folding has left under half of the first window.
+	beganWithFewKeys bool
 }
 
-// newSorter's caller must call removeSpills.
+// newSorter's caller must call close.
 func (e *engine) newSorter(t *Task, f form) *sorter {
-	return &sorter{merger: e.newMerger(t, f), unsorted: f.newKeyedBlock(), runBytes: runBytes(e.memory)}
+	return &sorter{
+		merger: e.newMerger(t, f), unsorted: f.newKeyedBlock(), folded: f.newKeyedBlock(), folder: f.keyedFolder(),
+		runBytes: runBytes(e.memory),
+	}
+}
+
+func (s *sorter) close() {
+	s.arena.Release()
+	s.removeSpills()
 }
 
 func (s *sorter) add(b *lane.Block) error {
 	if s.unsorted.Append(b, 0, b.Rows); s.unsorted.Rows < windowRows && s.unsorted.Size() < windowBytes {
 		return nil
 	}
-	if s.endRun(); s.size < s.runBytes {
+	if err := s.endRun(); err != nil || s.size < s.runBytes {
+		return err
+	}
+	if s.runBytes += moreRunBytes(s.slot, s.runBytes); s.size < s.runBytes {
 		return nil
 	}
 	return s.spillRuns()
 }
 
-func (s *sorter) endRun() {
-	run := lane.NewRecycledBlock(s.unsorted.Kinds())
-	run.Gather(s.unsorted, s.order.Sort(s.unsorted).Order)
-	s.runs, s.size = append(s.runs, run), s.size+run.Size()
-	s.unsorted.Reset()
+func (s *sorter) endRun() error {
+	defer s.unsorted.Reset()
+	s.folded.Reset()
+	s.folder.Take(s.folded, s.order.Sort(s.unsorted), s.unsorted.Rows)
+	if s.runs == nil && s.spilled == nil {
+		s.beganWithFewKeys = 2*s.folded.Rows < s.unsorted.Rows
+	}
+	run, err := s.arena.Keep(s.folded)
+	if err != nil {
+		return errorf(Memory, "take memory for sorting: %v", err)
+	}
+	// A merge's window has a share of all the rows at their full width, so that must be bounded too.
+	s.runs, s.size = append(s.runs, run), s.size+max(run.Size, s.folded.Size()/3)
+	return nil
 }
 
 // drain merges the runs that are in memory.
 func (s *sorter) drain(each func(lane.Sorted) error) error {
+	defer s.arena.Release()
 	runs := make([]*run, len(s.runs))
 	for i, b := range s.runs {
-		runs[i] = &run{block: b}
-		defer b.Recycle()
+		runs[i] = &run{kept: b}
 	}
 	s.runs, s.size = nil, 0
 	return s.sweep(runs, each)
@@ -62,7 +87,9 @@ func (s *sorter) finish(each func(lane.Sorted) error) error {
 	if s.runs == nil && s.spilled == nil {
 		return each(s.order.Sort(s.unsorted))
 	}
-	if s.endRun(); s.spilled == nil {
+	if err := s.endRun(); err != nil {
+		return err
+	} else if s.spilled == nil {
 		return s.drain(each)
 	}
 	if err := s.spillRuns(); err != nil {
@@ -88,12 +115,7 @@ type sortedWriter struct {
 const sortedRows, sortedBytes = 1024, 128 << 10
 
 func (f form) newSortedWriter(path string) *sortedWriter {
-	w := &sortedWriter{file: lane.NewWriter(path, nil), pending: f.newKeyedBlock()}
-	if f.folds != nil {
-		key := lane.Fold{Op: lane.Keep, Field: lane.Field{Lane: len(w.pending.Lanes) - 2, Lanes: 2}}
-		w.folder.Folds = append(slices.Clip(f.folds), key)
-	}
-	return w
+	return &sortedWriter{file: lane.NewWriter(path, nil), pending: f.newKeyedBlock(), folder: f.keyedFolder()}
 }
 
 func (w *sortedWriter) add(rows lane.Sorted) error {

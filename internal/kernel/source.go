@@ -9,47 +9,44 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/fileformat"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 	"braid/internal/kernel/duck"
-	"braid/internal/sqltext"
-	"braid/internal/textfile"
 )
 
-// A Source is a user's file of Parquet, CSV or JSON lines, told by its name.
+// A Source is a user's file. Package fileformat says which format it has.
 type Source struct {
 	Path      string
 	Partition string // such as "day=2027-01-04/region=eu", or empty
 }
 
-// parquet stands beside the formats of text files.
-const parquet textfile.Format = "Parquet"
-
-func formatOf(path string) textfile.Format {
-	if strings.EqualFold(filepath.Ext(path), ".parquet") {
-		return parquet
+// formatOf names the file in its error.
+func formatOf(path string, text textfile.Options) (fileformat.Format, error) {
+	format, err := fileformat.Of(path, text.Format)
+	if err != nil {
+		return "", errorf(Input, "%v", err)
 	}
-	return textfile.FormatOf(path)
+	return format, nil
 }
-
-// Loadable reports whether a file's name is that of a Source.
-func Loadable(path string) bool { return formatOf(path) != "" }
 
 // A batch is files of one format.
 type batch struct {
-	format textfile.Format
+	format fileformat.Format
 	paths  []string
 	bytes  int64
 }
 
 // batches divides sources by format, in order of first appearance.
-func batches(sources []Source) (all []batch, err error) {
+func batches(sources []Source, text textfile.Options) (all []batch, err error) {
 	for _, source := range sources {
 		info, err := os.Stat(source.Path)
-		format := formatOf(source.Path)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, errorf(Input, "%v", err)
-		case format == "":
-			return nil, errorf(Input, "%s: unknown format; name it .parquet, .csv or .jsonl (the last two also with .gz or .zst)", source.Path)
+		}
+		format, err := formatOf(source.Path, text)
+		if err != nil {
+			return nil, err
 		}
 		i := slices.IndexFunc(all, func(b batch) bool { return b.format == format })
 		if i < 0 {
@@ -79,15 +76,16 @@ func ownRows(path string) string {
 	return fmt.Sprintf("FROM read_parquet(%s, hive_partitioning = false)", sqltext.List(literally([]string{path})))
 }
 
-// advice is where DuckDB's messages turn to options that braid does not have.
-var advice = regexp.MustCompile(`(?s)\s*(\n\s*\n|\nPossible|\nTry |\. Try ).*`)
+// advice is where DuckDB's messages turn to options that braid does not have, or to its stack.
+var advice = regexp.MustCompile(`(?s)\s*(\n\s*\n|\nPossible|\nThis error signals|\nStack Trace|\nTry |\. Try ).*`)
 
 // blame finds the file that made DuckDB fail on some files, by trying each alone.
 func blame(paths []string, err error, try func(path string) error) error {
 	if _, fromDuckDB := errors.AsType[duck.Error](err); !fromDuckDB {
 		return err
 	}
-	if class := classify(err).Class; class != Query && class != Input {
+	// DuckDB's reader fails an assertion on some odd values, and would at every try.
+	if class := classify(err).Class; class != Query && class != Input && !strings.HasPrefix(err.Error(), "INTERNAL Error: ") {
 		return err
 	}
 	culprit := paths[0]

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 )
 
 // foundByName reports whether readParquet finds each of a file's own columns, given the names that it has stored.
@@ -35,10 +35,10 @@ func refuseNamesakes(path string, columns []piece.Column) error {
 	return nil
 }
 
-// footerOf lists the nodes of a Parquet file's schema, each before its children, as a name, a number of children, a precision and a type.
-// It refuses names such as id and ID side by side. DuckDB renames the second, so their order in each file would decide which is which.
+// footerOf lists the nodes of a Parquet file's schema, each before its children, as a name, a number of children, a precision, a type
+// and an annotation. It refuses names such as id and ID side by side. DuckDB renames the second, so their order in each file would decide which is which.
 func (c clerk) footerOf(path string) (nodes [][]string, err error) {
-	nodes, err = c.db.Texts("SELECT name, num_children, precision, type FROM parquet_schema(" + sqltext.List(literally([]string{path})) + ")")
+	nodes, err = c.db.Select("SELECT name, num_children, precision, type, converted_type FROM parquet_schema(" + sqltext.List(literally([]string{path})) + ")")
 	if err != nil || len(nodes) == 0 {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (v converter) readRespelled(path string, kept []piece.Column) string {
 		if folder, inFolder := v.fixed[strings.ToLower(c.Name)]; inFolder {
 			value = folder
 		} else if i := find(own, c.Name); i >= 0 {
-			value = recoding(own[i].Type, c.Type) + "(" + sqltext.Name(own[i].Name) + ")"
+			value = recoding(own[i].Type, c.Type) + "(" + cast(sqltext.Name(own[i].Name), cutting(own[i].Type, c.Type)) + ")"
 		}
 		return cast(value, c.Type)
 	}) + " " + ownRows(path)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 )
 
 func cast(expr, typ string) string { return "CAST(" + expr + " AS " + typ + ")" }

@@ -9,28 +9,38 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"braid/internal/piece"
-	"braid/internal/readsum"
-	"braid/internal/sqltext"
+	"braid/internal/base/piece"
+	"braid/internal/base/readsum"
+	"braid/internal/base/sqltext"
 )
 
-// maxStatLength keeps long strings out of the ledger.
-const maxStatLength = 48
+const (
+	// maxStatLength keeps long strings out of the ledger. It must be less than tally.LongestText.
+	maxStatLength = 48
+	// DuckDB's time to plan grows with the square of the aggregates: one query for 2,000 columns took 31 s.
+	columnsAtOnce = 100
+)
 
-func (c clerk) measureAll(written []Converted, columns []piece.Column) (splits []Converted, err error) {
+func (v converter) measureAll(written []Converted, columns []piece.Column, tap *statsTap) (splits []Converted, err error) {
+	var first int64
 	for _, w := range written {
 		reads := readsum.Process.Load()
 		reads.Watch(w.Path, w.Path) // bounds from a garbled read would have jobs skip rows
-		split, err := c.measure(w.Path, columns, nil)
+		split, err := v.measureBy(w.Path, columns, nil, func(rows int64) ([]piece.Stats, error) {
+			return tap.stats(v.db, w.Path, first, rows)
+		})
+		if err == nil {
+			err = v.addWidenings(&split)
+		}
 		if err := cmp.Or(CheckFile(w.Path, w.File, reads), err); err != nil {
 			return nil, err
 		} else if split.Rows == 0 {
 			continue
 		}
-		split.File = w.File
+		split.File, first = w.File, first+split.Rows
 		splits = append(splits, split)
 	}
-	return splits, nil
+	return splits, tap.checkSaw(first)
 }
 
 // extremes is SQL for text that bounds a column, or empty if its type has none.
@@ -57,47 +67,63 @@ var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER
 // registers is SQL for the state from which DuckDB estimates a column's distinct values.
 const registers = `array_to_string(CAST(approx_count_distinct(%[2]s) EXPORT_STATE AS STRUCT(precision UTINYINT, registers UTINYINT[])).registers, ',')`
 
+// measure takes a file's statistics by reading it.
 func (c clerk) measure(path string, columns []piece.Column, fixed map[string]string) (Converted, error) {
+	return c.measureBy(path, columns, fixed, func(rows int64) ([]piece.Stats, error) { return c.readStats(path, columns, fixed, rows) })
+}
+
+// measureBy adds what a file's footer says to the statistics of its values.
+func (c clerk) measureBy(path string, columns []piece.Column, fixed map[string]string, ofValues func(rows int64) ([]piece.Stats, error)) (Converted, error) {
 	paths := literally([]string{path})
+	count, err := c.db.Script("SELECT count(*)::VARCHAR FROM read_parquet(" + sqltext.List(paths) + ")")
+	if err != nil {
+		return Converted{}, err
+	}
+	split := Converted{Path: path, Rows: number(count[0][0])}
+	if split.Stats, err = ofValues(split.Rows); err != nil {
+		return Converted{}, err
+	}
+	chunks, err := c.db.Script("SELECT path_in_schema, total_compressed_size::VARCHAR FROM parquet_metadata(" + sqltext.List(paths) + ")")
+	if err != nil {
+		return Converted{}, err
+	}
+	sizes := map[string]int64{}
+	for _, chunk := range chunks {
+		sizes[chunk[0]] += number(chunk[1])
+	}
+	for i, column := range withBounds(columns) {
+		stats := &split.Stats[i]
+		stats.Bytes, stats.Inexact = sizes[column.Name], column.Type == "VARCHAR" && !boundsText(stats.Max)
+	}
 	far, err := c.farDates(paths, columns, fixed)
-	if err != nil {
-		return Converted{}, err
-	}
-	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
-	rows, err := c.db.Texts("SELECT count(*) FROM read_parquet(" + sqltext.List(paths) + ")")
-	if err != nil {
-		return Converted{}, err
-	}
-	// DuckDB's time to plan grows with the square of the aggregates: one query for 2,000 columns took 31 s.
-	const columnsAtOnce = 100
-	for some := range slices.Chunk(columns, columnsAtOnce) {
-		found, err := c.db.Texts("SELECT " + join(some, func(_ int, column piece.Column) string {
-			return fmt.Sprintf("%s, count(%s), approx_count_distinct(%[2]s), "+registers, extremes(column), sqltext.Name(column.Name))
-		}) + " " + readFixed(paths, some, fixed))
-		if err != nil {
-			return Converted{}, err
-		}
-		rows[0] = append(rows[0], found[0]...)
-	}
-	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + sqltext.List(paths) + ") GROUP BY 1")
-	split := Converted{Path: path, Rows: number(rows[0][0])}
-	for i, column := range columns {
-		row := rows[0][1+5*i:]
-		values := number(row[2])
-		stats := piece.Stats{Column: column.Name, Min: row[0], Max: row[1], Nulls: split.Rows - values, Distinct: min(number(row[3]), values)}
-		stats.Inexact = column.Type == "VARCHAR" && !boundsText(stats.Max)
-		var ranks []byte
-		for rank := range strings.SplitSeq(row[4], ",") {
-			ranks = append(ranks, byte(number(rank)))
-		}
-		stats.Sketch = piece.NewSketch(ranks)
-		if j := slices.IndexFunc(sizes, func(size []string) bool { return size[0] == column.Name }); j >= 0 {
-			stats.Bytes = number(sizes[j][1])
-		}
-		split.Stats = append(split.Stats, stats)
-	}
 	split.Stats = append(split.Stats, far...)
 	return split, err
+}
+
+func withBounds(columns []piece.Column) []piece.Column {
+	return slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
+}
+
+func (c clerk) readStats(path string, columns []piece.Column, fixed map[string]string, rows int64) (all []piece.Stats, _ error) {
+	for some := range slices.Chunk(withBounds(columns), columnsAtOnce) {
+		found, err := c.db.Select("SELECT " + join(some, func(_ int, column piece.Column) string {
+			return fmt.Sprintf("%s, count(%s), approx_count_distinct(%[2]s), "+registers, extremes(column), sqltext.Name(column.Name))
+		}) + " " + readFixed(literally([]string{path}), some, fixed))
+		if err != nil {
+			return nil, err
+		}
+		for i, column := range some {
+			row := found[0][5*i:]
+			var ranks []byte
+			for rank := range strings.SplitSeq(row[4], ",") {
+				ranks = append(ranks, byte(number(rank)))
+			}
+			values := number(row[2])
+			all = append(all, piece.Stats{Column: column.Name, Min: row[0], Max: row[1], Nulls: rows - values,
+				Distinct: min(number(row[3]), values), Sketch: piece.NewSketch(ranks)})
+		}
+	}
+	return all, nil
 }
 
 // farDates gives statistics of each nested column that holds a DATE near or beyond the end of TIMESTAMP's range, so that no

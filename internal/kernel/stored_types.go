@@ -4,14 +4,9 @@ package kernel
 // schema. Each is refused unless the user has named the column's type.
 
 import (
-	"bytes"
-	"encoding/base64"
 	"fmt"
 
-	"github.com/apache/arrow-go/v18/arrow"
-	"github.com/apache/arrow-go/v18/arrow/ipc"
-
-	"braid/internal/sqltext"
+	"braid/internal/base/sqltext"
 )
 
 // declare is the flag that accepts a column as DuckDB reads it.
@@ -23,8 +18,8 @@ func (v converter) declare(column string) string {
 	return "--type " + sqltext.Quote(column+"="+typ)
 }
 
-// checkStoredTypes finds decimals of over 38 digits, such as BigQuery's BIGNUMERIC, and INT96 timestamps with nanoseconds.
-// It gives the columns' names as the file has them.
+// checkStoredTypes finds decimals of over 38 digits, such as BigQuery's BIGNUMERIC, INT96 timestamps with nanoseconds, and
+// lists whose structs DuckDB would drop. It gives the columns' names as the file has them.
 func (v converter) checkStoredTypes(path string) (names []string, _ error) {
 	const maxDigits = 38
 	nodes, err := v.footerOf(path)
@@ -33,7 +28,7 @@ func (v converter) checkStoredTypes(path string) (names []string, _ error) {
 	}
 	var column string
 	var within int64 // how many of the next nodes are parts of that column
-	for _, node := range nodes {
+	for i, node := range nodes {
 		nested := within > 0
 		if !nested {
 			column, within, names = node[0], 1, append(names, node[0])
@@ -43,6 +38,9 @@ func (v converter) checkStoredTypes(path string) (names []string, _ error) {
 		case number(node[2]) > maxDigits:
 			return nil, errorf(Input, "%s: column %q has decimals of %s digits, which braid can read only as DOUBLE; write them with %d digits or as text, or allow rounding with %s",
 				path, column, node[2], maxDigits, v.declare(column))
+		case i > 0 && isLoneStruct(nodes[i-1], node):
+			return nil, errorf(Input, "%s: column %q has a list of structs of one field in Parquet's old layout, which braid can read only as a list of that field; "+
+				"write it without spark.sql.parquet.writeLegacyFormat, or allow that with %s", path, column, v.declare(column))
 		case node[3] == "INT96":
 			if err := v.refuseNanoseconds(path, column, nested); err != nil {
 				return nil, err
@@ -51,6 +49,14 @@ func (v converter) checkStoredTypes(path string) (names []string, _ error) {
 	}
 	return names, nil
 }
+
+// isLoneStruct reports whether a list's repeated group is a struct of one field that DuckDB takes for the wrapper of an element.
+func isLoneStruct(list, group []string) bool {
+	return list[4] == "LIST" && number(group[1]) == 1 && isElement(list[0], group[0]) && group[4] == ""
+}
+
+// isElement reports whether a list's repeated group of one field is itself the element, which Parquet tells by its name.
+func isElement(list, group string) bool { return group == "array" || group == list+"_tuple" }
 
 // refuseNanoseconds looks at the values, since INT96 is also Spark's usual timestamp, and Spark has only microseconds.
 func (v converter) refuseNanoseconds(path, column string, nested bool) error {
@@ -65,39 +71,4 @@ func (v converter) refuseNanoseconds(path, column string, nested bool) error {
 			path, rows[0][0], column, v.declare(column))
 	}
 	return err
-}
-
-// refuseDurations finds what pandas and Arrow call a duration. Parquet has only an integer for it, and the unit is in a note
-// that DuckDB does not read. Files in microseconds and in nanoseconds would mix in one column.
-func (v converter) refuseDurations(path string) error {
-	notes, err := v.db.Texts("SELECT value FROM parquet_kv_metadata(" + sqltext.List(literally([]string{path})) + ") WHERE key = 'ARROW:schema'")
-	if len(notes) == 0 {
-		return err
-	}
-	// A note that cannot be read says nothing against the file.
-	encoded, _ := base64.StdEncoding.DecodeString(notes[0][0])
-	reader, err := ipc.NewReader(bytes.NewReader(encoded))
-	if err != nil {
-		return nil
-	}
-	defer reader.Release()
-	for _, field := range reader.Schema().Fields() {
-		if duration := durationIn(field.Type); duration != nil && !v.declares(field.Name) {
-			return errorf(Input, "%s: column %q is a duration in %s, which braid would read as a number without its unit; if all the table's files have that unit, say so with %s",
-				path, field.Name, duration.Unit, v.declare(field.Name))
-		}
-	}
-	return nil
-}
-
-func durationIn(t arrow.DataType) *arrow.DurationType {
-	if nested, ok := t.(arrow.NestedType); ok {
-		for _, field := range nested.Fields() {
-			if found := durationIn(field.Type); found != nil {
-				return found
-			}
-		}
-	}
-	duration, _ := t.(*arrow.DurationType)
-	return duration
 }

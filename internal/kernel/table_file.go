@@ -17,16 +17,17 @@ import (
 	"strconv"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // A TableFile is what a map must know of a Plain that belongs to an Iceberg or Delta table.
 type TableFile struct {
 	Name string // for errors
 	piece.TableFile
-	// Deleted has a local file for each of Deletes: the position deletes as they are, or else a row's place on each line.
+	// Deleted has a local file for each of Deletes: a Parquet file as it is or, for a vector, a row's place on each line.
 	Deleted []string
 }
 
@@ -105,15 +106,16 @@ func (c clerk) transcribe(t *transcription) (written piece.Hash, err error) {
 func (e *engine) readTableFiles(files []Plain, columns []piece.Column) (reads []string, err error) {
 	var last reading
 	var alike []string
+	deletes := newDeleteReader(e)
 	for _, file := range files {
 		if file.Table == nil {
 			continue
 		}
-		cells, err := e.admit(append([]string{file.Path}, file.Table.Deleted...))
+		cells, err := e.admit([]string{file.Path})
 		if err != nil {
 			return nil, err
 		}
-		next, err := e.readingOf(file.Table, cells[0], cells[1:], columns)
+		next, err := e.readingOf(file.Table, cells[0], deletes, columns)
 		if err != nil {
 			return nil, errorf(ClassOf(classify(err)), "%s: %s", file.Table.Name, strings.ReplaceAll(err.Error(), cells[0], "it"))
 		}
@@ -133,9 +135,9 @@ type reading struct {
 	footer                   string // only files with equal fields may be read together
 }
 
-func (e *engine) readingOf(file *TableFile, cell string, deleted []string, columns []piece.Column) (r reading, err error) {
+func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, columns []piece.Column) (r reading, err error) {
 	path := sqltext.List([]string{cell})
-	footer, err := e.db.Texts("SELECT name, num_children, field_id, converted_type, repetition_type, duckdb_type FROM parquet_schema(" + path + ")")
+	footer, err := e.db.Texts(storedFieldsOf(cell))
 	if err != nil {
 		return r, err
 	}
@@ -155,22 +157,28 @@ func (e *engine) readingOf(file *TableFile, cell string, deleted []string, colum
 		return r, errorf(Query, "its columns have no field IDs, and its table has no name mapping to find them by")
 	}
 	r.selected = join(columns, func(_ int, c piece.Column) string { return p.column(c, root) + " AS " + sqltext.Name(c.Name) })
-	r.aliases, r.footer = join(root.fields, func(i int, _ storedField) string { return fmt.Sprint("c", i) }), fmt.Sprintf("%q", footer)
-	var places []string
-	for i, deletes := range file.Deletes {
-		query := fmt.Sprintf("SELECT pos FROM read_csv(%s, columns = {pos: 'BIGINT'}, header = false, auto_detect = false, hive_partitioning = false)", sqltext.Quote(deleted[i]))
-		if deletes.Path != "" {
-			if err := checkPages(e.db, deleted[i], Query); err != nil {
-				return r, fmt.Errorf("its deletes in %s: %w", deletes.Name, err)
-			}
-			query = fmt.Sprintf("SELECT pos %s WHERE file_path = %s", ownRows(deleted[i]), sqltext.Quote(deletes.Path))
-		}
-		places = append(places, query)
+	n, err := notesOf(e.db, cell)
+	if err != nil {
+		return r, err
 	}
-	if len(places) > 0 {
-		r.where = " ANTI JOIN (" + strings.Join(places, " UNION ALL ") + ") AS deleted ON deleted.pos = stored.file_row_number"
+	if err := n.calendar().refuseShifted(e.db, cell, Query); err != nil {
+		return r, err
 	}
-	return r, p.err
+	r.aliases, r.footer = root.aliases(), fmt.Sprintf("%q", footer)
+	r.where, err = deletes.joins(&p, root)
+	return r, cmp.Or(err, p.err)
+}
+
+// storedFieldsOf is a query for what parseStored takes.
+func storedFieldsOf(path string) string {
+	return "SELECT name, num_children, field_id, converted_type, repetition_type, duckdb_type FROM parquet_schema(" + sqltext.List([]string{path}) + ")"
+}
+
+// columnAt is the alias of a file's column.
+func columnAt(place int) string { return fmt.Sprint("c", place) }
+
+func (f storedField) aliases() string {
+	return join(f.fields, func(i int, _ storedField) string { return columnAt(i) })
 }
 
 // A storedField is a column of a Parquet file, or a part of one. It is nested as a piece.Field is.
@@ -198,7 +206,7 @@ func parseStored(footer [][]string) (f storedField, rest [][]string) {
 	case "MAP":
 		f.typ, f.fields = piece.MapField, between.fields
 	case "LIST":
-		if f.typ = piece.ListField; len(between.fields) == 1 && between.name != "array" && between.name != f.name+"_tuple" {
+		if f.typ = piece.ListField; len(between.fields) == 1 && !isElement(f.name, between.name) {
 			f.fields = between.fields
 		} else if len(between.fields) == 0 {
 			f.fields[0].typ = strings.TrimSuffix(f.spelled, "[]")
@@ -217,6 +225,8 @@ type projection struct {
 	byID  bool
 	depth int // of lambdas
 	err   error
+	// lacked names some field that was asked for, and that the file does not have.
+	lacked string
 }
 
 func (p *projection) column(c piece.Column, root storedField) string {
@@ -224,7 +234,7 @@ func (p *projection) column(c piece.Column, root storedField) string {
 	if i < 0 { // another site has it
 		return cast("NULL", c.Type)
 	}
-	value, place := p.member(p.Schema.Fields[i], root, func(place int) string { return fmt.Sprint("c", place) })
+	value, place := p.member(p.Schema.Fields[i], root, columnAt)
 	if place >= 0 && root.fields[place].spelled != c.Type && strings.Contains(c.Type, "STRUCT(") {
 		value = "[" + value + "][1]" // see readFields
 	}
@@ -247,6 +257,7 @@ func (p *projection) member(f piece.Field, within storedField, at func(place int
 		place = slices.IndexFunc(within.fields, func(s storedField) bool { return len(f.Stored) > 0 && strings.EqualFold(s.name, f.Stored[0]) })
 	}
 	if place < 0 {
+		p.lacked = f.Name
 		if value, ok := p.Values[f.ID]; ok {
 			return cast(sqltext.Quote(value), TypeOf(f)), -1
 		}
@@ -294,7 +305,7 @@ func (p *projection) value(f piece.Field, s storedField, sql string) string {
 	return sql
 }
 
-const withZone = "TIMESTAMP WITH TIME ZONE"
+const withZone = textfile.Zoned
 
 // promotion matches a stored type and the schema's, with > between, if the formats allow the one to stand for the other.
 var promotion = regexp.MustCompile(`^(U?(TINYINT|SMALLINT|INTEGER|BIGINT)>(TINYINT|SMALLINT|INTEGER|BIGINT|DOUBLE|DECIMAL.*)|FLOAT>DOUBLE|DECIMAL[^>]*>DECIMAL.*|` +

@@ -3,7 +3,7 @@ package kernel
 import (
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 func TestNanosecondsInATablesFileAreCutAndNotRounded(t *testing.T) {

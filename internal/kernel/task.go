@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // An Op is one of the things that a node does to rows.
@@ -23,10 +23,10 @@ const (
 	// Reduce gathers pieces of one group and writes its part.
 	Reduce
 	// Pack makes a published part, Inputs[0], small for a link. Inputs[1:] are
-	// pieces of the part's group that the receiver holds too: keys and values
-	// that are in them cost almost nothing.
+	// pieces of the part's group that the receiver holds too, as it does the Slices:
+	// keys and values that are in them cost almost nothing.
 	Pack
-	// Unpack rebuilds the part from what Pack wrote and the same pieces. Check its
+	// Unpack rebuilds the part from what Pack wrote and the same pieces and Slices. Check its
 	// hash: another build of DuckDB may write other bytes.
 	Unpack
 	// Outline merges pieces and outlines into one outline: a piece with only a range for each of the stage's Extremes (outline.go).
@@ -51,6 +51,8 @@ type Task struct {
 	Plain []Plain
 	// Hidden names, in lower case, the columns that such a Map reads as NULL from its Inputs.
 	Hidden []string
+	// Mask says which rows of those it leaves out.
+	Mask *piece.Mask
 	// Wholes are the paths of all parts of each stage that the SQL reads whole.
 	Wholes map[piece.ID][]string
 	// Dir is an empty folder for the outputs and for spilling.
@@ -63,11 +65,17 @@ type Task struct {
 	Background bool
 	// Dense has Combine, Pack, Outline and Deliver spend far more time on making text small. The rows are the same, and in the same blocks.
 	Dense bool
+	// Quick has Combine, and a Reduce that does not publish, code their rows as within a site. They too are the same, and in the same blocks.
+	Quick bool
 
 	// Side, Share and Batch tell Map which rows it has. Its SQL may call
 	// braid_share() and braid_batch(), to tag a key with where its rows lie.
 	Side, Share, Batch int
-	// Keys has Combine pass over all rows with other keys.
+	// Rows is about how many a Map reads. It steers how the task groups them, and never what it writes.
+	Rows int64
+	// Slices, for Pack and Unpack, has for each side the paths of slices' parts.
+	Slices [][]string
+	// Keys has Combine pass over all rows with other keys. Pack and Unpack pass over those in the Slices.
 	Keys piece.Range
 	// Bounds are for Combine, and lie within Keys. Every range gets a file, rows or not.
 	Bounds piece.Bounds
@@ -76,12 +84,16 @@ type Task struct {
 	// Publish makes Reduce write plain Parquet for users, in the order of its
 	// SQL. Otherwise its part is only for later stages, and keeps every type.
 	Publish bool
+	// Unshuffled gives Reduce the splits of its only side as Inputs. It maps them itself, and keeps the order of their rows.
+	Unshuffled bool
 }
 
 // linkCoding is for the files that are made to cross a link.
 func (t *Task) linkCoding() lane.Coding {
 	if t.Dense {
 		return lane.Dense
+	} else if t.Quick {
+		return lane.Quick
 	}
 	return lane.Tight
 }
@@ -119,7 +131,7 @@ func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
 
 // RunWith is Run for a task that the switch may pause. It may then end with ErrEvicted.
 func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error) {
-	if task.Stage != nil && task.Stage.Program != nil && !p.config.Programs {
+	if task.runsProgram() && !p.config.Programs {
 		return Result{}, errorf(Query, "this node runs no programs; an operator can allow them in each node's configuration")
 	}
 	var rep *reply
@@ -132,6 +144,8 @@ func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error
 	}
 	return rep.Result, nil
 }
+
+func (t *Task) runsProgram() bool { return t.Stage != nil && t.Stage.Program != nil }
 
 func (t *Task) output(i int) string { return filepath.Join(t.Dir, fmt.Sprint(i, ".rows")) }
 

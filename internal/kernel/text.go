@@ -3,26 +3,29 @@ package kernel
 import (
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
-	"braid/internal/textfile"
 )
 
 // textBlockBytes keeps a block small where rows are wide.
 const textBlockBytes = 4 << 20
 
 // A textScan hands DuckDB the rows of some text files, which textfile has parsed and checked. It has a VARCHAR for each of
-// the conversion's columns, and then the number of the line.
+// the conversion's columns, then the number of the line, and then a column of the proper type for each whose values textfile
+// may parse. A value is in at most one of its two columns.
 type textScan struct {
 	source  *duck.Source
 	options textfile.Options
 	extent  textfile.Extent
 	columns []textfile.Column
+	typed   []int // for each column, the place of its typed column, or 0
 	block   *lane.Block
 
 	unread []string
@@ -30,15 +33,23 @@ type textScan struct {
 }
 
 func (v converter) scanText(b batch) (*textScan, error) {
-	types, err := v.db.Types(append(slices.Repeat([]string{"VARCHAR"}, len(v.Columns)), "BIGINT"))
+	names := append(slices.Repeat([]string{"VARCHAR"}, len(v.Columns)), "BIGINT")
+	s := &textScan{options: v.Text, extent: v.Extent, typed: make([]int, len(v.Columns))}
+	for i, c := range v.Columns {
+		_, inFolder := v.fixed[strings.ToLower(c.Name)]
+		if inFolder && c.Type == textfile.NoType {
+			c.Type = "VARCHAR"
+		}
+		s.columns = append(s.columns, textfile.Column{Name: c.Name, Type: c.Type, InFolder: inFolder, Declared: inFolder && v.forgives(c) || v.declares(c.Name)})
+		if s.columns[i].HasBlanks = &v.hasBlanks[i]; s.columns[i].Parses(v.Text) {
+			s.typed[i], names = len(names), append(names, c.Type)
+		}
+	}
+	types, err := v.db.Types(names)
 	if err != nil {
 		return nil, err
 	}
-	s := &textScan{options: v.Text, extent: v.Extent, block: lane.NewBlock(duck.Kinds(types...))}
-	for _, c := range v.Columns {
-		_, inFolder := v.fixed[strings.ToLower(c.Name)] // then the file's value is only compared
-		s.columns = append(s.columns, textfile.Column{Name: c.Name, Type: c.Type, Declared: inFolder && v.forgives(c) || v.declares(c.Name)})
-	}
+	s.block = lane.NewBlock(duck.Kinds(types...))
 	// The count of rows is for the optimizer, which has nothing to choose here.
 	s.source = &duck.Source{Types: types, Rows: b.bytes + 1, Open: func([]bool) func() (*lane.Block, error) {
 		s.close()
@@ -55,40 +66,70 @@ func (s *textScan) close() {
 	}
 }
 
+// next begins with a whole block of NULLs, so that each value is written to only one column. Each has a lane for NULL, and one for its values.
 func (s *textScan) next() (*lane.Block, error) {
-	s.block.Reset()
-	for bytes := 0; s.block.Rows < duck.ChunkRows && bytes < textBlockBytes; {
+	lanes, rows := s.block.Lanes, 0
+	most := min(duck.ChunkRows, 1<<bits.Len(uint(textBlockBytes/8/len(lanes)))) // a power of two, so that blocks end with row groups
+	fillWithNulls(s.block, most)
+	for bytes := 0; rows < most && bytes < textBlockBytes; rows++ {
 		values, line, err := s.row()
 		if err == io.EOF {
 			break
 		} else if err != nil {
 			return nil, errorf(Input, "%v", err)
 		}
-		lanes := s.block.Lanes // each column has one for NULL, and one for its values
-		for i, value := range values {
-			if value == nil {
-				lanes[2*i].Pad(s.block.Rows)
-				lanes[2*i].Ints = append(lanes[2*i].Ints, 1)
+		for i := range values {
+			if value := &values[i]; value.Parsed {
+				at := 2 * s.typed[i]
+				lanes[at].Ints[rows], lanes[at+1].Ints[rows] = 0, value.Bits
+			} else if texts := &lanes[2*i+1]; value.Text != nil {
+				texts.Data, bytes = append(texts.Data, value.Text...), bytes+len(value.Text)
+				lanes[2*i].Ints[rows], texts.Ends[rows] = 0, uint32(len(texts.Data))
 			}
-			lanes[2*i+1].Add(value)
-			bytes += len(value)
 		}
-		last := &lanes[len(lanes)-1]
-		last.Ints = append(last.Ints, line)
-		s.block.Rows++
+		lanes[2*len(values)].Ints[rows], lanes[2*len(values)+1].Ints[rows] = 0, line
 	}
-	if s.block.Rows == 0 {
+	if rows == 0 {
 		return nil, nil
 	}
-	for i := range s.columns {
-		if nulls := &s.block.Lanes[2*i]; len(nulls.Ints) > 0 {
-			nulls.Pad(s.block.Rows)
-		}
-	}
+	endAfter(s.block, rows)
 	return s.block, nil
 }
 
-func (s *textScan) row() (values [][]byte, line int64, err error) {
+var allNull = slices.Repeat([]int64{1}, duck.ChunkRows)
+
+func fillWithNulls(b *lane.Block, rows int) {
+	b.Reset()
+	for i := range b.Lanes {
+		switch l := &b.Lanes[i]; l.Kind {
+		case lane.Flag:
+			l.Ints = append(l.Ints, allNull[:rows]...)
+		case lane.Bytes:
+			l.Ends = append(l.Ends, make([]uint32, rows)...)
+		default:
+			l.Pad(rows)
+		}
+	}
+}
+
+// endAfter cuts such a block short, and gives each text that was left NULL the end of the one before.
+func endAfter(b *lane.Block, rows int) {
+	b.Rows = rows
+	for i := range b.Lanes {
+		l := &b.Lanes[i]
+		if l.Kind != lane.Bytes {
+			l.Ints = l.Ints[:rows]
+		} else if l.Ends = l.Ends[:rows]; len(l.Data) > 0 {
+			var last uint32
+			for row, end := range l.Ends {
+				last = max(last, end)
+				l.Ends[row] = last
+			}
+		}
+	}
+}
+
+func (s *textScan) row() (values []textfile.Value, line int64, err error) {
 	for {
 		if s.open != nil {
 			if values, line, err = s.open.Next(); err != io.EOF {
@@ -107,9 +148,13 @@ func (s *textScan) row() (values [][]byte, line int64, err error) {
 }
 
 // castText is a query for the kept columns of a textScan. It fails with the line of a value that DuckDB cannot cast.
-func (v converter) castText(kept []piece.Column, scan string) string {
+func (v converter) castText(s *textScan, kept []piece.Column, scan string) string {
 	return "SELECT " + join(kept, func(_ int, c piece.Column) string {
-		value := fmt.Sprint("c", find(v.Columns, c.Name))
+		i, parsed := find(v.Columns, c.Name), ""
+		value := fmt.Sprint("c", i)
+		if s.typed[i] > 0 {
+			parsed = fmt.Sprintf("c%d, ", s.typed[i])
+		}
 		refuse := func(why string) string {
 			return fmt.Sprintf(`error('line ' || c%d || ': "' || left(%s, 60) || %s)`, len(v.Columns), value, sqltext.Quote(fmt.Sprintf(`" in column %q %s`, c.Name, why)))
 		}
@@ -119,7 +164,8 @@ func (v converter) castText(kept []piece.Column, scan string) string {
 		case c.Type == "VARCHAR":
 			return value
 		case !textfile.IsNested(c.Type):
-			return fmt.Sprintf("coalesce(TRY_CAST(%s AS %s), CASE WHEN %[1]s IS NOT NULL THEN %[3]s END)", value, c.Type, refuse("does not fit "+c.Type+", for which --type can name another"))
+			return "coalesce(" + parsed + fmt.Sprintf("TRY_CAST(%s AS %s), CASE WHEN %[1]s IS NOT NULL THEN %[3]s END)",
+				value, c.Type, refuse("does not fit "+c.Type+", for which --type can name another"))
 		}
 		return cast(cast(cast(value, "JSON"), withBlobsAsText(c.Type)), c.Type) // TRY_CAST would put NULL for an element, and go on
 	}) + " FROM " + scan

@@ -4,8 +4,9 @@ import (
 	"os"
 	"testing"
 
-	"braid/internal/piece"
-	"braid/internal/textfile"
+	"braid/internal/base/fileformat"
+	"braid/internal/base/piece"
+	"braid/internal/base/textfile"
 )
 
 // BenchmarkText gives the figures of journal/strict-reading.md. It counts CPU time, which a shared machine disturbs least.
@@ -19,7 +20,7 @@ func BenchmarkText(b *testing.B) {
 		source := r.source(name, query+" FROM range(1000000)")
 		info, err := os.Stat(source.Path)
 		check(b, err)
-		c, format := clerk{db: r.db, dir: r.folder()}, textfile.FormatOf(name)
+		c, format := clerk{db: r.db, dir: r.folder()}, fileformat.ByName(name)
 		infer := func(extent textfile.Extent) []piece.Column {
 			shape, err := textfile.Infer(source.Path, textfile.Options{}, extent)
 			check(b, err)

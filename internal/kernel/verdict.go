@@ -306,7 +306,8 @@ func (c *contest) rebuild(t *Task) (Result, error) {
 			}
 			copy(lanesOf(rows, c.fields[column]), values)
 		}
-		if err := file.Write(0, rows, lane.Tight); err != nil {
+		// The piece is for this site's next tasks. It crosses a link as it is only if its group gives up asking.
+		if err := file.Write(0, rows, lane.Quick); err != nil {
 			return Result{}, err
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
-	"braid/internal/piece"
 )
 
 // rollupBytes loads a table of so many rows and keys at each site, and returns

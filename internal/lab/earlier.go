@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // lookEvery is shorter than any copy lasts: a site must have been back for ten seconds before one is surplus.

@@ -16,10 +16,10 @@ import (
 	"syscall"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // An invitation is what a guest reads on its standard input.

@@ -21,9 +21,9 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // fetchLimit ends the wait for an output that will never be readable.
@@ -44,6 +44,9 @@ type Options struct {
 	Timeout time.Duration
 	// EarlierNights are played before time 0, without faults, and their outputs are kept.
 	EarlierNights int
+	// ForecastEvery, unless it is 0, is how often the report notes the forecast. It is off because each question
+	// crosses the links. Turn it on to measure the forecast; see journal/night-forecast.md.
+	ForecastEvery time.Duration
 }
 
 // Run starts the scenario's cluster, loads its data, plays its night and fetches

@@ -1,12 +1,15 @@
 package lab_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -281,9 +284,36 @@ func TestALabByHand(t *testing.T) {
 	labtest.Eventually(t, sh.leftovers)
 }
 
+// The demo runs in a folder that has nothing but the program, and each command that it suggests is run as printed.
 func TestTheDemo(t *testing.T) {
 	t.Parallel()
-	if printed := newShell(t).run("demo", "--rows", "2000"); !strings.Contains(printed, "its merge ran here") || !strings.Contains(printed, "All four answers are right") {
-		t.Errorf("the demo said:\n%s", printed)
+	sh, dir := newShell(t), t.TempDir()
+	must(t, os.Symlink(labtest.Program(t), filepath.Join(dir, "braid")))
+	typed := func(line string) *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", "exec "+line)
+		cmd.Dir, cmd.Env = dir, append(sh.command().Env, "SUDO_USER=", "BRAID_LAB=")
+		return cmd
 	}
+	demo := typed("./braid demo --rows 2000 --stay")
+	out, err := demo.StdoutPipe()
+	must(t, err)
+	demo.Stderr = demo.Stdout
+	must(t, demo.Start())
+	var said string
+	for lines := bufio.NewScanner(out); !strings.Contains(said, "Watch at") && lines.Scan(); {
+		said += lines.Text() + "\n"
+	}
+	hints := regexp.MustCompile(`\./braid lab .*`).FindAllString(said, -1)
+	if !strings.Contains(said, "its merge ran here") || !strings.Contains(said, "All four answers are right") || len(hints) < 6 {
+		t.Fatalf("the demo said:\n%s", said)
+	}
+	for i, hint := range hints { // the first counts the rows, and the last takes the demo down
+		if printed, err := typed(hint).CombinedOutput(); err != nil || i == 0 && !strings.Contains(string(printed), "28000") {
+			t.Fatalf("%s: %v\n%s", hint, err, printed)
+		}
+	}
+	if rest, _ := io.ReadAll(out); demo.Wait() != nil {
+		t.Errorf("the demo ended with %v, after:\n%s", demo.ProcessState, rest)
+	}
+	labtest.Eventually(t, sh.leftovers)
 }

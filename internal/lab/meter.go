@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/network"
-	"braid/internal/piece"
 )
 
 // A meter reads the links' counters once a second, from time 0.
@@ -21,10 +21,7 @@ type meter struct {
 }
 
 func startMeter(c *cluster.Cluster) (m *meter, err error) {
-	m = &meter{cluster: c, links: []LinkReport{}, ended: make(chan error, 1)}
-	if m.usedBefore, err = c.Usage(); err != nil {
-		return nil, err
-	}
+	m = &meter{cluster: c, links: []LinkReport{}, usedBefore: c.Usage(), ended: make(chan error, 1)}
 	for _, from := range c.Sites {
 		for _, to := range c.Sites {
 			if from != to {
@@ -85,8 +82,8 @@ func (m *meter) stop(r *Report) error {
 }
 
 // usage fills in the report's nodes.
-func (m *meter) usage(r *Report) error {
-	used, err := m.cluster.Usage()
+func (m *meter) usage(r *Report) {
+	used := m.cluster.Usage()
 	var all time.Duration
 	for _, n := range m.cluster.Nodes("") {
 		cpu := max(0, used[n.Name].CPU-m.usedBefore[n.Name].CPU)
@@ -94,5 +91,4 @@ func (m *meter) usage(r *Report) error {
 		r.Nodes = append(r.Nodes, NodeReport{Name: n.Name, CPUS: seconds(cpu), PSSAtStart: m.usedBefore[n.Name].PSS})
 	}
 	r.CPUS = seconds(all)
-	return err
 }

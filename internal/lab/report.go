@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
-	"braid/internal/piece"
 )
 
 const reportFile = "report.json"
@@ -21,17 +21,18 @@ const (
 
 // A Report is report.json. Times are in seconds, and count from time 0.
 type Report struct {
-	StartS              float64        `json:"start_s"`
-	LoadS               float64        `json:"load_s"`
-	WANBytesBeforeStart int64          `json:"wan_bytes_before_start"`
-	SiteKilled          piece.Site     `json:"site_killed"`
-	CPUS                float64        `json:"cpu_s"`
-	Bytes               BytesReport    `json:"bytes"`
-	Jobs                []JobReport    `json:"jobs"`
-	Links               []LinkReport   `json:"links"`
-	Nodes               []NodeReport   `json:"nodes"`
-	Faults              []FaultReport  `json:"faults,omitempty"`
-	Earlier             *EarlierReport `json:"earlier,omitempty"`
+	StartS              float64          `json:"start_s"`
+	LoadS               float64          `json:"load_s"`
+	WANBytesBeforeStart int64            `json:"wan_bytes_before_start"`
+	SiteKilled          piece.Site       `json:"site_killed"`
+	CPUS                float64          `json:"cpu_s"`
+	Bytes               BytesReport      `json:"bytes"`
+	Jobs                []JobReport      `json:"jobs"`
+	Links               []LinkReport     `json:"links"`
+	Nodes               []NodeReport     `json:"nodes"`
+	Faults              []FaultReport    `json:"faults,omitempty"`
+	Earlier             *EarlierReport   `json:"earlier,omitempty"`
+	Forecasts           []ForecastReport `json:"forecasts,omitempty"`
 }
 
 // A FaultReport is when something was broken.

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // home is the folder of a standing lab's socket. Only its user can reach it.
@@ -34,7 +34,7 @@ func home() (string, error) {
 // Serve keeps the scenario's cluster up, with its data loaded and neither jobs
 // nor events played, until a Remote says Down. It calls ready once it is there.
 func Serve(ctx context.Context, name string, s *scenario.Scenario, config cluster.Config, ready func(logs string)) error {
-	listener, err := listen(name)
+	listener, err := Listen(name)
 	if err != nil {
 		return err
 	}
@@ -49,17 +49,30 @@ func Serve(ctx context.Context, name string, s *scenario.Scenario, config cluste
 	}
 	ctx, down := context.WithCancel(ctx)
 	defer down()
-	server := rpc.NewServer()
-	if err := server.RegisterName("Lab", &standing{ctx, down, s, c}); err != nil {
+	if err := Answer(ctx, down, listener, s, c); err != nil {
 		return err
 	}
-	go server.Accept(listener)
 	ready(c.Logs)
 	<-ctx.Done()
 	return nil
 }
 
-func listen(name string) (net.Listener, error) {
+// Answer lets Remotes control a cluster until the listener is closed. It returns at once, and calls down when one says Down.
+func Answer(ctx context.Context, down context.CancelFunc, listener net.Listener, s *scenario.Scenario, c *cluster.Cluster) error {
+	server := rpc.NewServer()
+	if err := server.RegisterName("Lab", &standing{ctx, down, s, c}); err != nil {
+		return err
+	}
+	go func() { // as server.Accept, which would log the listener's closing as an error
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go server.ServeConn(conn)
+		}
+	}()
+	return nil
+}
+
+// Listen takes a standing lab's name, by which Connect finds it.
+func Listen(name string) (net.Listener, error) {
 	dir, err := home()
 	if err != nil {
 		return nil, err

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/scenario"
 	"braid/internal/node"
-	"braid/internal/piece"
 )
 
 // Machines are the hosts of a cluster that is spread over several.

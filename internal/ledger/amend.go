@@ -10,9 +10,10 @@ package ledger
 
 import (
 	"context"
+	"reflect"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // rewrittenAtOnce, in bytes, is about what the slowest link carries well within a try.
@@ -20,21 +21,22 @@ const rewrittenAtOnce = 1 << 20
 
 // An amendment has a load's partitions, until its record is written after that version of the table.
 type amendment struct {
-	_          struct{} `cbor:",toarray"`
-	Load       piece.Owner
-	Version    int64
-	Partitions []Partition
+	_          struct{}    `was:"array"`
+	Load       piece.Owner `cbor:"1,keyasint"`
+	Version    int64       `cbor:"2,keyasint"`
+	Partitions []Partition `cbor:"3,keyasint"`
 }
 
 // putPartitions writes a committed load whose partitions have changed. The table's head must be written afterwards.
 func (t *txn) putPartitions(load Load) {
 	if t.rewritten > rewrittenAtOnce {
 		t.amended = append(t.amended, amendment{Load: load.ID, Partitions: load.Partitions})
+		t.Replaces(load.key, reflect.TypeFor[Load]())
 		return
 	}
-	before := len(t.writes)
-	t.put(load.key, load)
-	for _, write := range t.writes[before:] {
+	before := len(t.Writes)
+	t.Put(load.key, load)
+	for _, write := range t.Writes[before:] {
 		t.rewritten += len(write.ValueBytes())
 	}
 }
@@ -51,13 +53,16 @@ func (t *txn) withAmendments(h head) head {
 }
 
 // amend lays the head's amendments over the loads, and forgets those that have lapsed.
-func (h *history) amend(read *mirror[Load]) {
+func (h *history) amend(read *mirror[*Load]) {
 	h.Amendments = slices.DeleteFunc(h.Amendments, func(a amendment) bool {
-		i, found := h.places[a.Load]
-		return !found || read.records[h.loads[i].key].written > a.Version
+		i, found := h.placeOf(a.Load)
+		return !found || read.records[h.committed[i].key].written > a.Version
 	})
 	for _, a := range h.Amendments {
-		h.loads[h.places[a.Load]].Partitions = a.Partitions
+		i, _ := h.placeOf(a.Load)
+		r := read.records[h.committed[i].key]
+		r.value = new(*r.value) // the record stays as it is stored
+		h.committed[i].Partitions = a.Partitions
 	}
 }
 

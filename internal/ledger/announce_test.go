@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +11,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // owed lists the partitions of a site's failed loads of table t.
@@ -24,24 +24,65 @@ func (f fixture) owed(site piece.Site) (partitions []string) {
 	return slices.Sorted(slices.Values(partitions))
 }
 
-// A command is a run of a loader at site a, which was given one folder.
+// A command is a run of a loader at site a, which was given one folder. That has one file in each partition.
 type command struct {
 	fixture
 	notice ledger.Notice
+	folder uint64
+	// bytes stands for what the files hold. Each command finds others, as if they were mended, unless a test says otherwise.
+	bytes string
 }
 
-func (f fixture) command(folder uint32) command {
-	run := ledger.Run{Announcement: f.NewRun(f.ctx, "t"), Roots: []uint32{folder}, Arguments: folder}
-	return command{f, ledger.Notice{Run: run, Table: "t", Loader: "a/0", Began: time.Now(), Searched: run.Roots}}
+func (f fixture) command(folder uint64) command {
+	run := ledger.Run{Announcement: f.NewRun(f.ctx, "t"), LoaderName: "dock"}
+	return command{f, ledger.Notice{Run: run, Table: "t", Loader: "a/0", Covered: []uint64{folder}}, folder, string(run.Announcement)}
 }
 
-// tell says that the command has reached a stage, and has found a new file in each of some partitions.
-func (c command) tell(stage ledger.Stage, partitions ...string) {
+func (c command) source(partition string) ledger.Source {
+	s := at(xxh3.HashStringSeed(partition, c.folder), partition, c.bytes+partition)
+	s.Fingerprint.Stamp, s.Path = xxh3.HashString(c.bytes), fmt.Sprintf("/%d/%s/a.csv", c.folder, partition)
+	return s
+}
+
+// tell says that the command has reached a stage, and has found its file in each of some partitions, or has yet to search those.
+func (c command) tell(stage ledger.Stage, partitions ...string) ledger.Balance {
 	c.notice.Stage = stage
 	for _, name := range partitions {
-		c.notice.Found = append(c.notice.Found, ledger.Finding{Partition: name, Files: []uint32{ledger.OwedName(name, uint64(c.notice.Arguments), 1)}})
+		s, found := c.source(name), ledger.Finding{Partition: name, Folder: fmt.Sprint("/", c.folder)}
+		file := ledger.FoundFile{Path: s.Fingerprint.Paths[0], Stamp: s.Fingerprint.Stamp, Name: s.Path}
+		if stage == ledger.Loaded {
+			file.Content = s.Fingerprint.Content
+		}
+		if stage == ledger.Searching {
+			found.Unsearched = []ledger.Unsearched{{Within: []uint64{c.folder}}}
+		} else {
+			found.Listed = []ledger.FoundFile{file}
+		}
+		c.notice.Found = append(c.notice.Found, found)
 	}
-	ok(0, c.Announce(c.ctx, c.notice))
+	return ok(c.Announce(c.ctx, c.notice))
+}
+
+// begin has the command find its files, and offer them.
+func (c command) begin(partitions ...string) ledger.Loading {
+	c.tell(ledger.Found, partitions...)
+	offer := ledger.Offer{Run: c.notice.Run}
+	for _, name := range partitions {
+		offer.Sources = append(offer.Sources, c.source(name))
+	}
+	return ok(c.BeginLoad(c.ctx, "t", c.notice.Loader, offer))
+}
+
+func (c command) succeed(partitions ...string) ledger.Balance {
+	ok(c.commit(c.begin(partitions...), numbers))
+	return c.tell(ledger.Loaded, partitions...)
+}
+
+// expire gives up every open load, as the site does once their loaders have been silent.
+func (f fixture) expire() {
+	for _, open := range f.table().Loading {
+		ok(0, f.InterruptLoad(f.ctx, open.ID))
+	}
 }
 
 func TestALoaderThatIsKilledWhileItSearchesOwesEveryPartition(t *testing.T) {
@@ -78,7 +119,7 @@ func TestNoticesMayComeLateTwiceAndOutOfOrder(t *testing.T) {
 	c.tell(ledger.Found, "day=2")
 	f.same([][]string{open(), f.owed("a")}, [][]string{nil, {"day=2"}})
 
-	ok(0, f.Forgo(f.ctx, "t", "a", nil))
+	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{}))
 	c.tell(ledger.GaveUp, "day=2") // from a node that was down
 	f.same(len(f.owed("a")), 0)
 }
@@ -88,9 +129,10 @@ func TestASuccessMakesGoodOnlyTheFailuresThatBeganBeforeIt(t *testing.T) {
 	f.load("t", "a", file{"x", "day=1"})
 	slow, next := f.command(1), f.command(1)
 	next.tell(ledger.GaveUp, "day=2", "day=3")
-	slow.tell(ledger.Loaded, "day=2", "day=3")
+	again := f.command(1)
+	again.notice.Announcement = slow.tell(ledger.Loaded, "day=2", "day=3").Again
 	f.same(f.owed("a"), []string{"day=2", "day=3"})
-	f.command(1).tell(ledger.Loaded, "day=3")
+	f.same(again.tell(ledger.Loaded, "day=3").Again, "")
 	f.same(f.owed("a"), []string{"day=2"})
 }
 
@@ -98,7 +140,7 @@ func TestFailuresTakeLittleRoomAndForgetNoPartition(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
 	var all []string
-	for folder := range uint32(50) {
+	for folder := range uint64(50) {
 		var hours []string
 		for hour := range 2000 {
 			at := time.Date(1990+int(folder)/2, time.Month(1+6*(folder%2)), 1, hour, 0, 0, 0, time.UTC)
@@ -130,40 +172,6 @@ func TestASuccessEndsItsOwnLoadsWhoseBeginningWentUnanswered(t *testing.T) {
 	f.same([]any{len(open), open[0].ID}, []any{1, another.ID})
 }
 
-func TestALoadThatOvertakesItsDelayedNoticeIsStillOverlookedByAnEarlierPin(t *testing.T) {
-	f := setUp(t)
-	f.load("t", "a", file{"x", "day=1"})
-	pinned := ok(f.Table(f.ctx, "t")).Version
-	overlooked := func(pinned int64, site piece.Site) (partitions []string) {
-		now, began, err := f.DelayedPast(f.ctx, ledger.Table{Name: "t", Version: pinned}, []piece.Site{site})
-		_, loads := ok(now, err).Overlooked(pinned, slices.Collect(maps.Keys(began)))
-		for _, load := range loads {
-			partitions = append(partitions, load.Partitions[0].Name)
-		}
-		return partitions
-	}
-	c := f.command(1)
-	f.load("t", "a", file{"y", "day=2"})
-	f.load("t", "b", file{"z", "day=3"})
-	c.tell(ledger.Loaded, "day=2")
-	f.same(len(overlooked(pinned, "a")), 0)
-
-	c.notice.Delayed = true
-	c.tell(ledger.Found, "day=2")
-	f.same(overlooked(pinned, "a"), []string{"day=2"})
-	f.same(len(overlooked(pinned, "b"))+len(overlooked(ok(f.Table(f.ctx, "t")).Version, "a")), 0)
-}
-
-func TestARepeatMakesGoodAFailureThatAClockHadPutInTheFuture(t *testing.T) {
-	f := setUp(t)
-	f.load("t", "a", file{"x", "day=1"})
-	failed := f.command(1)
-	failed.notice.Began = time.Now().Add(24 * time.Hour)
-	failed.tell(ledger.GaveUp, "day=2")
-	f.command(1).tell(ledger.Loaded, "day=2")
-	f.same(len(f.owed("a")), 0)
-}
-
 func TestAFailureEndsItsOwnOpenLoadsSoThatTheyCanBeForgone(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
@@ -180,17 +188,9 @@ func TestAFailureEndsItsOwnOpenLoadsSoThatTheyCanBeForgone(t *testing.T) {
 func TestASilentLoadThatIsForgoneLeavesNoFailureUnlessItsLoaderReportsOne(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
-	begin := func(c command, partitions ...string) (open ledger.Loading) {
-		c.tell(ledger.Found, partitions...)
-		offer := ledger.Offer{Run: c.notice.Run}
-		for _, name := range partitions {
-			offer.Sources = append(offer.Sources, ledger.Source{ID: piece.Name(name), Partition: name})
-		}
-		return ok(f.BeginLoad(f.ctx, "t", "a/0", offer))
-	}
 	killed, failing := f.command(1), f.command(2)
-	left, _, stalled := begin(killed, "day=2", "day=3"), begin(failing, "day=4"), begin(f.command(3), "day=5")
-	forgone := []string{"day=2", "day=4", "day=5"}
+	left, _, stalled := killed.begin("day=2", "day=3"), failing.begin("day=4"), f.command(3).begin("day=5")
+	forgone := ledger.Waiver{Partitions: []string{"day=2", "day=4", "day=5"}}
 	ok(0, f.Forgo(f.ctx, "t", "a", forgone, ok(f.OpenLoadsIn(f.ctx, "t", "a", forgone))...))
 	ok(0, f.InterruptLoad(f.ctx, left.ID))
 	ok(0, f.InterruptLoad(f.ctx, killed.notice.Announcement))
@@ -210,7 +210,7 @@ func TestASealOrAForgoThatWasSentBeforeALoadDoesNotApplyToIt(t *testing.T) {
 	}{
 		"seal":         {func(f fixture) { f.load("t", "a", file{"y", day}) }, func(f fixture, ctx context.Context) error { return f.Seal(ctx, "t", seal) }},
 		"seal despite": {fail, func(f fixture, ctx context.Context) error { return f.SealDespiteFailure(ctx, "t", seal) }},
-		"forgo":        {fail, func(f fixture, ctx context.Context) error { return f.Forgo(ctx, "t", "a", nil) }},
+		"forgo":        {fail, func(f fixture, ctx context.Context) error { return f.Forgo(ctx, "t", "a", ledger.Waiver{}) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := setUp(t)
@@ -227,46 +227,23 @@ func TestASealOrAForgoThatWasSentBeforeALoadDoesNotApplyToIt(t *testing.T) {
 	}
 }
 
-// loadNamed loads a file that has the same name at every site.
-func (f fixture) loadNamed(site piece.Site, partition string, name uint64) ledger.Load {
-	source := ledger.Source{ID: piece.Name(site, partition, name), Partition: partition}
-	source.Fingerprint = ledger.Fingerprint{Content: source.ID, Name: name, Paths: []uint64{xxh3.HashString(string(site) + partition)}}
-	return ok(f.commit(ok(f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), ledger.Offer{Sources: []ledger.Source{source}})), numbers))
-}
-
 func TestASiteDoesNotOweTheFilesThatItHasHandedToAnHeir(t *testing.T) {
 	f := setUp(t)
-	f.handOver(f.loadNamed("a", "day=1", 1), "b")
-	f.command(1).tell(ledger.GaveUp, "day=1", "day=2")
+	c := f.command(1)
+	f.handOver(f.add("a", plainly, c.source("day=1")), "b")
+	c.tell(ledger.GaveUp, "day=1", "day=2")
 	f.same(f.owed("a"), []string{"day=2"})
 }
 
 func TestAnInheritedFileDoesNotStandForTheHeirsOwnOfThatName(t *testing.T) {
 	f := setUp(t)
-	f.handOver(f.loadNamed("b", "day=1", 1), "a")
+	f.handOver(f.add("b", plainly, f.command(1).source("day=1")), "a")
 	f.command(1).tell(ledger.GaveUp, "day=1")
 	f.same(f.owed("a"), []string{"day=1"})
 
 	f.command(1).tell(ledger.GaveUp, "day=2")
-	f.handOver(f.loadNamed("b", "day=2", 1), "a")
+	f.handOver(f.add("b", plainly, f.command(1).source("day=2")), "a")
 	f.command(2).tell(ledger.Loaded, "day=3")
-	f.same(f.owed("a"), []string{"day=1", "day=2"})
-}
-
-func TestAClockThatIsAheadDoesNotLetEarlierWorkMakeGoodALaterFailure(t *testing.T) {
-	f := setUp(t)
-	f.loadNamed("a", "day=1", 1)
-	slow := f.command(1)
-	slow.notice.Began = time.Now().Add(time.Hour)
-	slow.tell(ledger.Found, "day=2")
-	f.command(1).tell(ledger.GaveUp, "day=2")
-	slow.tell(ledger.Loaded, "day=2")
-	f.same(f.owed("a"), []string{"day=2"})
-
-	corrected := f.command(1) // by its node's clock, it began before the file's first version was committed
-	corrected.notice.Began = time.Now().Add(-time.Hour)
-	corrected.notice.Found = []ledger.Finding{{Partition: "day=1", Files: []uint32{ledger.OwedName("day=1", 1, 0)}, Written: time.Now().Add(time.Minute)}}
-	corrected.tell(ledger.GaveUp)
 	f.same(f.owed("a"), []string{"day=1", "day=2"})
 }
 
@@ -293,60 +270,48 @@ func TestARefusalOfLoadedFilesIsNotGivenUntilItsCommandOwesNothing(t *testing.T)
 func TestAnAnnouncementNeitherHoldsNorOutlivesASitesRemoval(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "b", file{"x", "day=1"})
-	ok(0, f.decrees().Put(f.ctx, "a", standing{1}))
+	ok(0, f.statusChanges().Put(f.ctx, "a", standing{1}))
 	f.command(1).tell(ledger.Searching, "")
 	f.same(ok(f.StakeOf(f.ctx, "a")), ledger.Stake{})
 	f.is(f.removeIfEmpty("a"), nil)
 	ok(0, f.ForgetSite(f.ctx, "a"))
 
 	late := f.command(2).notice
-	late.Found = []ledger.Finding{{Files: []uint32{1}}}
-	f.is(f.Announce(f.ctx, late), ledger.ErrInvalid) // no lead there would ever give it up
+	late.Found = []ledger.Finding{{Listed: []ledger.FoundFile{{Path: 1}}}}
+	f.is(errOf(f.Announce(f.ctx, late)), ledger.ErrInvalid) // no lead there would ever give it up
 	f.same(len(ok(f.Table(f.ctx, "t")).Loading), 0)
 }
 
 func TestARepeatMakesGoodAKilledLoadThatIsStillOpen(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
-	begin := func(c command, partitions ...string) ledger.Loading {
-		c.tell(ledger.Found, partitions...)
-		offer := ledger.Offer{Run: c.notice.Run}
-		for _, name := range partitions {
-			offer.Sources = append(offer.Sources, ledger.Source{ID: piece.Name(name), Partition: name})
-		}
-		return ok(f.BeginLoad(f.ctx, "t", "a/0", offer))
-	}
 	failing := f.command(1)
-	killed, elsewhere, slow, _ := begin(f.command(1), "day=2", "day=3"), begin(f.command(2), "day=4"), begin(f.command(1), "day=5"), begin(failing, "day=6")
-	f.command(1).tell(ledger.Loaded, "day=2", "day=4", "day=5", "day=6")                  // it found other files there
-	f.same(ok(f.OpenLoadsIn(f.ctx, "t", "a", []string{"day=5"})), []piece.Owner{slow.ID}) // it may be running, so jobs go on waiting
-	f.same(ok(f.commit(slow, numbers)).Partitions[0].Repeated, false)
-	ok(0, f.ExpireLoad(f.ctx, killed.ID))
-	ok(0, f.ExpireLoad(f.ctx, elsewhere.ID))
-	f.same(f.owed("a"), []string{"day=3", "day=4"})
+	killed, elsewhere, slow, _ := f.command(1).begin("day=2", "day=3"), f.command(2).begin("day=4"), f.command(1).begin("day=5"), failing.begin("day=6")
+	f.command(1).tell(ledger.Loaded, "day=2", "day=4", "day=5", "day=6") // it found other bytes there
+	f.same(len(ok(f.OpenLoadsIn(f.ctx, "t", "a", ledger.Waiver{Partitions: []string{"day=2", "day=5", "day=6"}}))), 0)
+	f.same(ok(f.commit(slow, numbers)).Partitions[0].Name, "day=5")
+	ok(0, f.InterruptLoad(f.ctx, killed.ID))
+	ok(0, f.InterruptLoad(f.ctx, elsewhere.ID))
 	failing.tell(ledger.GaveUp, "day=6")
-	f.same(f.owed("a"), []string{"day=3", "day=4", "day=6"})
+	f.same(f.owed("a"), []string{"day=3", "day=4"})
+	f.expire()
+	f.same(f.owed("a"), []string{"day=3", "day=4"})
 }
 
 func TestAKilledLoadIsNotOwedAfterItsRepeatsRowsAreDropped(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
-	begin := func(c command) ledger.Loading {
-		c.tell(ledger.Found, "day=2")
-		return ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Run: c.notice.Run, Sources: []ledger.Source{{ID: piece.Name("y"), Partition: "day=2"}}}))
-	}
-	killed, repeat := begin(f.command(1)), f.command(1)
-	ok(f.commit(begin(repeat), numbers))
-	repeat.tell(ledger.Loaded, "day=2")
+	killed := f.command(1).begin("day=2")
+	f.command(1).succeed("day=2")
 	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=2"}, 0))
-	ok(0, f.ExpireLoad(f.ctx, killed.ID))
+	ok(0, f.InterruptLoad(f.ctx, killed.ID))
 	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
 }
 
 func TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded(t *testing.T) {
 	const day = "day=2027-01-04"
 	announce := func(slow command) { slow.tell(ledger.Searching, "") }
-	expire := func(slow command) { ok(0, slow.ExpireLoad(slow.ctx, slow.notice.Announcement)) }
+	expire := func(slow command) { ok(0, slow.InterruptLoad(slow.ctx, slow.notice.Announcement)) }
 	fail := func(slow command) { slow.tell(ledger.GaveUp, day) }
 	die := func(slow command) { slow.tell(ledger.Found, day); expire(slow) }
 	for name, story := range map[string]struct{ searching, beforeSuccess, afterSuccess []func(command) }{
@@ -359,14 +324,14 @@ func TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := setUp(t)
 			f.load("t", "a", file{"x", day})
-			slow, quick := f.command(1), f.command(1)
+			slow := f.command(1)
 			play := func(steps []func(command)) {
 				for _, step := range steps {
 					step(slow)
 				}
 			}
 			play(story.searching)
-			slow.notice.SearchEnded = quick.notice.Began.Add(time.Nanosecond) // so it may have met a file that the other has not
+			quick := f.command(1) // the slow one may yet meet a file that this has not
 			play(story.beforeSuccess)
 			quick.tell(ledger.Loaded, day)
 			play(story.afterSuccess)
@@ -377,62 +342,31 @@ func TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded(t *testing.T) {
 	}
 }
 
-func TestTheLateNoticesOfACommandThatWasMadeGoodOweNothing(t *testing.T) {
-	f := setUp(t)
-	f.load("t", "a", file{"x", "day=1"})
-	killed := f.command(1)
-	killed.tell(ledger.Searching, "")
-	searchEnded := time.Now()
-	f.command(1).tell(ledger.Loaded, "day=2")
-	killed.tell(ledger.Searching, "")
-	killed.notice.SearchEnded = searchEnded
-	killed.tell(ledger.Found, "day=2")
-	killed.tell(ledger.GaveUp, "day=2")
-	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
-}
-
-func TestALoadThatANodeWithASlowClockBeganIsNotMadeGoodByAnEarlierCommand(t *testing.T) {
-	f := setUp(t)
-	f.load("t", "a", file{"x", "day=1"})
-	first, second := f.command(1), f.command(1)
-	first.notice.Began = time.Now().Add(time.Hour)
-	offer := ledger.Offer{Run: second.notice.Run, SearchEnded: first.notice.Began.Add(time.Second), Sources: []ledger.Source{{ID: piece.Name("y"), Partition: "day=2"}}}
-	ok(0, f.AbandonLoad(f.ctx, ok(f.BeginLoad(f.ctx, "t", "a/0", offer)).ID))
-	first.tell(ledger.Loaded, "day=2")
-	f.same(f.owed("a"), []string{"day=2"})
+func TestTheLateCopyOfANoticeThatWasMadeGoodOwesNothing(t *testing.T) {
+	for _, stage := range []ledger.Stage{ledger.Searching, ledger.Found} {
+		t.Run(fmt.Sprint("stage ", stage), func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", file{"x", "day=1"})
+			killed := f.command(1)
+			killed.tell(stage, "day=2")
+			f.command(1).tell(ledger.Loaded, "day=2")
+			killed.tell(ledger.Searching, "day=2")
+			killed.tell(stage, "day=2")
+			f.same(len(f.owed("a"))+len(f.table().Loading), 0)
+		})
+	}
 }
 
 func TestAFailureDoesNotTakeOverFromOneThatOverlappedIt(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
 	slow, quick := f.command(1), f.command(1)
-	quick.notice.Found = []ledger.Finding{{Partition: "day=2", Files: []uint32{7}}} // the other had passed that folder before this came
-	quick.tell(ledger.GaveUp)
-	slow.notice.SearchEnded = time.Now()
-	path := uint32(xxh3.HashString("a" + "day=2")) // which loadNamed gives its file
-	slow.notice.Found = []ledger.Finding{{Partition: "day=2", Files: []uint32{ledger.OwedName("day=2", 1, 1)}, Paths: []uint32{path}, Changed: []int64{0}}}
-	slow.tell(ledger.GaveUp)
-	f.loadNamed("a", "day=2", 1)
+	quick.tell(ledger.GaveUp, "day=2")
+	slow.tell(ledger.GaveUp, "day=2")
+	f.add("a", plainly, slow.source("day=2"))
 	f.same(f.owed("a"), []string{"day=2"})
-}
-
-func TestManyDelayedNoticesTakeLittleRoomAndNoneSeemsLaterThanItWas(t *testing.T) {
-	f := setUp(t)
-	f.load("t", "a", file{"x", "day=1"})
-	var pins []ledger.Table
-	var commands []command
-	for i := range 40 {
-		c := f.command(uint32(1 + i))
-		c.notice.Began, c.notice.Delayed = time.Unix(int64(i+i/20*86400), 0), true // in two outages, a day apart
-		pins, commands = append(pins, ok(f.Table(f.ctx, "t"))), append(commands, c)
-		c.tell(ledger.Searching, "")
-	}
-	for i, c := range commands {
-		_, began, err := f.DelayedPast(f.ctx, pins[i], []piece.Site{"a"})
-		if early := c.notice.Began.Sub(ok(began, err)["a"]); early < 0 || early > time.Minute {
-			t.Errorf("command %d seems to have begun %v sooner than it did", i, early)
-		}
-	}
+	f.add("a", ledger.Intent{Append: true}, quick.source("day=2"))
+	f.same(len(f.owed("a")), 0)
 }
 
 func TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs(t *testing.T) {
@@ -451,9 +385,9 @@ func TestManyLoadersThatWereGivenUpOweNothingOnceAllHaveSucceeded(t *testing.T) 
 	f.load("t", "a", file{"x", "day=0"})
 	var slow []command
 	for i := range 40 {
-		slow = append(slow, f.command(uint32(1+i)))
+		slow = append(slow, f.command(uint64(1+i)))
 		slow[i].tell(ledger.Found, fmt.Sprint("day=", i))
-		ok(0, f.ExpireLoad(f.ctx, slow[i].notice.Announcement))
+		ok(0, f.InterruptLoad(f.ctx, slow[i].notice.Announcement))
 	}
 	for i, c := range slices.Backward(slow) {
 		f.same(slices.Contains(f.owed("a"), "day=0"), true)
@@ -463,52 +397,47 @@ func TestManyLoadersThatWereGivenUpOweNothingOnceAllHaveSucceeded(t *testing.T) 
 }
 
 // A node that was paused handles a request long after its loader has given up, and no outbox knew of it when the repeat succeeded.
-func TestANoticeThatComesAfterItsRepeatHasSucceededOwesNothing(t *testing.T) {
-	for _, stage := range []ledger.Stage{ledger.Searching, ledger.Found, ledger.GaveUp} {
-		for _, dropped := range []bool{false, true} {
-			t.Run(fmt.Sprintf("stage %d, dropped %t", stage, dropped), func(t *testing.T) {
-				f := setUp(t)
-				first := f.command(1)
-				f.load("t", "a", file{"x", "day=1"})
-				f.command(1).tell(ledger.Loaded, "day=1")
-				if dropped {
-					ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
-					f.load("t", "b", file{"y", "day=1"})
-				}
-				first.tell(stage, "day=1")
-				f.same(len(ok(f.Table(f.ctx, "t")).Loading), 0)
-				ok(0, f.ExpireLoad(f.ctx, first.notice.Announcement))
-				f.same(len(f.owed("a")), 0)
-			})
-		}
+func TestANoticeThatComesAfterItsRepeatOwesOnlyWhatTheTableLacks(t *testing.T) {
+	for stage, owed := range map[ledger.Stage]int{ledger.Searching: 1, ledger.Found: 0, ledger.GaveUp: 0} {
+		t.Run(fmt.Sprint("stage ", stage), func(t *testing.T) {
+			f := setUp(t)
+			first, repeat := f.command(1), f.command(1)
+			repeat.bytes = first.bytes
+			repeat.succeed("day=1")
+			for folder := range uint64(20) { // M723: no later success may crowd that one out
+				f.command(2 + folder).succeed("day=2")
+			}
+			first.tell(stage, "day=1")
+			f.expire()
+			f.same(len(f.owed("a")), owed)
+			f.command(1).tell(ledger.Loaded, "day=1")
+			f.same(len(f.owed("a")), 0)
+		})
 	}
 }
 
-func TestALateNoticeStillOwesWhatNoRepeatHasMadeGood(t *testing.T) {
+func TestALateNoticeStillOwesWhatNoRepeatHasLoaded(t *testing.T) {
 	f := setUp(t)
-	f.load("t", "a", file{"x", "day=1"})
-	wider, slow, otherFolder, otherSite := f.command(1), f.command(1), f.command(1+256), f.command(1)
-	otherSite.notice.Loader = "b/0"
-	f.command(1).tell(ledger.Loaded, "day=2", "day=4", "day=5", "day=6", "day=7")
+	repeat, wider, newer, otherFolder, otherSite := f.command(1), f.command(1), f.command(1), f.command(2), f.command(1)
+	wider.bytes, otherFolder.bytes, otherSite.bytes, otherSite.notice.Loader = repeat.bytes, repeat.bytes, repeat.bytes, "b/0"
+	repeat.succeed("day=2", "day=4", "day=5", "day=6")
 	wider.tell(ledger.GaveUp, "day=2", "day=3")
-	slow.tell(ledger.Searching, "")
-	slow.notice.SearchEnded = time.Now()
-	slow.tell(ledger.GaveUp, "day=4")
+	newer.tell(ledger.GaveUp, "day=4")
 	otherFolder.tell(ledger.GaveUp, "day=5")
 	otherSite.tell(ledger.GaveUp, "day=6")
-	f.command(1).tell(ledger.GaveUp, "day=7")
-	f.same([][]string{f.owed("a"), f.owed("b")}, [][]string{{"day=3", "day=4", "day=5", "day=7"}, {"day=6"}})
+	f.same([][]string{f.owed("a"), f.owed("b")}, [][]string{{"day=3", "day=4", "day=5"}, {"day=6"}})
 }
 
 func TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated(t *testing.T) {
+	tier.Slow(t)
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=0"})
 	early := f.command(1)
 	f.command(1).tell(ledger.GaveUp, "day=1", "day=99")
-	for i := uint32(2); i <= 40; i++ {
+	for i := uint64(2); i <= 600; i++ { // M723
 		f.command(i).tell(ledger.GaveUp, fmt.Sprint("day=", i))
 	}
-	for i := uint32(2); i <= 40; i++ {
+	for i := uint64(2); i <= 600; i++ {
 		f.command(i).tell(ledger.Loaded, fmt.Sprint("day=", i))
 	}
 	otherSite := f.command(1)
@@ -522,83 +451,85 @@ func TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated(t *testing.T) {
 	f.same(len(f.owed("a")), 0)
 }
 
-func TestOnlyARepeatThatSeesTheSameDiskMakesGoodAFailure(t *testing.T) {
+func TestOnlyItsOwnLoaderMakesGoodAFailureWithOtherBytes(t *testing.T) {
 	const day = "day=2027-01-04"
-	on := func(f fixture, places []uint32) command {
-		c := f.command(1)
-		c.notice.Places = places
-		return c
-	}
-	dock := []uint32{1, 2, 3}
-	stories := map[string]func(f fixture, failing command, succeed func()){
-		"it failed": func(_ fixture, failing command, succeed func()) { failing.tell(ledger.GaveUp, day); succeed() },
-		"it was killed": func(f fixture, failing command, succeed func()) {
-			failing.tell(ledger.Found, day)
-			succeed()
-			ok(0, f.ExpireLoad(f.ctx, failing.notice.Announcement))
-		},
-		"its notice was late": func(_ fixture, failing command, succeed func()) { succeed(); failing.tell(ledger.GaveUp, day) },
-		"so many failed that they were joined": func(f fixture, failing command, succeed func()) {
-			failing.tell(ledger.GaveUp, day)
-			var others []command
-			for i := range uint32(34) {
-				c := on(f, []uint32{100 + i})
-				c.notice.Found = []ledger.Finding{{Partition: day, Files: []uint32{i}}}
-				c.tell(ledger.GaveUp)
-				others = append(others, c)
-			}
-			for _, c := range others {
-				on(f, c.notice.Places).tell(ledger.Loaded, day)
-			}
-			f.same(len(f.owed("a")), 1)
-			succeed()
-		},
-	}
-	for name, story := range stories {
-		for where, c := range map[string]struct {
-			places []uint32
-			owed   int
-		}{"another machine": {[]uint32{4, 5, 6}, 1}, "a new container": {[]uint32{1, 5, 6}, 0}} {
-			t.Run(name+", "+where, func(t *testing.T) {
+	for name, fail := range map[string]func(command){
+		"it failed":                   func(c command) { c.tell(ledger.GaveUp, day) },
+		"it was killed in its search": func(c command) { c.tell(ledger.Searching, day) },
+		"it was killed after that":    func(c command) { c.tell(ledger.Found, day) },
+		"it was killed as it loaded":  func(c command) { c.begin(day) },
+	} {
+		for loader, owed := range map[string]int{"another machine": 1, "dock": 0} {
+			t.Run(name+", "+loader, func(t *testing.T) {
 				f := setUp(t)
 				f.load("t", "a", file{"x", "day=2027-01-01"})
-				story(f, on(f, dock), func() { on(f, c.places).tell(ledger.Loaded, day) })
-				f.same(len(f.owed("a")), c.owed)
+				fail(f.command(1))
+				next := f.command(1)
+				next.notice.LoaderName = loader
+				next.succeed(day)
+				f.same(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}) == nil, owed == 0)
+				f.expire()
+				f.same(len(f.owed("a")), owed)
 			})
 		}
 	}
 }
 
-func TestARepeatOnNewScratchSpaceMustFindTheFailedLoadsNames(t *testing.T) {
-	const day, scratch = "day=2027-01-04", 7
-	many := make([]uint32, 42)
-	for i := range many {
-		many[i] = uint32(100 - i)
-	}
-	for name, c := range map[string]struct {
-		failed, found []uint32
-		first, second uint32 // likenesses
-		folder        uint32
-		owed          int
-	}{
-		"the same names":           {many[:2], many[:2], scratch, scratch, 1, 0},
-		"many, and one more":       {many[:41], many, scratch, scratch, 1, 0},
-		"one name is missing":      {many[:2], many[1:3], scratch, scratch, 1, 1},
-		"another folder":           {many[:2], many[:3], scratch, scratch, 2, 1},
-		"another machine's disk":   {many[:2], many[:3], scratch, scratch + 1, 1, 1},
-		"neither has any likeness": {many[:2], many[:3], 0, 0, 1, 1},
+func TestALoaderThatIsKilledAfterItsCommitOwesNothing(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=0"})
+	first, c := f.command(1), f.command(1)
+	first.bytes = c.bytes
+	first.tell(ledger.GaveUp, "day=1")
+	ok(0, f.AbandonLoad(f.ctx, c.begin("day=1", "day=2").ID))
+	f.same(f.owed("a"), []string{"day=1", "day=2"})
+	ok(f.commit(c.begin("day=1", "day=2"), numbers))
+	f.same(len(f.owed("a")), 0)
+	f.expire()
+	f.same(len(f.owed("a")), 0)
+}
+
+func TestASuccessThatIsReadAfterItsRowsWereDroppedDoesNotPayForThem(t *testing.T) {
+	f := setUp(t)
+	slow := f.command(1)
+	ok(f.commit(slow.begin("day=1", "day=2"), numbers))
+	f.dropRows(ledger.Selection{Partition: "day=1"})
+	reload := f.command(1)
+	reload.bytes = slow.bytes
+	reload.tell(ledger.GaveUp, "day=1")
+	slow.tell(ledger.Loaded, "day=1", "day=2")
+	f.same(f.owed("a"), []string{"day=1"})
+}
+
+func TestASuccessTellsWhatItsPartitionsAreStillOwedAndOneLoaderCanBeForgone(t *testing.T) {
+	f := setUp(t)
+	other := f.command(2)
+	other.notice.LoaderName = "yard"
+	other.tell(ledger.GaveUp, "day=1", "day=2")
+	f.command(3).tell(ledger.GaveUp, "day=2")
+	f.same(f.command(1).succeed("day=1", "day=3").Owing, "[loader yard owes 1 file of day=1, /2/day=1/a.csv]")
+	f.is(f.Forgo(f.ctx, "t", "a", ledger.Waiver{Loader: "yrd"}), ledger.ErrInvalid)
+	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{Loader: "yard"}))
+	f.same(f.table().Failures("a")[0].Owing, "[loader dock owes 1 file of day=2, /3/day=2/a.csv]")
+}
+
+func TestADebtThatWasSettledDoesNotComeBackWithALaterFailure(t *testing.T) {
+	const day = "day=2027-01-04"
+	for name, settle := range map[string]func(f fixture){
+		"sealed, and the day dropped": func(f fixture) {
+			ok(0, f.SealDespiteFailure(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
+			f.dropRows(ledger.Selection{Partition: day})
+		},
+		"the table dropped": func(f fixture) { f.dropRows(ledger.Selection{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := setUp(t)
-			f.load("t", "a", file{"x", "day=2027-01-01"})
-			run := func(folder, place, likeness uint32, names []uint32, stage ledger.Stage) {
-				try := f.command(folder)
-				try.notice.Places, try.notice.Likeness, try.notice.Found = []uint32{place}, likeness, []ledger.Finding{{Partition: day, Files: names}}
-				try.tell(stage)
-			}
-			run(1, 1, c.first, c.failed, ledger.GaveUp)
-			run(c.folder, 2, c.second, c.found, ledger.Loaded)
-			f.same(len(f.owed("a")), c.owed)
+			f.load("t", "a", file{"x", day}, file{"y", "day=2027-01-03"})
+			f.command(1).tell(ledger.GaveUp, day)
+			settle(f)
+			f.command(2).tell(ledger.GaveUp, day)
+			f.command(2).succeed(day)
+			f.same(len(f.owed("a")), 0)
 		})
 	}
 }

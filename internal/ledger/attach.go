@@ -9,10 +9,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/period"
-	"braid/internal/piece"
-	"braid/internal/pki"
-	"braid/internal/textfile"
+	"braid/internal/base/drift"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/base/textfile"
+	"braid/internal/decide/intact"
 )
 
 // This file records attached tables. A site's listing is the loads that carry its
@@ -20,42 +22,36 @@ import (
 
 // An Attachment says that a site reads a table's files where they lie.
 type Attachment struct {
-	Site     piece.Site
-	Location string
+	Site     piece.Site `cbor:"Site"`
+	Location string     `cbor:"Location"`
 	// Types override those that would be inferred, by column.
-	Types map[string]string `cbor:",omitempty"`
+	Types map[string]string `cbor:"Types,omitempty"`
 	// Text says how its CSV and JSON lines files are written.
-	Text textfile.Options `cbor:",omitzero"`
+	Text textfile.Options `cbor:"Text,omitzero"`
 	// Append says that its files hold new rows even where the table has their bytes.
-	Append bool `cbor:",omitempty"`
+	Append bool `cbor:"Append,omitempty"`
 	// Format is set if the location is an Iceberg or Delta table, and Snapshot then once it has been listed.
-	Format   string    `cbor:",omitempty"`
-	Snapshot *Snapshot `cbor:",omitempty"`
+	Format   string    `cbor:"Format,omitempty"`
+	Snapshot *Snapshot `cbor:"Snapshot,omitempty"`
 	// TrustNewest says that an Iceberg table's newest metadata file may be taken for its present state.
-	TrustNewest bool `cbor:",omitempty"`
-	// Unfinished are the partitions that had a _SUCCESS file, and at the last listing had files but not that. Jobs that may
-	// read them wait. The one without a name stands for all.
-	Unfinished []string `cbor:",omitempty"`
-	// Awaited has the number of _SUCCESS files that a partition or a folder had in or above it, by a hash of its name, while it has
-	// fewer or has no files. Files that come with fewer are unfinished.
-	Awaited map[uint64]uint8 `cbor:",omitempty"`
-	// Emptied is what earlier releases kept in its place: some partitions that had one, and have no files now.
-	Emptied []string `cbor:",omitempty"`
-	// Vanished are the partitions, or whole dates, that had rows and have no files now. The one without a name stands for all.
-	Vanished []string `cbor:",omitempty"`
-	// Thinned has the partitions that were complete and have lost some files, with the number that each had. Here too no name means all.
-	Thinned map[string]int `cbor:",omitempty"`
-	// Had has the rows of what has vanished, until as many are back.
-	Had map[string]Partition `cbor:",omitempty"`
-	// Folders has hashes of the folders in which a partition or date had its nearest _SUCCESS files, if it had several, until all those
-	// are back. Zero stands for files that had none. Here too no name means all.
-	Folders map[string][]uint64 `cbor:",omitempty"`
+	TrustNewest bool `cbor:"TrustNewest,omitempty"`
+	// TrustTimes says that a file's size and time may be taken for its version, on a mount that has no inodes to go by.
+	TrustTimes bool `cbor:"TrustTimes,omitempty"`
+	// Incomplete names the partitions that have lost rows or a _SUCCESS file, as brief does. Jobs that may read them wait.
+	Incomplete []string `cbor:"Incomplete,omitempty"`
+	// OldIncomplete takes the oldest dates out of Incomplete.
+	OldIncomplete intact.Spans `cbor:"1,keyasint,omitempty"`
+	// Lost says which files those are.
+	Lost LostFiles `cbor:"Lost,omitzero"`
+	// Vacated says that a listing has found no files since the last that was recorded.
+	Vacated bool `cbor:"Vacated,omitempty"`
+	Waits
 	// Since is the table's first version with it, and marks its loads.
-	Since int64
+	Since int64 `cbor:"Since"`
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
-	Listings int64
+	Listings int64 `cbor:"Listings"`
 	// Signature is that of the node that recorded the last listing.
-	Signature pki.Signature
+	Signature pki.Signature `cbor:"Signature"`
 }
 
 // Attachment finds a site's attachment.
@@ -68,37 +64,6 @@ func attachmentAt(all []Attachment, site piece.Site) (Attachment, bool) {
 		return all[i], true
 	}
 	return Attachment{}, false
-}
-
-// PartlyBack lists the partitions of an attachment that had vanished, and now have files, but fewer rows than before,
-// and those that lack one of their marked folders.
-// The number of files shows nothing, since the last may be half copied.
-func (t Table) PartlyBack(at Attachment) (names []string) {
-	for name, had := range at.Had {
-		if slices.Contains(at.Vanished, name) {
-			continue
-		}
-		if has := t.Listed(at.Site, name); has.Files > 0 && has.Rows < had.Rows {
-			names = append(names, name)
-		}
-	}
-	for name := range at.Folders {
-		if !slices.Contains(at.Vanished, name) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// Listed counts the files and rows that a site's last listing found in a partition, or in all those of a date.
-func (t Table) Listed(site piece.Site, name string) (sum Partition) {
-	for _, load := range t.Loads {
-		if load.Site == site && load.isAttached() {
-			sum = sum.plus(load.Only(func(p Partition) bool { return selects(name, p.Name) }).Sum())
-		}
-	}
-	return Partition{Files: sum.Files, Rows: sum.Rows}
 }
 
 // without is the head with some attachments taken out.
@@ -120,9 +85,13 @@ type Listing struct {
 	Sources []Source
 	Splits  []piece.Split
 	Columns []piece.Column
+	// Widenings are those that the table, as it was read, and the new files allow.
+	Widenings drift.Widenings
 	// New has the files that must not repeat rows which the table has, and Old the others that the
 	// location still has. Both have their paths.
 	New, Old []Source
+
+	lost *intact.Record // from SetLost
 }
 
 // CommitListing applies a listing in one write, so no version of the table has
@@ -134,6 +103,10 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 		return after, err
 	}
 	load, blobs, err := l.stageLoad(ctx, Load{ID: listing.Load, Site: listing.Site}, listing.Sources, listed)
+	if err != nil {
+		return after, err
+	}
+	lost, err := listing.stageLost(ctx, l)
 	if err != nil {
 		return after, err
 	}
@@ -153,7 +126,7 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 			compared[other.ID] = table.Version
 		}
 		if err := l.update(ctx, func(t *txn) (err error) {
-			after, err = t.commitListing(listing, load, blobs, compared)
+			after, err = t.commitListing(listing, load, blobs, lost, compared)
 			return err
 		}); !errors.Is(err, errUncompared) {
 			return after, err
@@ -163,7 +136,7 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 
 var errUncompared = errors.New("a load has come since the listing's files were compared")
 
-func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, compared map[piece.Owner]int64) (Attachment, error) {
+func (t *txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.Op, compared map[piece.Owner]int64) (Attachment, error) {
 	table, _ := parseLoad(load.ID)
 	h, err := t.history(table)
 	after := listing.Attachment
@@ -173,7 +146,8 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 		after.Since = open.Attached
 		return after, err
 	}
-	if now, _ := attachmentAt(h.Attachments, listing.Site); !found || now.Since != listing.Since || now.Listings != listing.Listings {
+	now, _ := attachmentAt(h.Attachments, listing.Site)
+	if after.Vacated = now.Vacated && !listing.Vacated; !found || now.Since != listing.Since || now.Listings != listing.Listings {
 		return after, fmt.Errorf("the listing of %s has %w", listing.Location, ErrChanged)
 	}
 	if slices.ContainsFunc(listing.uncompared(h.latest().Loads, compared), listing.mayRepeat) {
@@ -186,7 +160,10 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 	if after.Snapshot != nil {
 		h.head, err = h.withSnapshot(after, load.Stats)
 	} else {
-		h.head, err = h.agreed(listing.Columns, load.Stats)
+		h.head, err = h.agreed(drift.Schema{Columns: listing.Columns, Widenings: listing.Widenings}, load)
+	}
+	if err == nil {
+		load, err = underRule(t, h, load, after.Snapshot.renamesSince(now.Snapshot)...)
 	}
 	if err != nil {
 		return after, err
@@ -194,7 +171,7 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 	if after.Since == 0 {
 		after.Since = h.Version + 1
 	}
-	for _, old := range h.loads {
+	for old := range h.all {
 		if retired := listing.Retired[old.ID]; len(retired) > 0 {
 			t.dropFrom(h, old, func(p Partition) bool { return slices.Contains(retired, p.Name) })
 		}
@@ -203,10 +180,17 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 		t.bury(h, load.ID)
 	} else {
 		t.putCommitted(table, load)
-		t.writes = append(t.writes, blobs...)
+		t.Writes = append(t.Writes, blobs...)
 	}
+	t.Writes = append(t.Writes, lost...)
 	t.unsealEmptied(h, listing, load)
 	h.head = h.withRemoval(listing.Changed)
+	if listing.Since == 0 {
+		var err error
+		if h.head, err = payByAttaching(t, h, after); err != nil {
+			return after, err
+		}
+	}
 	after.Signature = t.self.Sign(after.statement(table))
 	h.Attachments = append(h.without(func(a Attachment) bool { return a.Site == after.Site }).Attachments, after)
 	if len(listing.Retired) > 0 || listing.Since == 0 {
@@ -228,7 +212,7 @@ func (t *txn) unsealEmptied(h history, listing Listing, load Load) {
 			})
 		}
 		if slices.ContainsFunc(listing.Changed, covers) && !keepsRows(load) && !slices.ContainsFunc(h.latest().Loads, keepsRows) {
-			t.delete(sealKey(h.Name, seal))
+			t.Delete(sealKey(h.Name, seal))
 		}
 	}
 }
@@ -244,7 +228,7 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		}
 		var removed []string
 		lost, at := losses{}, h.Attachments[slices.IndexFunc(h.Attachments, ended)]
-		for _, load := range h.loads {
+		for load := range h.all {
 			if load.Attached == since {
 				t.dropLoad(h, load)
 				for _, p := range load.Partitions {
@@ -260,7 +244,7 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
 			h.head = h.reshaped(nil)
 			if len(h.Sites) == 0 { // the table is gone, so no drop could clear these, and the next of its name would inherit them
-				h.Losers, h.Setbacks = nil, slices.DeleteFunc(slices.Clone(h.Setbacks), func(s Setback) bool { return s.Dropped })
+				h.Losers, h.FailedLoads = nil, slices.DeleteFunc(slices.Clone(h.FailedLoads), func(s FailedLoad) bool { return s.Dropped })
 			}
 		} else if h.hasOnlySnapshots(h.Attachments) {
 			h.head, _ = h.shapedBy(h.Attachments) // if they disagree, the columns stay, and their next listing says so

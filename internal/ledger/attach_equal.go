@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 func (l Load) isAttached() bool { return l.Attached != 0 }
@@ -87,7 +87,7 @@ func (t Table) describeFile(f *loadedFile) string {
 // apartFromAttached deals, as the intent says, with those of a load's files whose rows the table may have in an attached file.
 func (l *Ledger) apartFromAttached(ctx context.Context, t Table, c *comparison, begun *Loading) error {
 	site, intent := c.site, c.Intent
-	loads := slices.DeleteFunc(slices.Clone(t.Loads), func(l Load) bool { return !l.isAttached() })
+	loads := slices.DeleteFunc(slices.Clone(loadsMarked(t, attachedMark)), func(l Load) bool { return !l.isAttached() })
 	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: begun.Sources})
 	if err != nil {
 		return err

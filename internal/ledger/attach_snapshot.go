@@ -8,16 +8,19 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/drift"
+	"braid/internal/base/piece"
 )
 
 // A Snapshot is what an attachment's last listing found of an Iceberg or Delta table.
 type Snapshot struct {
 	// ID stays the same for as long as the files and the schema do.
-	ID piece.ID
+	ID piece.ID `cbor:"ID"`
 	// Table is the ID that its writers have given it.
-	Table   string
-	Columns []piece.Column
+	Table   string         `cbor:"Table"`
+	Columns []piece.Column `cbor:"Columns"`
+	// FieldIDs has each column's ID, by which a residency rule follows it when it is renamed. One below 1 says that it cannot be.
+	FieldIDs map[string]int `cbor:"230,keyasint,omitempty"`
 }
 
 // withSnapshot is the head once a site's table has the snapshot of its attachment.
@@ -33,7 +36,7 @@ func (h history) withSnapshot(at Attachment, stats []piece.Stats) (head, error) 
 	if h.hasOnlySnapshots(all) {
 		return h.shapedBy(all)
 	}
-	agreed, err := h.widened(at.Snapshot.Columns, stats, all)
+	agreed, err := h.widened(drift.Schema{Columns: at.Snapshot.Columns}, stats, all)
 	if err != nil {
 		return agreed, err
 	}
@@ -48,6 +51,7 @@ func (h history) hasOnlySnapshots(all []Attachment) bool {
 
 // shapedBy goes by the order of the sites' names, so that the columns' order does not depend on which was listed last.
 func (h history) shapedBy(all []Attachment) (head, error) {
+	h.Widenings = nil // nobody has looked at a snapshot's values
 	columns, err := columnsOfSnapshots(slices.SortedFunc(slices.Values(all), func(a, b Attachment) int { return cmp.Compare(a.Site, b.Site) }))
 	if err != nil || slices.Equal(columns, h.latest().Columns) {
 		return h.head, err

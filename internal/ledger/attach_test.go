@@ -3,8 +3,8 @@ package ledger_test
 import (
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // list records a listing of table t at site a, in which one file has replaced all others.

@@ -8,7 +8,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 const (
@@ -21,9 +22,9 @@ const (
 // owner, whole, no later than the write that names it, and deleted only when
 // that owner is dead.
 type Blob struct {
-	_    struct{} `cbor:",toarray"`
-	Hash piece.Hash
-	Size int
+	_    struct{}   `was:"array"`
+	Hash piece.Hash `cbor:"1,keyasint"`
+	Size int        `cbor:"2,keyasint"`
 }
 
 func (b Blob) prefix(owner piece.Owner) string {
@@ -35,26 +36,26 @@ func (b Blob) chunks() int { return (b.Size + chunkSize - 1) / chunkSize }
 func (b Blob) key(owner piece.Owner, chunk int) string { return fmt.Sprint(b.prefix(owner), chunk) }
 
 func (t *txn) deleteBlobs(owner piece.Owner) {
-	t.delete(blobPrefix+string(owner)+"/", clientv3.WithPrefix())
+	t.Delete(blobPrefix+string(owner)+"/", clientv3.WithPrefix())
 }
 
 // stage stores all but the last chunk of a blob. The write that names the blob
 // must include last, so a small blob costs no round of its own.
 func (l *Ledger) stage(ctx context.Context, owner piece.Owner, v any) (blob Blob, last clientv3.Op, err error) {
-	value, err := encodeReadable(v)
+	value, err := kv.EncodeReadable(v)
 	if err != nil {
 		return blob, last, err
 	}
 	blob = Blob{Hash: sha256.Sum256(value), Size: len(value)}
 	put := func(i int) clientv3.Op {
-		return storing(blob.key(owner, i), value[i*chunkSize:min((i+1)*chunkSize, len(value))])
+		return kv.Storing(blob.key(owner, i), value[i*chunkSize:min((i+1)*chunkSize, len(value))])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)
 	for i := range blob.chunks() - 1 {
 		group.Go(func() error {
 			return l.update(ctx, func(t *txn) error {
-				t.writes = append(t.writes, put(i))
+				t.Writes = append(t.Writes, put(i))
 				return nil
 			})
 		})
@@ -66,10 +67,10 @@ func (l *Ledger) stage(ctx context.Context, owner piece.Owner, v any) (blob Blob
 // is not taken for a dead voter.
 func (l *Ledger) readBlob(ctx context.Context, owner piece.Owner, blob Blob, into any) error {
 	if value, ok := l.blobs.Get(blob.Hash); ok {
-		return decode(value, into)
+		return kv.Decode(value, into)
 	}
-	if blob.Size < 0 || blob.Size > maxDecoded {
-		return fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, errCorrupt)
+	if blob.Size < 0 || blob.Size > kv.MaxDecoded {
+		return fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, kv.ErrCorrupt)
 	}
 	value := make([]byte, blob.Size)
 	group, ctx := errgroup.WithContext(ctx)
@@ -77,14 +78,14 @@ func (l *Ledger) readBlob(ctx context.Context, owner piece.Owner, blob Blob, int
 	for i := range blob.chunks() {
 		group.Go(func() error {
 			_, err := view(ctx, l.Local(), func(t *txn) (int, error) {
-				kvs, err := t.peek(blob.key(owner, i))
+				kvs, err := t.Peek(blob.key(owner, i))
 				if err != nil {
 					return 0, err
 				}
 				if kvs[0] == nil {
 					return 0, fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, ErrNotFound)
 				}
-				return copy(value[i*chunkSize:], content(kvs[0].Value)), nil
+				return copy(value[i*chunkSize:], kv.Content(kvs[0].Value)), nil
 			})
 			return err
 		})
@@ -93,8 +94,8 @@ func (l *Ledger) readBlob(ctx context.Context, owner piece.Owner, blob Blob, int
 		return err
 	}
 	if sha256.Sum256(value) != blob.Hash {
-		return fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, errCorrupt)
+		return fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, kv.ErrCorrupt)
 	}
 	l.blobs.Add(blob.Hash, value)
-	return decode(value, into)
+	return kv.Decode(value, into)
 }

@@ -3,20 +3,21 @@ package ledger
 import (
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // FuzzBlobs reads each kind of blob, and uses it as its readers do.
 func FuzzBlobs(f *testing.F) {
 	columns := []piece.Column{{Name: "k", Type: "DECIMAL(9,2)"}}
-	f.Add(content(encode(piece.Manifest{Columns: columns, Shares: 2, Parts: []piece.Part{{Cover: 3, Sites: []piece.Site{"a", "b"}}}})))
-	f.Add(content(encode([]Source{{Partition: "day=1"}})))
-	f.Add(content(encode(piece.Program{Mapper: "cat", Files: map[string][]byte{"a": make([]byte, compressFrom)}})))
+	f.Add(kv.Content(kv.Encode(piece.Manifest{Columns: columns, Shares: 2, Parts: []piece.Part{{Cover: 3, Sites: []piece.Site{"a", "b"}}}})))
+	f.Add(kv.Content(kv.Encode([]Source{{Partition: "day=1"}})))
+	f.Add(kv.Content(kv.Encode(piece.Program{Mapper: "cat", Files: map[string][]byte{"a": make([]byte, 8<<10)}})))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var sources []Source
 		var manifest piece.Manifest
 		for _, blob := range []any{&sources, &manifest, new(piece.Program)} {
-			if decode(summed(text), blob) == nil && decode(encode(blob), blob) != nil {
+			if kv.Decode(kv.Summed(text), blob) == nil && kv.Decode(kv.Encode(blob), blob) != nil {
 				t.Fatalf("%+v was read, but cannot be written again", blob)
 			}
 		}

@@ -16,7 +16,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // answersKept is weeks of a cluster's seals and changes of settings, and far outlasts any connection.
@@ -67,17 +68,17 @@ func (l *Ledger) Admit(ctx context.Context, c Call) error {
 
 func (t *txn) checkNotOvertaken(c Call) error {
 	keys := []string{c.subjectKey(""), c.subjectKey(c.Site)}
-	kvs, err := t.peek(keys...)
-	for i, kv := range kvs {
-		if t.guard(keys[i], kv.GetModRevision()); kv.GetModRevision() <= c.Since {
+	kvs, err := t.Peek(keys...)
+	for i, stored := range kvs {
+		if t.Guard(keys[i], stored.GetModRevision()); stored.GetModRevision() <= c.Since {
 			continue
 		}
 		var latest string
-		if err := decode(kv.Value, &latest); err != nil {
+		if err := kv.Decode(stored.Value, &latest); err != nil {
 			return err
 		}
 		if latest != c.key() {
-			return OvertakenError{t.revision}
+			return OvertakenError{t.Revision}
 		}
 	}
 	return err
@@ -86,8 +87,8 @@ func (t *txn) checkNotOvertaken(c Call) error {
 // checkSentAfter turns back a copy of a request that may have been sent before a revision. It is for what a load has changed,
 // since a load is no call, and would turn back every request about its table if it were.
 func (t *txn) checkSentAfter(revision int64) error {
-	if c, within := t.ctx.Value(callKey{}).(Call); within && revision > c.Since {
-		return OvertakenError{t.revision}
+	if c, within := t.Ctx.Value(callKey{}).(Call); within && revision > c.Since {
+		return OvertakenError{t.Revision}
 	}
 	return nil
 }
@@ -97,7 +98,7 @@ func (t *txn) checkSentAfterCancel(j Job) error {
 	if j.State != Cancelled {
 		return nil
 	}
-	kvs, err := t.peek(j.key())
+	kvs, err := t.Peek(j.key())
 	if err != nil {
 		return err
 	}
@@ -107,12 +108,12 @@ func (t *txn) checkSentAfterCancel(j Job) error {
 // Answer must succeed before the client is told the outcome of a call. Its context is not Within the call.
 func (l *Ledger) Answer(ctx context.Context, c Call, refused bool) error {
 	return l.update(ctx, func(t *txn) error {
-		found, err := t.get(c.key(), new(bool))
+		found, err := t.Get(c.key(), new(bool))
 		if !found {
-			t.put(c.key(), refused)
+			t.Put(c.key(), refused)
 		}
 		if !found && (!c.Aimed || c.Table != "") {
-			t.put(c.subjectKey(c.Site), c.key()) // even if it changed nothing, as when it set what was set already
+			t.Put(c.subjectKey(c.Site), c.key()) // even if it changed nothing, as when it set what was set already
 		}
 		return err
 	})
@@ -120,35 +121,35 @@ func (l *Ledger) Answer(ctx context.Context, c Call, refused bool) error {
 
 // fenceCall takes a transaction's writes away if its call has been answered, and fails it if that has been overtaken.
 func (t *txn) fenceCall() error {
-	c, within := t.ctx.Value(callKey{}).(Call)
-	if !within || len(t.writes) == 0 {
+	c, within := t.Ctx.Value(callKey{}).(Call)
+	if !within || len(t.Writes) == 0 {
 		return nil
 	}
 	var refused bool
-	switch answered, err := t.get(c.key(), &refused); {
+	switch answered, err := t.Get(c.key(), &refused); {
 	case err != nil:
 		return err
 	case refused:
 		return errRefusedBefore
 	case answered:
-		t.writes = nil
+		t.Discard()
 		return nil
 	case c.Aimed:
 		return nil
 	}
-	t.put(c.subjectKey(c.Site), c.key())
+	t.Put(c.subjectKey(c.Site), c.key())
 	return t.checkNotOvertaken(c)
 }
 
 // forgetOldAnswers deletes some of the records beyond answersKept, the oldest first.
 func (t *txn) forgetOldAnswers() error {
-	oldest, err := t.keys(answeredPrefix, clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend), clientv3.WithLimit(buriedAtOnce))
+	oldest, err := t.Keys(answeredPrefix, clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend), clientv3.WithLimit(buriedAtOnce))
 	if err != nil {
 		return err
 	}
-	for _, kv := range oldest.Kvs[:min(len(oldest.Kvs), max(0, int(oldest.Count)-answersKept))] {
-		t.guard(string(kv.Key), kv.ModRevision)
-		t.delete(string(kv.Key))
+	for _, stored := range oldest.Kvs[:min(len(oldest.Kvs), max(0, int(oldest.Count)-answersKept))] {
+		t.Guard(string(stored.Key), stored.ModRevision)
+		t.Delete(string(stored.Key))
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A Submission is one of the copies of a request for a job.
@@ -50,28 +50,28 @@ func (l *Ledger) AnswerRefusal(ctx context.Context) error {
 
 // fenceSubmission guards the write that makes a job. The record of a refusal follows its answer, so that must not hold it back.
 func (t *txn) fenceSubmission(job Job) {
-	s, within := t.ctx.Value(submissionKey{}).(Submission)
+	s, within := t.Ctx.Value(submissionKey{}).(Submission)
 	if !within {
 		return
 	}
 	if !job.Refused {
-		t.guard(s.key(), 0)
+		t.Guard(s.key(), 0)
 	}
 	for _, subject := range s.Follows {
-		t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(submittedKey(subject)), "<", s.Since+1))
+		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(submittedKey(subject)), "<", s.Since+1))
 	}
 	for _, subject := range s.Changes {
-		t.put(submittedKey(subject), true)
+		t.Put(submittedKey(subject), true)
 	}
 }
 
 // checkSubmission says why the guards of fenceSubmission do not hold, if so.
 func (t *txn) checkSubmission(job Job) error {
-	s, within := t.ctx.Value(submissionKey{}).(Submission)
+	s, within := t.Ctx.Value(submissionKey{}).(Submission)
 	if !within {
 		return nil
 	}
-	if kvs, err := t.peek(s.key()); err != nil {
+	if kvs, err := t.Peek(s.key()); err != nil {
 		return err
 	} else if kvs[0] != nil && !job.Refused {
 		return errRefusedBefore
@@ -84,10 +84,10 @@ func (t *txn) checkFollows(s Submission) error {
 	for _, subject := range s.Follows {
 		keys = append(keys, submittedKey(subject))
 	}
-	kvs, err := t.peek(keys...)
-	for _, kv := range kvs {
-		if kv.GetModRevision() > s.Since {
-			return OvertakenError{t.revision}
+	kvs, err := t.Peek(keys...)
+	for _, stored := range kvs {
+		if stored.GetModRevision() > s.Since {
+			return OvertakenError{t.Revision}
 		}
 	}
 	return err

@@ -10,20 +10,21 @@ import (
 	"context"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // A Clock is the latest that the time may have been when it was written, going by most clocks.
 type Clock struct {
-	At time.Time
+	At time.Time `cbor:"At"`
 	// Sites are all that the cluster had then.
-	Sites []piece.Site
+	Sites []piece.Site `cbor:"Sites"`
 }
 
 // SetClock may also move the time back, so that one which was wrong does not last.
 func (l *Ledger) SetClock(ctx context.Context, c Clock) error {
 	return l.update(ctx, func(t *txn) error {
-		t.put(clockKey, c)
+		t.Put(clockKey, c)
 		return nil
 	})
 }
@@ -33,11 +34,11 @@ func (l *Ledger) Clock(ctx context.Context) (Clock, error) { return view(ctx, l,
 
 // clock guards nothing, since an earlier value does nearly as well.
 func (t *txn) clock() (c Clock, err error) {
-	kvs, err := t.peek(clockKey)
+	kvs, err := t.Peek(clockKey)
 	if err != nil || kvs[0] == nil {
 		return c, err
 	}
-	err = decode(kvs[0].Value, &c)
+	err = kv.Decode(kvs[0].Value, &c)
 	return c, err
 }
 

@@ -4,19 +4,21 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"braid/internal/ledger/kv"
 )
 
 func FuzzDecode(f *testing.F) {
-	f.Add(content(encode(Job{Spec: Spec{SQL: strings.Repeat("SELECT ", 50)}})))
-	f.Add(content(encode(Load{Partitions: []Partition{{Name: "day=1"}}})))
+	f.Add(kv.Content(kv.Encode(Job{Spec: Spec{SQL: strings.Repeat("SELECT ", 50)}})))
+	f.Add(kv.Content(kv.Encode(Load{Partitions: []Partition{{Name: "day=1"}}})))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		value := summed(text)
+		value := kv.Summed(text)
 		for _, record := range []any{new(Job), new(Load), new(head)} {
-			if decode(value, record) == nil && decode(encode(record), record) != nil {
+			if kv.Decode(value, record) == nil && kv.Decode(kv.Encode(record), record) != nil {
 				t.Fatalf("%+v was read, but cannot be written again", record)
 			}
 		}
-		if value[0] ^= 1; !errors.Is(decode(value, new(Job)), errCorrupt) {
+		if value[0] ^= 1; !errors.Is(kv.Decode(value, new(Job)), kv.ErrCorrupt) {
 			t.Fatal("a flipped bit went unnoticed")
 		}
 	})

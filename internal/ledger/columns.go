@@ -9,8 +9,9 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/base/drift"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 )
 
 // Agree returns a table's columns after a load. The table gains the columns that
@@ -43,24 +44,36 @@ func lowerAlike(a, b string) bool {
 	return a == b
 }
 
-// agreed is the head once the table has taken in splits with these columns.
-func (h history) agreed(columns []piece.Column, stats []piece.Stats) (head, error) {
-	if err := CheckSpelling(columns, h.latest().Columns); err != nil { // another load may have brought a column since this one chose its names
+// agreed is the head once the table has taken in a load of this schema.
+func (h history) agreed(own drift.Schema, load Load) (head, error) {
+	if err := CheckSpelling(own.Columns, h.latest().Columns); err != nil { // another load may have brought a column since this one chose its names
 		return h.head, err
 	}
-	return h.widened(columns, stats, h.Attachments)
+	if !load.Healed {
+		return h.widened(own, load.Stats, h.Attachments)
+	}
+	// Its rows are the lost ones, in their old types. They have allowed whatever the table has become since, and still do.
+	own.Widenings = drift.AllowedBy(own.Columns)
+	healed, err := h.widened(own, load.Stats, h.Attachments)
+	healed.Widenings = h.Widenings
+	return healed, err
 }
 
 // widened is the head with columns that can hold these too, if that changes no value which the table has or can have back.
-func (h history) widened(columns []piece.Column, stats []piece.Stats, attached []Attachment) (head, error) {
+func (h history) widened(own drift.Schema, stats []piece.Stats, attached []Attachment) (head, error) {
 	now := h.latest()
-	agreed, err := Agree(now.Columns, columns)
+	table := drift.Schema{Columns: now.Columns, Widenings: now.Widenings}
+	both, err := AgreeByValues(table, own)
 	if err == nil { // another load may have widened a column since this one chose its types
-		err = CheckWidening(columns, agreed, stats)
+		err = CheckWidening(Drifted(own, both.Columns), both.Columns, stats)
 	}
-	if err != nil || slices.Equal(agreed, now.Columns) {
+	if err != nil {
 		return h.head, err
 	}
+	if h.Widenings = both.Widenings; slices.Equal(both.Columns, now.Columns) {
+		return h.head, nil
+	}
+	agreed, drifted := both.Columns, Drifted(table, both.Columns)
 	loads := slices.Clone(now.Loads)
 	for _, load := range now.Replaced {
 		if slices.ContainsFunc(load.Partitions, func(p Partition) bool { return p.Replaced.By != "" }) {
@@ -68,7 +81,7 @@ func (h history) widened(columns []piece.Column, stats []piece.Stats, attached [
 		}
 	}
 	for _, load := range loads {
-		if err := CheckWidening(now.Columns, agreed, load.Stats); err != nil {
+		if err := CheckWidening(drifted, agreed, load.Stats); err != nil {
 			return h.head, err
 		}
 	}
@@ -132,13 +145,15 @@ const (
 	maxFields = 1000
 	// unknown is the type of a column that has held no value yet.
 	unknown = `"NULL"`
+	// noKeys is the type of an object that has always been empty.
+	noKeys = `MAP("NULL", "NULL")`
 )
 
 func widen(a, b string) (string, bool) {
 	switch {
-	case a == b, b == unknown:
+	case a == b, b == unknown, b == noKeys && isObject(a):
 		return a, true
-	case a == unknown:
+	case a == unknown, a == noKeys && isObject(b):
 		return b, true
 	}
 	if wide, ok := widenNested(a, b); ok {
@@ -165,10 +180,15 @@ func widen(a, b string) (string, bool) {
 	return "DOUBLE", numeric(a) && numeric(b)
 }
 
+func isObject(typ string) bool {
+	_, _, isMap := sqltext.MapOf(typ)
+	return isMap || len(sqltext.Fields(typ)) > 0
+}
+
 // widenNested widens two lists, maps or structs, part by part.
 func widenNested(a, b string) (string, bool) {
-	// No statistics are kept of what is nested, so nothing could show that a DOUBLE holds the exact numbers stored so far,
-	// or a TIMESTAMP_NS the dates.
+	// No statistics are kept of what is nested, so they cannot show that a DOUBLE holds the exact numbers stored so far,
+	// or a TIMESTAMP_NS the dates. For integers, Drifted may have shown it before this.
 	part := func(a, b string) (string, bool) {
 		wide, ok := widen(a, b)
 		_, _, wasExact := digitsOf(a)
@@ -218,6 +238,10 @@ func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
 		i, j := slices.IndexFunc(before, named), slices.IndexFunc(after, named)
 		if i < 0 || j < 0 || before[i].Type == after[j].Type {
 			continue
+		}
+		if s.Withheld && mayLoseSome(before[i], after[j]) {
+			return fmt.Errorf("%w: column %q would change from %s to %s, which may not hold all its values; add --type '%[2]s=%[3]s' to keep its type",
+				ErrInvalid, s.Column, before[i].Type, after[j].Type)
 		}
 		for _, bound := range []string{s.Min, s.Max} {
 			for part, wide := range parts(before[i], after[j]) { // a nested column has statistics if it holds a very far date
@@ -293,6 +317,16 @@ func inner(typ string) (columns []piece.Column) {
 func mayLose(narrow, wide string) bool {
 	whole, scale, exact := digitsOf(narrow)
 	return exact && whole+scale > doubleDigits && wide == "DOUBLE" || wide == "TIMESTAMP_NS" && narrow != wide && narrow != unknown
+}
+
+// mayLoseSome is for a column whose bounds are not known. Some dates lie beyond every TIMESTAMP.
+func mayLoseSome(narrow, wide piece.Column) bool {
+	for a, b := range parts(narrow, wide) {
+		if mayLose(a.Type, b.Type) || strings.HasPrefix(b.Type, "TIMESTAMP") && a.Type != b.Type && a.Type != unknown {
+			return true
+		}
+	}
+	return false
 }
 
 // keeps reports whether every value of one type, up to the bound, is the same in a wider type.

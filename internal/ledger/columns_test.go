@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func column(name, spelled string) []piece.Column { return []piece.Column{{Name: name, Type: spelled}} }

@@ -21,7 +21,7 @@ import (
 	"context"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -83,15 +83,15 @@ func (l *Ledger) rivalsOf(ctx context.Context, h history, load Load, sources []S
 
 // commute guards what such a write depends on: the head, and some keys as they are now.
 func (t *txn) commute(h history, keys ...string) error {
-	kvs, err := t.peek(keys...)
+	kvs, err := t.Peek(keys...)
 	if err != nil {
 		return err
 	}
 	for i, key := range keys {
-		t.guard(key, kvs[i].GetModRevision())
+		t.Guard(key, kvs[i].GetModRevision())
 	}
-	t.commutes = true
-	t.guard(tablePrefix+h.id, h.headRevision)
+	t.Commutes = true
+	t.Guard(tablePrefix+h.id, h.headRevision)
 	t.touch(h.head)
 	return nil
 }
@@ -101,11 +101,11 @@ func (h head) sealedKey(site piece.Site) string { return sealedPrefix + h.id + "
 
 // commuteCommit is commute for the commit of an open load.
 func (t *txn) commuteCommit(h history, open Load, rivals []piece.Owner) error {
-	t.guard(open.key, open.written)
+	t.Guard(open.key, open.written)
 	for _, id := range rivals {
 		if rival, found := h.load(id); found && rival.Since == 0 {
-			t.guard(rival.key, rival.written)
-			t.put(rivalPrefix+string(id), true)
+			t.Guard(rival.key, rival.written)
+			t.Put(rivalPrefix+string(id), true)
 		}
 	}
 	return t.commute(h, h.sealedKey(open.Site), rivalPrefix+string(open.ID))

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // mostContents adds at most 500 bytes to a load's record. With so few files, reading a list costs far more than comparing it.
@@ -40,9 +40,9 @@ type contentsKey struct {
 }
 
 // keepOnly forgets the loads that no longer have a record.
-func (k *knownContents) keepOnly(places map[piece.Owner]int) {
+func (k *knownContents) keepOnly(h history) {
 	for key := range k.Range {
-		if _, found := places[key.(contentsKey).load]; !found {
+		if _, found := h.load(key.(contentsKey).load); !found {
 			k.Delete(key)
 		}
 	}

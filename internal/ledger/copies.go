@@ -19,6 +19,7 @@ package ledger
 // drain writes that record before it counts copies, so it sees every Drop that relies on its site.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
+	"braid/internal/mesh"
 )
 
 // ErrRead refuses to take away what a job that has not ended may read.
@@ -60,9 +63,9 @@ func withoutSite(sites []piece.Site, site piece.Site) []piece.Site {
 
 // A Spread counts the files of an output that lie at exactly these sites.
 type Spread struct {
-	_     struct{} `cbor:",toarray"`
-	Sites []piece.Site
-	Files int
+	_     struct{}     `was:"array"`
+	Sites []piece.Site `cbor:"1,keyasint"`
+	Files int          `cbor:"2,keyasint"`
 }
 
 // FilesAt counts the output's files that a site should hold.
@@ -156,14 +159,19 @@ func (c Copies) Drop(ctx context.Context, id JobID, surplus []Surplus) error {
 // Surplus lists the files of an output that this node's site must not hold, by a read that goes through
 // the ledger's leader. It is the second step of store.DeleteSurplus, which is the only way to delete them.
 func (c Copies) Surplus(ctx context.Context, id JobID) ([]piece.Hash, error) {
-	current := *c.l
-	current.local = false
-	j, err := view(ctx, &current, func(t *txn) (Job, error) { return t.job(id) })
+	j, err := view(ctx, c.l.current(), func(t *txn) (Job, error) { return t.job(id) })
 	if err != nil {
 		return nil, err
 	}
 	all, err := c.Contents(ctx, j)
 	return all.surplusAt(c.l.self.Node().Site()), err
+}
+
+// AllKept is Ledger.KeptJobs for whoever must miss no output, as before a node or a site is removed.
+// It fails if a record cannot be decoded.
+func (c Copies) AllKept(ctx context.Context) ([]Job, error) {
+	kept, err := view(ctx, c.l, c.l.kept.read)
+	return kept.jobs, cmp.Or(err, kept.unread)
 }
 
 // CheckUnread gives ErrRead if Drop would, so that no disks are read in vain.
@@ -185,8 +193,11 @@ func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, cha
 		}
 		files, next := old.holders(), old
 		change(files, read.Output.Manifest)
-		if next.setHolders(files); slices.Equal(encode(next), encode(old)) {
+		if next.setHolders(files); slices.Equal(kv.Encode(next), kv.Encode(old)) {
 			return nil
+		}
+		if err := c.l.readBlob(ctx, read.Attempt, read.Output.Manifest, kv.ToRewrite{Into: new(catalog)}); err != nil {
+			return err
 		}
 		next.Version++
 		blob, last, err := c.l.stage(ctx, read.Attempt, next)
@@ -200,10 +211,15 @@ func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, cha
 			if err := t.checkStaying(survivors); err != nil {
 				return j, err
 			}
+			if len(survivors) > 0 {
+				if err := checkSegmentsUnread(t, j); err != nil {
+					return j, err
+				}
+			}
 			if err := t.retireCatalog(j, len(survivors) > 0); err != nil {
 				return j, err
 			}
-			t.writes = append(t.writes, last)
+			t.Writes = append(t.Writes, last)
 			j.Output.Manifest = blob
 			j.Output.summarize(files)
 			return j, nil
@@ -219,7 +235,7 @@ func (t *txn) checkStaying(sites []piece.Site) error {
 	for _, site := range sites {
 		if standing, err := t.standingOf(site); err != nil {
 			return err
-		} else if standing != serving {
+		} else if standing != mesh.Serving {
 			return fmt.Errorf("%w: site %s is leaving, so no copy is given up for its own", ErrInvalid, site)
 		}
 	}
@@ -230,18 +246,22 @@ func (t *txn) checkStaying(sites []piece.Site) error {
 // key of pins guards it, so a pin that comes first is seen, and one that comes later is refused.
 func (t *txn) retireCatalog(j Job, takesAway bool) error {
 	var pinned Blob
-	found, err := t.get(readPrefix+string(j.ID), &pinned)
+	found, err := t.Get(readPrefix+string(j.ID), &pinned)
 	if err == nil && found && takesAway {
 		err = t.checkUnread(j.ID)
 	}
 	if pinned != j.Output.Manifest {
-		t.delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
+		t.Delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
 	}
 	return err
 }
 
 func (t *txn) checkUnread(output JobID) error {
-	open, err := t.jobs(openPrefix)
+	// Every pin leaves this mark (see beginReading). Most outputs have none, and thousands of jobs may be open.
+	if marked, err := t.Get(readPrefix+string(output), new(Blob)); !marked || err != nil {
+		return err
+	}
+	open, err := t.openJobs(kv.PassOverNone)
 	for _, j := range open {
 		if slices.ContainsFunc(j.Pin, func(p Pin) bool { return p.reads(output) }) {
 			return fmt.Errorf("%w: job %s", ErrRead, j.ID)

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
-	"braid/internal/piece"
 )
 
 func surplus(site, a, b piece.Site) []ledger.Surplus {
@@ -106,13 +106,13 @@ func TestNoCopyIsDroppedUnderAJobThatReadsIt(t *testing.T) {
 // The drain has counted on the copies at b and c by the time that the keeper's write arrives.
 func TestNoCopyIsDroppedForOneAtASiteThatHasBegunToDrain(t *testing.T) {
 	f := setUp(t)
-	j, decrees := f.thrice("1"), ledger.NewShelf[mesh.Decree](f.near().Ledger, ledger.DecreeShelf)
-	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, decrees.Put(f.ctx, "a", mesh.Decree{Name: "a", Standing: mesh.Draining})) })))
+	j, statusChanges := f.thrice("1"), ledger.NewCollection[mesh.StatusChange](f.near().Ledger, ledger.StatusChangeCollection)
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, statusChanges.Put(f.ctx, "a", mesh.StatusChange{Name: "a", Standing: mesh.Draining})) })))
 	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), ledger.ErrInvalid)
 	named, kept := f.whereIs(j)
 	f.same([]any{named, kept}, "[[a b c] [a b c]]")
 
-	f.is(decrees.Put(f.ctx, "a", mesh.Decree{Name: "a", Standing: mesh.Serving}), nil)
+	f.is(statusChanges.Put(f.ctx, "a", mesh.StatusChange{Name: "a", Standing: mesh.Serving}), nil)
 	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), nil)
 	named, _ = f.whereIs(j)
 	f.same(named, "[a b]")

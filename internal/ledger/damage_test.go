@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
@@ -11,15 +12,16 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/kv"
 )
 
 // forge writes a record with the right checksums, as any node can.
 func (f fixture) forge(key string, content []byte) {
-	ok(f.kv.Put(f.ctx, key, ledger.Stored(key, content)))
+	ok(f.kv.Put(f.ctx, key, kv.Stored(key, content)))
 }
 
-func contentOf(kv *mvccpb.KeyValue) []byte {
-	return kv.Value[:len(kv.Value)-len(ledger.Stored("", nil))]
+func contentOf(pair *mvccpb.KeyValue) []byte {
+	return pair.Value[:len(pair.Value)-len(kv.Stored("", nil))]
 }
 
 // oldest is the first record that was made under a prefix.
@@ -29,7 +31,7 @@ func (f fixture) oldest(prefix string) *mvccpb.KeyValue {
 
 func TestARecordUnderAnotherKeyIsNotRead(t *testing.T) {
 	f := setUp(t)
-	notes := ledger.NewShelf[string](f.Ledger, "note")
+	notes := ledger.NewCollection[string](f.Ledger, "note")
 	f.is(notes.Put(f.ctx, "b", "for b"), nil)
 	ok(f.kv.Put(f.ctx, "shelf/note/c", string(f.oldest("shelf/note/").Value)))
 	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
@@ -72,8 +74,8 @@ func (t *staleTxn) Else(ops ...clientv3.Op) clientv3.Txn { return &staleTxn{t.Tx
 func (t *staleTxn) Commit() (*clientv3.TxnResponse, error) {
 	resp, err := t.Txn.Commit()
 	for _, r := range (*pb.TxnResponse)(resp).GetResponses() {
-		for i, kv := range r.GetResponseRange().GetKvs() {
-			if string(kv.Key) == string(t.old.Key) {
+		for i, pair := range r.GetResponseRange().GetKvs() {
+			if string(pair.Key) == string(t.old.Key) {
 				r.GetResponseRange().Kvs[i] = t.old
 			}
 		}
@@ -87,12 +89,12 @@ func TestWhatIsWrittenCanBeReadBack(t *testing.T) {
 	for i := range 1<<17 + 1 {
 		large[fmt.Sprint(i)] = true
 	}
-	sets := ledger.NewShelf[map[string]bool](f.Ledger, "set")
+	sets := ledger.NewCollection[map[string]bool](f.Ledger, "set")
 	f.is(sets.Put(f.ctx, "large", large), nil)
 	f.same(len(ok(sets.Get(f.ctx, "large"))), len(large))
 
 	// A time is stored as text, whose year has four digits.
-	times := ledger.NewShelf[time.Time](f.Ledger, "time")
+	times := ledger.NewCollection[time.Time](f.Ledger, "time")
 	f.is(times.Put(f.ctx, "far", time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC)), ledger.ErrInvalid)
 	f.same(len(ok(times.All(f.ctx))), 0)
 
@@ -100,7 +102,7 @@ func TestWhatIsWrittenCanBeReadBack(t *testing.T) {
 	for range 1000 {
 		deep = []any{deep}
 	}
-	f.is(ledger.NewShelf[any](f.Ledger, "any").Put(f.ctx, "deep", deep), ledger.ErrInvalid)
+	f.is(ledger.NewCollection[any](f.Ledger, "any").Put(f.ctx, "deep", deep), ledger.ErrInvalid)
 }
 
 func TestARecordThatDoesNotDecodeCanBeDropped(t *testing.T) {
@@ -133,7 +135,8 @@ func TestAJobThatDoesNotDecodeCanBeDroppedAndStopsNoUpkeep(t *testing.T) {
 	fresh := f.near()
 	ok(fresh.Tidy(f.ctx))
 	f.is(fresh.DropUndecodableJob(f.ctx, good.ID), ledger.ErrNotFound)
-	for _, j := range []ledger.Job{bad, open} {
+	f.is(fresh.DropUndecodableJob(f.ctx, bad.ID), ledger.ErrUndecodable) // the open one may read its output
+	for _, j := range []ledger.Job{open, bad} {
 		f.is(fresh.DropUndecodableJob(f.ctx, j.ID), nil)
 		f.same(ok(fresh.Fate(f.ctx, j.Attempt)).Life, ledger.Dead)
 	}
@@ -156,6 +159,8 @@ func TestARecordThatDoesNotDecodeStopsNoListing(t *testing.T) {
 	f.same(len(ok(fresh.OpenJobs(f.ctx))), 1)
 	f.same(len(ok(fresh.Jobs(f.ctx))), 2)
 	ok(fresh.DropAsOf(f.ctx, "good", ledger.Selection{}, 0))
+	f.same(ok(fresh.Tidy(f.ctx)), 0) // the open job that cannot be decoded may have pinned those rows
+	f.is(fresh.DropUndecodableJob(f.ctx, ledger.JobID(path.Base(string(f.oldest("job/open/").Key)))), nil)
 	f.same(ok(fresh.Tidy(f.ctx)), 1)
 	if _, err := fresh.Table(f.ctx, "bad"); err == nil {
 		t.Fatal("a table was read without one of its loads")

@@ -10,6 +10,8 @@ package ledger
 // has it as an input. Only publishing makes a record point to a job that none pointed to, and a job is submitted or
 // reopened only if the records that it read are unchanged. So once an output has neither at some revision, it never
 // has either again, and no race calls for a guard in DropOutput. It guards the table's record all the same, since one member may have lost that.
+//
+// A table that is partitioned, or has been written to, also has a log of segments. See segment.go and segment_life.go.
 
 import (
 	"cmp"
@@ -21,8 +23,10 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/ddl"
-	"braid/internal/piece"
+	"braid/internal/base/ddl"
+	"braid/internal/base/piece"
+	"braid/internal/decide/access"
+	"braid/internal/ledger/kv"
 )
 
 // A Definition is the record of something that a statement has created. A table's has no Query.
@@ -31,6 +35,8 @@ type Definition struct {
 	Owner string `cbor:"10,keyasint"`
 	// Columns are a table's, or a view's as they were when it was created.
 	Columns []piece.Column `cbor:"11,keyasint,omitempty"`
+	// Sources are those of a view's or a macro's query when it was created. They are nil in a record of format 6 or less.
+	Sources *access.Sources `cbor:"210,keyasint,omitempty"`
 	// Job made a table's rows. The next three are copied from its record.
 	Job     JobID `cbor:"12,keyasint,omitempty"`
 	Rows    int64 `cbor:"13,keyasint,omitempty"`
@@ -38,6 +44,8 @@ type Definition struct {
 	Partial bool  `cbor:"15,keyasint,omitempty"`
 	// Seq is that of the last statement that changed it.
 	Seq int64 `cbor:"16,keyasint,omitempty"`
+	// PartitionBy names the columns by which a table is partitioned.
+	PartitionBy []string `cbor:"180,keyasint,omitempty"`
 
 	revision int64 // 0 if there is no such definition
 }
@@ -47,9 +55,9 @@ func (d Definition) Exists() bool { return d.revision != 0 }
 
 // A Use is one version of a definition, or its absence.
 type Use struct {
-	_        struct{} `cbor:",toarray"`
-	Key      ddl.Key
-	Revision int64
+	_        struct{} `was:"array"`
+	Key      ddl.Key  `cbor:"1,keyasint"`
+	Revision int64    `cbor:"2,keyasint"`
 }
 
 // Use says that the key had this definition.
@@ -63,6 +71,8 @@ type Target struct {
 	// Found and In are the table and its schema as the job's submission found them.
 	Found Use `cbor:"4,keyasint"`
 	In    Use `cbor:"5,keyasint"`
+	// PartitionBy names columns of the output. piece.PartitionColumns says which will do.
+	PartitionBy []string `cbor:"180,keyasint,omitempty"`
 }
 
 // noOutput is the Output.Dropped of a statement that only changed definitions.
@@ -81,13 +91,13 @@ func definitionKey(k ddl.Key) string {
 // looks the same before and after. It stays as long as its schema, since a failed job may be retried at any time.
 func undefinedKey(k ddl.Key) string { return undefinedPrefix + k.Schema + "/" + k.Name }
 
-func decodeDefinition(kv *mvccpb.KeyValue) (d Definition, err error) {
-	if kv == nil {
+func decodeDefinition(stored *mvccpb.KeyValue) (d Definition, err error) {
+	if stored == nil {
 		return d, nil
 	}
-	err = decode(kv.Value, &d)
-	if d.revision = kv.ModRevision; d.Seq == 0 { // it was written with its statement's record
-		d.Seq = kv.ModRevision
+	err = kv.Decode(stored.Value, &d)
+	if d.revision = stored.ModRevision; d.Seq == 0 { // it was written with its statement's record
+		d.Seq = stored.ModRevision
 	}
 	return d, err
 }
@@ -108,21 +118,21 @@ func (ds Definitions) Find(ctx context.Context, keys ...ddl.Key) ([]Definition, 
 
 // findDefinitions reads and guards.
 func findDefinitions(t *txn, keys ...ddl.Key) (found []Definition, err error) {
-	for batch := range slices.Chunk(keys, recordsPerRead) {
+	for batch := range slices.Chunk(keys, kv.RecordsPerRead) {
 		places := make([]string, len(batch))
 		for i, key := range batch {
 			places[i] = definitionKey(key)
 		}
-		kvs, err := t.peek(places...)
+		kvs, err := t.Peek(places...)
 		if err != nil {
 			return nil, err
 		}
-		for i, kv := range kvs {
-			d, err := decodeDefinition(kv)
+		for i, stored := range kvs {
+			d, err := decodeDefinition(stored)
 			if err != nil {
 				return nil, err
 			}
-			t.guard(places[i], d.revision)
+			t.Guard(places[i], d.revision)
 			found = append(found, d)
 		}
 	}
@@ -180,11 +190,16 @@ type Change struct {
 	Cascade bool
 	// Absent lists tables that the statement would have dropped or renamed, had they been made yet.
 	Absent []ddl.Key
+	// Grants has each name once.
+	Grants []access.Change
 }
 
 // Apply makes a change, and records its statement as a finished job. It gives ErrChanged if a definition that
 // was consulted has changed since. If the same user and request id have made a job before, it only returns that.
 func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, change Change) (Job, error) {
+	if spec.Binds != nil {
+		return bindDeferred(ctx, ds.l, spec, at, &change)
+	}
 	job := NewJob(spec, at, nonce())
 	job.State, job.Ended, job.Output.Dropped = Finished, spec.Now, noOutput
 	repeated := false
@@ -195,11 +210,12 @@ func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, chang
 			return err
 		}
 		for _, key := range jobKeys(job.ID) {
-			t.guard(key, 0)
+			t.Guard(key, 0)
 		}
-		if err := cmp.Or(t.checkSubmission(job), checkUses(t, spec.Consulted)); err != nil {
+		if err := cmp.Or(t.checkSubmission(job), checkUses(t, spec.Consulted), checkPremises(t, spec.Premises)); err != nil {
 			return err
 		}
+		guardPremises(t, spec.Premises)
 		t.fenceSubmission(job)
 		job.Unsettled = t.voters.Lopsided()
 		t.putJob(Job{}, job)
@@ -212,39 +228,42 @@ func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, chang
 }
 
 func (c Change) write(t *txn) error {
+	if err := c.writeGrants(t); err != nil {
+		return err
+	}
 	if c.Put != nil {
 		d := *c.Put
 		d.Seq = 0
-		t.put(definitionKey(d.Key()), d)
+		t.Put(definitionKey(d.Key()), d)
 		if d.Job != "" {
-			t.put(renamedPrefix+string(d.Job), d.Key())
+			t.Put(renamedPrefix+string(d.Job), d.Key())
 		}
 	}
 	for _, key := range c.Absent {
-		t.put(undefinedKey(key), true)
+		t.Put(undefinedKey(key), true)
 	}
 	if c.Delete == nil {
 		return nil
 	}
 	if c.Delete.Name != "" {
-		t.delete(definitionKey(*c.Delete))
+		t.Delete(definitionKey(*c.Delete))
 		if !c.Delete.Macro {
-			t.put(undefinedKey(*c.Delete), true)
+			t.Put(undefinedKey(*c.Delete), true)
 		}
 		return nil
 	}
 	prefix := schemaPrefix(c.Delete.Schema)
 	if !c.Cascade {
-		inside, err := t.keys(prefix)
+		inside, err := t.Keys(prefix)
 		if err != nil {
 			return err
 		} else if inside.Count > 1 { // one is the schema's own
 			return fmt.Errorf("%w: schema %s is not empty; drop what is in it first, or add CASCADE", ErrInvalid, c.Delete)
 		}
-		t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", t.revision+1).WithPrefix())
+		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", t.Revision+1).WithPrefix())
 	}
-	t.delete(prefix, clientv3.WithPrefix())
-	t.delete(undefinedKey(*c.Delete), clientv3.WithPrefix())
+	t.Delete(prefix, clientv3.WithPrefix())
+	t.Delete(undefinedKey(*c.Delete), clientv3.WithPrefix())
 	return nil
 }
 
@@ -260,16 +279,24 @@ func (j Job) obstacle(t *txn) (reason string, err error) {
 	if err != nil {
 		return "", err
 	}
-	undefined, err := t.peek(undefinedKey(key))
+	undefined, err := t.Peek(undefinedKey(key))
 	if err != nil {
 		return "", err
 	}
 	dropped := undefined[0].GetModRevision()
-	t.guard(undefinedKey(key), dropped)
+	t.Guard(undefinedKey(key), dropped)
 	readsIt := slices.ContainsFunc(j.Uses, func(use Use) bool { return use.Key == key && use.Revision != 0 })
+	written := false
+	if found[0].Job != "" {
+		if written, err = losesWrites(t, j, found[0].Job); err != nil {
+			return "", err
+		}
+	}
 	switch now := found[0]; {
 	case found[1].revision != target.In.Revision:
 		return fmt.Sprintf("schema %s was dropped after the statement began", key.Schema), nil
+	case written:
+		return fmt.Sprintf("another statement has written to table %s since this one began", key), nil
 	case now.revision == target.Found.Revision && dropped < j.Seq:
 	case !now.Exists():
 		return fmt.Sprintf("table %s was dropped or renamed after the statement began", key), nil
@@ -280,16 +307,17 @@ func (j Job) obstacle(t *txn) (reason string, err error) {
 }
 
 // publishTable points the job's table at its output.
-func (j Job) publishTable(t *txn, columns []piece.Column) {
+func (j Job) publishTable(t *txn, columns []piece.Column) Definition {
 	d := Definition{Definition: ddl.Definition{Kind: ddl.Table, Schema: j.Creates.Schema, Name: j.Creates.Name}, Owner: j.User, Columns: AsStored(columns),
-		Job: j.ID, Rows: j.Output.Rows, Bytes: j.Output.Bytes, Partial: len(j.Partial) > 0, Seq: j.Seq}
-	t.put(definitionKey(d.Key()), d)
+		Job: j.ID, Rows: j.Output.Rows, Bytes: j.Output.Bytes, Partial: len(j.Partial) > 0, Seq: j.Seq, PartitionBy: j.Creates.PartitionBy}
+	t.Put(definitionKey(d.Key()), d)
+	return d
 }
 
 // checkRetry refuses to reopen a job that would read a table, view or macro as it no longer is, or could not publish.
 func (j Job) checkRetry(t *txn) error {
 	err := checkUses(t, j.Uses)
-	if _, unread := err.(unanswered); err != nil && !unread {
+	if _, unread := err.(kv.Unanswered); err != nil && !unread {
 		return fmt.Errorf("%w: job %s cannot be retried, since %v; submit its SQL again", ErrInvalid, j.ID, err)
 	}
 	if err != nil || j.Creates == nil {
@@ -308,15 +336,14 @@ func (j Job) refuseIfTable(t *txn) error {
 		return nil
 	}
 	last := j.Creates.Found.Key
-	if _, err := t.get(renamedPrefix+string(j.ID), &last); err != nil {
+	if _, err := t.Get(renamedPrefix+string(j.ID), &last); err != nil {
 		return err
 	}
-	t.delete(renamedPrefix + string(j.ID))
-	kvs, err := t.peek(definitionKey(last))
+	kvs, err := t.Peek(definitionKey(last))
 	if err != nil {
 		return err
 	}
-	t.guard(definitionKey(last), kvs[0].GetModRevision())
+	t.Guard(definitionKey(last), kvs[0].GetModRevision())
 	defined, err := t.defined.read(t)
 	if key, held := defined.Tables[j.ID]; held {
 		return fmt.Errorf("%w: the output of job %s is the table %s; remove it with `braid sql 'DROP TABLE %[3]s'`", ErrInvalid, j.ID, key)

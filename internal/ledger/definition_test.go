@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/ddl"
+	"braid/internal/base/ddl"
 	"braid/internal/ledger"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A Selection is some of a table's rows. A field that is empty selects all.
@@ -107,7 +107,7 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		if err != nil {
 			return err
 		}
-		if !t.unsure {
+		if !t.Unsure {
 			upTo = cmp.Or(version, h.Version)
 		}
 		if h.Version < upTo { // this voter is behind, or the caller is wrong
@@ -133,12 +133,12 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 			}
 		}
 		switch _, known := h.answering(s.Load); {
-		case len(t.writes) > 0 && version == 0: // its client saw no such table
+		case len(t.Writes) > 0 && version == 0: // its client saw no such table
 			dropped = now
 			return t.checkSentAfter(h.lastLoad())
-		case len(t.writes) > 0:
+		case len(t.Writes) > 0:
 			dropped = now
-		case !t.unsure && (upTo == h.Version || s.Load != "" && !known):
+		case !t.Unsure && (upTo == h.Version || s.Load != "" && !known):
 			return fmt.Errorf("table %s%v: %w; `braid loads %[1]s` lists what it has", table, s, ErrNotFound)
 		}
 		return nil
@@ -159,9 +159,9 @@ func (t *txn) lastVersionAlike(h history, s Selection, version int64) (int64, er
 	} else if s == (Selection{}) || version == h.Version {
 		return h.Version, nil
 	}
-	later, err := t.list(sealPrefix+h.id+"/", clientv3.WithMinModRev(version+1))
-	for _, kv := range later {
-		if seal, err := decodeSeal(kv); err != nil || s.names(seal) {
+	later, err := t.List(sealPrefix+h.id+"/", clientv3.WithMinModRev(version+1))
+	for _, stored := range later {
+		if seal, err := decodeSeal(stored); err != nil || s.names(seal) {
 			return version, err
 		}
 	}
@@ -177,7 +177,7 @@ func (s Selection) names(seal Seal) bool {
 
 func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	lost := losses{}
-	for _, load := range h.loads {
+	for load := range h.all {
 		t.rewrite(load, func(p Partition) Partition {
 			if load.Since == 0 || load.entered(p) > upTo || !s.takes(load, p) {
 				return p
@@ -192,9 +192,9 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		})
 	}
 	current := h.Version == upTo
-	h = t.lose(h, s, lost, func(seal Seal) bool { return s.names(seal) && (current || len(t.writes) > 0) })
-	h.head = h.withRemoval(slices.Concat(slices.Collect(maps.Values(lost))...))
-	if load, found := h.answering(s.Load); found && len(t.writes) > 0 {
+	h = t.lose(h, s, lost, func(seal Seal) bool { return s.names(seal) && (current || len(t.Writes) > 0) })
+	h.head = h.withDroppedRows(slices.Concat(slices.Collect(maps.Values(lost))...))
+	if load, found := h.answering(s.Load); found && len(t.Writes) > 0 {
 		h.DroppedLoads = append(slices.Clone(h.DroppedLoads[max(0, len(h.DroppedLoads)+1-droppedLoadsKept):]), droppedLoad{s.Load, load.Origin(), load.Marks})
 	}
 	whole, attached := s == Selection{}, len(h.Attachments)
@@ -203,9 +203,10 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		h.DroppedAt = h.Version + 1
 	}
 	if whole && h.latest().exists() {
-		h.Declaration, h.LastDropped, h.Losers, h.Setbacks, h.Retention = Declaration{}, nil, nil, nil, Retention{}
+		h.Declaration, h.LastDropped, h.Losers, h.FailedLoads, h.Retention = Declaration{}, nil, nil, nil, Retention{}
+		deleteDebts(t, h.id)
 		t.advance(h.reshaped(nil))
-	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
+	} else if len(t.Writes) > 0 || len(h.Attachments) < attached {
 		t.advance(h.head)
 	}
 	return dropped
@@ -213,8 +214,10 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 
 // answering finds the oldest record that has an id, or had it.
 func (h history) answering(id piece.Owner) (Load, bool) {
-	if i := slices.IndexFunc(h.loads, func(load Load) bool { return load.AnswersTo(id) }); i >= 0 {
-		return h.loads[i], true
+	for load := range h.all {
+		if load.AnswersTo(id) {
+			return load, true
+		}
 	}
 	return Load{}, false
 }
@@ -222,9 +225,9 @@ func (h history) answering(id piece.Owner) (Load, bool) {
 // A droppedLoad is remembered so that its files do not come back unnoticed. They are not refused:
 // dropping a load and loading its folder again is also how one load is corrected.
 type droppedLoad struct {
-	ID    piece.Owner
-	Site  piece.Site
-	Marks []uint32
+	ID    piece.Owner `cbor:"ID"`
+	Site  piece.Site  `cbor:"Site"`
+	Marks []uint32    `cbor:"Marks"`
 }
 
 // droppedLoadsKept adds up to a kilobyte to the head, which every change to the table writes.
@@ -270,7 +273,7 @@ func (t *txn) rewrite(load Load, change func(Partition) Partition) {
 
 // lastLoad is the revision at which the table's newest load began.
 func (h history) lastLoad() (revision int64) {
-	for _, load := range h.loads {
+	for load := range h.all {
 		revision = max(revision, load.created)
 	}
 	return revision

@@ -11,13 +11,13 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A droppedColumn is hidden, from a version of the table on, in the rows that came before it.
 type droppedColumn struct {
-	Name  string // in lower case
-	Since int64
+	Name  string `cbor:"Name"` // in lower case
+	Since int64  `cbor:"Since"`
 }
 
 // DropColumn removes a column that a version of the table had. Zero is the latest.
@@ -36,11 +36,11 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 		now := h.latest()
 		left := without(now.Columns, []string{name})
 		switch {
-		case len(left) == len(now.Columns) && t.unsure:
+		case len(left) == len(now.Columns) && t.Unsure:
 			return nil
 		case len(left) == len(now.Columns):
 			return fmt.Errorf("column %q of table %s: %w; `braid tables %[2]s` lists its columns", column, table, ErrNotFound)
-		case len(left) < len(now.Columns)-1: // an earlier release let a table gain both
+		case len(left) < len(now.Columns)-1: // a stored table may have both, though no load adds such a pair
 			return fmt.Errorf("%w: table %s has another column that is named like %q in lower case, and both would go; load its files into a new table without one of them", ErrInvalid, table, column)
 		case len(left) == 0:
 			return fmt.Errorf("%w: %q is the only column of table %s; drop the table instead", ErrInvalid, column, table)
@@ -58,7 +58,7 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 // partitionColumns has, in lower case, the columns in the names of partitions that the table has or can have back.
 func (t Table) partitionColumns() map[string]bool {
 	names, columns := map[string]bool{}, map[string]bool{}
-	for _, load := range slices.Concat(t.Loads, t.Replaced) {
+	for _, load := range slices.Concat(typicalLoads(t), t.Replaced) {
 		for _, p := range load.Partitions {
 			names[p.Name] = true
 		}

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // A drop that reports success has dropped what it names. The client reads the table's version and then
@@ -79,6 +80,7 @@ func TestTheSealOfAnEmptyPartitionIsDroppedOnceWhateverElseChanges(t *testing.T)
 
 // The records of these loads are several times what one write to the test's ledger may have.
 func TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads(t *testing.T) {
+	tier.Slow(t)
 	f := setUpWithin(t, 15*time.Minute) // it needs most of a minute of a core under the race detector, and may share that core
 	const loads = 40
 	var last ledger.Load

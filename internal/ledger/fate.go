@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // A Life is what the ledger proves of an owner. It only ever moves forward.
@@ -22,13 +23,8 @@ const (
 	Dead
 )
 
-const (
-	// RevisionJump is added by a restore. It keeps revisions rising, and with them the order of jobs, however much was written after the backup.
-	RevisionJump = 1 << 32
-	// restoreGrace is how long an operator has to notice that a restore was from too old a copy. What this ledger calls
-	// dead may be an output or a load that a newer copy names: a job that it shows as open may have finished, or a move been committed.
-	restoreGrace = 24 * time.Hour
-)
+// RevisionJump is added by a restore. It keeps revisions rising, and with them the order of jobs, however much was written after the backup.
+const RevisionJump = 1 << 32
 
 // A Fate says which of an owner's files may be deleted.
 type Fate struct {
@@ -42,14 +38,14 @@ type Fate struct {
 	Pinned bool
 	// Tallied says that a kept owner's files were not listed, and all must stay (FateOfStock).
 	Tallied bool
-	// SparedUntil, unless it is zero, says that all synced files must stay because of a recent restore, and when to ask again.
-	SparedUntil time.Time
+	// SparedFor, unless it is zero, says that all synced files must stay because of a recent restore, and when to ask again.
+	SparedFor time.Duration
 }
 
 // Keeps reports whether a file must stay at this node's site. Once it has been false, the file may
 // be deleted there at any later time.
 func (f Fate) Keeps(file piece.Hash) bool {
-	return f.Life == Unknown || f.Life == Alive || f.Tallied || !f.SparedUntil.IsZero() || f.Files[file]
+	return f.Life == Unknown || f.Life == Alive || f.Tallied || f.SparedFor > 0 || f.Files[file]
 }
 
 // Fate applies rule 6 to one owner. It asks the nearest voter: one that is behind can only
@@ -67,13 +63,15 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 	} else if table, ok := parseLoad(owner); ok {
 		fate, err = l.loadFate(ctx, table, owner, stock)
 	}
-	restored := l.voters.Restored() // if that is far ahead, a clock was wrong, and the disks must not fill until then
-	if err != nil || fate.Life <= Alive || time.Since(restored).Abs() >= restoreGrace {
+	// A restore may have been from too old a copy. What this ledger calls dead may then be an output or a load that a
+	// newer copy names: a job that it shows as open may have finished, or a move been committed. A slice can be made again.
+	grace := l.voters.GraceLeft()
+	if err != nil || fate.Life <= Alive || grace == 0 || IsSlice(owner) {
 		return fate, err
 	}
 	isNew, err := l.beganSinceRestore(ctx, owner)
 	if !isNew {
-		fate.SparedUntil, fate.Surplus = restored.Add(restoreGrace), nil
+		fate.SparedFor, fate.Surplus = grace, nil
 	}
 	return fate, err
 }
@@ -87,7 +85,7 @@ func (l *Ledger) beganSinceRestore(ctx context.Context, owner piece.Owner) (bool
 	}
 	return view(ctx, l.Local(), func(t *txn) (bool, error) {
 		j, found, _, err := t.findJob(id)
-		return found && j.Attempt == owner && j.Seq/RevisionJump == t.revision/RevisionJump, err
+		return found && j.Attempt == owner && j.Seq/RevisionJump == t.Revision/RevisionJump, err
 	})
 }
 
@@ -100,6 +98,8 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner,
 			return Dead, nil
 		case found && err == nil:
 			return j.Life(attempt), nil
+		case err == nil:
+			return lifeWithoutJob(t, attempt)
 		}
 		return Unknown, err
 	})
@@ -182,7 +182,7 @@ func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 		if !gone || err != nil {
 			return load, Unknown, err
 		}
-		if kept, err := t.get(interruptedKey(h.id, id), new(interruption)); kept || err != nil {
+		if kept, err := t.Get(interruptedKey(h.id, id), new(interruption)); kept || err != nil {
 			return load, Alive, err
 		}
 		return load, Dead, nil
@@ -208,6 +208,6 @@ func (l Load) neededBy(versions []int64) Load {
 }
 
 func (t *txn) versionsInUse(h history) ([]int64, error) {
-	open, err := t.jobs(openPrefix)
+	open, err := t.openJobs(kv.PassOverNone)
 	return append(h.pinnedVersions(open...), h.Version), err
 }

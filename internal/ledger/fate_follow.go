@@ -9,7 +9,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // FollowFates names each owner whose Fate may have changed, until the context ends, so that
@@ -17,17 +19,17 @@ import (
 // missed, and any Fate from before it may be out of date; it is called first. A Fate that is
 // asked for after a change was told reflects it. The callbacks run one at a time, and must not block.
 //
-// Like Shelf.Follow, it does not hurry a node to another site's voter.
+// Like Collection.Follow, it does not hurry a node to another site's voter.
 func (l *Ledger) FollowFates(ctx context.Context, changed func(piece.Owner), reset func()) {
 	l = l.Local()
-	l.idle = true
+	l.store.Idle = true
 	for ctx.Err() == nil {
 		from, err := view(ctx, l, func(t *txn) (int64, error) {
-			_, err := t.peek(jobPrefix)
-			return t.revision, err
+			_, err := t.Peek(jobPrefix)
+			return t.Revision, err
 		})
 		if err != nil {
-			pause(ctx, rewatchPause)
+			ctxtime.Sleep(ctx, kv.RewatchPause)
 			continue
 		}
 		l.noteTold(from)
@@ -49,15 +51,13 @@ func (l *Ledger) viewLife(ctx context.Context, read func(*txn) (Life, error)) (L
 	told, behind := l.told.Load(), false
 	life, err := view(ctx, l.Local(), func(t *txn) (Life, error) {
 		life, err := read(t)
-		behind = t.revision < told
+		behind = t.Revision < told
 		return life, err
 	})
 	if err != nil || !behind {
 		return life, err
 	}
-	current := *l
-	current.local = false
-	return view(ctx, &current, read)
+	return view(ctx, l.current(), read)
 }
 
 // watchFates returns once it cannot go on where it left off, because that revision has been compacted.
@@ -80,7 +80,7 @@ func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.
 				}); compacted {
 					return
 				}
-				pause(ctx, rewatchPause)
+				ctxtime.Sleep(ctx, kv.RewatchPause)
 			}
 		})
 	}
@@ -89,7 +89,7 @@ func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.
 
 // watchFrom calls back for each change after a revision, which it keeps current, until the watch breaks.
 func (l *Ledger) watchFrom(ctx context.Context, prefix string, seen *int64, each func(*clientv3.Event)) (compacted bool) {
-	client, err := l.pick(ctx)
+	client, err := l.store.Pick(ctx)
 	if err != nil {
 		return false
 	}
@@ -126,7 +126,7 @@ func ownersOf(e *clientv3.Event) (owners []piece.Owner) {
 	if after.ID != "" && after.State.Ended() {
 		owners = append(owners, after.Attempt)
 	}
-	if before.ID != "" && after.ID != "" && before.Attempt != after.Attempt { // retried while it ran
+	if before.ID != "" && (after.ID != "" || before.IsSlice()) && before.Attempt != after.Attempt { // retried while it ran, or a dropped slice
 		owners = append(owners, before.Attempt)
 	}
 	return owners

@@ -11,10 +11,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // fixture is a ledger of two sites whose calls to etcd are counted, and can fail.
@@ -40,7 +40,7 @@ func setUpWithin(t *testing.T, limit time.Duration) fixture {
 	authority, disks := ok(pki.NewAuthority()), new(ledgertest.Disks)
 	var connect func() fixture
 	connect = func() fixture {
-		kv, own := &flakyKV{KV: client.KV}, clientv3.NewCtxClient(ctx)
+		kv, own := &flakyKV{KV: client.KV, member: client}, clientv3.NewCtxClient(ctx)
 		own.KV, own.Watcher, own.Maintenance = kv, client.Watcher, client.Maintenance
 		at := func(site piece.Site) *ledger.Ledger {
 			return ledgertest.Open(own, ok(authority.Issue(piece.Node(site+"/0"))), disks.At(site), 2)
@@ -52,6 +52,8 @@ func setUpWithin(t *testing.T, limit time.Duration) fixture {
 
 type flakyKV struct {
 	clientv3.KV
+	member *clientv3.Client
+	walked atomic.Int64 // keys that the voter went through
 	calls  atomic.Int64
 	rounds atomic.Int64 // calls that need the leader
 	read   atomic.Int64 // bytes of values
@@ -109,6 +111,7 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	}
 	resp, err := t.Txn.Commit()
 	for i := 0; err == nil && i < len(resp.Responses); i++ {
+		t.kv.walked.Add(resp.Responses[i].GetResponseRange().GetCount())
 		for _, kv := range resp.Responses[i].GetResponseRange().GetKvs() {
 			t.kv.read.Add(int64(len(kv.Value)))
 		}

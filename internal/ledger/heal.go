@@ -17,7 +17,7 @@ import (
 	"maps"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // findLost asks about the partitions, at this site, in which an offered file's bytes were loaded.

@@ -9,8 +9,9 @@ import (
 	"slices"
 	"testing"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func TestAnHeirThatHasHandedRowsOnStillKnowsTheirFiles(t *testing.T) {
@@ -132,6 +133,7 @@ func (w drainedWorld) miscounted(table ledger.Table) map[string]int {
 }
 
 func TestEachSitesFilesCountOnceThroughMovesHealsAndReverts(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // BenchmarkHundredLoadsANight gives, on some nights, the time of one load and of what a job reads after it.

@@ -11,8 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // cost gives the bytes of records that a step reads.
@@ -232,6 +233,7 @@ func TestACommitThatCrossesASealOrAPinIsOrdered(t *testing.T) {
 }
 
 func TestAWriterThatDiedInTheQueueDoesNotBlockIt(t *testing.T) {
+	tier.Slow(t)
 	f := setUp(t)
 	load := f.load("t", "a", file{"x", "day=1"})
 	ticket := "turn/" + string(load.ID[len("load-"):][:16]) + "/dead"
@@ -282,4 +284,11 @@ func TestAFateIsNeverOlderThanAChangeThatWasTold(t *testing.T) {
 	f.same(<-told, j.Attempt)
 	f.kv.stale.Store(behind)
 	f.same(f.life(j.Attempt), ledger.Dead)
+}
+
+func TestAnOutputThatNoJobHasReadIsFoundUnreadWithoutReadingTheOpenJobs(t *testing.T) {
+	f := setUp(t)
+	output := ok(f.publish(f.submit("first", "")))
+	f.submit("second", "")
+	f.same(f.cost(func() { ok(0, f.Copies().CheckUnread(f.ctx, output.ID)) }), 0)
 }

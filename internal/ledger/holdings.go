@@ -8,8 +8,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"braid/internal/piece"
-	"braid/internal/splitlist"
+	"braid/internal/base/piece"
+	"braid/internal/base/splitlist"
 )
 
 // A Holding sums up what one site has of a table.
@@ -58,7 +58,8 @@ type statSums struct {
 }
 
 func newStatSums() *statSums {
-	return &statSums{maphash.MakeSeed(), must(lru.New[uint64, piece.Split](cachedSums))}
+	byRun, _ := lru.New[uint64, piece.Split](cachedSums) // fails only for a size below 1
+	return &statSums{maphash.MakeSeed(), byRun}
 }
 
 // of is splitlist.Merge over the loads. A nil statSums remembers nothing.
@@ -85,7 +86,7 @@ func (s *statSums) of(columns []piece.Column, loads []*Load) []piece.Stats {
 	return splitlist.Merge(columns, []piece.Split{sum})
 }
 
-// nameRuns names each run from the first load on. A load's statistics change only by a dropped column.
+// nameRuns names each run from the first load on. A load's statistics change only by a dropped column, or one whose bounds are withheld.
 func (s *statSums) nameRuns(columns []piece.Column, loads []*Load) []uint64 {
 	var hash maphash.Hash
 	hash.SetSeed(s.seed)
@@ -95,13 +96,13 @@ func (s *statSums) nameRuns(columns []piece.Column, loads []*Load) []uint64 {
 	names := make([]uint64, len(loads))
 	for i, load := range loads {
 		maphash.WriteComparable(&hash, load.ID)
-		maphash.WriteComparable(&hash, len(load.Stats))
+		maphash.WriteComparable(&hash, [2]int{len(load.Stats), load.withheld})
 		names[i] = hash.Sum64()
 	}
 	return names
 }
 
-// bySince is the order of a table's loads. Those that are open come first.
+// bySince is the order of a table's loads.
 func bySince(a, b *Load) int {
 	if a.Since != b.Since {
 		return cmp.Compare(a.Since, b.Since)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // correctedBy lists the partitions in which a load at an heir makes good a drop of inherited rows. So does one that brings
@@ -15,17 +15,17 @@ import (
 func (t Table) correctedBy(load Load, intent *pending) (partitions []string) {
 	returns := intent.Inherits && t.Retention.Reopened
 	replaces := func(name string) bool {
-		return len(intent.Replace) > 0 && slices.ContainsFunc(t.Loads, func(l Load) bool { return l.Origin() == load.Site && slices.Contains(l.Corrects, name) })
+		return len(intent.Replace) > 0 && slices.ContainsFunc(typicalLoads(t), func(l Load) bool { return l.Origin() == load.Site && slices.Contains(l.Corrects, name) })
 	}
-	t.Setbacks = slices.DeleteFunc(slices.Clone(t.Setbacks), func(s Setback) bool { return !s.Dropped || s.Heir != load.Site })
+	t.FailedLoads = slices.DeleteFunc(slices.Clone(t.FailedLoads), func(s FailedLoad) bool { return !s.Dropped || s.Heir != load.Site })
 	drops := t.unsettled()
 	for _, p := range load.Partitions {
-		if slices.ContainsFunc(t.Loads, func(l Load) bool {
+		if slices.ContainsFunc(typicalLoads(t), func(l Load) bool {
 			return l.Origin() == load.Site && l.has(p.Name) && !slices.Contains(l.Corrects, p.Name)
 		}) {
 			continue // the heir has rows of its own there, which this load may replace
 		}
-		if returns && t.Retention.HasExpired(p.Name) || replaces(p.Name) || slices.ContainsFunc(drops, func(s Setback) bool { return slices.Contains(s.Partitions, p.Name) }) {
+		if returns && t.Retention.HasExpired(p.Name) || replaces(p.Name) || slices.ContainsFunc(drops, func(s FailedLoad) bool { return slices.Contains(s.Partitions, p.Name) }) {
 			partitions = append(partitions, p.Name)
 		}
 	}
@@ -44,11 +44,11 @@ func (l Load) uncorrected() []string {
 // offersInheritedHistory reports whether an heir's files include the table's oldest date, which it holds for another site.
 // Its expired files then need not begin its history: if the files of that date are its own, loading them does.
 func (t Table) offersInheritedHistory(site piece.Site, offered []string) bool {
-	if !slices.ContainsFunc(t.Loads, func(l Load) bool { return l.inheritedBy(site) }) {
+	if !slices.ContainsFunc(typicalLoads(t), func(l Load) bool { return l.inheritedBy(site) }) {
 		return false
 	}
 	by, oldest, held := t.DateColumns(), time.Time{}, []string(nil)
-	for _, load := range t.Loads {
+	for _, load := range typicalLoads(t) {
 		for _, p := range load.Partitions {
 			date, dated := by.Parse(p.Name)
 			if dated && (oldest.IsZero() || date.Start.Before(oldest)) {

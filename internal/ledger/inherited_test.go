@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func TestExpiredFilesBeginAnHeirsHistoryUnlessItOffersTheOldestInheritedDate(t *testing.T) {

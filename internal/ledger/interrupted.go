@@ -14,15 +14,18 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // An interruption is what is remembered of a load while its splits are kept.
 type interruption struct {
-	Site piece.Site
-	At   time.Time
+	Site piece.Site `cbor:"Site"`
+	At   time.Time  `cbor:"At"`
 
 	key string
+
+	_ struct{} `retired:"Checked,Files,Sample"`
 }
 
 func interruptedKey(table string, load piece.Owner) string {
@@ -39,21 +42,15 @@ func OfOneTable(a, b piece.Owner) bool {
 // AbandonLoad makes a load dead for good, so that its splits are deleted. A load
 // that has been committed stays as it is.
 func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
-	return l.giveUp(ctx, id, false, false)
+	return l.giveUp(ctx, id, false)
 }
 
-// InterruptLoad is AbandonLoad, but keeps the splits if the load is resumable and no other has brought its files.
+// InterruptLoad is AbandonLoad, but keeps the splits if the load is resumable and its files are still owed.
 func (l *Ledger) InterruptLoad(ctx context.Context, id piece.Owner) error {
-	return l.giveUp(ctx, id, true, false)
+	return l.giveUp(ctx, id, true)
 }
 
-// ExpireLoad is InterruptLoad for a loader that has gone silent. That one probably failed long ago,
-// so it owes nothing that a repeat has made good since.
-func (l *Ledger) ExpireLoad(ctx context.Context, id piece.Owner) error {
-	return l.giveUp(ctx, id, true, true)
-}
-
-func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep, silent bool) error {
+func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 	table, ok := parseLoad(id)
 	if !ok {
 		return fmt.Errorf("%w: %q is not a load", ErrInvalid, id)
@@ -64,39 +61,55 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep, silent bool) 
 		if err != nil || !found || load.Since != 0 {
 			return err
 		}
-		t.dismiss(h, load, load.Began)
-		if load.Announces && h.hasBegun(load) || h.wasRerun(load) { // then no job need wait for this one
-			t.extend(h.head)
-			return nil
+		if load.Announces { // its loader may only be slow, so its later notices still count
+			t.erase(h, id)
+		} else {
+			t.bury(h, id)
 		}
-		if keep && load.Pending != nil && load.Pending.Resumable {
+		if keep && load.Pending != nil && load.Pending.Resumable && len(load.Partitions) > 0 && !h.wasRerun(load) {
 			kept := interruption{Site: load.Site}
 			if kept.At, err = t.stamp(time.Now()); err != nil {
 				return err
 			}
-			t.put(interruptedKey(table, id), kept)
+			t.Put(interruptedKey(table, id), kept)
 		}
-		if silent {
-			load = load.unrepeated()
-		}
-		if load.Announces { // it may have been recorded between a success's read and its write
-			if load, err = t.lessMadeGood(h, load); err != nil {
-				return err
-			}
-		}
-		if load.Healed { // jobs that need the lost rows fail anyway, and those may turn up
-			t.extend(h.head)
-		} else {
-			t.extend(h.withSetback(load.setback()))
-		}
-		return nil
+		next, err := leaveDebt(t, h, load)
+		t.extend(next)
+		return err
 	})
+}
+
+// leaveDebt records what a load that is given up owes, and gives the head to write.
+func leaveDebt(t *txn, h history, load Load) (head, error) {
+	if load.Healed { // jobs that need the lost rows fail anyway, and those may turn up
+		return h.head, nil
+	}
+	r, err := readRun(t, h, load.run())
+	if err != nil {
+		return h.head, err
+	}
+	debt := r.Debt
+	if r.lose(load.ID); r.written != 0 {
+		r.save()
+	} else if !load.Listed && !h.wasRerun(load) {
+		debt = unknownIn(partitionNames(load.Partitions))
+	}
+	if len(debt.Parts) == 0 {
+		return h.head, nil
+	}
+	a, err := readAccount(t, h, load.Site)
+	if err != nil {
+		return h.head, err
+	}
+	err = a.add(r.id, debt)
+	next, _ := a.save()
+	return next, err
 }
 
 // wasRerun reports whether another load has brought an open load's files since it began.
 func (h history) wasRerun(open Load) bool {
 	return open.Pending != nil && slices.ContainsFunc(h.latest().Loads, func(other Load) bool {
-		return other.Site == open.Site && other.Since > open.Pending.Checked && other.Brings(open.Files)
+		return other.Site == open.Site && other.Since > open.Pending.Checked && other.Files == open.Files
 	})
 }
 
@@ -105,9 +118,9 @@ func (l *Ledger) ReleaseInterrupted(ctx context.Context, id piece.Owner, site pi
 	table, _ := parseLoad(id)
 	return l.update(ctx, func(t *txn) error {
 		var kept interruption
-		found, err := t.get(interruptedKey(table, id), &kept)
+		found, err := t.Get(interruptedKey(table, id), &kept)
 		if found && err == nil && kept.Site == site {
-			t.delete(interruptedKey(table, id))
+			t.Delete(interruptedKey(table, id))
 		}
 		return err
 	})
@@ -118,8 +131,8 @@ func (l *Ledger) ExpireInterrupted(ctx context.Context, before time.Time) error 
 	return l.updateIfDue(ctx, func(t *txn) error {
 		all, err := t.interruptions("")
 		for _, kept := range all {
-			if kept.At.Before(before) && len(t.writes) < buriedAtOnce {
-				t.delete(kept.key)
+			if !kept.At.IsZero() && kept.At.Before(before) && len(t.Writes) < buriedAtOnce {
+				t.Delete(kept.key)
 			}
 		}
 		return err
@@ -130,20 +143,20 @@ func (l *Ledger) ExpireInterrupted(ctx context.Context, before time.Time) error 
 func (t *txn) releaseInterrupted(h history) error {
 	all, err := t.interruptions(h.id + "/")
 	for _, kept := range all[:min(len(all), buriedAtOnce)] { // any others expire
-		t.delete(kept.key)
+		t.Delete(kept.key)
 	}
 	return err
 }
 
-// interruptions takes a record that cannot be read for one that has long expired.
+// interruptions gives a record that cannot be decoded with its key alone. It never expires, and goes with its table.
 func (t *txn) interruptions(below string) (all []interruption, err error) {
-	kvs, err := t.list(interruptedPrefix + below)
-	for _, kv := range kvs {
+	kvs, err := t.List(interruptedPrefix + below)
+	for _, stored := range kvs {
 		var kept interruption
-		if decode(kv.Value, &kept) != nil {
+		if kv.Decode(stored.Value, &kept) != nil {
 			kept = interruption{}
 		}
-		kept.key = string(kv.Key)
+		kept.key = string(stored.Key)
 		all = append(all, kept)
 	}
 	return all, err

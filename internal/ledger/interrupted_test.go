@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func TestAnInterruptedLoadKeepsItsSplitsForAWhileAndCannotBeCommitted(t *testing.T) {
@@ -43,27 +43,32 @@ func TestAnInterruptedLoadKeepsItsSplitsForAWhileAndCannotBeCommitted(t *testing
 
 func TestALoadWhoseRerunCameFirstLeavesNoWarningAndNoSplits(t *testing.T) {
 	f := setUp(t)
-	killed := ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{at(1, "day=1", "x")}, Resumable: true}))
-	f.add("a", plainly, at(1, "day=1", "corrected"))
+	first := f.command(1)
+	killed := ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Run: first.notice.Run, Sources: []ledger.Source{first.source("day=1")}, Resumable: true}))
+	f.command(1).succeed("day=1")
 	ok(0, f.InterruptLoad(f.ctx, killed.ID))
-	f.same(len(ok(f.Table(f.ctx, "t")).OpenSetbacks()), 0)
+	f.same(len(ok(f.Table(f.ctx, "t")).OpenFailedLoads()), 0)
 	f.same(ok(f.Fate(f.ctx, killed.ID)).Life, ledger.Dead)
 }
 
-// A load that is refused at its beginning for that reason leaves no setback, so one that learns of it later must not either.
+// A load that is refused at its beginning for that reason leaves no failed load, so one that learns of it later must not either.
 func TestALoadThatLostARaceForItsFilesDoesNotStopTheSeal(t *testing.T) {
 	f := setUp(t)
 	const day = "day=2027-01-04"
 	seal := func(site piece.Site) error { return f.Seal(f.ctx, "t", ledger.Seal{Site: site, Partition: day}) }
 	offers := map[piece.Site][]ledger.Source{"b": {at(2, day, "x")}, "c": {at(3, day, "x"), at(4, day, "y")}}
+	runs := map[piece.Site]ledger.Run{"b": f.command(1).notice.Run, "c": f.command(1).notice.Run}
+	offer := func(site piece.Site) (ledger.Loading, error) {
+		return f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), ledger.Offer{Run: runs[site], Sources: offers[site]})
+	}
 	var open []ledger.Loading
-	for site, sources := range offers {
-		open = append(open, ok(f.offer(site, plainly, sources...)))
+	for site := range offers {
+		open = append(open, ok(offer(site)))
 	}
 	f.add("a", plainly, at(1, day, "x"))
 	for _, load := range open {
 		ok(0, f.AbandonLoad(f.ctx, load.ID))
-		f.is(errOf(f.offer(load.Site, plainly, offers[load.Site]...)), ledger.ErrInvalid)
+		f.is(errOf(offer(load.Site)), ledger.ErrInvalid)
 	}
 	f.is(seal("b"), nil)
 	f.is(seal("c"), ledger.ErrInvalid) // the table still lacks one of its files
@@ -85,22 +90,22 @@ func TestWhatASlowClockInterruptsOrReplacesIsKeptForItsWholeTime(t *testing.T) {
 
 func TestALoadOfAllButOneOfAKilledLoadsFilesIsNotItsRerun(t *testing.T) {
 	const first, second = "day=2027-01-03", "day=2027-01-04"
-	for _, count := range []uint64{31, 32, 500} {
+	for _, count := range []int{31, 32, 500} {
 		for _, whole := range []bool{false, true} {
 			t.Run(fmt.Sprint(count, whole), func(t *testing.T) {
 				f := setUp(t)
-				var most []ledger.Source
-				for path := range count {
-					most = append(most, at(1+path, first, fmt.Sprint(path)))
+				var most []string
+				for n := range count {
+					most = append(most, fmt.Sprint(first, "/n=", n))
 				}
-				killed := ok(f.offer("a", plainly, append(slices.Clone(most), at(1000, second, "last"))...))
-				want, sealing := []string{first, second}, ledger.ErrLoading
+				f.command(1).begin(append(slices.Clone(most), second)...)
+				want, sealing := []string{second}, ledger.ErrLoading
 				if whole {
-					most, want, sealing = append(most, at(1000, second, "corrected"), at(1001, second, "one more")), []string{}, nil
+					most, want, sealing = append(most, second, second+"/n=1"), []string{}, nil
 				}
-				f.add("a", plainly, most...)
+				f.command(1).succeed(most...)
 				f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: second}), sealing)
-				ok(0, f.ExpireLoad(f.ctx, killed.ID))
+				f.expire()
 				f.same(f.owed("a"), want)
 			})
 		}

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/permit"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/decide/permit"
 )
 
 // A JobID is derived from the user and the request id, so a repeated submission
@@ -24,7 +25,7 @@ func IDOf(user, requestID string) JobID {
 // A State is where a job stands. Only Finished is final.
 type State string
 
-// A job waits until its input is pinned.
+// A job waits until its input is pinned. It is Reported as waiting until that pin is final.
 const (
 	Waiting   State = "waiting"
 	Running   State = "running"
@@ -52,7 +53,9 @@ type Spec struct {
 	// Program, if set, runs over the one table that the SQL names.
 	Program Blob `cbor:"31,keyasint,omitzero"`
 	// Limits are those that the job set for itself.
-	Limits piece.Limits `cbor:"45,keyasint,omitzero"`
+	Limits piece.Limits `cbor:"213,keyasint,omitzero"`
+	// FourLimits is only in stored records, and lacks the limit on egress. It becomes Limits as it is read.
+	FourLimits [4]int64 `cbor:"45,keyasint,omitzero"`
 	// AllowPartial runs the job on what is there, without waiting for late sites.
 	AllowPartial bool `cbor:"60,keyasint,omitempty"`
 	// TimeZone names the zone in which the SQL computes. Empty is UTC.
@@ -63,15 +66,33 @@ type Spec struct {
 	Statement string `cbor:"80,keyasint,omitempty"`
 	// Creates is set if the output is to be a table.
 	Creates *Target `cbor:"81,keyasint,omitempty"`
+	// Writes is set if the output is to change a table that exists.
+	Writes *Write `cbor:"180,keyasint,omitempty"`
 	// SearchPath has the schemas in which the SQL's names were looked for, before public.
 	SearchPath []string `cbor:"82,keyasint,omitempty"`
 	// Expanded is the query to run, if that is not the SQL itself. It has no views, macros or schemas.
 	Expanded string `cbor:"83,keyasint,omitempty"`
 	// Uses lists the definitions that the query reads.
 	Uses []Use `cbor:"84,keyasint,omitempty"`
+	// Outstanding has the request ids of refused submissions of this name, the oldest first, for which no job has been accepted since.
+	// An empty one stands for any that cannot be repeated. See service/own_output.go.
+	Outstanding []string `cbor:"138,keyasint,omitempty"`
+	// Night is a digest of the submission's parameters, if one of them is a date.
+	Night string `cbor:"150,keyasint,omitempty"`
+	// AnyDates lets a job that reads its own last output repeat a Night, or pass over dates.
+	AnyDates bool `cbor:"151,keyasint,omitempty"`
+	// Slice is set only in the hidden job that makes a slice, and is its recipe. Such a job has no SQL and no request id.
+	Slice piece.ID `cbor:"170,keyasint,omitzero"`
+	// Lineage is nil in a record of format 6 or less, and in a slice's. Lineages.Of gives every job's.
+	Lineage *Lineage `cbor:"210,keyasint,omitempty"`
+	// Deferral is set if the job's SQL is bound only in its turn, and Binds in the submission that does so; see deferred.go.
+	Deferral *Deferral `cbor:"260,keyasint,omitempty"`
+	Binds    *Job      `cbor:"-"`
 	// Consulted also has the names that were found to have no definition. The write that records
 	// the job checks them all, so a query sees every statement that ended before it began.
 	Consulted []Use `cbor:"-"`
+	// Premises are the other records that the submission went by. The same write checks them.
+	Premises []Premise `cbor:"-"`
 	// SubmittedWith has the folded names of the jobs of the same folder. The query may read those only as Inputs.
 	SubmittedWith []string `cbor:"-"`
 }
@@ -79,15 +100,28 @@ type Spec struct {
 // Query is the SELECT that the job runs.
 func (s Spec) Query() string { return cmp.Or(s.Expanded, s.SQL) }
 
+// ListedName is the job's name or, for a statement, that of the table which it makes or writes to. It may be empty.
+func (s Spec) ListedName() string {
+	if key, isTable := s.TableKey(); isTable {
+		return key.String()
+	} else if s.Name == "" && s.IsUnbound() && len(s.Deferral.Writes) > 0 {
+		return s.Deferral.Writes[0]
+	}
+	return s.Name
+}
+
+// BuildsOn gives the earlier run of its own name that the job reads, if any.
+func (s Spec) BuildsOn() JobID { return s.Inputs[sqltext.Fold(s.Name)] }
+
 // Data describes what the job computes, for package permit.
 func (s Spec) Data() permit.Data { return permit.Data{Tables: s.Tables} }
 
 // A Pin fixes one table's input.
 type Pin struct {
-	_       struct{} `cbor:",toarray"`
-	Table   string
-	Version int64
-	Reading *Reading // if the table is a job's output
+	_       struct{} `was:"array"`
+	Table   string   `cbor:"1,keyasint"`
+	Version int64    `cbor:"2,keyasint"`
+	Reading *Reading `cbor:"3,keyasint"` // if the table is a job's output
 }
 
 // A Job is a job's record. Its methods are pure: each returns the record after
@@ -118,15 +152,17 @@ type Job struct {
 	Awaited []AwaitedLoad `cbor:"61,keyasint,omitempty"`
 	// Partial is set with the pin, if the job runs without some of its input.
 	Partial []Shortfall `cbor:"62,keyasint,omitempty"`
-	// Heard has sites that have shown a driver that the pin overlooked none of their loads; see driver/owed.go.
+	// Provisional marks a pin that may yet be dropped, since the job waits for a site's answer; see provisional.go.
+	Provisional bool `cbor:"136,keyasint,omitempty"`
+	// FailedAhead is why the work on an earlier provisional pin failed. The job does no more work until its pin is final.
+	FailedAhead string `cbor:"137,keyasint,omitempty"`
+	// Heard has the sites that have answered. The ledger has every notice that they kept when the job was submitted.
 	Heard []piece.Site `cbor:"130,keyasint,omitempty"`
-	// Clocks has the latest that some sites' times may have been at the pin, from which another driver learns its age.
+	// Clocks, Added and Owed are never written, and are only read from stored records; see HasOldPin and Saw.
 	Clocks map[piece.Site]time.Time `cbor:"133,keyasint,omitempty"`
-	// Added has, by table, the loads that the job reads besides the version in Pin or Kept; see kept.go.
-	Added map[string][]Addition `cbor:"134,keyasint,omitempty"`
-	// Owed has, by table, the partitions of the loads for which a waiting job has started again.
-	Owed map[string][]string `cbor:"135,keyasint,omitempty"`
-	// Kept is the last pin of a job that waits since it has started again, and Outdated names the tables whose pinned splits it has lost.
+	Added  map[string][]Addition    `cbor:"134,keyasint,omitempty"`
+	Owed   map[string][]string      `cbor:"135,keyasint,omitempty"`
+	// Kept is the final pin of a job that waits since it has started again, and Outdated names the tables whose pinned versions will not do.
 	Kept     []Pin    `cbor:"131,keyasint,omitempty"`
 	Outdated []string `cbor:"132,keyasint,omitempty"`
 	// Output is set once the job has finished.
@@ -134,27 +170,42 @@ type Job struct {
 	// Unsettled marks a job that has finished, but may not be Reported so yet; see second_site.go.
 	Unsettled   bool  `cbor:"95,keyasint,omitempty"`
 	unsettledAt int64 // the revision that a second site must reach
+	// Traffic is what the job's attempts have sent, up to the one whose Try is TrafficTry.
+	Traffic    piece.Traffic `cbor:"211,keyasint,omitzero"`
+	TrafficTry int           `cbor:"212,keyasint,omitempty"`
+	// Histories has the waits, stage times and CPU time that the job's drivers have noted.
+	Histories piece.Histories `cbor:"290,keyasint,omitempty"`
 	// Crashes lists the epochs of this attempt whose drivers crashed in its work.
 	Crashes []int64 `cbor:"50,keyasint,omitempty"`
-	// Rereads counts the attempts that began only to read the same input at other sites.
+	// Rereads counts the attempts that began to read the same input at other sites, or because of a site's answer or silence.
 	Rereads int `cbor:"51,keyasint,omitempty"`
 	// MovedBy has, for a pinned table, the later version whose loads this attempt reads the pinned rows from; see moved_pin.go.
 	MovedBy map[string]int64 `cbor:"120,keyasint,omitempty"`
+	// BaseVersion is set with the pin of a job that Writes, and is the table's version then. An insert that does not read its table has none.
+	BaseVersion int64 `cbor:"181,keyasint,omitempty"`
+	// Regions is set with the pin, and says where the values of each pinned table must stay. A table that is not in it is not restricted.
+	Regions map[string]piece.Regions `cbor:"230,keyasint,omitempty"`
 
 	revision int64 // of the record that this was read from, while it waits
 }
 
 // Output sums up what a job published.
 type Output struct {
-	Rows     int64        `cbor:"1,keyasint"`
-	Bytes    int64        `cbor:"2,keyasint"`
-	Sites    []piece.Site `cbor:"3,keyasint"` // that hold any of its files
-	Manifest Blob         `cbor:"4,keyasint"`
-	Story    Blob         `cbor:"5,keyasint"`
+	Rows        int64        `cbor:"1,keyasint"`
+	Bytes       int64        `cbor:"2,keyasint"`
+	Sites       []piece.Site `cbor:"3,keyasint"` // that hold any of its files
+	Manifest    Blob         `cbor:"4,keyasint"`
+	FinalStatus Blob         `cbor:"5,keyasint"`
 	// Dropped says why the output is gone, if it is.
 	Dropped string `cbor:"6,keyasint,omitempty"`
 	// Spread shows whether the output is short of copies without reading its manifest.
 	Spread []Spread `cbor:"7,keyasint,omitempty"`
+	// Sent is set only for a slice, and is the bytes that its job put on links.
+	Sent int64 `cbor:"8,keyasint,omitempty"`
+	// Changed counts the rows that a job with Writes has inserted, updated or deleted. An overwrite counts only those that it wrote.
+	Changed int64 `cbor:"180,keyasint,omitempty"`
+	// Commit is the version of its table that such a job made, or 0 if it changed nothing.
+	Commit int64 `cbor:"181,keyasint,omitempty"`
 }
 
 // NewJob is the record of a job that was just submitted.
@@ -192,7 +243,7 @@ func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []Pin) (Job, error) {
 		return j, err
 	}
 	j.State, j.Pin, j.Awaited, j.revision = Running, pin, nil, 0
-	j.Kept, j.Outdated, j.Owed = nil, nil, nil
+	j.Provisional, j.Kept, j.Outdated = j.isProvisional(), nil, nil
 	return j, nil
 }
 
@@ -220,6 +271,7 @@ func (j Job) Publish(attempt piece.Owner, epoch int64, out Output, at time.Time)
 		return j, fmt.Errorf("%w: job %s cannot publish before its input is pinned", ErrInvalid, j.ID)
 	}
 	j.State, j.Output, j.Ended = Finished, out, at
+	j.Provisional, j.FailedAhead = false, "" // a brief job has had no time to record its answers
 	return j, nil
 }
 
@@ -282,6 +334,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}
 	j.Crashes, j.MovedBy, j.Kept, j.Outdated, j.Owed = nil, nil, nil, nil, nil
 	j.Awaited, j.Partial, j.Heard, j.Clocks, j.Added = nil, nil, nil, nil, nil
+	j.Provisional, j.FailedAhead, j.Spec = false, "", j.AsSubmitted()
 	return j, nil
 }
 

@@ -17,7 +17,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // dropped is the outcome of a finished job whose output is gone. The others are States.
@@ -39,54 +40,58 @@ func (j Job) endedKey() string {
 	return path.Join(endedFrom(j.Ended), string(outcome), string(j.Attempt))
 }
 
-func parseEnded(kv *mvccpb.KeyValue) (outcome State, attempt piece.Owner) {
-	rest, last := path.Split(string(kv.Key))
+func parseEnded(stored *mvccpb.KeyValue) (outcome State, attempt piece.Owner) {
+	rest, last := path.Split(string(stored.Key))
 	return State(path.Base(rest)), piece.Owner(last)
 }
 
 // putJob writes a job's record and its entries in the indexes. Before is zero for a new job.
 func (t *txn) putJob(before, after Job) {
+	if after.IsSlice() {
+		t.Put(after.key(), after)
+		return
+	}
 	if before.ID == "" {
-		t.put(after.namedKey(), true)
+		t.Put(after.namedKey(), true)
 	} else if before.key() != after.key() {
-		t.delete(before.key())
+		t.Delete(before.key())
 	}
 	if was, is := before.endedKey(), after.endedKey(); was != is {
 		if was != "" {
-			t.delete(was)
+			t.Delete(was)
 		}
 		if is != "" {
-			t.put(is, true)
+			t.Put(is, true)
 		}
 	}
 	if after.Unsettled {
-		t.put(unsettledPrefix+string(after.ID), true)
+		t.Put(unsettledPrefix+string(after.ID), true)
 	} else if before.Unsettled {
-		t.delete(unsettledPrefix + string(after.ID))
+		t.Delete(unsettledPrefix + string(after.ID))
 	}
-	t.put(after.key(), after)
+	t.Put(after.key(), after)
 }
 
 func (t *txn) deleteJob(j Job) {
-	t.delete(readPrefix + string(j.ID))
-	t.delete(j.key())
-	t.delete(j.namedKey())
-	t.delete(unsettledPrefix + string(j.ID))
-	t.delete(j.endedKey())
+	t.Delete(readPrefix + string(j.ID))
+	t.Delete(j.key())
+	t.Delete(j.namedKey())
+	t.Delete(unsettledPrefix + string(j.ID))
+	t.Delete(j.endedKey())
 }
 
 // jobsByID reads the jobs that exist, in the order given.
 func (t *txn) jobsByID(ids []JobID) (jobs []Job, err error) {
-	for batch := range slices.Chunk(ids, recordsPerRead) {
+	for batch := range slices.Chunk(ids, kv.RecordsPerRead) {
 		var keys []string
 		for _, id := range batch {
 			keys = append(keys, jobKeys(id)[:recordPlaces]...)
 		}
-		kvs, err := t.peek(keys...)
+		kvs, err := t.Peek(keys...)
 		if err != nil {
 			return nil, err
 		}
-		found, err := decodeJobs(kvs)
+		found, err := decodeJobs(kvs, kv.PassOver)
 		if err != nil {
 			return nil, err
 		}
@@ -97,8 +102,8 @@ func (t *txn) jobsByID(ids []JobID) (jobs []Job, err error) {
 
 func idsOf(kvs []*mvccpb.KeyValue) []JobID {
 	ids := make([]JobID, len(kvs))
-	for i, kv := range kvs {
-		ids[i] = JobID(path.Base(string(kv.Key)))
+	for i, stored := range kvs {
+		ids[i] = JobID(path.Base(string(stored.Key)))
 	}
 	return ids
 }
@@ -124,7 +129,7 @@ func (l *Ledger) FindJobs(ctx context.Context, search JobSearch) ([]Job, error) 
 	return view(ctx, l, func(t *txn) (found []Job, err error) {
 		newestFirst, before := clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortDescend), int64(0)
 		for page := search.Limit; ; page *= 4 {
-			listed, err := t.keys(prefix, newestFirst, clientv3.WithLimit(int64(page)), clientv3.WithMaxCreateRev(before))
+			listed, err := t.Keys(prefix, newestFirst, clientv3.WithLimit(int64(page)), clientv3.WithMaxCreateRev(before))
 			if err != nil {
 				return nil, err
 			}
@@ -148,7 +153,7 @@ func (l *Ledger) FindJobs(ctx context.Context, search JobSearch) ([]Job, error) 
 
 // OpenJobs lists the jobs that are waiting or running, the oldest first.
 func (l *Ledger) OpenJobs(ctx context.Context) ([]Job, error) {
-	return view(ctx, l, func(t *txn) ([]Job, error) { return t.jobs(openPrefix) })
+	return view(ctx, l, func(t *txn) ([]Job, error) { return t.openJobs(kv.PassOver) })
 }
 
 // RecentJobs lists the jobs that are open or have ended since a time. It also gives the revision
@@ -157,7 +162,7 @@ func (l *Ledger) OpenJobs(ctx context.Context) ([]Job, error) {
 func (l *Ledger) RecentJobs(ctx context.Context, since time.Time, revision int64) (jobs []Job, next int64, err error) {
 	jobs, err = view(ctx, l, func(t *txn) ([]Job, error) {
 		written := clientv3.WithMinModRev(revision + 1)
-		open, err := t.keys(openPrefix, written)
+		open, err := t.Keys(openPrefix, written)
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +170,7 @@ func (l *Ledger) RecentJobs(ctx context.Context, since time.Time, revision int64
 		if err != nil {
 			return nil, err
 		}
-		next = t.revision
+		next = t.Revision
 		return t.jobsByID(append(idsOf(open.Kvs), jobsThatEnded(ended)...))
 	})
 	if err != nil {
@@ -175,7 +180,7 @@ func (l *Ledger) RecentJobs(ctx context.Context, since time.Time, revision int64
 }
 
 func (t *txn) endings(from, to string, opts ...clientv3.OpOption) ([]*mvccpb.KeyValue, error) {
-	found, err := t.fetch(t.reading(from, append(opts, clientv3.WithRange(to), clientv3.WithKeysOnly())...))
+	found, err := t.Fetch(t.Reading(from, append(opts, clientv3.WithRange(to), clientv3.WithKeysOnly())...))
 	if err != nil {
 		return nil, err
 	}
@@ -184,8 +189,8 @@ func (t *txn) endings(from, to string, opts ...clientv3.OpOption) ([]*mvccpb.Key
 
 func jobsThatEnded(endings []*mvccpb.KeyValue) []JobID {
 	ids := make([]JobID, len(endings))
-	for i, kv := range endings {
-		_, attempt := parseEnded(kv)
+	for i, stored := range endings {
+		_, attempt := parseEnded(stored)
 		ids[i], _ = JobOf(attempt)
 	}
 	return ids
@@ -198,8 +203,8 @@ func (l *Ledger) JobsWithoutOutput(ctx context.Context, endedBefore time.Time) (
 		if err != nil {
 			return nil, err
 		}
-		return t.jobsByID(jobsThatEnded(slices.DeleteFunc(ended, func(kv *mvccpb.KeyValue) bool {
-			outcome, _ := parseEnded(kv)
+		return t.jobsByID(jobsThatEnded(slices.DeleteFunc(ended, func(stored *mvccpb.KeyValue) bool {
+			outcome, _ := parseEnded(stored)
 			return outcome == Finished
 		})))
 	})
@@ -214,7 +219,7 @@ type digest[T, D any] struct {
 }
 
 func (d *digest[T, D]) read(t *txn) (value D, err error) {
-	if err := d.latch.lock(t.ctx); err != nil {
+	if err := d.latch.lock(t.Ctx); err != nil {
 		return value, err
 	}
 	defer d.latch.unlock()
@@ -228,18 +233,31 @@ func (d *digest[T, D]) read(t *txn) (value D, err error) {
 	return d.value, nil
 }
 
-func newKeptJobs() *digest[Job, []Job] {
-	return &digest[Job, []Job]{latch: newLatch(), mirror: newListing(keptPrefix, decodeJob), work: func(m *mirror[Job]) []Job {
-		return m.sorted(func(a, b *Job) int { return cmp.Compare(a.Seq, b.Seq) })
+type keptJobs struct {
+	jobs []Job
+	// unread is why some record is not among them, if one is not.
+	unread error
+}
+
+func newKeptJobs() *digest[Job, keptJobs] {
+	return &digest[Job, keptJobs]{latch: newLatch(), mirror: newListing(keptPrefix, decodeJob), work: func(m *mirror[Job]) (kept keptJobs) {
+		for _, r := range m.records {
+			kept.unread = cmp.Or(kept.unread, r.leftOut)
+		}
+		kept.jobs = m.sorted(func(a, b *Job) int { return cmp.Compare(a.Seq, b.Seq) })
+		return kept
 	}}
 }
 
 // KeptJobs lists the jobs that have an output, the oldest first. It reads only the records
 // that have changed since this node last asked. Callers share the slice, and must not change it.
-func (l *Ledger) KeptJobs(ctx context.Context) ([]Job, error) { return view(ctx, l, l.kept.read) }
+func (l *Ledger) KeptJobs(ctx context.Context) ([]Job, error) {
+	kept, err := view(ctx, l, l.kept.read)
+	return kept.jobs, err
+}
 
 func newNames() *digest[JobID, map[string]JobID] {
-	holder := func(kv *mvccpb.KeyValue) (JobID, error) { return named(kv.Value), nil }
+	holder := func(stored *mvccpb.KeyValue) (JobID, error) { return named(stored.Value), nil }
 	return &digest[JobID, map[string]JobID]{latch: newLatch(), mirror: newMirror(namePrefix, holder), work: func(m *mirror[JobID]) map[string]JobID {
 		names := make(map[string]JobID, len(m.records))
 		for key, r := range m.records {

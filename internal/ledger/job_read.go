@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path"
 	"slices"
 	"strings"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/ledger/kv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,6 +20,8 @@ import (
 // key moves as a job ends and as its output goes, so that open jobs and outputs are each listed without the rest.
 func (j Job) key() string {
 	switch {
+	case j.IsSlice():
+		return sliceJobPrefix + string(j.ID)
 	case !j.State.Ended():
 		return openPrefix + string(j.ID)
 	case j.Life(j.Attempt) == Kept:
@@ -34,42 +40,49 @@ const recordPlaces = 3
 
 // nameValue sorts by age, so that etcd can tell the newer job without a read.
 func (j Job) nameValue() string {
-	return Stored(namePrefix+j.Name, fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))
+	return kv.Stored(namePrefix+j.Name, fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))
 }
 
 func named(value []byte) JobID {
-	_, id, _ := strings.Cut(string(content(value)), " ")
+	_, id, _ := strings.Cut(string(kv.Content(value)), " ")
 	return JobID(id)
 }
 
-func decodeJob(kv *mvccpb.KeyValue) (j Job, err error) {
-	err = decode(kv.Value, &j)
+func decodeJob(stored *mvccpb.KeyValue) (j Job, err error) {
+	if err = kv.Decode(stored.Value, &j); errors.Is(err, ErrUndecodable) {
+		return Job{}, fmt.Errorf("job %s: %w; an administrator can remove it with `braid drop %[1]s`", path.Base(string(stored.Key)), err)
+	}
+	if j.FourLimits != [4]int64{} {
+		copy(j.Limits[:], j.FourLimits[:])
+		clear(j.FourLimits[:])
+	}
 	if j.State == Waiting {
-		j.revision = kv.ModRevision
+		j.revision = stored.ModRevision
 	}
 	if j.Unsettled {
-		j.unsettledAt = kv.ModRevision
+		j.unsettledAt = stored.ModRevision
 	}
 	if j.Seq == 0 {
-		j.Seq = kv.CreateRevision
+		j.Seq = stored.CreateRevision
 	}
 	return j, err
 }
 
 // findJob reads and guards a job's record.
 func (t *txn) findJob(id JobID) (j Job, found, expired bool, err error) {
-	kvs, err := t.peek(jobKeys(id)...)
+	if id.IsSlice() {
+		return findSliceJob(t, id)
+	}
+	kvs, err := t.Peek(jobKeys(id)...)
 	if err != nil {
 		return Job{}, false, false, err
 	}
-	kv := cmp.Or(kvs[:recordPlaces]...)
-	if kv == nil {
+	stored := cmp.Or(kvs[:recordPlaces]...)
+	if stored == nil {
 		return Job{}, false, kvs[recordPlaces] != nil, nil
 	}
-	t.guard(string(kv.Key), kv.ModRevision)
-	if j, err = decodeJob(kv); errors.Is(err, ErrUndecodable) {
-		err = fmt.Errorf("job %s: %w; an administrator can remove it with `braid drop %[1]s`", id, err)
-	}
+	t.Guard(string(stored.Key), stored.ModRevision)
+	j, err = decodeJob(stored)
 	return j, true, false, err
 }
 
@@ -81,25 +94,26 @@ func (t *txn) job(id JobID) (Job, error) {
 	return j, err
 }
 
-func (t *txn) jobs(prefix string) ([]Job, error) {
-	kvs, err := t.list(prefix)
+// openJobs lists the jobs that are waiting or running. Whoever deletes what no job reads must give passOverNone.
+func (t *txn) openJobs(excused func(key string, err error) bool) ([]Job, error) {
+	kvs, err := t.List(openPrefix)
 	if err != nil {
 		return nil, err
 	}
-	jobs, err := decodeJobs(kvs)
+	jobs, err := decodeJobs(kvs, excused)
 	slices.SortFunc(jobs, bySeq)
 	return jobs, err
 }
 
 // decodeJobs is for listings. It leaves out the keys that are absent.
-func decodeJobs(kvs []*mvccpb.KeyValue) (jobs []Job, err error) {
-	for _, kv := range kvs {
-		if kv == nil {
+func decodeJobs(kvs []*mvccpb.KeyValue, excused func(key string, err error) bool) (jobs []Job, err error) {
+	for _, stored := range kvs {
+		if stored == nil {
 			continue
 		}
-		if j, err := decodeJob(kv); err == nil {
+		if j, err := decodeJob(stored); err == nil {
 			jobs = append(jobs, j)
-		} else if !passOver(string(kv.Key), err) {
+		} else if !excused(string(stored.Key), err) {
 			return nil, err
 		}
 	}
@@ -110,11 +124,10 @@ func decodeJobs(kvs []*mvccpb.KeyValue) (jobs []Job, err error) {
 // ledger has no leader; it may then not show that its output was just dropped.
 func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
 	return view(ctx, l, func(t *txn) (Job, error) {
-		if t.doubted {
-			local := *t
-			local.fresh = false
+		if t.Doubted {
+			local := txn{Ledger: l, Txn: t.Txn.Local()}
 			if j, err := local.job(id); err == nil && j.State == Finished {
-				if j.Unsettled && l.awaitSecondSite(t.ctx, j.unsettledAt) != nil {
+				if j.Unsettled && l.awaitSecondSite(t.Ctx, j.unsettledAt) != nil {
 					return j, nil
 				}
 				return j.settled(), nil // the site that would take the mark off may be lost
@@ -136,7 +149,7 @@ func (l *Ledger) JobToRead(ctx context.Context, id JobID) (Job, error) {
 // Output finds the finished job whose output has the name.
 func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
 	return view(ctx, l, func(t *txn) (Job, error) {
-		kvs, err := t.peek(namePrefix + name)
+		kvs, err := t.Peek(namePrefix + name)
 		if err != nil {
 			return Job{}, err
 		}
@@ -147,13 +160,13 @@ func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
 	})
 }
 
-// Story reads what a finished job's driver had to say. A large job's detail is in its manifest's file.
+// FinalStatus reads what a finished job's driver had to say. A large job's detail is in its manifest's file.
 // If that has been dropped or is out of reach, this gives the short form.
-func (l *Ledger) Story(ctx context.Context, j Job, inDetail bool) (story []byte, err error) {
+func (l *Ledger) FinalStatus(ctx context.Context, j Job, inDetail bool) (finalStatus []byte, err error) {
 	if j.State != Finished {
 		return nil, fmt.Errorf("story of job %s (%s): %w", j.ID, j.State, ErrNotFound)
 	}
-	if j.Output.Story == (Blob{}) { // a statement that ran no query
+	if j.Output.FinalStatus == (Blob{}) { // a statement that ran no query
 		return nil, nil
 	}
 	if inDetail {
@@ -161,8 +174,8 @@ func (l *Ledger) Story(ctx context.Context, j Job, inDetail bool) (story []byte,
 			return m.Detail, nil
 		}
 	}
-	err = l.readBlob(ctx, j.Attempt, j.Output.Story, &story)
-	return story, err
+	err = l.readBlob(ctx, j.Attempt, j.Output.FinalStatus, &finalStatus)
+	return finalStatus, err
 }
 
 // WaitJob returns a job once it has ended and is Settled. It costs no wide-area round trip at a
@@ -172,7 +185,7 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 		var seen int64
 		j, err := view(ctx, l.Local(), func(t *txn) (Job, error) {
 			j, err := t.job(id)
-			seen = t.revision
+			seen = t.Revision
 			return j, err
 		})
 		if err == nil && j.State.Ended() && j.State != Finished {
@@ -185,12 +198,12 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 			return l.Settled(ctx, j)
 		}
 		// The end that wakes it may be an earlier attempt's, so the job is read again.
-		l.watch(ctx, openPrefix+string(id), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.DELETE })
+		l.store.Watch(ctx, j.key(), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.DELETE || j.IsSlice() })
 	}
 }
 
 // Follow calls back with every job that has not ended, and then with each new
-// record of any job, until the context ends. A job that it has shown is shown
+// record of any job, even a slice's, until the context ends. A job that it has shown is shown
 // again when it ends. Records may repeat, but one job's never go back to an
 // earlier epoch while it runs. The callback must not block.
 //
@@ -212,37 +225,50 @@ func (l *Ledger) Follow(ctx context.Context, each func(j Job, before bool)) {
 	for ctx.Err() == nil {
 		jobs, err := view(ctx, l.Local(), func(t *txn) ([]Job, error) {
 			jobs, err := t.openAndEnded(open)
-			if err == nil && t.revision < seen {
-				return nil, unanswered{fmt.Errorf("the voter is at revision %d, behind %d", t.revision, seen)}
+			if err == nil && t.Revision < seen {
+				return nil, kv.Unanswered{Err: fmt.Errorf("the voter is at revision %d, behind %d", t.Revision, seen)}
 			}
-			seen = max(seen, t.revision)
+			seen = max(seen, t.Revision)
 			return jobs, err
 		})
 		if err != nil {
 			slog.Debug("ledger: follow jobs", "err", err)
-			pause(ctx, rewatchPause)
+			ctxtime.Sleep(ctx, kv.RewatchPause)
 			continue
 		}
 		for _, j := range jobs {
 			show(j)
 		}
 		before = false
-		l.watch(ctx, jobPrefix, seen, func(e *clientv3.Event) bool {
+		l.store.Watch(ctx, jobPrefix, seen, func(e *clientv3.Event) bool {
 			seen = e.Kv.ModRevision
 			if j, err := decodeJob(e.Kv); e.Type == mvccpb.PUT && err == nil {
 				show(j)
+			} else if was := open[JobID(path.Base(string(e.Kv.Key)))]; e.Type == mvccpb.DELETE && was.IsSlice() {
+				show(was.forgotten())
 			}
 			return false
 		})
 	}
 }
 
+// forgotten stands for the last record of an open job, which has been deleted.
+func (j Job) forgotten() Job {
+	j, _ = j.Cancel("its record has expired", j.Now)
+	return j
+}
+
 // openAndEnded lists the open jobs, and those of wereOpen that have ended since.
 func (t *txn) openAndEnded(wereOpen map[JobID]Job) ([]Job, error) {
-	jobs, err := t.jobs(openPrefix)
+	jobs, err := t.openJobs(kv.PassOver)
 	if err != nil {
 		return nil, err
 	}
+	hidden, err := openSliceJobs(t)
+	if err != nil {
+		return nil, err
+	}
+	jobs = append(jobs, hidden...)
 	still := map[JobID]bool{}
 	for _, j := range jobs {
 		still[j.ID] = true
@@ -252,14 +278,14 @@ func (t *txn) openAndEnded(wereOpen map[JobID]Job) ([]Job, error) {
 			continue
 		}
 		j, found, _, err := t.findJob(id)
-		if passOver(string(id), err) {
+		if kv.PassOver(string(id), err) {
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
 		if !found {
-			j, _ = was.Cancel("its record has expired", was.Now)
+			j = was.forgotten()
 		}
 		jobs = append(jobs, j)
 	}

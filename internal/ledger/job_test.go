@@ -133,7 +133,7 @@ func TestANameGoesToTheNewestJobThatPublished(t *testing.T) {
 	dropped := ok(f.DropOutput(f.ctx, newest.ID, "by ada"))
 	f.is(errOf(f.Output(f.ctx, "out")), ledger.ErrNotFound)
 	f.is(errOf(f.Manifest(f.ctx, dropped)), ledger.ErrNotFound)
-	f.same(string(ok(f.Story(f.ctx, dropped, true))), "story")
+	f.same(string(ok(f.FinalStatus(f.ctx, dropped, true))), "story")
 	f.same(f.life(newest.Attempt), ledger.Dead)
 	if !ok(f.Fate(f.ctx, oldest.Attempt)).Keeps(hash("part0")) {
 		t.Fatal("another output with the same bytes lost its part")

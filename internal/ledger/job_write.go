@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -11,7 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // maxReason keeps a long error from a row out of every voter's log.
@@ -21,22 +23,35 @@ const maxReason = 4 << 10
 // made before. If ready is set the job awaits nothing, and is pinned to the
 // given tables in the same write, unless one of them has changed since it was
 // read. A job that comes back Waiting is for its driver to pin. It gives ErrChanged
-// if a definition that was consulted has changed, or its program must be stored again.
-func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []Table, ready bool) (Job, error) {
+// if a premise or a definition that was consulted has changed, or its program must be stored again.
+// Ahead is told of a pinned job just before the write, which may then fail (ahead.go).
+func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []Table, ready bool, ahead ...func(Job)) (Job, error) {
 	if spec.RequestID == "" {
 		return Job{}, fmt.Errorf("%w: a submission needs a request id", ErrInvalid)
+	} else if spec.Binds != nil {
+		return bindDeferred(ctx, l, spec, driver, nil)
 	}
 	leave, err := l.enterWindow(ctx)
 	if err != nil {
 		return Job{}, err
 	}
 	defer leave()
-	job := NewJob(spec, driver, nonce())
-	if ready && len(spec.Inputs) == 0 {
+	job := NewJob(spec, driver, nonce()+originMark(l))
+	var pin *kv.Txn
+	if ready {
+		if pin, err = pinning(ctx, l, &job, tables); err != nil {
+			return Job{}, err
+		}
+	}
+	if pin != nil {
 		job.State, job.Pin = Running, pinsOf(tables)
+		job.Provisional = job.isProvisional()
+		for _, tell := range ahead {
+			tell(job)
+		}
 	}
 	for {
-		stored, applied, err := l.create(ctx, job, tables)
+		stored, applied, err := l.create(ctx, job, pin)
 		if applied || err != nil {
 			return stored, err
 		}
@@ -44,7 +59,7 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 		if found || err != nil {
 			return stored, err
 		}
-		job.State, job.Pin = Waiting, nil
+		job, pin = NewJob(spec, driver, nonce()), nil // nothing that was made for the other pin may count
 	}
 }
 
@@ -60,7 +75,10 @@ func (l *Ledger) enterWindow(ctx context.Context) (leave func(), err error) {
 // cannot be retried. The job has a request id of its own, so that the submitter's
 // stays free for the corrected query. Repeats is the job that the submitter's already belongs to, if any.
 func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, repeats JobID, reason string) error {
-	spec = Spec{RequestID: "refused-" + nonce(), User: spec.User, Name: spec.Name, SQL: spec.SQL[:min(len(spec.SQL), maxReason)], Now: spec.Now}
+	spec = Spec{
+		RequestID: "refused-" + nonce(), User: spec.User, Name: spec.Name, SQL: spec.SQL[:min(len(spec.SQL), maxReason)],
+		Now: spec.Now, Outstanding: spec.Outstanding,
+	}
 	spec.SQL = strings.ToValidUTF8(spec.SQL, "")
 	job := NewJob(spec, at, nonce())
 	job.State, job.Refused, job.Repeats, job.Ended = Failed, true, repeats, spec.Now
@@ -73,29 +91,29 @@ func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, re
 }
 
 // create writes a job without reading first, since nearly every job is new.
-func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, applied bool, err error) {
-	err = l.try(ctx, func(ctx context.Context, client *clientv3.Client) error {
-		t := &txn{ctx: ctx, client: client}
+func (l *Ledger) create(ctx context.Context, job Job, pin *kv.Txn) (_ Job, applied bool, err error) {
+	revision, err := l.store.Create(ctx, func(raw *kv.Txn) {
+		t := &txn{Txn: raw}
 		for _, key := range jobKeys(job.ID) {
-			t.guard(key, 0)
+			t.Guard(key, 0)
 		}
-		if job.State == Running {
-			t.guardTables(tables)
+		if pin != nil {
+			t.Guards, t.Writes = append(t.Guards, pin.Guards...), append(t.Writes, pin.Writes...)
+		} else {
+			t.expectReading(job)
 		}
 		for _, use := range job.Consulted {
-			t.guard(definitionKey(use.Key), use.Revision)
+			t.Guard(definitionKey(use.Key), use.Revision)
 		}
+		guardPremises(t, job.Premises)
 		t.guardProgram(job)
 		t.fenceSubmission(job)
 		t.putJob(Job{}, job)
-		t.expectReading(job)
-		resp, err := t.commit()
-		if applied = err == nil && resp.Succeeded; applied {
-			job.Seq = resp.Header.Revision
-		}
-		return err
 	})
-	return job, applied, err
+	if revision != 0 {
+		job.Seq = revision
+	}
+	return job, revision != 0, err
 }
 
 // submitted looks for the record that made create fail.
@@ -103,7 +121,7 @@ func (l *Ledger) submitted(ctx context.Context, job Job) (stored Job, found bool
 	expired := false
 	stored, err = view(ctx, l.Local(), func(t *txn) (j Job, err error) {
 		if j, found, expired, err = t.findJob(job.ID); !found && !expired && err == nil {
-			err = cmp.Or(t.checkSubmission(job), checkUses(t, job.Consulted), t.checkProgram(job))
+			err = cmp.Or(t.checkSubmission(job), checkUses(t, job.Consulted), checkPremises(t, job.Premises), t.checkProgram(job))
 		}
 		return j, err
 	})
@@ -123,7 +141,7 @@ func (l *Ledger) change(ctx context.Context, id JobID, step func(*txn, Job) (Job
 			return err
 		}
 		if after, err = step(t, before); err != nil || reflect.DeepEqual(before, after) {
-			t.writes = nil
+			t.Discard()
 			return err
 		}
 		if after.State.Ended() && !before.State.Ended() {
@@ -141,7 +159,11 @@ func (l *Ledger) changeAttempt(ctx context.Context, attempt piece.Owner, step fu
 	if !ok {
 		return Job{}, fmt.Errorf("%w: %q is not an attempt", ErrInvalid, attempt)
 	}
-	return l.change(ctx, id, step)
+	j, err := l.change(ctx, id, step)
+	if id.IsSlice() && errors.Is(err, ErrNotFound) {
+		err = fmt.Errorf("%s is %w: its slice has been dropped", attempt, ErrFenced)
+	}
+	return j, err
 }
 
 // Pin starts a waiting job on the tables as they were read, or gives ErrChanged.
@@ -158,19 +180,25 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 		if err != nil || j.State == Running {
 			return pinned, err
 		}
-		pinned.Added = addedOf(tables)
 		for _, table := range tables {
 			if table.reading != nil {
-				err = t.beginReading(table.reading)
-			} else {
+				err = pinOutput(t, j, table)
+			} else if !table.kept {
 				err = t.checkPin(j, table)
 			}
 			if err != nil {
 				return j, err
 			}
 		}
+		if pinned.BaseVersion, err = baseVersion(t, pinned); err != nil {
+			return j, err
+		}
+		if pinned.Lineage, err = lineageAtPin(t, j, tables); err != nil {
+			return j, err
+		}
 		pinned.PinID, pinned.Partial = nonce(), partialOf(without, tables)
-		return pinned, nil
+		pinned.Regions, err = regionsOf(t, pinned.Pin)
+		return pinned, err
 	})
 }
 
@@ -185,14 +213,22 @@ func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.
 }
 
 // Publish finishes a job, or gives ErrFenced. Two sites must just have confirmed each part, and it gives
-// ErrChanged if one of them, or a node that it went by, has been removed. The story is kept for Story, and the job's name passes to this
-// output unless a newer job has it. The story is the short form of the manifest's Detail.
-// A job that creates a table does so in the same write, or else comes back Failed.
-func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, story []byte) (Job, error) {
+// ErrChanged if one of them, or a node that it went by, has been removed. The final status is kept for FinalStatus, and the job's name passes to this
+// output unless a newer job has it. The final status is the short form of the manifest's Detail.
+// A job that creates a table does so in the same write, or else comes back Failed. A slice's comes back Cancelled if it has lost a unit.
+// It also gives ErrChanged if ToldLate would list one of the undelayed tables, for any site.
+func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, finalStatus []byte, undelayed ...string) (Job, error) {
+	return publish(ctx, l, attempt, epoch, m, finalStatus, nil, undelayed)
+}
+
+func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m piece.Manifest, finalStatus []byte, w *tableWrite, undelayed []string) (Job, error) {
 	if err := m.Check(l.sites()); err != nil {
 		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, ErrInvalid, err)
 	}
-	catalog, out, story, err := l.newCatalog(ctx, attempt, m, story)
+	if IsSlice(attempt) { // nobody can ask how it went
+		finalStatus, m.Detail = nil, nil
+	}
+	catalog, out, finalStatus, err := l.newCatalog(ctx, attempt, m, finalStatus)
 	if err != nil {
 		return Job{}, err
 	}
@@ -203,43 +239,62 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 		return err
 	})
 	both.Go(func() (err error) {
-		out.Story, last[1], err = l.stage(ctx, attempt, story)
+		out.FinalStatus, last[1], err = l.stage(ctx, attempt, finalStatus)
 		return err
 	})
 	if err := both.Wait(); err != nil {
 		return Job{}, err
 	}
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
+		j = j.withAccount(attempt, m.Account)
 		finished, err := j.Publish(attempt, epoch, out, l.Now())
-		if j.Creates != nil && j.State == Running && err == nil {
-			if reason, err := j.obstacle(t); err != nil {
+		if j.State == Running && err == nil {
+			if err := guardUndelayed(t, j, undelayed); err != nil {
+				return j, err
+			}
+			if reason, err := stricterRule(t, j); err != nil {
 				return j, err
 			} else if reason != "" {
-				return j.Fail(attempt, epoch, reason+", so this one has changed nothing", finished.Ended)
+				return j.Fail(attempt, epoch, reason+"; retry it", finished.Ended)
 			}
-			finished.publishTable(t, m.Columns)
+			if reason, err := changeTable(t, &finished, m.Columns, w); reason != "" || err != nil {
+				j.Lineage = finished.Lineage
+				return giveWay(t, j, reason, finished.Ended, err)
+			}
+		}
+		if j.IsSlice() && j.State == Running && err == nil {
+			if whole, err := keptItsUnits(t, j); err != nil {
+				return j, err
+			} else if !whole {
+				return j.Cancel("some of its rows have left the table", finished.Ended)
+			}
+			finished.Output.Sent = m.Account.Sent.Total()
 		}
 		if j.State == Running && err == nil {
 			if err := t.admitOutput(out, slices.Concat(m.Witnesses, catalog.witnesses)); err != nil {
 				return j, err
 			}
-			finished.Unsettled = l.voters.Lopsided()
+			finished.Unsettled = l.voters.Lopsided() && !j.IsSlice()
 		}
-		t.writes = append(t.writes, last[:]...)
+		t.Writes = append(t.Writes, last[:]...)
 		t.deleteProgram(j)
 		if j.Name != "" {
 			key, mine := namePrefix+j.Name, j.nameValue()
 			newer := clientv3.Compare(clientv3.Value(key), ">", mine)
-			t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{newer}, nil, []clientv3.Op{clientv3.OpPut(key, mine)}))
+			t.Writes = append(t.Writes, clientv3.OpTxn([]clientv3.Cmp{newer}, nil, []clientv3.Op{clientv3.OpPut(key, mine)}))
 		}
 		return finished, err
 	})
 }
 
-// Fail ends an attempt with a reason, or gives ErrFenced.
-func (l *Ledger) Fail(ctx context.Context, attempt piece.Owner, epoch int64, reason string) (Job, error) {
-	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
-		return j.Fail(attempt, epoch, reason[:min(len(reason), maxReason)], l.Now())
+// Fail ends an attempt with a reason and its account, or gives ErrFenced.
+func (l *Ledger) Fail(ctx context.Context, attempt piece.Owner, epoch int64, reason string, account ...piece.Account) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
+		failed, err := j.withAccount(attempt, account...).Fail(attempt, epoch, reason[:min(len(reason), maxReason)], l.Now())
+		if err == nil && j.State == Waiting {
+			failed.Lineage, err = lineageBeforePin(t, j)
+		}
+		return failed, err
 	})
 }
 
@@ -298,11 +353,11 @@ func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, 
 // guards the name's record, so that one member which has lost that record cannot have the others delete the output.
 func (l *Ledger) DropSuperseded(ctx context.Context, id JobID, reason string) (Job, error) {
 	return l.dropOutput(ctx, id, reason, func(t *txn, j Job) error {
-		kvs, err := t.peek(namePrefix + j.Name)
+		kvs, err := t.Peek(namePrefix + j.Name)
 		if err != nil {
 			return err
 		}
-		if t.guard(namePrefix+j.Name, kvs[0].GetModRevision()); kvs[0] != nil && string(kvs[0].Value) == j.nameValue() {
+		if t.Guard(namePrefix+j.Name, kvs[0].GetModRevision()); kvs[0] != nil && string(kvs[0].Value) == j.nameValue() {
 			return fmt.Errorf("%w: the output of job %s still has the name %s", ErrInvalid, id, j.Name)
 		}
 		return nil
@@ -315,22 +370,20 @@ func (l *Ledger) dropOutput(ctx context.Context, id JobID, reason string, check 
 			return j, fmt.Errorf("%w: job %s is %s, and has no output to drop", ErrInvalid, id, j.State)
 		}
 		if j.Output.Dropped != "" {
-			return j, nil
+			return j, j.refuseIfTable(t) // which may have outlived its creator's output
 		}
 		if err := check(t, j); err != nil {
 			return j, err
 		}
-		if err := j.refuseIfTable(t); err != nil {
-			return j, err
-		}
-		if err := t.refuseIfRead(j); err != nil {
+		dropped, err := releaseOutput(t, j)
+		if err != nil {
 			return j, err
 		}
 		key := namePrefix + j.Name
 		mine := clientv3.Compare(clientv3.Value(key), "=", j.nameValue())
-		t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{mine}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
-		t.delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
-		j.Output.Dropped = "dropped: " + reason
+		t.Writes = append(t.Writes, clientv3.OpTxn([]clientv3.Cmp{mine}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+		t.Delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
+		j.Output.Dropped = cmp.Or(dropped, "dropped: "+reason)
 		return j, nil
 	})
 }

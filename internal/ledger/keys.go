@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // The keys, in full:
@@ -16,21 +16,33 @@ import (
 //	job/open/<job>                 a job that is waiting or running
 //	job/kept/<job>                 a job that has an output
 //	job/over/<job>                 a job that has ended, and has none
+//	job/slice/<job>                the hidden job of a slice, in any state; see slices_job.go
+//	slice/units/<job>              the units of a slice
+//	slice/series/<recipe>          a series, and slice/plan/<recipe> its plan
+//	slice/homes/<family>           the homes of a family of series
+//	slice/gone                     written whenever a slice's records are deleted
 //	named/..., ended/...           indexes of jobs; see job_index.go
 //	unsettled/<job>                a finished job whose record may be at one site; see second_site.go
 //	answered/<call>                a request whose late copies may change nothing; see call.go
 //	answered/about/<subject>       the latest such request about a table, or about the settings
+//	answered/disowned/<attempt>    an attempt that began ahead of a job which was never recorded; see ahead.go
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
 //	undefined/<schema>/<name>      written by each statement that drops or renames a table of that name; see definition.go
 //	renamed/<job>                  the key of the table that a job's output is, once that has been renamed
-//	version/<table>                written by every change to a table; its revision is the table's version
+//	loghead/<job>                  the head of the log of the table that a job created; see segment_log.go
+//	log/<job>/...                  its commits, and the two keys by which pins and drops see each other
+//	grant/<name>/                  who may read a name; see grants.go
+//	grant/<name>/<new name>        written by each rename
+//	version/<table>                written by every change to a table; its revision is the table's version; see table_changes.go
 //	table/<table>                  a table's head; written by every change but those that commute
-//	turn/<table>/<node>/<ticket>   a writer that waits for its turn; see turn.go
+//	turn/<table>/<node>/<ticket>   a writer that waits for its turn; see kv/turn.go
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	delayed/<table>/<site>         the loaders' commands of which a site told late; see overlooked.go
-//	loaded/<table>/<site>/<slot>   a recent command that succeeded; see success.go
+//	owed/<table>/run/<load>        what an open command owes; see debt_store.go
+//	owed/<table>/by/<site>/<hash>  what a loader's failed commands owe
+//	loaded/...                     not read or written, and may be left in a ledger
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	gained/<site>                  written as a site opens a load of any table, or gains an output while it drains; see leave.go
 //	gained/<node>                  written as an output is published on the word of a node that drains
@@ -38,36 +50,38 @@ import (
 //	load/<table>/<load>            a load
 //	interrupted/<table>/<load>     a load that was given up, and whose splits are still kept; see interrupted.go
 //	seal/<table>/<site>/<part>     a seal
-//	blob/<owner>/<hash>/<chunk>    a short list of sources, a manifest or a story
+//	blob/<owner>/<hash>/<chunk>    a short list of sources, a manifest, a final status, or what an attachment has lost
 //	gone/<job or load>             proof that a record was deleted on purpose
-//	gone/<load>/search             when an announcement was ended while its loader was still searching
+//	gone/<load>/known              how much a command had told when its last open load ended
+//	residency                      where the values of tables must stay; see residency_lookup.go
 //	clock                          the time, as the sites' clocks last gave it; see clock.go
-//	shelf/<kind>/<key>             other packages' records
+//	collection/<kind>/<key>             other packages' records
 const (
-	jobPrefix     = "job/"
-	openPrefix    = "job/open/"
-	keptPrefix    = "job/kept/"
-	overPrefix    = "job/over/"
-	namedPrefix   = "named/"
-	endedPrefix   = "ended/"
-	versionPrefix = "version/"
-	begunPrefix   = "begun/"
-	sealedPrefix  = "sealed/"
-	delayedPrefix = "delayed/"
-	loadedPrefix  = "loaded/"
-	rivalPrefix   = "rival/"
-	turnPrefix    = "turn/"
-	namePrefix    = "name/"
-	definedPrefix = "defined/"
-	readPrefix    = "read/"
-	tablePrefix   = "table/"
-	revisedPrefix = "revised/"
-	loadPrefix    = "load/"
-	sealPrefix    = "seal/"
-	blobPrefix    = "blob/"
-	gonePrefix    = "gone/"
-	shelfPrefix   = "shelf/"
-	clockKey      = "clock"
+	jobPrefix        = "job/"
+	openPrefix       = "job/open/"
+	keptPrefix       = "job/kept/"
+	overPrefix       = "job/over/"
+	namedPrefix      = "named/"
+	endedPrefix      = "ended/"
+	versionPrefix    = "version/"
+	begunPrefix      = "begun/"
+	sealedPrefix     = "sealed/"
+	delayedPrefix    = "delayed/"
+	owedPrefix       = "owed/"
+	rivalPrefix      = "rival/"
+	namePrefix       = "name/"
+	definedPrefix    = "defined/"
+	grantPrefix      = "grant/"
+	readPrefix       = "read/"
+	tablePrefix      = "table/"
+	revisedPrefix    = "revised/"
+	loadPrefix       = "load/"
+	sealPrefix       = "seal/"
+	blobPrefix       = "blob/"
+	gonePrefix       = "gone/"
+	collectionPrefix = "shelf/"
+	clockKey         = "clock"
+	residencyKey     = "residency"
 
 	answeredPrefix    = "answered/"
 	unsettledPrefix   = "unsettled/"
@@ -75,6 +89,15 @@ const (
 	undefinedPrefix   = "undefined/"
 	gainedPrefix      = "gained/"
 	renamedPrefix     = "renamed/"
+	logHeadPrefix     = "loghead/"
+	logPrefix         = "log/"
+
+	sliceJobPrefix = "job/slice/"
+	unitsPrefix    = "slice/units/"
+	seriesPrefix   = "slice/series/"
+	planPrefix     = "slice/plan/"
+	homesPrefix    = "slice/homes/"
+	sliceGoneKey   = "slice/gone"
 )
 
 // tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.
@@ -90,8 +113,10 @@ func nonce() string { return strings.ToLower(rand.Text()[:nonceLength]) }
 
 const nonceLength = 10
 
+const attemptPrefix = "job-"
+
 func attemptID(job JobID, try int, nonce string) piece.Owner {
-	return piece.Owner(fmt.Sprintf("job-%s-%d-%s", job, try, nonce))
+	return piece.Owner(fmt.Sprintf(attemptPrefix+"%s-%d-%s", job, try, nonce))
 }
 
 // parseAttempt reads an attempt's id. Tries count from 1.

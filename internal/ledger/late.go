@@ -6,29 +6,31 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // This file records what a job waited for, and what it ran without.
 
 // A Shortfall says that a site was behind with a table.
 type Shortfall struct {
-	Table string
-	Site  piece.Site
+	Table string     `cbor:"Table"`
+	Site  piece.Site `cbor:"Site"`
 	// Why is a sentence, such as "site c has not loaded day=2027-01-05 of table scans".
-	Why string
+	Why string `cbor:"Why"`
 	// LeftOut says that the site was dark too, so that this job reads none of its rows.
-	LeftOut bool `cbor:",omitempty"`
+	LeftOut bool `cbor:"LeftOut,omitempty"`
 }
 
 // An AwaitedLoad is a load that was open when a job first looked at its input.
 type AwaitedLoad struct {
-	Table string
-	Site  piece.Site
-	ID    piece.Owner
-	Files piece.ID
+	Table string      `cbor:"Table"`
+	Site  piece.Site  `cbor:"Site"`
+	ID    piece.Owner `cbor:"ID"`
+	Files piece.ID    `cbor:"Files"`
 	// Partitions are those of its partitions that the job may read.
-	Partitions []string
+	Partitions []string `cbor:"Partitions"`
+
+	_ struct{} `retired:"Announced"`
 }
 
 // digestOf gives Load.Files.
@@ -54,24 +56,13 @@ func (l *Ledger) Await(ctx context.Context, attempt piece.Owner, epoch int64, lo
 	})
 }
 
-// Hear adds to a running attempt's Heard.
-func (l *Ledger) Hear(ctx context.Context, attempt piece.Owner, epoch int64, sites []piece.Site) error {
-	_, err := l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
-		err := j.drivenBy(attempt, epoch)
-		if err == nil && j.State == Running {
-			j.Heard = slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.Heard, sites))))
-		}
-		return j, err
-	})
-	return err
-}
-
-// Warn adds to a waiting attempt's warnings those that have come since the job was submitted.
-func (l *Ledger) Warn(ctx context.Context, attempt piece.Owner, epoch int64, warnings []string) (Job, error) {
+// Warn adds to a waiting attempt's warnings those that have come since the job was submitted, and withdraws those that have become untrue.
+func (l *Ledger) Warn(ctx context.Context, attempt piece.Owner, epoch int64, warnings []string, untrue ...string) (Job, error) {
 	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
 		err := j.drivenBy(attempt, epoch)
 		if err == nil && j.State == Waiting {
 			j.Warnings = slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.Warnings, warnings))))
+			j.Warnings = slices.DeleteFunc(j.Warnings, func(w string) bool { return slices.Contains(untrue, w) })
 		}
 		return j, err
 	})
@@ -95,7 +86,7 @@ func partialOf(own []Shortfall, tables []Table) []Shortfall {
 // OlderThan reports whether the table was read before a waiting job's record was
 // written, or from a voter that had not heard of that yet. If not, it has every
 // load that began before the job's submission or retry.
-func (t Table) OlderThan(j Job) bool { return t.reading == nil && t.readAt < j.revision }
+func (t Table) OlderThan(j Job) bool { return t.reading == nil && !t.kept && t.readAt < j.revision }
 
 // checkPin gives ErrChanged unless a job may pin the table as it was read, and
 // guards what shows that.
@@ -108,18 +99,18 @@ func (t Table) OlderThan(j Job) bool { return t.reading == nil && t.readAt < j.r
 func (t *txn) checkPin(j Job, table Table) error {
 	id, changed := tableID(table.Name), fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
 	if table.OlderThan(j) {
-		kvs, err := t.peek(versionPrefix + id)
-		if t.guard(versionPrefix+id, table.Version); err != nil || kvs[0].GetModRevision() == table.Version {
+		kvs, err := t.Peek(versionPrefix + id)
+		if t.Guard(versionPrefix+id, table.Version); err != nil || kvs[0].GetModRevision() == table.Version {
 			return err
 		}
 		return changed
 	}
-	kvs, err := t.peek(revisedPrefix + id)
+	kvs, err := t.Peek(revisedPrefix + id)
 	if err != nil {
 		return err
 	}
 	revised := kvs[0].GetModRevision()
-	if t.guard(revisedPrefix+id, revised); revised > table.readAt {
+	if t.Guard(revisedPrefix+id, revised); revised > table.readAt {
 		return changed
 	}
 	return nil

@@ -3,8 +3,8 @@ package ledger_test
 import (
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func (f fixture) waiting(request string) ledger.Job {

@@ -2,12 +2,12 @@ package ledger
 
 // This file keeps the removal of a site or a node from crossing a write that relies on it, and takes a site out of the tables.
 //
-// A site is removed by one write, that of its decree. Unless the removal is forced, that write must not cross one that gives
+// A site is removed by one write, that of its status change. Unless the removal is forced, that write must not cross one that gives
 // the site rows. Every way of doing so, be it a load, a revert, a move or a listing of attached files, first opens a load there.
-// So opening one writes the site's key under gained/ and guards its decree, and the removal guards that key and demands that no
+// So opening one writes the site's key under gained/ and guards its status change, and the removal guards that key and demands that no
 // load is open. Whichever comes second is refused. The tables forget the site afterwards, in writes that can be repeated.
 //
-// Publishing an output guards the decrees of its sites too, and writes that key for one that is draining. The removal demands
+// Publishing an output guards the status changes of its sites too, and writes that key for one that is draining. The removal demands
 // that the key is as it was before the outputs were checked.
 //
 // The same goes for the nodes on whose word those sites confirmed it, and their own keys under gained/.
@@ -22,38 +22,53 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/ledger/kv"
+	"braid/internal/mesh"
 )
 
-// DecreeShelf is the kind of the shelf on which package membership records who is leaving, by name.
-const DecreeShelf = "decree"
+// StatusChangeCollection is the kind of the collection on which package membership records who is leaving, by name.
+const StatusChangeCollection = "decree"
 
-// These standings are those of mesh.Decree.
-const serving, draining, removed = 0, 1, 2
+const statusChangePrefix = collectionPrefix + StatusChangeCollection + "/"
 
-const decreePrefix = shelfPrefix + DecreeShelf + "/"
+// A StatusChange is the record of a node's or a site's standing. Package membership writes it.
+type StatusChange struct {
+	mesh.StatusChange
+	// Began is when it got this standing.
+	Began time.Time `cbor:"Began,omitzero"`
+	// Heir is the site that takes a draining site's input, if any may.
+	Heir piece.Site `cbor:"Heir"`
+	// Warrant shows the heir that an administrator named it.
+	Warrant pki.Warrant `cbor:"Warrant,omitempty"`
+	// Forgets says that the site has been removed, and that the tables are to forget it.
+	Forgets bool `cbor:"Forgets,omitempty"`
+	// Forced says that it was removed whether or not it had been drained.
+	Forced bool `cbor:"Forced,omitempty"`
 
-// A decree is the part of membership's record that the ledger goes by.
-type decree struct{ Standing uint8 }
+	_ struct{} `retired:"LastJob"`
+}
 
 // ErrLeaving refuses a commit that may have counted a copy on a node that is leaving. Confirm the splits again.
 var ErrLeaving = errors.New("a node of the site has just begun to drain")
 
 // standingOf reads and guards a site's standing.
-func (t *txn) standingOf(site piece.Site) (uint8, error) {
-	var d decree
-	_, err := t.get(decreePrefix+string(site), &d)
+func (t *txn) standingOf(site piece.Site) (mesh.Standing, error) {
+	var d StatusChange
+	_, err := t.Get(statusChangePrefix+string(site), &d)
 	return d.Standing, err
 }
 
 // refuseIfRemoved reads and guards.
 func (t *txn) refuseIfRemoved(site piece.Site) error {
 	standing, err := t.standingOf(site)
-	if err == nil && standing == removed {
+	if err == nil && standing == mesh.Removed {
 		return fmt.Errorf("%w: site %s has been removed; load the files at another", ErrInvalid, site)
 	}
 	return err
@@ -64,7 +79,7 @@ func (t *txn) admit(site piece.Site) error {
 	if err := t.refuseIfRemoved(site); err != nil {
 		return err
 	}
-	t.put(gainedPrefix+string(site), true)
+	t.Put(gainedPrefix+string(site), true)
 	return nil
 }
 
@@ -78,26 +93,26 @@ func (t *txn) admitOutput(out Output, witnesses []piece.Node) error {
 		names = append(names, string(node))
 	}
 	for _, name := range names {
-		keys = append(keys, decreePrefix+name)
+		keys = append(keys, statusChangePrefix+name)
 	}
-	kvs, err := t.peek(keys...)
+	kvs, err := t.Peek(keys...)
 	if err != nil {
 		return err
 	}
 	var gone []piece.Site
-	for i, kv := range kvs {
-		var d decree
-		if t.guard(keys[i], kv.GetModRevision()); kv != nil {
-			if err := decode(kv.Value, &d); err != nil {
+	for i, stored := range kvs {
+		var d StatusChange
+		if t.Guard(keys[i], stored.GetModRevision()); stored != nil {
+			if err := kv.Decode(stored.Value, &d); err != nil {
 				return err
 			}
 		}
 		switch {
-		case d.Standing == draining:
-			t.put(gainedPrefix+names[i], true)
-		case d.Standing == removed && i < len(out.Sites):
+		case d.Standing == mesh.Draining:
+			t.Put(gainedPrefix+names[i], true)
+		case d.Standing == mesh.Removed && i < len(out.Sites):
 			gone = append(gone, out.Sites[i])
-		case d.Standing == removed:
+		case d.Standing == mesh.Removed:
 			return fmt.Errorf("the output counts on a copy on %s, and the cluster's nodes have %w", names[i], ErrChanged)
 		}
 	}
@@ -117,15 +132,15 @@ func (l *Ledger) LeavingNodes(ctx context.Context, site piece.Site) ([]piece.Nod
 
 // leavingNodes reads and guards.
 func (t *txn) leavingNodes(site piece.Site) (nodes []piece.Node, err error) {
-	prefix := decreePrefix + string(site) + "/"
-	kvs, err := t.list(prefix)
-	t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", t.revision+1).WithPrefix())
-	for _, kv := range kvs {
-		var d decree
-		if err := decode(kv.Value, &d); err != nil {
+	prefix := statusChangePrefix + string(site) + "/"
+	kvs, err := t.List(prefix)
+	t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", t.Revision+1).WithPrefix())
+	for _, stored := range kvs {
+		var d StatusChange
+		if err := kv.Decode(stored.Value, &d); err != nil {
 			return nil, err
-		} else if d.Standing != serving {
-			nodes = append(nodes, piece.Node(strings.TrimPrefix(string(kv.Key), decreePrefix)))
+		} else if d.Standing != mesh.Serving {
+			nodes = append(nodes, piece.Node(strings.TrimPrefix(string(stored.Key), statusChangePrefix)))
 		}
 	}
 	return nodes, err
@@ -154,11 +169,11 @@ func (l *Ledger) StakeOf(ctx context.Context, site piece.Site) (Stake, error) {
 }
 
 func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
-	all, err := t.peekHistories(passOverNone)
+	all, err := t.peekHistories(kv.PassOverNone)
 	if err != nil {
 		return stake, err
 	}
-	open, err := t.jobs(openPrefix)
+	open, err := t.openJobs(kv.PassOverNone)
 	slices.SortFunc(all, func(a, b history) int { return cmp.Compare(a.Name, b.Name) })
 	there := func(load Load) bool { return load.Site == site }
 	for _, h := range all {
@@ -199,8 +214,6 @@ func (s *Stake) addReaders(h history, site piece.Site, open []Job) {
 	}
 }
 
-func passOverNone(string, error) bool { return false }
-
 // LastGain is the revision at which a site last opened a load, or at which a site or a node was last relied on for an output while it drained.
 func (l *Ledger) LastGain(ctx context.Context, name string) (int64, error) {
 	return view(ctx, l, func(t *txn) (int64, error) { return t.lastGain(name) })
@@ -208,17 +221,17 @@ func (l *Ledger) LastGain(ctx context.Context, name string) (int64, error) {
 
 // lastGain reads and guards.
 func (t *txn) lastGain(name string) (int64, error) {
-	kvs, err := t.peek(gainedPrefix + name)
+	kvs, err := t.Peek(gainedPrefix + name)
 	if err != nil {
 		return 0, err
 	}
-	t.guard(gainedPrefix+name, kvs[0].GetModRevision())
+	t.Guard(gainedPrefix+name, kvs[0].GetModRevision())
 	return kvs[0].GetModRevision(), nil
 }
 
 // UpdateIfEmpty is Update for the record that removes a site. It gives ErrInvalid if the site has a Stake at the
 // moment of the write, and ErrChanged if its LastGain is not the one from before its outputs were checked.
-func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGain int64, change func(old *T) (*T, error)) error {
+func (s Collection[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGain int64, change func(old *T) (*T, error)) error {
 	return s.ledger.update(ctx, func(t *txn) error {
 		gain, err := t.lastGain(string(site))
 		if err != nil {
@@ -238,7 +251,7 @@ func (s Shelf[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGai
 }
 
 // UpdateIfNoGain is Update for the record that removes a node. It gives ErrChanged if its LastGain is not the one from before its files were checked.
-func (s Shelf[T]) UpdateIfNoGain(ctx context.Context, node piece.Node, checkedGain int64, change func(old *T) (*T, error)) error {
+func (s Collection[T]) UpdateIfNoGain(ctx context.Context, node piece.Node, checkedGain int64, change func(old *T) (*T, error)) error {
 	return s.ledger.update(ctx, func(t *txn) error {
 		if gain, err := t.lastGain(string(node)); err != nil {
 			return err
@@ -260,9 +273,9 @@ type KeptLoad struct {
 // LoadsKeptAt includes the loads whose rows have been replaced or are only pinned, and leaves out
 // those of attached files, which can be made again. It fails if any table cannot be read.
 func (l *Ledger) LoadsKeptAt(ctx context.Context, site piece.Site) (loads []KeptLoad, err error) {
-	all, err := view(ctx, l, func(t *txn) ([]history, error) { return t.peekHistories(passOverNone) })
+	all, err := view(ctx, l, func(t *txn) ([]history, error) { return t.peekHistories(kv.PassOverNone) })
 	for _, h := range all {
-		for _, load := range h.loads {
+		for load := range h.all {
 			if load.Site == site && !load.Announces && !load.isAttached() {
 				loads = append(loads, KeptLoad{h.Name, load.ID, load.Since == 0})
 			}
@@ -309,7 +322,8 @@ func (l *Ledger) ForgetSite(ctx context.Context, site piece.Site) error {
 // names reports whether a table has anything of a site to forget.
 func (h history) names(site piece.Site) bool {
 	_, attached := attachmentAt(h.Attachments, site)
-	return attached || slices.Contains(h.Sites, site) || slices.ContainsFunc(h.loads, func(load Load) bool { return load.Site == site && !load.hasEnded() })
+	isThere := func(load Load) bool { return load.Site == site && !load.hasEnded() }
+	return attached || slices.Contains(h.Sites, site) || slices.ContainsFunc(h.open, isThere) || slices.ContainsFunc(h.committed, isThere)
 }
 
 // forgetSite reports whether there is more than one write could take.
@@ -322,7 +336,7 @@ func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 		}
 		return t.lose(h, Selection{Site: site}, inherited, func(Seal) bool { return false })
 	}
-	for _, load := range h.loads {
+	for load := range h.all {
 		switch {
 		case load.Site != site:
 		case size > forgottenBytes || counted > buriedAtOnce:
@@ -339,11 +353,11 @@ func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 				return p
 			})
 		}
-		for ; counted < len(t.writes); counted++ {
-			size += len(t.writes[counted].ValueBytes())
+		for ; counted < len(t.Writes); counted++ {
+			size += len(t.Writes[counted].ValueBytes())
 		}
 	}
-	if _, attached := attachmentAt(h.Attachments, site); len(t.writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
+	if _, attached := attachmentAt(h.Attachments, site); len(t.Writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
 		return false
 	}
 	h.head = noteLosses().without(func(a Attachment) bool { return a.Site == site })

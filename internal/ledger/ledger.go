@@ -1,9 +1,7 @@
 // Package ledger is the one replicated record of tables, jobs and manifests.
 //
-// Every change is a pure function on a record, applied by compare-and-swap. It
-// reads from the nearest voter, which may be behind, and the swap proves that
-// the read was current. So a change costs one round of consensus, and no key is
-// shared by all jobs. A refusal is always confirmed against the leader.
+// Every change is a pure function on a record, which package kv applies by
+// compare-and-swap in one round of consensus. No key is shared by all jobs.
 //
 // Every method tries again until its context ends, and is safe to repeat. If the
 // context ends first the error is ErrUnavailable, and a write may or may not
@@ -15,24 +13,24 @@ package ledger
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/fair"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/base/fair"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/decide/access"
+	"braid/internal/ledger/kv"
 )
 
 // Callers branch on these with errors.Is.
 var (
-	ErrUnavailable = errors.New("the ledger did not answer; most of its voters must be up and in reach")
-	ErrNotFound    = errors.New("not found")
-	ErrInvalid     = errors.New("refused")
+	ErrUnavailable = kv.ErrUnavailable
+	ErrNotFound    = kv.ErrNotFound
+	ErrInvalid     = kv.ErrInvalid
+	ErrUndecodable = kv.ErrUndecodable
 	ErrFinished    = errors.New("finished is final")
 	// ErrFenced tells a driver or a loader that its work is no longer wanted.
 	ErrFenced = errors.New("superseded")
@@ -45,13 +43,6 @@ var (
 )
 
 const (
-	// A try that went to a dead leader is never answered, so it is given up
-	// early. Later tries wait longer, in case the links are only slow.
-	firstPatience = 2500 * time.Millisecond
-	lastPatience  = 20 * time.Second
-	retryPause    = 100 * time.Millisecond
-	urgeEvery     = 2 * time.Second
-	rewatchPause  = 300 * time.Millisecond
 	// So many submissions, pins or claims are under a second of the slowest link. The rest
 	// of a burst waits here, where it delays no publishing write, and no other user.
 	submitWindow = 96
@@ -65,39 +56,39 @@ const (
 
 // Voters finds a voter to talk to.
 type Voters interface {
-	// Pick returns a client of the best voter that is known.
-	Pick(ctx context.Context) (*clientv3.Client, error)
-	// Urge says that someone is waiting on the ledger just now, so that a voter
-	// at another site is better than none.
-	Urge()
+	kv.Voters
 	// Lopsided reports whether one site has most of the votes, though the cluster has others.
 	Lopsided() bool
 	// AwaitSecondSite returns once a member at one of those others has a revision, or the ledger is no longer lopsided.
 	AwaitSecondSite(ctx context.Context, revision int64) error
-	// Restored is when the ledger was last restored, or long ago if it never was.
-	Restored() time.Time
+	// GraceLeft is how much longer this node must spare files because of the ledger's last restore.
+	GraceLeft() time.Duration
+	// OriginID tells this ledger from those that restores have made, or will make.
+	OriginID() piece.ID
 }
 
 // A Ledger is one node's handle on the ledger. Its reads see every write that
 // ended before they began, at the cost of a round trip to the leader.
 type Ledger struct {
 	voters  Voters
+	store   kv.Store
 	self    *pki.Identity
 	files   Files
 	sites   func() int
-	local   bool
-	idle    bool // nobody waits for its reads
 	submits *fair.Semaphore
 	blobs   *lru.Cache[piece.Hash, []byte]
 	tables  *lru.Cache[string, *tableMirror]
 	sums    *statSums
-	kept    *digest[Job, []Job]
+	kept    *digest[Job, keptJobs]
 	names   *digest[JobID, map[string]JobID]
 	defined *digest[Definition, Defined]
+	granted *digest[grantRecord, access.Policy]
+	sliced  sliceMirrors
+	logs    logMirrors
 	proven  *lru.Cache[pki.Statement, struct{}]
 	told    *atomic.Int64 // the latest revision that FollowFates has told of
 
-	timepiece *timepiece
+	clusterClock *clusterClock
 }
 
 // New makes a node's handle. Sites counts the cluster's sites, for Manifest.Check.
@@ -106,9 +97,10 @@ func New(voters Voters, self *pki.Identity, files Files, sites func() int) *Ledg
 	tables, _ := lru.New[string, *tableMirror](cachedTables)
 	proven, _ := lru.New[pki.Statement, struct{}](cachedProofs)
 	return &Ledger{
-		voters: voters, self: self, files: files, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
+		voters: voters, store: kv.Store{Voters: voters, Node: self.Node},
+		self: self, files: files, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
 		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(), defined: newDefined(), told: new(atomic.Int64),
-		timepiece: new(timepiece),
+		granted: newGranted(), sliced: newSliceMirrors(), logs: newLogMirrors(), clusterClock: new(clusterClock),
 	}
 }
 
@@ -116,45 +108,24 @@ func New(voters Voters, self *pki.Identity, files Files, sites func() int) *Ledg
 // are quick and need no quorum, but may be behind. ErrNotFound is still certain.
 func (l *Ledger) Local() *Ledger {
 	local := *l
-	local.local = true
+	local.store.Local = true
 	return &local
 }
 
-func (l *Ledger) pick(ctx context.Context) (*clientv3.Client, error) {
-	if !l.idle {
-		l.voters.Urge()
-	}
-	return l.voters.Pick(ctx)
+// CaughtUp returns a handle whose reads see every write that had ended before the call. The call costs
+// one read by the leader, and the reads then come from the nearest voter.
+func CaughtUp(ctx context.Context, l *Ledger) (_ *Ledger, err error) {
+	local := l.Local()
+	local.store.Floor, err = view(ctx, l.current(), func(t *txn) (int64, error) {
+		_, err := t.Peek(namedPrefix) // any key will do
+		return t.Revision, err
+	})
+	return local, err
 }
 
-// unanswered marks a failure to get an answer from etcd, which is worth another try.
-type unanswered struct{ error }
-
-// try runs op until a voter answers it.
-func (l *Ledger) try(ctx context.Context, op func(context.Context, *clientv3.Client) error) error {
-	for patience := firstPatience; ; {
-		client, err := l.pick(ctx)
-		if err == nil {
-			once, cancel := context.WithTimeout(ctx, patience)
-			err = op(once, client)
-			if once.Err() != nil {
-				patience = min(patience*3/2, lastPatience)
-			}
-			cancel()
-			if !errors.As(err, new(unanswered)) {
-				return err
-			}
-		}
-		slog.Debug("ledger: no answer", "err", err)
-		if pause(ctx, retryPause); ctx.Err() != nil {
-			return fmt.Errorf("%w (%v): %w", ErrUnavailable, err, ctx.Err())
-		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
+// current returns a handle whose reads go by the leader.
+func (l *Ledger) current() *Ledger {
+	current := *l
+	current.store.Local = false
+	return &current
 }

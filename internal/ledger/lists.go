@@ -16,8 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/piece"
-	"braid/internal/splitlist"
+	"braid/internal/base/drift"
+	"braid/internal/base/piece"
+	"braid/internal/base/splitlist"
 )
 
 // Files keeps what is too large for the ledger on the nodes' disks.
@@ -52,12 +53,12 @@ func (e *ListError) Unwrap() error { return e.Err }
 
 // A SplitList points to a load's index. It is zero if the load has no splits.
 type SplitList struct {
-	_     struct{} `cbor:",toarray"`
-	Index piece.File
+	_     struct{}   `was:"array"`
+	Index piece.File `cbor:"1,keyasint"`
 	// Rows is what the load's Stats are of. It includes partitions that have been dropped since.
-	Rows int64
+	Rows int64 `cbor:"2,keyasint"`
 	// Files counts the index and its pages.
-	Files int
+	Files int `cbor:"3,keyasint"`
 }
 
 // filesAtOnce bounds the files of lists that one call reads or writes at a time.
@@ -93,6 +94,10 @@ type Listed struct {
 	Files []piece.File
 	// Discounted is for the caller to set: the LeavingNodes, without which it has found a copy of each of those.
 	Discounted []piece.Node
+	// EndsRun is too. It says that the load's command has no more to load, and that its site keeps no notice for the table.
+	EndsRun bool
+	// Widenings are too. They are those that all the splits allow.
+	Widenings drift.Widenings
 
 	columns []piece.Column
 	pointer SplitList
@@ -152,6 +157,9 @@ func inParallel[In, Out any](ctx context.Context, items []In, do func(context.Co
 }
 
 func readList[T any](ctx context.Context, l *Ledger, load Load, file piece.File, decode func([]byte) (T, error)) (decoded T, err error) {
+	if err := checkMayRead(ctx, l, load); err != nil {
+		return decoded, &ListError{load.ID, file, err}
+	}
 	data, err := l.files.Get(ctx, file, load.Site)
 	if err == nil {
 		decoded, err = decode(data)
@@ -163,7 +171,9 @@ func readList[T any](ctx context.Context, l *Ledger, load Load, file piece.File,
 }
 
 func (ls Lists) index(ctx context.Context, load Load) (*splitlist.Index, error) {
-	if load.parts != nil {
+	if load.ofSegments { // an index would lose their masks
+		return nil, fmt.Errorf("%w: a site scans its segments as one load", ErrInvalid)
+	} else if load.parts != nil {
 		index, _ := new(splitlist.Builder).Finish(load.parts)
 		return index, nil
 	}

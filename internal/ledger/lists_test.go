@@ -12,10 +12,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/splitlist"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
-	"braid/internal/piece"
-	"braid/internal/splitlist"
 )
 
 // between is a filter on one column of whole numbers.
@@ -26,8 +26,8 @@ type between struct {
 
 func (b between) Columns() []string { return []string{b.column} }
 
-func (b between) Judge(_ context.Context, splits []piece.Split) (verdicts []piece.Verdict, _ error) {
-	verdicts = make([]piece.Verdict, len(splits))
+func (b between) Judge(_ context.Context, splits []piece.Split) (verdicts []piece.FilterMatch, _ error) {
+	verdicts = make([]piece.FilterMatch, len(splits))
 	for i, s := range splits {
 		j := slices.IndexFunc(s.Stats, func(c piece.Stats) bool { return c.Column == b.column && !c.Inexact })
 		if j < 0 {

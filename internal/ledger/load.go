@@ -12,7 +12,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/drift"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // A Loading is a load that has begun. Hold its splits for ID.
@@ -26,6 +28,8 @@ type Loading struct {
 	SourcesHash piece.Hash
 	// Columns are the table's at present; none if it is new.
 	Columns []piece.Column
+	// Widenings are those that its values allow.
+	Widenings drift.Widenings
 	// PartitionedBy is as the function of that name gives it.
 	PartitionedBy []string
 	// Heals says that the sources are those of lost splits, and add no row. Later
@@ -55,33 +59,33 @@ type Loading struct {
 type pending struct {
 	Intent
 	// Checked is the version of the table that the files were compared with.
-	Checked int64
-	Heals   []LoadPartition `cbor:",omitempty"`
-	// Sample has the lowest few of its files' retryMarks.
-	Sample []uint32 `cbor:",omitempty"`
+	Checked int64           `cbor:"Checked"`
+	Heals   []LoadPartition `cbor:"Heals,omitempty"`
 	// Relied is set if files were passed over because the table had them.
-	Relied earlierRows `cbor:",omitzero"`
+	Relied earlierRows `cbor:"Relied,omitzero"`
 	// Inherits says that some of those were inherited from another site.
-	Inherits  bool `cbor:",omitempty"`
-	Resumable bool `cbor:",omitempty"`
-	// SearchEnded is its command's, by the site's time, which may be ahead of the node's that began the load.
-	SearchEnded time.Time `cbor:",omitzero"`
+	Inherits  bool `cbor:"Inherits,omitempty"`
+	Resumable bool `cbor:"Resumable,omitempty"`
+
+	_ struct{} `retired:"Sample,SearchEnded"`
 }
 
 // BeginLoad begins a load at the loader's site. End it with CommitLoad or AbandonLoad.
 // It gives ErrInvalid, with the flag for each meaning, if it cannot tell whether a file is new.
-func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node, offer Offer) (_ Loading, err error) {
-	id, site := tableID(table), loader.Site()
-	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(id) })
-	if err != nil {
-		return Loading{}, err
-	}
-	now := h.latest()
+func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node, offer Offer) (Loading, error) {
+	return beginNearby(ctx, l, table, loader, offer)
+}
+
+func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader piece.Node, offer Offer) (_ Loading, err error) {
+	id, site, now := tableID(table), loader.Site(), h.latest()
 	offer.Sources, offer.table = distinct(offer.Sources), table
 	for i, s := range offer.Sources {
 		offer.Sources[i].Fingerprint.Branch = branchOf(s.Path)
 	}
-	if err := l.notePassedOver(ctx, now, site, partitionNames(partitionsOf(offer.Sources, nil))); err != nil {
+	partitions := partitionsOf(offer.Sources, nil)
+	if err := refuseRestrictedNames(ctx, l, id, partitions); err != nil {
+		return Loading{}, err
+	} else if err := l.notePassedOver(ctx, now, site, partitionNames(partitions)); err != nil {
 		return Loading{}, err
 	}
 	var passedOver []string
@@ -89,13 +93,13 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, time.Now()); len(offer.Sources) == 0 && len(passedOver) > 0 {
 		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
 	}
-	c, err := l.compareNotingBorrowed(ctx, h, site, offer)
+	c, err := l.compareWith(ctx, loadsLike(now, offer), site, offer)
 	if err != nil {
 		return Loading{}, err
 	}
 	defer func() {
 		if errors.Is(err, ErrInvalid) || err != nil && errors.Is(err, offer.OnlyHeal) {
-			if failed := l.noteRefusal(ctx, now, loader, c); failed != nil && (errors.Is(failed, ErrUnavailable) || ctx.Err() != nil) {
+			if failed := c.noteRefusal(ctx, l, now, loader); failed != nil && (errors.Is(failed, ErrUnavailable) || ctx.Err() != nil) {
 				err = fmt.Errorf("record that the load is refused: %w", ErrUnavailable)
 			}
 		}
@@ -112,7 +116,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if err == nil && !begun.Heals && offer.OnlyHeal != nil {
 		return Loading{}, offer.OnlyHeal
 	} else if err == nil && !begun.Heals {
-		begun.Columns, begun.PartitionedBy = now.Columns, PartitionedBy(now.Loads)
+		begun.Columns, begun.Widenings, begun.PartitionedBy = now.Columns, now.Widenings, PartitionedBy(typicalLoads(now))
 		if begun.Sources, begun.Appended, err = c.fresh(); err == nil {
 			err = l.apartFromAttached(ctx, now, c, &begun)
 		}
@@ -123,9 +127,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	begun.ID = loadID(id, h.Version)
 	begun.Notes = slices.Concat(h.returning(begun), passedOver, now.changedOptions(site, offer.Intent))
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
-	load.Command = offer.command(begun.Sources)
-	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append), Resumable: offer.Resumable}, begun.Heals
-	load.Pending.SearchEnded, load.Pending.Inherits = offer.SearchEnded, c.offersInherited()
+	load.Run, load.Listed = offer.Run, !begun.Heals
+	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Resumable: offer.Resumable}, begun.Heals
+	load.Pending.Inherits = c.offersInherited()
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
@@ -137,7 +141,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 			return Loading{}, err
 		}
 	}
-	begun.SourcesHash, err = l.beginWith(ctx, table, load, begun.Sources)
+	begun.SourcesHash, err = l.beginWith(ctx, table, load, begun.Sources, c.debt(load.run(), begun.Sources, h.Version))
 	return begun, err
 }
 
@@ -166,11 +170,15 @@ func (t Table) changedOptions(site piece.Site, intent Intent) []string {
 	return nil
 }
 
-// beginWith records an open load with its sources, so that its commit need not bring them again.
-func (l *Ledger) beginWith(ctx context.Context, table string, load Load, sources []Source) (piece.Hash, error) {
+// beginWith records an open load with its sources, so that its commit need not bring them again, and with what it owes if it fails.
+func (l *Ledger) beginWith(ctx context.Context, table string, load Load, sources []Source, debt Debt) (piece.Hash, error) {
 	draft := draftSources(load.ID, sources)
 	load.Sources = draft.SourceList
-	if err := l.begin(ctx, table, load, history.accepts, draft.writes()...); err != nil {
+	writes := draft.writes()
+	if load.Listed {
+		writes = append(writes, kv.Putting(runKey(tableID(table), load.run()), debt))
+	}
+	if err := l.begin(ctx, table, []Load{load}, history.accepts, writes...); err != nil {
 		return draft.Hash, err
 	}
 	// The file comes second, since one whose owner the ledger never hears of would be kept for ever.
@@ -194,19 +202,18 @@ func (l *Ledger) compareWith(ctx context.Context, loads []Load, site piece.Site,
 }
 
 // BeginEmpty opens a load without sources at the loader's site, for which splits
-// can be held. End it with CommitMove, CommitListing or AbandonLoad.
+// can be held. End it with CommitMoves, CommitListing or AbandonLoad.
 func (l *Ledger) BeginEmpty(ctx context.Context, table string, loader piece.Node) (piece.Owner, error) {
-	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.history(tableID(table)) })
-	if err != nil {
+	ids, err := BeginMoves(ctx, l, table, loader, 1)
+	if len(ids) == 0 {
 		return "", err
 	}
-	load := Load{ID: loadID(h.id, h.Version), Site: loader.Site(), Loader: loader, Began: time.Now().UTC()}
-	return load.ID, l.begin(ctx, table, load, func(history, Load) error { return nil })
+	return ids[0], err
 }
 
-// begin records an open load, if it passes the check.
-func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(history, Load) error, blobs ...clientv3.Op) error {
-	id := tableID(table)
+// begin records open loads that differ only in their ids, if they pass the check. One write has them all, so the first stands for the rest.
+func (l *Ledger) begin(ctx context.Context, table string, loads []Load, check func(history, Load) error, blobs ...clientv3.Op) error {
+	id, load := tableID(table), loads[0]
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.peekHistory(id)
 		if _, found := h.load(load.ID); err != nil || found {
@@ -222,11 +229,13 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 			return err
 		}
 		if h.Name == "" {
-			t.put(tablePrefix+id, head{Name: table})
+			t.Put(tablePrefix+id, head{Name: table})
 		}
-		t.put(loadKey(id, load.ID), load)
-		t.writes = append(t.writes, blobs...)
-		t.put(h.begunKey(load.Site), true)
+		for _, load := range loads {
+			t.Put(loadKey(id, load.ID), load)
+		}
+		t.Writes = append(t.Writes, blobs...)
+		t.Put(h.begunKey(load.Site), true)
 		return t.commute(h, h.sealedKey(load.Site), loadKey(id, load.ID))
 	})
 }
@@ -235,7 +244,7 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 func (l *Ledger) Load(ctx context.Context, id piece.Owner) (Load, error) {
 	table, _ := parseLoad(id)
 	return view(ctx, l, func(t *txn) (Load, error) {
-		kvs, err := t.peek(loadKey(table, id))
+		kvs, err := t.Peek(loadKey(table, id))
 		if err != nil {
 			return Load{}, err
 		}
@@ -251,7 +260,7 @@ func (t *txn) isGone(h history, load piece.Owner) (bool, error) {
 	if versionIn(load) < h.BegunBefore {
 		return true, nil
 	}
-	return t.get(gonePrefix+string(load), new(bool))
+	return t.Get(gonePrefix+string(load), new(bool))
 }
 
 func (t *txn) refuseGone(h history, load piece.Owner) error {
@@ -275,8 +284,13 @@ func partitionsOf(sources []Source, splits []piece.Split) (partitions []Partitio
 }
 
 func (h history) load(id piece.Owner) (Load, bool) {
-	if i, ok := h.places[id]; ok {
-		return h.loads[i], true
+	for i := range h.open {
+		if h.open[i].ID == id {
+			return h.open[i], true
+		}
+	}
+	if i, ok := h.placeOf(id); ok {
+		return h.committed[i], true
 	}
 	return Load{}, false
 }
@@ -327,7 +341,7 @@ func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.
 // replaces or heals. They must be safely stored, and their columns must Agree with the table's. It gives
 // ErrChanged if another load has meanwhile added one of the sources, or one like it: abandon this one and begin again.
 func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed) (load Load, err error) {
-	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(begun.Table)) })
+	h, err := historyAfter(ctx, l, begun.Table, begun.ID, Load.onlyAdds)
 	open, found := h.load(begun.ID)
 	switch {
 	case err != nil || open.Since != 0:
@@ -349,11 +363,10 @@ func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed)
 	if err != nil {
 		return load, err
 	}
-	staged.Supersedes = l.superseded(ctx, h, open, begun.Sources)
 	rivals := l.rivalsOf(ctx, h, open, begun.Sources)
 	err = l.update(ctx, func(t *txn) (err error) {
-		if load, err = t.commitLoad(begun, staged, listed.columns, rivals); len(t.writes) > 0 {
-			t.writes, t.applied = append(t.writes, blobs...), load.writtenAt
+		if load, err = t.commitLoad(begun, staged, listed, rivals); len(t.Writes) > 0 {
+			t.Writes, t.Applied = append(t.Writes, blobs...), load.writtenAt
 			if err == nil {
 				err = t.checkDiscounted(open.Site, listed.Discounted)
 			}
@@ -386,17 +399,20 @@ func (l *Ledger) sourcesToRecord(ctx context.Context, h history, open Load, sour
 
 // stageLoad sums up an open load and secures its sources. The write that commits it must include the blobs.
 func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, listed Listed) (load Load, blobs []clientv3.Op, err error) {
-	for _, p := range partitionsOf(sources, listed.Splits) {
+	partitions := partitionsOf(sources, listed.Splits)
+	if err := refuseRestrictedNames(ctx, l, TableOfLoad(open.ID), partitions); err != nil {
+		return load, nil, err
+	}
+	for _, p := range partitions {
 		if !utf8.ValidString(p.Name) { // no answer that lists the table could be sent
 			return load, nil, fmt.Errorf("%w: the name of the partition %q is not UTF-8; write those rows again with a value that is", ErrInvalid, p.Name)
 		}
 	}
 	draft := draftSources(open.ID, sources)
 	load = Load{
-		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
-		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)), Command: digestsOf(sources),
+		ID: open.ID, Site: open.Site, Partitions: partitions, Stats: listed.summary.Stats, Values: listed.summary.Values,
+		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)),
 	}
-	load.Disks = open.Disks
 	load.RowMarks, load.Contents = rowMarksOf(sources), contentsOf(sources, load.Marks)
 	if draft.SourceList != open.Sources {
 		blobs = draft.writes()
@@ -404,7 +420,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 	return load, blobs, draft.secure(ctx, l.files)
 }
 
-func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rivals []piece.Owner) (Load, error) {
+func (t *txn) commitLoad(begun Loading, load Load, listed Listed, rivals []piece.Owner) (Load, error) {
 	h, err := t.peekHistory(tableID(begun.Table))
 	if err != nil {
 		return load, err
@@ -429,28 +445,29 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 	if err != nil {
 		return load, err
 	}
-	shapes := len(h.Shapes)
-	if h.head, err = h.agreed(without(columns, load.hidden), load.Stats); err != nil {
+	before := h.head
+	if h.head, err = h.agreed(drift.Schema{Columns: without(listed.columns, load.hidden), Widenings: listed.Widenings}, load); err != nil {
+		return load, err
+	}
+	if load, err = underRule(t, h, load); err != nil {
 		return load, err
 	}
 	load.Since, load.Pending, load.Replacing = h.Version+1, nil, len(p.Replace) > 0
 	if !load.Healed {
 		load.Corrects = h.latest().correctedBy(load, p)
 	}
-	t.delete(rivalPrefix + string(load.ID))
-	owed := h.owedBeside(open)
-	if !load.Healed && !slices.ContainsFunc(owed, func(s Setback) bool { return s.mayBeRepeatedBy(load) }) {
-		load.Asked = min(p.Checked, versionIn(open.Announcement))
+	t.Delete(rivalPrefix + string(load.ID))
+	var pays bool
+	if !load.Healed {
+		if h.head, pays, err = payByCommit(t, h, open, begun.Sources, listed.EndsRun); err != nil {
+			return load, err
+		}
 	}
-	borrowing := borrowers(owed, load, begun.Sources)
-	for _, site := range borrowing {
-		h.head = h.borrowing(site, load.Since)
-	}
-	if open.onlyAdds() && len(h.Shapes) == shapes && len(borrowing) == 0 {
+	if open.onlyAdds() && len(h.Shapes) == len(before.Shapes) && slices.Equal(h.Widenings, before.Widenings) && !pays {
 		load.Since = sinceItsWrite
 		return t.putCommitted(h.id, load), t.commuteCommit(h, open, rivals)
 	}
-	if t.guard(versionPrefix+h.id, h.Version); len(p.Heals)+len(p.Replace) > 0 {
+	if t.Guard(versionPrefix+h.id, h.Version); len(p.Heals)+len(p.Replace) > 0 {
 		t.advance(h.head)
 	} else {
 		t.extend(h.head)
@@ -459,7 +476,10 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 }
 
 // earlierRows counts a site's rows from before a load began: all, and those that share its partitions' top folders.
-type earlierRows struct{ All, Beside int64 }
+type earlierRows struct {
+	All    int64 `cbor:"All"`
+	Beside int64 `cbor:"Beside"`
+}
 
 func (t Table) earlierRows(load Load, version int64) (rows earlierRows) {
 	tops := scope{}
@@ -467,10 +487,18 @@ func (t Table) earlierRows(load Load, version int64) (rows earlierRows) {
 		top, _, _ := strings.Cut(p.Name, "/")
 		tops[top] = true
 	}
-	for _, old := range t.Loads {
-		if old.knownAt(load.Site) && old.first() <= version {
-			rows.All += old.Sum().Rows
-			rows.Beside += old.Only(func(p Partition) bool { return tops.covers(p.Name) }).Sum().Rows
+	var name string
+	beside := tops.covers(name)
+	for i := range t.Loads {
+		if old := &t.Loads[i]; old.knownAt(load.Site) && old.first() <= version {
+			for _, p := range old.Partitions {
+				if p.Name != name { // loads in a row mostly have the same
+					name, beside = p.Name, tops.covers(p.Name)
+				}
+				if rows.All += p.Rows; beside {
+					rows.Beside += p.Rows
+				}
+			}
 		}
 	}
 	return rows
@@ -505,7 +533,7 @@ func (t Table) checkMeanwhile(load Load, p *pending) error {
 
 // gainedSince lists the loads with only the partitions that they have brought, or brought back, after a version.
 func (t Table) gainedSince(version int64) (gained []Load) {
-	for _, load := range t.Loads {
+	for _, load := range recentLoads(t, version) {
 		if isNew := func(part Partition) bool { return max(load.Since, part.Since) > version }; slices.ContainsFunc(load.Partitions, isNew) {
 			gained = append(gained, load.Only(isNew))
 		}
@@ -522,13 +550,13 @@ func (t *txn) stillNew(h history, begun Loading, p *pending) error {
 	if since.Loads = since.gainedSince(p.Checked); len(since.Loads) == 0 {
 		return nil
 	}
-	c, err := t.compareWith(t.ctx, since.Loads, begun.Site, Offer{Sources: begun.Sources, Intent: p.Intent})
+	c, err := t.compareWith(t.Ctx, since.Loads, begun.Site, Offer{Sources: begun.Sources, Intent: p.Intent})
 	if err != nil {
 		return unansweredUnlessForged(err)
 	}
 	var left Loading
 	left.Sources, _, _ = c.fresh()
-	err = t.apartFromAttached(t.ctx, since, c, &left)
+	err = t.apartFromAttached(t.Ctx, since, c, &left)
 	if errors.Is(err, ErrInvalid) || len(left.Sources) != len(begun.Sources) {
 		return fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
 	}
@@ -540,21 +568,21 @@ func unansweredUnlessForged(err error) error {
 	if err == nil || errors.Is(err, ErrForged) {
 		return err
 	}
-	return unanswered{err}
+	return kv.Unanswered{Err: err}
 }
 
 // bury deletes a load's records, and leaves the proof that it is dead.
 func (t *txn) bury(h history, load piece.Owner) {
 	t.erase(h, load)
-	t.put(gonePrefix+string(load), true)
+	t.Put(gonePrefix+string(load), true)
 }
 
 func (t *txn) erase(h history, load piece.Owner) {
 	// Every member checks this for itself. So one that has lost the load's commit cannot have the others delete it.
 	if open, found := h.load(load); found && open.Since == 0 {
-		t.guard(open.key, open.written)
+		t.Guard(open.key, open.written)
 	}
-	t.delete(loadKey(h.id, load))
+	t.Delete(loadKey(h.id, load))
 	t.deleteBlobs(load)
-	t.delete(rivalPrefix + string(load))
+	t.Delete(rivalPrefix + string(load))
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // rowMarksOfFile is how many of a file's sampled rows lead to it. A correction seldom changes both.

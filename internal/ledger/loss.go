@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/period"
-	"braid/internal/piece"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
 )
 
 // losses has the partitions that lose rows, by the sites that could load them again.
@@ -29,7 +29,7 @@ func (l losses) add(load Load, partition string) {
 }
 
 // lose deletes the seals that covered lost rows, and any that are named, and leaves a sign of those rows. If
-// a date goes at all sites, they owe it again once any has it. Nothing would show that anything less is missing, so that is a setback.
+// a date goes at all sites, they owe it again once any has it. Nothing would show that anything less is missing, so that is recorded as a FailedLoad.
 func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) history {
 	now, bySite := h.latest(), map[piece.Site][]string{}
 	for who, partitions := range lost {
@@ -37,11 +37,11 @@ func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) h
 		bySite[who.heir] = append(bySite[who.heir], partitions...) // its seal would shut out the correction
 	}
 	broken := h.coversAny(bySite)
-	h.Setbacks = now.unsettled() // while the seals that have settled some are there
+	h.FailedLoads = now.unsettled() // while the seals that have settled some are there
 	h.seals = slices.DeleteFunc(slices.Clone(h.seals), func(seal Seal) bool {
 		goes := named(seal) || broken(seal)
 		if goes {
-			t.delete(sealKey(h.Name, seal))
+			t.Delete(sealKey(h.Name, seal))
 		}
 		return goes
 	})
@@ -58,7 +58,7 @@ func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) h
 			}
 		}
 		if !everywhere || slices.ContainsFunc(lost[who], isPart) {
-			h.head = h.withSetback(Setback{Site: who.origin, Heir: who.heir, At: time.Now().UTC(), Dropped: true, Partitions: lost[who]})
+			h.head = h.withDrop(FailedLoad{Site: who.origin, Heir: who.heir, Dropped: true, Partitions: lost[who]})
 		}
 	}
 	return h
@@ -86,7 +86,7 @@ const mistypedBeyond = 90 * wholeDay
 // Without a site, or if that has no later date, the whole table's dates count.
 func (t Table) mistypedAt(site piece.Site, offered ...string) func(partition string) bool {
 	all, own := scopeOf(offered), scopeOf(append(slices.Clip(offered), t.Retention.Began[site]))
-	for _, load := range t.Loads {
+	for _, load := range typicalLoads(t) {
 		for _, p := range load.Partitions {
 			all[p.Name] = true
 			if load.Origin() == site {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func TestADropAtAllSitesOfAnythingButWholeDatesIsRemembered(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
 )
 
@@ -68,6 +69,7 @@ func TestAMemberThatHasLostANameCannotHaveItsOutputDeleted(t *testing.T) {
 }
 
 func TestAMemberThatHasLostATablesRecordCannotHaveItsRowsDeleted(t *testing.T) {
+	tier.Slow(t)
 	f := setUp(t)
 	f.is(f.apply("schema", ledger.Change{Put: &schema}), nil)
 	j := ok(f.publish(f.replacement("only")))

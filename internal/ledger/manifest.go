@@ -19,10 +19,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
-// inlineUpTo is the most bytes of manifest and story that a job puts in the ledger, so that a night of 200
+// inlineUpTo is the most bytes of manifest and final status that a job puts in the ledger, so that a night of 200
 // jobs adds at most 1.2 MB. It holds some twenty parts. Jobs of one part were measured at 1 to 2 KB.
 const inlineUpTo = 6 << 10
 
@@ -65,8 +66,8 @@ func (c catalog) holders() []Holders {
 }
 
 // newCatalog takes a manifest apart, and sums it up for the job's record. It stores a large one as a
-// file. It returns the story that the ledger is to keep, which for a small one is the Detail.
-func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Manifest, story []byte) (c catalog, out Output, _ []byte, err error) {
+// file. It returns the final status that the ledger is to keep, which for a small one is the Detail.
+func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Manifest, finalStatus []byte) (c catalog, out Output, _ []byte, err error) {
 	m.Parts = slices.Clone(m.Parts)
 	files := make([]Holders, len(m.Parts))
 	for i, part := range m.Parts {
@@ -74,11 +75,12 @@ func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Ma
 		out.Rows += part.Rows
 		out.Bytes += part.Size
 	}
-	data, err := encodeReadable(m)
+	data, err := kv.EncodeReadable(m)
 	if err != nil {
 		return c, out, nil, err
 	}
-	if out.summarize(files); len(data) > inlineUpTo {
+	// Every site reads a slice's manifest for each job that uses it, so that is cheapest in the ledger, however large.
+	if out.summarize(files); len(data) > inlineUpTo && !IsSlice(attempt) {
 		sites, witnesses, err := l.putManifest(ctx, attempt, data, out.Sites)
 		if err != nil {
 			return c, out, nil, fmt.Errorf("store the manifest of %s: %w", attempt, err)
@@ -87,12 +89,12 @@ func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Ma
 		out.summarize(files)
 	} else {
 		if len(m.Detail) > 0 {
-			story, m.Detail = m.Detail, nil
+			finalStatus, m.Detail = m.Detail, nil
 		}
 		c.Manifest = &m
 	}
 	c.setHolders(files)
-	return c, out, story, nil
+	return c, out, finalStatus, nil
 }
 
 // putManifest has two of the sites that hold parts sync the file, or the only one. This node's comes first.
@@ -143,14 +145,14 @@ func (l *Ledger) fetchManifest(ctx context.Context, c catalog) (m *piece.Manifes
 		return nil, fmt.Errorf("%w; it was stored at %v (%v)", ErrManifestUnread, sites, err)
 	}
 	m = new(piece.Manifest)
-	return m, decode(data, m)
+	return m, kv.Decode(data, m)
 }
 
 func (l *Ledger) readCatalog(ctx context.Context, attempt piece.Owner, blob Blob) (c catalog, err error) {
 	err = l.readBlob(ctx, attempt, blob, &c)
 	noSet := func(set int) bool { return set < 0 || set >= len(c.Sets) || len(c.Sets[set].Sites) == 0 }
 	if err == nil && (len(c.SetOf) == 0 || slices.ContainsFunc(c.SetOf, noSet)) {
-		err = fmt.Errorf("the manifest of %s: %w", attempt, errCorrupt)
+		err = fmt.Errorf("the manifest of %s: %w", attempt, kv.ErrCorrupt)
 	}
 	return c, err
 }
@@ -166,11 +168,9 @@ func (l *Ledger) catalogOf(ctx context.Context, j Job) (catalog, Job, error) {
 		if !errors.Is(err, ErrNotFound) {
 			return c, j, err
 		}
-		current := *l
-		current.local = false
-		later, err := view(ctx, &current, func(t *txn) (Job, error) { return t.job(j.ID) })
+		later, err := view(ctx, l.current(), func(t *txn) (Job, error) { return t.job(j.ID) })
 		if err == nil && later.Output.Manifest == j.Output.Manifest && later.Output.Dropped == "" {
-			err = fmt.Errorf("the manifest of job %s is missing: %w", j.ID, errCorrupt)
+			err = fmt.Errorf("the manifest of job %s is missing: %w", j.ID, kv.ErrCorrupt)
 		}
 		if err != nil {
 			return catalog{}, j, err
@@ -197,7 +197,7 @@ func (l *Ledger) contents(ctx context.Context, attempt piece.Owner, c catalog) (
 		extra = append(extra, c.File)
 	}
 	if len(c.Manifest.Parts) == 0 || len(c.Manifest.Parts)+len(extra) != len(c.SetOf) {
-		return Contents{}, fmt.Errorf("the manifest of %s: %w", attempt, errCorrupt)
+		return Contents{}, fmt.Errorf("the manifest of %s: %w", attempt, kv.ErrCorrupt)
 	}
 	all := Contents{Manifest: *c.Manifest, Holders: c.holders()}
 	for i, part := range all.Parts {

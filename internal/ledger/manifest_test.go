@@ -10,9 +10,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
-	"braid/internal/piece"
 )
 
 func noise(size int) []byte {
@@ -35,7 +35,9 @@ func TestALargeManifestIsAFileAtTwoSites(t *testing.T) {
 	all := ok(f.Copies().Contents(f.ctx, j))
 	f.same([]any{len(all.Files), slices.Sorted(slices.Values(all.Holders[500].Sites)), j.Output.FilesAt("z")}, []any{501, "[b z]", 2})
 	f.same(ok(f.Fate(f.ctx, j.Attempt)).Keeps(all.Files[500].Hash), true)
-	stories := func() string { return fmt.Sprintf("%s, %s", ok(f.Story(f.ctx, j, false)), ok(f.Story(f.ctx, j, true))) }
+	stories := func() string {
+		return fmt.Sprintf("%s, %s", ok(f.FinalStatus(f.ctx, j, false)), ok(f.FinalStatus(f.ctx, j, true)))
+	}
 
 	f.disks.Erase("b")
 	f.same([]any{ok(f.Manifest(f.ctx, j)), stories()}, []any{m, "short, long story"})
@@ -53,19 +55,19 @@ func TestANightOfOutputsTakesLittleOfTheLedger(t *testing.T) {
 	f := setUp(t)
 	draw, sites := mathrand.New(mathrand.NewPCG(1, 2)), []piece.Site{"hamburg", "chicago", "osaka", "mumbai", "santiago", "lagos", "sydney"}
 	for n := range 200 {
-		parts, story := 1, 1300
+		parts, finalStatus := 1, 1300
 		if n < 50 {
-			parts, story = append([]int{41_000, 7_100, 2_600}, 1400)[min(n, 3)], 2000
+			parts, finalStatus = append([]int{41_000, 7_100, 2_600}, 1400)[min(n, 3)], 2000
 		}
 		m := manifest(fmt.Sprint(n, "/"), parts)
 		for i := range m.Parts {
 			order := draw.Perm(len(sites))
 			m.Parts[i].Sites = []piece.Site{sites[order[0]], sites[order[1]]}
 		}
-		m.Detail = noise(story + 85*parts)
+		m.Detail = noise(finalStatus + 85*parts)
 		j := f.submit(fmt.Sprint(n), fmt.Sprint("job", n))
 		rounds := f.kv.rounds.Load()
-		ok(f.Publish(f.ctx, j.Attempt, j.Epoch, m, noise(story)))
+		ok(f.Publish(f.ctx, j.Attempt, j.Epoch, m, noise(finalStatus)))
 		if parts == 1 {
 			f.same(f.kv.rounds.Load()-rounds, 1)
 		}

@@ -4,14 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"braid/internal/ledger/kv"
+
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 const (
-	// recordsPerRead keeps one answer to about a megabyte, which the slowest link
-	// carries well within a try.
-	recordsPerRead = 256
 	// farBehind is a gap in revisions that only a restore from a backup makes. A restore brings
 	// back old records under their old revisions, so the revisions alone do not show what changed.
 	farBehind = 1 << 31
@@ -32,12 +31,14 @@ type mirror[T any] struct {
 	// listing says that the records have nothing to do with each other, unlike a table's loads,
 	// so that one which cannot be decoded is left out.
 	listing bool
+	// changed, if set, is told of each record that is added, replaced or removed.
+	changed func(key string, existed bool)
 }
 
 type record[T any] struct {
 	value   T
 	written int64 // the revision
-	leftOut bool
+	leftOut error // why it could not be decoded
 }
 
 func newMirror[T any](prefix string, decode func(*mvccpb.KeyValue) (T, error)) *mirror[T] {
@@ -56,70 +57,108 @@ func (m *mirror[T]) sync(t *txn) (changed bool, err error) {
 	from := m.at
 	m.at = 0
 	if from != 0 {
-		written, err := t.keys(m.prefix, clientv3.WithMinModRev(from+1))
+		written, err := t.Keys(m.prefix, clientv3.WithMinModRev(from+1))
 		if err != nil {
 			m.at = from
 			return false, err
 		}
-		if from <= t.revision && t.revision < from+farBehind {
-			if err := m.read(t, written.Kvs); err != nil {
+		if from <= t.Revision && t.Revision < from+farBehind {
+			if err := m.read(t, keysOf(written.Kvs), true); err != nil {
 				return false, err
 			}
 			// The mirror now has every record that exists, so it has more only if some were deleted.
 			if len(m.records) == int(written.Count) {
-				m.at = t.revision
+				m.at = t.Revision
 				return len(written.Kvs) > 0, nil
 			}
 		}
 	}
-	all, err := t.keys(m.prefix)
+	all, err := t.Keys(m.prefix)
 	if err != nil {
 		return false, err
 	}
-	known := m.records
-	m.records = make(map[string]*record[T], len(all.Kvs))
-	for _, kv := range all.Kvs {
-		if r := known[string(kv.Key)]; r != nil && r.written == kv.ModRevision {
-			m.records[string(kv.Key)] = r
+	current := make(map[string]bool, len(all.Kvs))
+	for _, stored := range all.Kvs {
+		if r := m.records[string(stored.Key)]; r != nil && r.written == stored.ModRevision {
+			current[string(stored.Key)] = true
 		}
 	}
-	missing := slices.DeleteFunc(all.Kvs, func(kv *mvccpb.KeyValue) bool { return m.records[string(kv.Key)] != nil })
-	if err := m.read(t, missing); err != nil {
+	for key := range m.records {
+		if !current[key] {
+			m.set(key, nil)
+		}
+	}
+	missing := slices.DeleteFunc(all.Kvs, func(stored *mvccpb.KeyValue) bool { return current[string(stored.Key)] })
+	if err := m.read(t, keysOf(missing), true); err != nil {
 		return false, err
 	}
-	m.at = t.revision
+	m.at = t.Revision
 	return true, nil
 }
 
-func (m *mirror[T]) read(t *txn, listed []*mvccpb.KeyValue) error {
-	for batch := range slices.Chunk(listed, recordsPerRead) {
-		keys := make([]string, len(batch))
-		for i, kv := range batch {
-			keys[i] = string(kv.Key)
-		}
-		kvs, err := t.peek(keys...)
+// syncOnly is sync for a caller who knows that no other records differ. The names lack the prefix.
+func (m *mirror[T]) syncOnly(t *txn, names []string) error {
+	keys := make([]string, len(names))
+	for i, name := range names {
+		keys[i] = m.prefix + name
+	}
+	m.at = 0
+	err := m.read(t, keys, false)
+	if err == nil {
+		m.at = t.Revision
+	}
+	return err
+}
+
+func keysOf(listed []*mvccpb.KeyValue) []string {
+	keys := make([]string, len(listed))
+	for i, stored := range listed {
+		keys[i] = string(stored.Key)
+	}
+	return keys
+}
+
+// read takes the records under some keys. Listed says that each was seen to exist at this very revision.
+func (m *mirror[T]) read(t *txn, all []string, listed bool) error {
+	for keys := range slices.Chunk(all, kv.RecordsPerRead) {
+		kvs, err := t.Peek(keys...)
 		if err != nil {
 			return err
 		}
-		for i, kv := range kvs {
-			if kv == nil { // it was listed at this very revision
-				return errCorrupt
+		for i, stored := range kvs {
+			if stored == nil && listed {
+				return kv.ErrCorrupt
+			} else if stored == nil {
+				m.set(keys[i], nil)
+				continue
 			}
-			value, err := m.decode(kv)
-			if err != nil && !(m.listing && passOver(keys[i], err)) {
+			value, err := m.decode(stored)
+			if err != nil && !(m.listing && kv.PassOver(keys[i], err)) {
 				return err
 			}
-			m.records[keys[i]] = &record[T]{value, kv.ModRevision, err != nil}
+			m.set(keys[i], &record[T]{value, stored.ModRevision, err})
 		}
 	}
 	return nil
+}
+
+// set removes the key's record if it is given none.
+func (m *mirror[T]) set(key string, r *record[T]) {
+	if m.changed != nil {
+		m.changed(key, m.records[key] != nil)
+	}
+	if r == nil {
+		delete(m.records, key)
+	} else {
+		m.records[key] = r
+	}
 }
 
 // sorted lists the values, in a new slice. The order must have no ties.
 func (m *mirror[T]) sorted(order func(a, b *T) int) []T {
 	pointers := make([]*T, 0, len(m.records))
 	for _, r := range m.records {
-		if !r.leftOut {
+		if r.leftOut == nil {
 			pointers = append(pointers, &r.value)
 		}
 	}
@@ -141,7 +180,7 @@ func (l latch) lock(ctx context.Context) error {
 	case l <- struct{}{}:
 		return nil
 	case <-ctx.Done():
-		return unanswered{ctx.Err()}
+		return kv.Unanswered{Err: ctx.Err()}
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func (f fixture) table() ledger.Table { return ok(f.Table(f.ctx, "t")) }
@@ -63,14 +63,14 @@ func TestAFailedLoadIsOwedAgainOnceItsSiteIsDeclaredAgain(t *testing.T) {
 	f.same(len(f.owed("b")), 0)
 	f.command(1).tell(ledger.Loaded, january(5))
 	f.command(2).tell(ledger.GaveUp, january(5))
-	ok(0, f.Forgo(f.ctx, "t", "a", nil))
+	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{}))
 	declare("a", "b")
 	f.same(f.owed("b"), []string{january(4)})
 }
 
 // dropped lists the partitions whose rows a site is known to have lost by a drop.
 func (f fixture) dropped(site piece.Site) (partitions []string) {
-	for _, s := range f.table().OpenSetbacks() {
+	for _, s := range f.table().OpenFailedLoads() {
 		if s.Dropped && s.Site == site {
 			partitions = append(partitions, s.Partitions...)
 		}

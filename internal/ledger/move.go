@@ -2,10 +2,24 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
-	"braid/internal/piece"
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
+)
+
+const (
+	// movedAtOnce bounds the bytes of the new records in one write. The old loads' records are as large again, and the
+	// ledger's other writes wait while all of them cross a link.
+	movedAtOnce = 128 << 10
+	// listsCopiedAtOnce counts loads.
+	listsCopiedAtOnce = 16
 )
 
 // A Move is a load with just the partitions that its site has yet to hand to an heir.
@@ -17,11 +31,11 @@ type Move struct {
 // MovesFrom lists what a site must hand over: its rows of each table, and those that only a job's pin still has. Attached files cannot be moved.
 func (l *Ledger) MovesFrom(ctx context.Context, site piece.Site) ([]Move, error) {
 	return view(ctx, l, func(t *txn) (moves []Move, err error) {
-		all, err := t.histories()
+		all, err := t.peekHistories(kv.PassOverNone)
 		if err != nil {
 			return nil, err
 		}
-		open, err := t.jobs(openPrefix)
+		open, err := t.openJobs(kv.PassOverNone)
 		for _, h := range all {
 			for _, load := range h.toMove(h.committedAt(site), h.pinnedVersions(open...)) {
 				if !load.isAttached() {
@@ -41,16 +55,16 @@ func (l *Ledger) LeftToMove(ctx context.Context, id piece.Owner) (Load, error) {
 		if err != nil {
 			return Load{}, err
 		}
-		return t.leftToMove(h, id)
+		return leftToMove(h, id, func() ([]int64, error) { return t.versionsInUse(h) })
 	})
 }
 
 // leftToMove need not guard the pins, since no new one can have rows that have left the table.
-func (t *txn) leftToMove(h history, id piece.Owner) (load Load, err error) {
+func leftToMove(h history, id piece.Owner, versionsInUse func() ([]int64, error)) (load Load, err error) {
 	load, _ = h.load(id)
 	var versions []int64
 	if slices.ContainsFunc(load.Partitions, Partition.hasEnded) {
-		if versions, err = t.versionsInUse(h); err != nil {
+		if versions, err = versionsInUse(); err != nil {
 			return load, err
 		}
 	}
@@ -60,22 +74,69 @@ func (t *txn) leftToMove(h history, id piece.Owner) (load Load, err error) {
 	return load, fmt.Errorf("the move of %s is %w: its rows have been moved or dropped", id, ErrFenced)
 }
 
-// CommitMove gives a load's rows to the one that BeginEmpty opened, in one write,
-// so every version of the table has each row once. The old load's splits must be
-// safely held for the new, at this node's site. Partitions that were dropped meanwhile stay dropped, and go along only if a job has pinned them.
-func (l *Ledger) CommitMove(ctx context.Context, from Load, to piece.Owner) error {
-	sources, err := l.copyLists(ctx, from, to)
+// A Handover gives the rows of a load to one that BeginMoves has opened.
+type Handover struct {
+	From Load
+	To   piece.Owner
+}
+
+// A stagedMove is a handover whose lists have been copied. It ends when a write has committed it, or with an error.
+type stagedMove struct {
+	Handover
+	sources sourceDraft
+	err     error
+}
+
+// BeginMoves is BeginEmpty for so many loads, in one write.
+func BeginMoves(ctx context.Context, l *Ledger, table string, heir piece.Node, count int) ([]piece.Owner, error) {
+	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.history(tableID(table)) })
 	if err != nil {
-		return fmt.Errorf("copy the lists of %s: %w", from.ID, err)
+		return nil, err
 	}
-	from.Sources = sources.SourceList
-	return l.update(ctx, func(t *txn) error {
-		err := t.commitMove(from, to)
-		if len(t.writes) > 0 {
-			t.writes = append(t.writes, sources.writes()...)
+	ids, loads := make([]piece.Owner, count), make([]Load, count)
+	for i := range ids {
+		ids[i] = loadID(h.id, h.Version)
+		loads[i] = Load{ID: ids[i], Site: heir.Site(), Loader: heir, Began: time.Now().UTC()}
+	}
+	return ids, l.begin(ctx, table, loads, func(history, Load) error { return nil })
+}
+
+// CommitMoves commits handovers within one table, many in each write, and gives an error or nil for each. A handover is never
+// spread over two writes, so every version of the table has each row once. The old load's splits must be safely held for the new,
+// at this node's site. Partitions that were dropped meanwhile stay dropped, and go along only if a job has pinned them.
+func (l *Ledger) CommitMoves(ctx context.Context, handovers []Handover) []error {
+	moves := make([]*stagedMove, len(handovers))
+	var copying errgroup.Group
+	copying.SetLimit(listsCopiedAtOnce)
+	for i, handover := range handovers {
+		m := &stagedMove{Handover: handover}
+		moves[i] = m
+		copying.Go(func() (err error) {
+			if m.sources, err = l.copyLists(ctx, m.From, m.To); err != nil {
+				m.err = fmt.Errorf("copy the lists of %s: %w", m.From.ID, err)
+			}
+			return nil
+		})
+	}
+	_ = copying.Wait() // none fails
+	for left := slices.DeleteFunc(slices.Clone(moves), func(m *stagedMove) bool { return m.err != nil }); len(left) > 0; {
+		var ended int
+		if err := l.update(ctx, func(t *txn) (err error) {
+			ended, err = t.commitMoves(left)
+			return err
+		}); err != nil {
+			for _, m := range left {
+				m.err = err
+			}
+			break
 		}
-		return err
-	})
+		left = left[ended:]
+	}
+	errs := make([]error, len(moves))
+	for i, m := range moves {
+		errs[i] = m.err
+	}
+	return errs
 }
 
 // copyLists stores a load's lists for another load at this node's site.
@@ -93,49 +154,93 @@ func (l *Ledger) copyLists(ctx context.Context, from Load, to piece.Owner) (draf
 	}); err != nil {
 		return draft, err
 	}
-	sources, err := l.readSources(ctx, from)
-	if err != nil {
+	var sources []Source
+	if err := decodeSources(ctx, l, from, kv.ToRewrite{Into: &sources}); err != nil {
 		return draft, err
 	}
 	draft = draftSources(to, sources)
 	return draft, draft.secure(ctx, l.files)
 }
 
-func (t *txn) commitMove(from Load, to piece.Owner) error {
-	table, _ := parseLoad(from.ID)
-	h, err := t.history(table)
-	open, found := h.load(to)
-	if err != nil || open.Since != 0 {
-		return err
-	}
-	old, _ := h.load(from.ID)
-	moved, err := t.leftToMove(h, from.ID)
+// commitMoves commits or refuses the first few moves, and says how many.
+func (t *txn) commitMoves(moves []*stagedMove) (ended int, err error) {
+	h, err := t.history(TableOfLoad(moves[0].From.ID))
 	if err != nil {
-		return err
+		return 0, err
+	}
+	versionsInUse := sync.OnceValues(func() ([]int64, error) { return t.versionsInUse(h) })
+	changed, sites, bytes := map[piece.Owner]bool{}, map[piece.Site]bool{}, 0
+	for _, m := range moves {
+		// A second move of one load waits for the next write, which sees the first.
+		if bytes >= movedAtOnce || changed[m.From.ID] || changed[m.To] {
+			break
+		}
+		ended++
+		if open, _ := h.load(m.To); open.Since != 0 {
+			m.err = nil
+			continue
+		}
+		var moved Load
+		if moved, m.err = m.successor(h, versionsInUse); errors.Is(m.err, ErrFenced) {
+			continue
+		} else if m.err != nil {
+			return 0, m.err
+		}
+		old, _ := h.load(m.From.ID)
+		changed[old.ID], changed[m.To], sites[old.Site] = true, true, true
+		before := len(t.Writes)
+		t.putCommitted(h.id, moved)
+		t.Writes = append(t.Writes, m.sources.writes()...)
+		for _, write := range t.Writes[before:] {
+			bytes += len(write.ValueBytes())
+		}
+	}
+	if len(changed) > 0 {
+		t.advance(t.endMoved(h, changed, sites))
+	}
+	return ended, nil
+}
+
+// successor is the record that commits a move.
+func (m *stagedMove) successor(h history, versionsInUse func() ([]int64, error)) (Load, error) {
+	open, found := h.load(m.To)
+	old, _ := h.load(m.From.ID)
+	moved, err := leftToMove(h, m.From.ID, versionsInUse)
+	if err != nil {
+		return moved, err
 	}
 	for i := range moved.Partitions {
 		moved.Partitions[i].Replaced = nil
 	}
-	if !found || slices.ContainsFunc(moved.Partitions, func(p Partition) bool { return !from.has(p.Name) }) {
-		return fmt.Errorf("the move of %s is %w: it was given up, or its partitions have changed", from.ID, ErrFenced)
+	if !found || slices.ContainsFunc(moved.Partitions, func(p Partition) bool { return !m.From.has(p.Name) }) {
+		return moved, fmt.Errorf("the move of %s is %w: it was given up, or its partitions have changed", old.ID, ErrFenced)
 	}
-	// Rows that were replaced here cannot come back once those that replaced them may be elsewhere.
-	for _, load := range h.loads {
-		if load.Site == old.Site || load.Origin() == old.Site {
+	moved.First, moved.Was = old.first(), old.lineOfIDs()
+	if old.Site != old.Origin() && !slices.Contains(old.HeldBy, old.Site) {
+		moved.HeldBy = append(slices.Clip(old.HeldBy), old.Site)
+	}
+	moved.ID, moved.Site, moved.Since, moved.Splits, moved.Sources = m.To, open.Site, h.Version+1, m.From.Splits, m.sources.SourceList
+	return moved, nil
+}
+
+// endMoved takes the moved loads of some sites out of the table, and gives the head to write.
+// Rows that were replaced at those sites cannot come back, since those that replaced them may now be elsewhere.
+func (t *txn) endMoved(h history, moved map[piece.Owner]bool, sites map[piece.Site]bool) head {
+	for load := range h.all {
+		if sites[load.Site] || sites[load.Origin()] {
 			t.rewrite(load, func(p Partition) Partition {
-				if h.head, p.Replaced = h.withReleased(load, p), nil; load.ID == old.ID && p.Until == 0 {
+				if h.head, p.Replaced = h.withReleased(load, p), nil; moved[load.ID] && p.Until == 0 {
 					p.Until = h.Version + 1
 				}
 				return p
 			})
 		}
 	}
-	moved.First, moved.Was = old.first(), old.lineOfIDs()
-	if old.Site != old.Origin() && !slices.Contains(old.HeldBy, old.Site) {
-		moved.HeldBy = append(slices.Clip(old.HeldBy), old.Site)
-	}
-	moved.ID, moved.Site, moved.Since, moved.Splits, moved.Sources = to, open.Site, h.Version+1, from.Splits, from.Sources
-	t.putCommitted(table, moved)
-	t.advance(h.head)
-	return nil
+	return h.head
+}
+
+// TableOfLoad gives the id, and not the name, of a load's table.
+func TableOfLoad(load piece.Owner) string {
+	table, _ := parseLoad(load)
+	return table
 }

@@ -17,7 +17,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // carries reports whether a partition of a load has rows that a version of the table had, in this load or in one that it took over from.
@@ -34,11 +34,11 @@ func (l Load) carriesAny(p Partition, versions []int64) bool {
 	return slices.ContainsFunc(versions, func(v int64) bool { return l.carries(p, v) })
 }
 
-// successors finds, for each partition that had been moved or healed by a version, the place in h.loads of the last load to take it over.
+// successors finds, for each partition that had been moved or healed by a version, the place in h.committed of the last load to take it over.
 func (h history) successors(version int64) map[LoadPartition]int {
 	last := map[LoadPartition]int{}
-	for i, load := range h.loads {
-		if load.Since == 0 || load.Since > version {
+	for i, load := range h.committed {
+		if load.Since > version {
 			continue
 		}
 		for _, id := range load.Was {
@@ -73,8 +73,8 @@ func (h history) toMove(loads []Load, versions []int64) (due []Load) {
 }
 
 func (h history) committedAt(site piece.Site) (loads []Load) {
-	for _, load := range h.loads {
-		if load.Site == site && load.Since != 0 {
+	for _, load := range h.committed {
+		if load.Site == site {
 			loads = append(loads, load)
 		}
 	}
@@ -89,7 +89,6 @@ func (h history) pinnedVersions(jobs ...Job) (versions []int64) {
 				versions = append(versions, pin.Version)
 			}
 		}
-		versions = append(versions, h.addedVersions(j)...)
 	}
 	return versions
 }
@@ -129,8 +128,8 @@ func (l *Ledger) inputOf(ctx context.Context, j Job, pin Pin) (Table, error) {
 	return view(ctx, l.Local(), func(t *txn) (Table, error) {
 		h, err := t.history(tableID(pin.Table))
 		movedBy := j.MovedBy[pin.Table]
-		table := h.withAdded(h.at(pin.Version), j.Added[pin.Table])
-		if need := max(table.Seen(), movedBy); err == nil && h.Version < need {
+		table := h.at(pin.Version)
+		if need := max(pin.Version, movedBy); err == nil && h.Version < need {
 			err = fmt.Errorf("version %d of table %s: %w", need, pin.Table, ErrNotFound)
 		}
 		// A site that was left out stays so wherever its rows go, and does not hide those that it inherits.
@@ -155,7 +154,7 @@ func (h history) relocate(pinned []Load, version, movedBy int64) (loads []Load) 
 		for _, p := range load.Partitions {
 			holder := load
 			if i, taken := successors[LoadPartition{load.ID, p.Name}]; taken {
-				holder = h.hideDropped(h.loads[i], version)
+				holder = h.hideDropped(h.committed[i], version)
 				at, _ := findPartition(holder.Partitions, p.Name)
 				p.Bytes, p.Splits = holder.Partitions[at].Bytes, holder.Partitions[at].Splits // which a heal may have changed
 			}

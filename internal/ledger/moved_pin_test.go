@@ -6,8 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // handOverAll does a drain's moves, or the first few of them.
@@ -39,6 +40,7 @@ func (f fixture) followMoves(j ledger.Job) ledger.Job {
 }
 
 func TestAJobReadsItsPinnedRowsOnceThroughMovesDropsAndReplacements(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -27,12 +27,12 @@ type ClockComparison struct {
 	Behind  time.Duration
 }
 
-// A timepiece is shared by all of a node's handles.
-type timepiece struct {
+// A clusterClock is shared by all of a node's handles.
+type clusterClock struct {
 	read func(context.Context) (ClockComparison, error)
 	last atomic.Pointer[timedComparison]
-	// asked is when the clocks were last read, whether or not that changed last.
-	asked atomic.Pointer[time.Time]
+	// asked is the last reading, whether or not it changed last.
+	asked atomic.Pointer[timedComparison]
 }
 
 type timedComparison struct {
@@ -56,19 +56,19 @@ func (r *timedComparison) behind(now time.Time) time.Duration {
 
 // CompareClockBy says how other clocks are read. It must be called before the handle is used for jobs.
 func (l *Ledger) CompareClockBy(read func(context.Context) (ClockComparison, error)) {
-	l.timepiece.read = read
+	l.clusterClock.read = read
 }
 
 // CheckClock brings Now and Latest up to date. It seldom has to ask another node.
 func (l *Ledger) CheckClock(ctx context.Context) error {
-	p := l.timepiece
+	p := l.clusterClock
 	last, asked := p.last.Load(), p.asked.Load()
 	switch {
 	case p.read == nil:
 		return nil
 	case l.IsSureOfTime() && last.sites >= l.sites() && last.behind(time.Now()) == 0 && time.Since(last.at) < rightFor:
 		return nil
-	case asked != nil && time.Since(*asked) < doubtedFor:
+	case asked != nil && asked.sites >= l.sites() && time.Since(asked.at) < doubtedFor:
 		return nil
 	}
 	sites := l.sites()
@@ -76,17 +76,18 @@ func (l *Ledger) CheckClock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	reading := &timedComparison{found, time.Now(), sites}
 	// What most sites have once said still holds, since it is carried on by the monotonic clock.
 	if found.Sure || !l.IsSureOfTime() {
-		p.last.Store(&timedComparison{found, time.Now(), sites})
+		p.last.Store(reading)
 	}
-	p.asked.Store(new(time.Now()))
+	p.asked.Store(reading)
 	return nil
 }
 
 // Now is the time that most clocks agree on, or else the machine's.
 func (l *Ledger) Now() time.Time {
-	now, last := time.Now(), l.timepiece.last.Load()
+	now, last := time.Now(), l.clusterClock.last.Load()
 	if last == nil || !last.Agreed {
 		return now.UTC()
 	}
@@ -95,13 +96,13 @@ func (l *Ledger) Now() time.Time {
 
 // IsSureOfTime reports whether Now rests on the word of most sites.
 func (l *Ledger) IsSureOfTime() bool {
-	last := l.timepiece.last.Load()
+	last := l.clusterClock.last.Load()
 	return last != nil && last.Sure && !(last.OneSite && l.sites() > 1)
 }
 
 // Latest is Now, unless clocks disagree and none has most on its side. Then it is the latest of them, by which a job waits for the most.
 func (l *Ledger) Latest() time.Time {
-	now, last := time.Now(), l.timepiece.last.Load()
+	now, last := time.Now(), l.clusterClock.last.Load()
 	if last == nil || last.Agreed {
 		return l.Now()
 	}

@@ -35,3 +35,17 @@ func TestOnlyTheWordOfMostSitesOnTheTimeLasts(t *testing.T) {
 		}
 	})
 }
+
+func TestTheClocksAreReadAgainAsSoonAsASiteJoins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sites, said := 1, ledger.ClockComparison{Agreed: true, Sure: true, OneSite: true, Behind: -3 * time.Hour}
+		book := ledger.New(nil, nil, nil, func() int { return sites })
+		book.CompareClockBy(func(context.Context) (ledger.ClockComparison, error) { return said, nil })
+		for _, want := range []time.Duration{-3 * time.Hour, 0} {
+			if err := book.CheckClock(t.Context()); err != nil || time.Until(book.Now()) != want {
+				t.Errorf("with %d sites, its time is %v ahead of its clock (%v), want %v", sites, time.Until(book.Now()), err, want)
+			}
+			sites, said = 2, ledger.ClockComparison{Agreed: true}
+		}
+	})
+}

@@ -24,12 +24,12 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/fileformat"
+	"braid/internal/base/piece"
 )
 
 // An Offer is a request to load some files.
@@ -43,9 +43,10 @@ type Offer struct {
 	// Present has the hashed paths of all the files, offered or not, in the sources' Folders.
 	// If it is empty, no loaded file is taken to have gone.
 	Present []uint64
-	// Run is the loader's command, if that was announced, and the times are as in its Notice.
-	Run                Run
-	Began, SearchEnded time.Time
+	// Run is the loader's command, if that was announced.
+	Run Run
+	// HasHealed says that the command has already committed a load.
+	HasHealed bool
 	// Lost says which partitions of some loads have a split that no live node holds.
 	// If it is nil, nothing is healed.
 	Lost func(context.Context, []Load) ([]LoadPartition, error)
@@ -58,23 +59,23 @@ type Offer struct {
 // An Intent is what a loader asks for, apart from its files.
 type Intent struct {
 	// Options spells the flags that decide how files are read, the same way for the same flags.
-	Options string `cbor:",omitempty"`
+	Options string `cbor:"Options,omitempty"`
 	// Append says that files which resemble loaded ones hold new rows.
-	Append bool `cbor:",omitempty"`
+	Append bool `cbor:"Append,omitempty"`
 	// SkipLoaded says that files whose bytes the table has are those very files.
-	SkipLoaded bool `cbor:",omitempty"`
+	SkipLoaded bool `cbor:"SkipLoaded,omitempty"`
 	// Replace lists, in order, partitions whose rows at this site give way to the files', with the partitions below them.
-	Replace []string `cbor:",omitempty"`
+	Replace []string `cbor:"Replace,omitempty"`
 	// DropUnmatched says that replaced files may go although only others beside them have a new version.
-	DropUnmatched bool `cbor:",omitempty"`
+	DropUnmatched bool `cbor:"DropUnmatched,omitempty"`
 	// Administrator allows it to replace sealed partitions.
-	Administrator bool `cbor:",omitempty"`
+	Administrator bool `cbor:"Administrator,omitempty"`
 }
 
 // A LoadPartition is one partition of one load: the least that can be dropped, replaced or healed.
 type LoadPartition struct {
-	Load      piece.Owner
-	Partition string
+	Load      piece.Owner `cbor:"Load"`
+	Partition string      `cbor:"Partition"`
 }
 
 // A loadedFile is a source that the table has.
@@ -534,11 +535,8 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 // isConversion reports whether two paths differ only in their format, as a.csv and a.parquet do. Rows are spelled
 // too differently in those for their samples to agree.
 func isConversion(a, b string) bool {
-	stem := func(name string) string { return formatSuffix.ReplaceAllString(name, "") }
-	return a != b && stem(a) == stem(b)
+	return a != b && fileformat.Stem(a) == fileformat.Stem(b)
 }
-
-var formatSuffix = regexp.MustCompile(`(?i)\.[a-z]+(\.gz|\.zst)?$`)
 
 func (f *loadedFile) describe() string {
 	return fmt.Sprintf("a file that site %s loaded into %s at %s (%s)", f.load.Origin(), partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // handOver moves a load to an heir, as a drain does.

@@ -11,14 +11,14 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/period"
-	"braid/internal/piece"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
 )
 
 // partitionNames has the names of a table's partitions with rows: one site's, and all others'.
 func (t Table) partitionNames(site piece.Site) (own, others scope) {
 	own, others = scope{}, scope{}
-	for _, load := range t.Loads {
+	for _, load := range typicalLoads(t) {
 		for _, p := range load.Partitions {
 			if load.knownAt(site) && p.Rows > 0 {
 				own[p.Name] = true
@@ -34,7 +34,7 @@ func (t Table) partitionNames(site piece.Site) (own, others scope) {
 func (t Table) checkNames(load Load, replacing bool) error {
 	own, others := t.partitionNames(load.Site)
 	load = load.Only(func(p Partition) bool { return !own[p.Name] })
-	if err := cmp.Or(checkValues(load), checkSpelling(load, own, others)); err != nil || replacing { // checkReplace knows what a replacement leaves
+	if err := cmp.Or(checkValues(load), checkSpelling(load, own, others, t.Columns)); err != nil || replacing { // checkReplace knows what a replacement leaves
 		return err
 	}
 	return checkNesting(load, own)
@@ -55,7 +55,7 @@ func checkValues(load Load) error {
 		switch date := dates[layout(p.Name)]; {
 		case strings.Contains(p.Name+"/", "=/"):
 			return fmt.Errorf("%w: the partition %s has an empty value; %s", ErrInvalid, p.Name, remedy)
-		case !dated && date != "" && !strings.Contains(p.Name, "=NULL") && !strings.Contains(p.Name, "=__HIVE_DEFAULT_PARTITION__"):
+		case !dated && date != "" && !slices.ContainsFunc(strings.Split(p.Name, "/"), mayBeNull):
 			return fmt.Errorf("%w: the partition %s has no date, though others such as %s do; %s", ErrInvalid, p.Name, date, remedy)
 		}
 	}
@@ -64,10 +64,10 @@ func checkValues(load Load) error {
 
 // checkSpelling refuses a second spelling of one of the site's partitions, and a number that another site
 // pads otherwise: as text hour=05 and hour=5 are two hours, and as numbers shop=007 and shop=7 are one shop.
-func checkSpelling(load Load, own, others scope) error {
+func checkSpelling(load Load, own, others scope, columns []piece.Column) error {
 	spelled, ownTerms, padded := map[string]string{}, scope{}, map[string]string{}
 	for name := range own {
-		spelled[plainSpelling(name)] = name
+		spelled[plainSpelling(withOneNull(name, columns))] = name
 		for term := range strings.SplitSeq(name, "/") {
 			ownTerms[term] = true
 		}
@@ -79,7 +79,7 @@ func checkSpelling(load Load, own, others scope) error {
 	}
 	const remedy = "rename the folders to match, or load with --append if they are meant to differ"
 	for _, p := range load.Partitions {
-		if first, found := spelled[plainSpelling(p.Name)]; found {
+		if first, found := spelled[plainSpelling(withOneNull(p.Name, columns))]; found {
 			return fmt.Errorf("%w: %s has spelled the partition %s as %s; %s", ErrInvalid, load.Site, p.Name, first, remedy)
 		}
 		for term := range strings.SplitSeq(p.Name, "/") {
@@ -113,6 +113,24 @@ func checkNesting(load Load, own scope) error {
 		}
 	}
 	return nil
+}
+
+func mayBeNull(term string) bool {
+	_, value, _ := strings.Cut(term, "=")
+	return strings.EqualFold(value, "NULL") || value == "__HIVE_DEFAULT_PARTITION__"
+}
+
+// withOneNull spells each NULL in a partition's name alike. In a text column, the word is a value of its own.
+func withOneNull(partition string, columns []piece.Column) string {
+	terms := strings.Split(partition, "/")
+	for i, term := range terms {
+		column, _, _ := strings.Cut(term, "=")
+		isText := func(c piece.Column) bool { return strings.EqualFold(c.Name, column) && c.Type == "VARCHAR" }
+		if mayBeNull(term) && !slices.ContainsFunc(columns, isText) {
+			terms[i] = column + "=NULL"
+		}
+	}
+	return strings.Join(terms, "/")
 }
 
 // plainSpelling does away with the order and the case of a partition's columns, with escapes, and with a number's leading zeros.

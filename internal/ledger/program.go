@@ -9,7 +9,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 const programPrefix = "program-"
@@ -31,7 +32,7 @@ func (l *Ledger) PutProgram(ctx context.Context, id JobID, program piece.Program
 		return blob, err
 	}
 	return blob, l.update(ctx, func(t *txn) error {
-		t.writes = append(t.writes, last)
+		t.Writes = append(t.Writes, last)
 		return nil
 	})
 }
@@ -40,7 +41,7 @@ func (l *Ledger) PutProgram(ctx context.Context, id JobID, program piece.Program
 // its program may be deleted while it has no job; with this, the job is then not recorded.
 func (t *txn) guardProgram(j Job) {
 	for chunk := range j.Program.chunks() {
-		t.guards = append(t.guards, clientv3.Compare(clientv3.ModRevision(j.Program.key(programOwner(j.ID), chunk)), ">", 0))
+		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(j.Program.key(programOwner(j.ID), chunk)), ">", 0))
 	}
 }
 
@@ -49,7 +50,7 @@ func (t *txn) checkProgram(j Job) error {
 	if j.Program == (Blob{}) {
 		return nil
 	}
-	stored, err := t.keys(j.Program.prefix(programOwner(j.ID)))
+	stored, err := t.Keys(j.Program.prefix(programOwner(j.ID)))
 	if err == nil && int(stored.Count) < j.Program.chunks() {
 		return fmt.Errorf("the job took so long to record that its stored program has %w", ErrChanged)
 	}
@@ -59,12 +60,12 @@ func (t *txn) checkProgram(j Job) error {
 // UnclaimedPrograms lists the jobs that have a program and no record. Their submissions are under way, or have failed.
 func (l *Ledger) UnclaimedPrograms(ctx context.Context) ([]JobID, error) {
 	return view(ctx, l.Local(), func(t *txn) (ids []JobID, err error) {
-		chunks, err := t.keys(blobPrefix + programPrefix)
+		chunks, err := t.Keys(blobPrefix + programPrefix)
 		if err != nil {
 			return nil, err
 		}
-		for _, kv := range chunks.Kvs {
-			id, _, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), blobPrefix+programPrefix), "/")
+		for _, stored := range chunks.Kvs {
+			id, _, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), blobPrefix+programPrefix), "/")
 			ids = append(ids, JobID(id))
 		}
 		ids = slices.Compact(ids)
@@ -79,7 +80,7 @@ func (l *Ledger) DropUnclaimedProgram(ctx context.Context, id JobID) error {
 		_, found, _, err := t.findJob(id)
 		if err == nil && !found {
 			for _, key := range jobKeys(id)[:recordPlaces] {
-				t.guard(key, 0)
+				t.Guard(key, 0)
 			}
 			t.deleteBlobs(programOwner(id))
 		}
@@ -92,7 +93,8 @@ func (j Job) Runs(program *piece.Program) bool {
 	if program == nil {
 		return j.Program == (Blob{})
 	}
-	return j.Program.Hash == sha256.Sum256(encode(*program))
+	value := kv.Encode(*program)
+	return j.Program.Hash == sha256.Sum256(value) || j.Program.Hash == sha256.Sum256(inFormat3(value))
 }
 
 // Program reads an unfinished job's program. It gives nil for a job of SQL.

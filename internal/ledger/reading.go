@@ -9,7 +9,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // This file lets a job read another's output as a table. The parts are that
@@ -17,26 +18,42 @@ import (
 
 // A Reading fixes which output a job reads, and where it reads each part.
 type Reading struct {
-	_        struct{} `cbor:",toarray"`
-	Attempt  piece.Owner
-	Manifest Blob
+	_        struct{}    `was:"array"`
+	Attempt  piece.Owner `cbor:"1,keyasint"`
+	Manifest Blob        `cbor:"2,keyasint"`
 	// Avoid lists the sites that were leaving, dark or short of parts, the worst last. A part is
 	// read at its first other site, or else at the least bad.
-	Avoid []piece.Site
+	Avoid []piece.Site `cbor:"3,keyasint"`
 	// Except lists the parts that the site so chosen was found to lack.
-	Except []PartAt
+	Except []PartAt `cbor:"4,keyasint"`
+	// Segments is set in place of all those for a SQL table that has a log.
+	Segments *SegmentPin `cbor:"5,keyasint,omitempty"`
 }
 
 // A PartAt says where one part is read.
 type PartAt struct {
-	_    struct{} `cbor:",toarray"`
-	Part piece.Hash
-	Site piece.Site
+	_    struct{}   `was:"array"`
+	Part piece.Hash `cbor:"1,keyasint"`
+	Site piece.Site `cbor:"2,keyasint"`
 }
 
 // FirstChoice picks, among the sites that hold a part, the one at which it is read unless it is an exception.
 func FirstChoice(holders, avoid []piece.Site) piece.Site {
 	return slices.MinFunc(holders, func(a, b piece.Site) int { return slices.Index(avoid, a) - slices.Index(avoid, b) })
+}
+
+// chooser returns a function that says where a part is read.
+func (r *Reading) chooser() func(piece.Part) piece.Site {
+	except := map[piece.Hash]piece.Site{}
+	for _, e := range r.Except {
+		except[e.Part] = e.Site
+	}
+	return func(part piece.Part) piece.Site {
+		if site := except[part.Hash]; slices.Contains(part.Sites, site) {
+			return site
+		}
+		return FirstChoice(part.Sites, r.Avoid)
+	}
 }
 
 // OutputTable gives a finished job's output as a table of the given name, to be
@@ -52,6 +69,13 @@ func (l *Ledger) OutputTable(ctx context.Context, name string, j Job, avoid []pi
 }
 
 func (l *Ledger) readingTable(ctx context.Context, pin Pin) (Table, error) {
+	if segments := pin.segments(); segments != nil {
+		snapshot, err := SegmentsOf(l).snapshotOf(ctx, segments)
+		if err != nil {
+			return Table{}, err
+		}
+		return snapshot.pinned(pin.Table, segments), nil
+	}
 	catalog, err := l.readCatalog(ctx, pin.Reading.Attempt, pin.Reading.Manifest)
 	if err != nil {
 		return Table{}, fmt.Errorf("read the manifest of %s: %w", pin.Reading.Attempt, err)
@@ -66,18 +90,12 @@ func (l *Ledger) catalogTable(ctx context.Context, pin Pin, catalog catalog) (Ta
 		return Table{}, err
 	}
 	table := Table{Name: pin.Table, Version: pin.Version, Columns: AsStored(m.Columns), reading: r}
-	except := map[piece.Hash]piece.Site{}
-	for _, e := range r.Except {
-		except[e.Part] = e.Site
-	}
+	readAt := r.chooser()
 	for _, part := range m.Parts {
 		if part.Rows == 0 {
 			continue
 		}
-		site := except[part.Hash]
-		if !slices.Contains(part.Sites, site) {
-			site = FirstChoice(part.Sites, r.Avoid)
-		}
+		site := readAt(part)
 		i := slices.IndexFunc(table.Loads, func(l Load) bool { return l.Site == site })
 		if i < 0 {
 			i, table.Loads = len(table.Loads), append(table.Loads, Load{ID: r.Attempt, Site: site})
@@ -108,7 +126,7 @@ func AsStored(columns []piece.Column) (stored []piece.Column) {
 // PinnedBy reads one version of a table, where an attempt that has pinned it reads it. It may give ErrFenced if the attempt is over.
 func (l *Ledger) PinnedBy(ctx context.Context, attempt piece.Owner, pin Pin) (Table, error) {
 	id, try, _ := parseAttempt(attempt)
-	if pin.Version >= 0 && try <= 1 { // it reads the rows where it pinned them, so the nearest voter need not have heard of the job
+	if (pin.Version >= 0 || pin.Reading != nil) && try <= 1 { // it reads the rows where it pinned them, so the nearest voter need not have heard of the job
 		return l.inputOf(ctx, Job{}, pin)
 	}
 	for _, from := range []*Ledger{l.Local(), l} {
@@ -135,23 +153,29 @@ func (l *Ledger) Reread(ctx context.Context, from Job, outputs []Table, warning 
 			return j, err
 		}
 		pins := slices.Clone(j.Pin)
-		for _, pin := range pinsOf(outputs) {
+		for at, pin := range pinsOf(outputs) {
 			i := slices.IndexFunc(pins, func(p Pin) bool { return p.Table == pin.Table })
-			if i < 0 || pins[i].Reading == nil || pin.Reading == nil || pins[i].Reading.Attempt != pin.Reading.Attempt {
+			if i < 0 || pins[i].Reading == nil || pin.Reading == nil || pins[i].Reading.Attempt != pin.Reading.Attempt || pins[i].Version != pin.Version {
 				return j, fmt.Errorf("%w: job %s has not pinned that output as %s", ErrInvalid, j.ID, pin.Table)
 			}
-			if err := t.beginReading(pin.Reading); err != nil {
+			if err := pinOutput(t, j, outputs[at]); err != nil {
 				return j, err
 			}
 			pins[i] = pin
 		}
-		j.Attempt, j.Epoch, j.Rereads = attemptID(j.ID, j.Try()+1, nonce()), j.Epoch+1, j.Rereads+1
-		j.Pin, j.PinID, j.MovedBy, j.Crashes = pins, nonce(), from.MovedBy, nil
-		if !slices.Contains(j.Warnings, warning) {
-			j.Warnings = append(slices.Clip(j.Warnings), warning)
-		}
-		return j, nil
+		j.Pin, j.MovedBy = pins, from.MovedBy
+		return j.onSameInput(warning), nil
 	})
+}
+
+// onSameInput replaces a running attempt by one that keeps its pin.
+func (j Job) onSameInput(warning string) Job {
+	j.Attempt, j.Epoch, j.Rereads = attemptID(j.ID, j.Try()+1, nonce()), j.Epoch+1, j.Rereads+1
+	j.PinID, j.Crashes = nonce(), nil
+	if !slices.Contains(j.Warnings, warning) {
+		j.Warnings = append(slices.Clip(j.Warnings), warning)
+	}
+	return j
 }
 
 // beginReading makes a pin fail if the output is dropped or its holders change first,
@@ -163,8 +187,8 @@ func (t *txn) beginReading(r *Reading) error {
 		return fmt.Errorf("pin the output of job %s: %w", id, ErrChanged)
 	}
 	// One job may read an output under two names, and etcd refuses a key twice.
-	if key := readPrefix + string(id); !slices.ContainsFunc(t.writes, func(op clientv3.Op) bool { return string(op.KeyBytes()) == key }) {
-		t.put(key, r.Manifest)
+	if key := readPrefix + string(id); !slices.ContainsFunc(t.Writes, func(op clientv3.Op) bool { return string(op.KeyBytes()) == key }) {
+		t.Put(key, r.Manifest)
 	}
 	return err
 }
@@ -174,23 +198,23 @@ func (t *txn) beginReading(r *Reading) error {
 func (t *txn) expectReading(j Job) {
 	for _, id := range slices.Compact(slices.Sorted(maps.Values(j.Inputs))) {
 		key := readPrefix + string(id)
-		absent, touch := unchanged(key, 0), clientv3.OpPut(key, "", clientv3.WithIgnoreValue())
-		t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{absent}, []clientv3.Op{putting(key, Blob{})}, []clientv3.Op{touch}))
+		absent, touch := kv.Unchanged(key, 0), clientv3.OpPut(key, "", clientv3.WithIgnoreValue())
+		t.Writes = append(t.Writes, clientv3.OpTxn([]clientv3.Cmp{absent}, []clientv3.Op{kv.Putting(key, Blob{})}, []clientv3.Op{touch}))
 	}
 }
 
 // refuseIfRead says which job still needs an output.
 func (t *txn) refuseIfRead(output Job) error {
 	key := readPrefix + string(output.ID)
-	kvs, err := t.peek(key)
+	kvs, err := t.Peek(key)
 	if err != nil {
 		return err
 	}
-	if t.guard(key, kvs[0].GetModRevision()); kvs[0] == nil && output.Name == "" && output.Creates == nil {
+	if t.Guard(key, kvs[0].GetModRevision()); kvs[0] == nil && output.Name == "" && output.Creates == nil {
 		return nil // as after every interactive query
 	}
-	t.delete(key)
-	open, err := t.jobs(openPrefix)
+	t.Delete(key)
+	open, err := t.openJobs(kv.PassOverNone)
 	for _, j := range open {
 		if slices.Contains(slices.Collect(maps.Values(j.Inputs)), output.ID) {
 			return fmt.Errorf("%w: job %s reads the output of job %s; drop it once that has ended", ErrInvalid, j.ID, output.ID)

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // reader submits a job that reads another's output as the table x.

@@ -12,10 +12,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // at is a file with some content, at a path.
@@ -88,12 +88,12 @@ func TestALoadBeginsAgainIfFilesThatItPassedOverAreDropped(t *testing.T) {
 func TestOnlyARerunWithAllItsPathsSupersedesAKilledLoad(t *testing.T) {
 	f := setUp(t)
 	ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"day"}}))
-	ok(f.offer("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "y")))
-	f.add("a", plainly, at(1, "day=1", "corrected"), at(2, "day=1", "y"), at(3, "day=1", "one more"))
+	f.command(1).begin("day=1/n=1", "day=1/n=2")
+	f.command(1).succeed("day=1/n=1", "day=1/n=2", "day=1/n=3")
 	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=1"}), nil)
 
-	ok(f.offer("a", plainly, at(4, "day=2", "p"), at(5, "day=2", "q")))
-	f.add("a", plainly, at(4, "day=2", "p"))
+	f.command(1).begin("day=2/n=1", "day=2/n=2")
+	f.command(1).succeed("day=2/n=1")
 	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2"}), ledger.ErrLoading)
 }
 
@@ -107,6 +107,8 @@ func TestASiteThatMayOnlyHealOpensNoOtherLoad(t *testing.T) {
 	f.same(f.owed("a"), []string{"day=2"})
 
 	f.add("b", plainly, at(2, "day=2", "y"))
+	f.same(f.owed("a"), []string{"day=2"})
+	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{}))
 	f.same(f.owed("a"), []string{})
 }
 
@@ -161,13 +163,13 @@ func TestAReplacementIsRememberedOnceItsOldRowsAreLetGo(t *testing.T) {
 	ok(f.Revert(f.ctx, "t", mistake.ID, "a/0", false))
 	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
 	for pinned, want := range map[int64][]string{first: {"day=1"}, second: nil, third: {"day=2"}, version(): nil} {
-		removed, all := ok(f.Table(f.ctx, "t")).RemovedSince(pinned)
+		removed, all := ok(f.Table(f.ctx, "t")).RemovedSince(pinned).Partitions()
 		f.same([]any{removed, all}, []any{want, false})
 	}
 
 	f.add("a", ledger.Intent{Replace: []string{"day=2"}}, at(3, "day=2", "right")) // of the rows that the revert brought back
 	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
-	removed, _ := ok(f.Table(f.ctx, "t")).RemovedSince(second)
+	removed, _ := ok(f.Table(f.ctx, "t")).RemovedSince(second).Partitions()
 	f.same(removed, []string{"day=2"})
 }
 

@@ -10,11 +10,13 @@ import (
 // submitter that it read rows which are gone. Replaced rows get one when they lose their own mark. Expiry is no correction.
 type Removal struct {
 	// Version is the table's first without the rows.
-	Version int64
+	Version int64 `cbor:"Version"`
 	// From is the first version that had any of them, if that is known.
-	From int64 `cbor:",omitempty"`
+	From int64 `cbor:"From,omitempty"`
 	// Partitions is empty if there were too many to list.
-	Partitions []string `cbor:",omitempty"`
+	Partitions []string `cbor:"Partitions,omitempty"`
+	// Dropped says that `braid drop` took some of the rows, which is a correction however old they were.
+	Dropped bool `cbor:"1,keyasint,omitempty"`
 }
 
 // These keep a table's removals to a kilobyte or two of its head.
@@ -26,6 +28,16 @@ func (h head) withRemoval(partitions []string) head {
 		return h
 	}
 	return h.noting(newRemoval(0, h.Version+1, partitions))
+}
+
+// withDroppedRows is withRemoval for `braid drop`.
+func (h head) withDroppedRows(partitions []string) head {
+	if len(partitions) == 0 {
+		return h
+	}
+	r := newRemoval(0, h.Version+1, partitions)
+	r.Dropped = true
+	return h.noting(r)
 }
 
 // withReleased notes the replacement of a load's partition, whose mark is being taken off.
@@ -52,10 +64,11 @@ func (h head) noting(r Removal) head {
 }
 
 func (r Removal) plus(later Removal) Removal {
-	if r.Partitions == nil || later.Partitions == nil {
-		return Removal{Version: later.Version, From: min(r.From, later.From)}
+	both := newRemoval(min(r.From, later.From), later.Version, slices.Concat(r.Partitions, later.Partitions))
+	if both.Dropped = r.Dropped || later.Dropped; r.Partitions == nil || later.Partitions == nil {
+		both.Partitions = nil
 	}
-	return newRemoval(min(r.From, later.From), later.Version, slices.Concat(r.Partitions, later.Partitions))
+	return both
 }
 
 func newRemoval(from, version int64, partitions []string) Removal {
@@ -65,12 +78,23 @@ func newRemoval(from, version int64, partitions []string) Removal {
 	return Removal{Version: version, From: from, Partitions: partitions}
 }
 
-// RemovedSince lists the partitions that have lost rows after a version, or says that any may have.
-func (t Table) RemovedSince(version int64) (partitions []string, all bool) {
-	for _, r := range t.removals {
-		if r.From <= version && version < r.Version {
-			partitions, all = append(partitions, r.Partitions...), all || r.Partitions == nil
-		}
+// Removals are some of a table's.
+type Removals []Removal
+
+// RemovedSince gives the removals of rows that a version may have had.
+func (t Table) RemovedSince(version int64) Removals {
+	return slices.DeleteFunc(slices.Clone(t.removals), func(r Removal) bool { return version < r.From || r.Version <= version })
+}
+
+// Dropped keeps those in which `braid drop` had a part.
+func (rs Removals) Dropped() Removals {
+	return slices.DeleteFunc(slices.Clone(rs), func(r Removal) bool { return !r.Dropped })
+}
+
+// Partitions lists the partitions that have lost rows, or says that any may have.
+func (rs Removals) Partitions() (partitions []string, all bool) {
+	for _, r := range rs {
+		partitions, all = append(partitions, r.Partitions...), all || r.Partitions == nil
 	}
 	return partitions, all
 }

@@ -21,7 +21,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // RevertFor is how long replaced rows can be brought back: until the next night's jobs have shown the mistake.
@@ -30,12 +30,12 @@ const RevertFor = 24 * time.Hour
 // A Replacement says which load took a partition's place.
 type Replacement struct {
 	// By is empty if the partition was reverted. It cannot come back then, and is marked only so that its readers are known.
-	By piece.Owner
-	At time.Time
+	By piece.Owner `cbor:"By"`
+	At time.Time   `cbor:"At"`
 	// Named is the partition that the load was to replace: this one, or one above it.
-	Named string
+	Named string `cbor:"Named"`
 	// Holders counts the sites that held the rows which the load replaced.
-	Holders int `cbor:",omitempty"`
+	Holders int `cbor:"Holders,omitempty"`
 }
 
 // A scope is a set of partitions, each with those below it: day=1 covers day=1/hour=5.
@@ -460,12 +460,9 @@ func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node 
 	return back, err
 }
 
-// notesRevert reports whether a load is the one that a revert commits. Any other has a file or a split in some partition.
-func (l Load) notesRevert() bool { return l.Since != 0 && l.Sum() == Partition{} }
-
 // revertedBy sums up the rows that are back in the table because a load was reverted.
 func (h history) revertedBy(id piece.Owner) (back Partition, found bool) {
-	for _, load := range h.loads {
+	for load := range h.all {
 		load = load.Only(func(p Partition) bool { return p.Reverts == id && id != "" && p.Until == 0 })
 		back, found = back.plus(load.Sum()), found || len(load.Partitions) > 0
 	}
@@ -510,7 +507,7 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		t.bringBack(h, load.ID, id)
 	}
 	h = t.lose(h, Selection{Load: id}, h.addedBy(id, old), func(Seal) bool { return false })
-	for _, load := range h.loads {
+	for load := range h.all {
 		if load.isPartOf(id) {
 			t.rewrite(load, func(p Partition) Partition {
 				if p.Until == 0 {
@@ -522,7 +519,7 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 	}
 	if notes.Since = h.Version + 1; len(notes.Partitions) > 0 {
 		t.putCommitted(table, notes)
-		t.writes = append(t.writes, blobs...)
+		t.Writes = append(t.Writes, blobs...)
 	}
 	t.advance(h.head)
 	return back, nil
@@ -558,7 +555,7 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	if holdersOf(old) < old[0].Partitions[0].Replaced.Holders {
 		return fmt.Errorf("%w: some of the rows that %s replaced were at a site that no longer keeps them; load the old files again with --replace", ErrInvalid, id)
 	}
-	replacing := slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !load.isPartOf(id) })
+	replacing := slices.DeleteFunc(slices.Collect(h.all), func(load Load) bool { return !load.isPartOf(id) })
 	touched, version := scope{}, old[0].Partitions[0].Until
 	for _, load := range slices.Concat(old, replacing) {
 		for _, p := range load.Partitions {
@@ -598,12 +595,12 @@ func (t *txn) refuseLoadedSince(h history, id piece.Owner, old []Load) error {
 	if len(gained) == 0 {
 		return nil
 	}
-	lists, err := inParallel(t.ctx, old, t.Sources)
+	lists, err := inParallel(t.Ctx, old, t.Sources)
 	if err != nil {
 		return unansweredUnlessForged(err)
 	}
 	returning := slices.DeleteFunc(slices.Concat(lists...), func(s Source) bool { return s.Fingerprint.Tombstone })
-	files, err := t.relatedFiles(t.ctx, gained, site, Offer{Sources: returning})
+	files, err := t.relatedFiles(t.Ctx, gained, site, Offer{Sources: returning})
 	if err != nil {
 		return unansweredUnlessForged(err)
 	}
@@ -646,12 +643,12 @@ func (l *Ledger) ReleaseReplaced(ctx context.Context, before time.Time) error {
 	due := func(p Partition) bool { return p.Replaced != nil && p.Replaced.At.Before(before) }
 	all, err := view(ctx, l.Local(), (*txn).histories)
 	for i := 0; err == nil && i < len(all); i++ {
-		if !slices.ContainsFunc(all[i].loads, func(load Load) bool { return slices.ContainsFunc(load.Partitions, due) }) {
+		if !slices.ContainsFunc(all[i].committed, func(load Load) bool { return slices.ContainsFunc(load.Partitions, due) }) {
 			continue
 		}
 		err = l.update(ctx, func(t *txn) error {
 			h, err := t.history(tableID(all[i].Name))
-			for _, load := range h.loads {
+			for load := range h.all {
 				t.rewrite(load, func(p Partition) Partition {
 					if due(p) {
 						h.head, p.Replaced = h.withReleased(load, p), nil
@@ -659,7 +656,7 @@ func (l *Ledger) ReleaseReplaced(ctx context.Context, before time.Time) error {
 					return p
 				})
 			}
-			if len(t.writes) > 0 {
+			if len(t.Writes) > 0 {
 				t.advance(h.head)
 			}
 			return err

@@ -17,9 +17,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/period"
-	"braid/internal/piece"
-	"braid/internal/splitlist"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
+	"braid/internal/base/splitlist"
 )
 
 const (
@@ -36,30 +36,35 @@ const (
 // Retention is a table's policy, and what it has dropped.
 type Retention struct {
 	// Days is how many whole days are kept. Zero keeps all.
-	Days int `cbor:",omitempty"`
+	Days int `cbor:"Days,omitempty"`
 	// By has the columns that give a partition's date. They are fixed with the policy, so that no later load can change what it means.
-	By period.Columns `cbor:",omitempty"`
+	By period.Columns `cbor:"By,omitempty"`
 	// Expired has a stand-in for the rows of each month that have expired, the oldest first. It has
 	// bounds that hold for all of them, and the newest of their dates as its Partition.
-	Expired []piece.Split `cbor:",omitempty"`
+	Expired []piece.Split `cbor:"Expired,omitempty"`
 	// Gone has the days on which rows have expired, the oldest first, and Began the oldest partition that each site has lost,
 	// by expiry or by a drop at all sites.
-	Gone  []span                `cbor:",omitempty"`
-	Began map[piece.Site]string `cbor:",omitempty"`
+	Gone  []span                `cbor:"Gone,omitempty"`
+	Began map[piece.Site]string `cbor:"Began,omitempty"`
 	// PassedOver has those of the days whose files a load left out. They were never read, so Expired has no bounds on their rows.
-	PassedOver []span `cbor:",omitempty"`
+	PassedOver []span `cbor:"PassedOver,omitempty"`
 	// Advanced is the table's version when the newest of those dates expired. Reopened says that the policy has been
 	// lengthened or ended since, so that they can be loaded again.
-	Advanced int64 `cbor:",omitempty"`
-	Reopened bool  `cbor:",omitempty"`
+	Advanced int64 `cbor:"Advanced,omitempty"`
+	Reopened bool  `cbor:"Reopened,omitempty"`
 	// Horizon is the time by which a partition had to have ended, by all its dates, when rows last expired.
-	Horizon time.Time `cbor:",omitzero"`
+	Horizon time.Time `cbor:"Horizon,omitzero"`
+	// Skipped has the nights that each site owed when the horizon passed them, if a second date may have kept their rows.
+	Skipped map[piece.Site][]string `cbor:"1,keyasint,omitempty"`
 
 	back func() map[time.Time]bool // the days that have been; nil unless Reopened
 }
 
 // A span is some whole days. From is in it, and To is not.
-type span struct{ From, To time.Time }
+type span struct {
+	From time.Time `cbor:"From"`
+	To   time.Time `cbor:"To"`
+}
 
 const wholeDay = 24 * time.Hour
 
@@ -81,7 +86,7 @@ func (r Retention) HasExpired(partition string) bool {
 		return false
 	}
 	newestEnd, _ := r.By.LatestEnd(r.newest().Name)
-	return r.endsBy(partition, laterOf(r.Horizon, newestEnd))
+	return r.endsBy(partition, slices.MaxFunc([]time.Time{r.Horizon, newestEnd}, time.Time.Compare))
 }
 
 // hasAllDates gives the test of whether a name has every date that the table's partitions have. What is owed may be known by
@@ -89,7 +94,7 @@ func (r Retention) HasExpired(partition string) bool {
 func (t Table) hasAllDates() func(partition string) bool {
 	others := sync.OnceValue(func() (columns period.Columns) {
 		by := t.DateColumns()
-		for _, load := range t.Loads {
+		for _, load := range typicalLoads(t) {
 			rest := slices.DeleteFunc(strings.Split(load.Partitions[0].Name, "/"), func(term string) bool { return by.Has(layout(term)) })
 			if p, dated := period.Parse(strings.Join(rest, "/")); dated && !p.MayBeAnID() {
 				columns = append(columns, slices.DeleteFunc(p.Columns(), columns.Has)...)
@@ -214,7 +219,7 @@ func (t Table) DateColumns() period.Columns {
 		return t.Retention.By
 	}
 	var names []string
-	for _, load := range t.Loads {
+	for _, load := range typicalLoads(t) {
 		if !load.isAttached() {
 			names = append(names, partitionNames(load.Partitions)...)
 		}
@@ -225,9 +230,9 @@ func (t Table) DateColumns() period.Columns {
 // periods gives the period of each dated partition that was loaded. Attached files are not braid's to delete.
 func (t Table) periods() map[string]period.Period {
 	periods, undated, by := map[string]period.Period{}, map[string]bool{}, t.DateColumns()
-	for i := range t.Loads {
-		for _, partition := range t.Loads[i].Partitions {
-			if _, seen := periods[partition.Name]; seen || undated[partition.Name] || t.Loads[i].isAttached() {
+	for _, load := range typicalLoads(t) {
+		for _, partition := range load.Partitions {
+			if _, seen := periods[partition.Name]; seen || undated[partition.Name] || load.isAttached() {
 				continue
 			}
 			if p, dated := by.Parse(partition.Name); dated {
@@ -325,6 +330,7 @@ func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Sit
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table.Name))
 		if r, changed := h.latest().passingOver(site, partitions); err == nil && changed {
+			r.Skipped = skippedBy(h.latest(), r.Horizon, time.Now())
 			h.Retention, h.Retention.back = r, nil
 			t.extend(h.head)
 		}
@@ -357,7 +363,7 @@ func (t Table) passingOver(site piece.Site, partitions []string) (r Retention, c
 		r = r.withBegan(site, r.datesOf(slices.DeleteFunc(partitions, t.mistypedAt(site, offered...))))
 	}
 	r.PassedOver = r.withDays(r.PassedOver, unknown)
-	return r.without(Load{Site: site, Partitions: unknown}, t.Columns, t.Version), len(unknown) > 0 || r.Began[site] != t.Retention.Began[site]
+	return r.afterExpiryOf(Load{Site: site, Partitions: unknown}, t.Columns, t.Version), len(unknown) > 0 || r.Began[site] != t.Retention.Began[site]
 }
 
 // Expire applies every table's retention policy, and sums up by table what it dropped.
@@ -386,7 +392,8 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 	if err != nil || horizon.IsZero() {
 		return nil, err
 	}
-	loads := h.latest().expiring(horizon)
+	before := h.latest()
+	loads := before.expiring(horizon)
 	loads = loads[:min(len(loads), expiredAtOnce)]
 	h.Retention.By, h.Retention.Horizon = h.latest().DateColumns(), horizon
 	h.LastDropped = maps.Collect(maps.All(h.LastDropped))                                     // a copy, even of none
@@ -398,26 +405,27 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 			h.LastDropped[load.Origin()] = max(h.LastDropped[load.Origin()], slices.Max(real))
 			h.Retention = h.Retention.withBegan(load.Origin(), h.Retention.datesOf(real))
 		}
-		h.Retention = h.Retention.without(load, h.latest().Columns, h.Version)
+		h.Retention = h.Retention.afterExpiryOf(load, h.latest().Columns, h.Version)
 		if begun := versionIn(load.ID); begun < h.Version { // or else the id is forged
 			h.BegunBefore = max(h.BegunBefore, begun)
 		}
 	}
 	guardsRows := sync.OnceValue(func() func(Seal) bool { return h.coversAny(h.latest().outlasting(horizon)) })
 	for _, seal := range h.seals {
-		if len(t.writes) < 2*expiredAtOnce && h.Retention.endsBy(seal.Partition, horizon) && h.Retention.HasExpired(seal.Partition) && !guardsRows()(seal) {
-			t.delete(sealKey(h.Name, seal))
+		if len(t.Writes) < 2*expiredAtOnce && h.Retention.endsBy(seal.Partition, horizon) && h.Retention.HasExpired(seal.Partition) && !guardsRows()(seal) {
+			t.Delete(sealKey(h.Name, seal))
 		}
 	}
-	if len(t.writes) > 0 {
-		t.delete(gonePrefix+loadIDsFrom(table, 0), clientv3.WithRange(gonePrefix+loadIDsFrom(table, h.BegunBefore)))
+	if len(t.Writes) > 0 {
+		h.Retention.Skipped = skippedBy(before, horizon, now)
+		t.Delete(gonePrefix+loadIDsFrom(table, 0), clientv3.WithRange(gonePrefix+loadIDsFrom(table, h.BegunBefore)))
 		t.advance(h.head)
 	}
 	return loads, nil
 }
 
-// without records that a load's partitions have expired.
-func (r Retention) without(load Load, columns []piece.Column, version int64) Retention {
+// afterExpiryOf records that a load's partitions have expired.
+func (r Retention) afterExpiryOf(load Load, columns []piece.Column, version int64) Retention {
 	before := r.newest().End
 	if r.Expired = r.withExpired(columns, load); r.newest().End.After(before) {
 		r.Advanced, r.Reopened = version, false

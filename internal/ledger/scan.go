@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
-	"braid/internal/splitlist"
+	"braid/internal/base/piece"
+	"braid/internal/base/splitlist"
 )
 
 // A Filter judges splits by their statistics. It is never called twice at once.
@@ -19,7 +19,7 @@ type Filter interface {
 	// Columns names all those whose statistics it reads.
 	Columns() []string
 	// Judge gives a verdict for each split. It must give the same ones at every node.
-	Judge(context.Context, []piece.Split) ([]piece.Verdict, error)
+	Judge(context.Context, []piece.Split) ([]piece.FilterMatch, error)
 }
 
 // StandIn is a split whose statistics, of the named columns, hold for all the rows of one of the load's partitions.
@@ -40,6 +40,9 @@ func (l Load) StandIn(partition string, columns []string) piece.Split {
 
 // Skip leaves out the partitions, and the loads, in which no row can pass the filter. It reads no list.
 func Skip(ctx context.Context, loads []Load, filter Filter) (kept []Load, err error) {
+	if loads, err = skipWhole(ctx, loads, filter); err != nil {
+		return nil, err
+	}
 	var standIns []piece.Split
 	columns := filter.Columns()
 	for _, load := range loads {
@@ -65,6 +68,37 @@ func Skip(ctx context.Context, loads []Load, filter Filter) (kept []Load, err er
 	return kept, nil
 }
 
+// manyPartitions take about as long to describe as one more question takes to answer.
+const manyPartitions = 256
+
+// skipWhole judges the loads of many partitions by the bounds of all their rows, which rule out most earlier nights.
+func skipWhole(ctx context.Context, loads []Load, filter Filter) ([]Load, error) {
+	var standIns []piece.Split
+	for _, load := range loads {
+		if load.Values = nil; len(load.Partitions) >= manyPartitions {
+			standIns = append(standIns, load.StandIn("", filter.Columns()))
+		}
+	}
+	if len(standIns) == 0 {
+		return loads, nil
+	}
+	verdicts, err := filter.Judge(ctx, standIns)
+	if err != nil {
+		return nil, err
+	}
+	var kept []Load
+	for _, load := range loads {
+		var verdict piece.FilterMatch
+		if len(load.Partitions) >= manyPartitions {
+			verdict, verdicts = verdicts[0], verdicts[1:]
+		}
+		if !verdict.Skip {
+			kept = append(kept, load)
+		}
+	}
+	return kept, nil
+}
+
 const (
 	// Small loads are judged together, since each question costs a few milliseconds. These
 	// bound the indexes, and the splits with statistics, that are in memory for that.
@@ -76,6 +110,9 @@ const (
 // statistics. If a file cannot be read, it is tried again for as long as retry says so, and nothing else is done twice.
 // Retry may be called several times at once.
 func (ls Lists) Scan(ctx context.Context, loads []Load, filter Filter, retry func(context.Context, *ListError) bool) ([]piece.Split, error) {
+	if len(loads) == 1 && loads[0].ofSegments {
+		return scanSegments(ctx, loads[0], filter)
+	}
 	loads, err := Skip(ctx, loads, filter)
 	s := scan{Lists: ls, filter: filter, columns: append([]string{}, filter.Columns()...), retry: retry}
 	for len(loads) > 0 && err == nil {
@@ -110,7 +147,7 @@ type scan struct {
 type section struct {
 	splitlist.Section
 	load    *Load
-	settled *piece.Verdict
+	settled *piece.FilterMatch
 }
 
 func patiently[T any](ctx context.Context, s *scan, read func() (T, error)) (T, error) {

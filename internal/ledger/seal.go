@@ -7,22 +7,27 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/period"
-	"braid/internal/piece"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
 )
 
 // Declare sets which sites feed a table, and whether its partitions need seals.
-// The table need not have been loaded yet.
+// The table need not have been loaded yet. Its date is set apart from the rest: a declaration
+// with only one of the two keeps the other, and an empty one ends both.
 func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error {
 	if len(d.SealBy) > 0 && (len(d.Sites) == 0 || d.Irregular) {
 		return fmt.Errorf("%w: a table that needs seals must name the sites that seal it, and cannot be irregular", ErrInvalid)
 	}
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table))
-		if err != nil || slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) && h.Irregular == d.Irregular {
+		if err != nil {
 			return err
 		}
-		if d.Irregular && len(d.Sites) == 0 && !h.latest().exists() {
+		d := d.after(h.Declaration)
+		if slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) && h.Irregular == d.Irregular && h.Date == d.Date {
+			return nil
+		}
+		if (d.Irregular || d.Date != "") && len(d.Sites) == 0 && !h.latest().exists() {
 			return fmt.Errorf("table %s: %w; load it first", table, ErrNotFound)
 		}
 		for _, seal := range h.seals {
@@ -35,6 +40,16 @@ func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error
 		t.advance(h.head)
 		return nil
 	})
+}
+
+// after gives what holds once d has followed an older declaration.
+func (d Declaration) after(old Declaration) Declaration {
+	if len(d.Sites) > 0 || d.Irregular {
+		d.Date = cmp.Or(d.Date, old.Date)
+	} else if d.Date != "" {
+		d.Sites, d.SealBy, d.Irregular = old.Sites, old.SealBy, old.Irregular
+	}
+	return d
 }
 
 func sealKey(table string, s Seal) string {
@@ -72,14 +87,14 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", ErrLoading, seal.Partition, table, open.ID)
 			}
 			covers := now.shutOutBy(seal)
-			if !despiteFailure && slices.ContainsFunc(now.Failures(seal.Site), func(s Setback) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
+			if !despiteFailure && slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
 				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", ErrInvalid, seal.Partition, seal.Site)
 			}
 			if err := t.checkSentAfter(h.lastLoadUnder(seal)); err != nil {
 				return err
 			}
-			t.put(sealKey(table, seal), seal)
-			t.put(h.sealedKey(seal.Site), true)
+			t.Put(sealKey(table, seal), seal)
+			t.Put(h.sealedKey(seal.Site), true)
 			return t.commute(h, h.begunKey(seal.Site))
 		}
 		return err
@@ -96,7 +111,7 @@ func (t Table) shutOutBy(seal Seal) func(partition string) bool {
 func (h history) lastLoadUnder(seal Seal) (revision int64) {
 	now := h.latest()
 	covers := now.shutOutBy(seal)
-	if slices.ContainsFunc(now.Failures(seal.Site), func(s Setback) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
+	if slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
 		revision = h.headRevision
 	}
 	for _, load := range slices.Backward(now.Loads) { // the newest first, so that few names are read
@@ -112,7 +127,7 @@ func (h history) lastLoadUnder(seal Seal) (revision int64) {
 func (t Table) stillLoading(seal Seal) (Load, bool) {
 	covers := t.shutOutBy(seal)
 	for _, open := range t.Loading {
-		retried := func(load Load) bool { return load.Site == open.Site && load.Brings(open.Files) }
+		retried := func(load Load) bool { return load.Site == open.Site && load.Files == open.Files }
 		if open.Site == seal.Site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return covers(p.Name) }) && !slices.ContainsFunc(t.Loads, retried) {
 			return open, true
 		}

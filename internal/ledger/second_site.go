@@ -16,6 +16,9 @@ import (
 	"log/slog"
 	"time"
 
+	"braid/internal/base/ctxtime"
+	"braid/internal/ledger/kv"
+
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -25,6 +28,9 @@ const unmarkWithin = 5 * time.Second
 
 // Reported is the job as users are told of it.
 func (j Job) Reported() Job {
+	if j.Provisional && j.State == Running {
+		j.State = Waiting
+	}
 	if j.Unsettled {
 		j.State, j.Ended, j.Output = Running, time.Time{}, Output{}
 		j.Reason = "its work is done, and waits until a second site has the record of that; see `braid doctor`"
@@ -37,11 +43,9 @@ func (l *Ledger) AwaitSecondSite(ctx context.Context) error {
 	if !l.voters.Lopsided() {
 		return nil
 	}
-	fresh := *l
-	fresh.local = false
-	revision, err := view(ctx, &fresh, func(t *txn) (int64, error) {
-		_, err := t.peek(unsettledPrefix) // any key tells the revision
-		return t.revision, err
+	revision, err := view(ctx, l.current(), func(t *txn) (int64, error) {
+		_, err := t.Peek(unsettledPrefix) // any key tells the revision
+		return t.Revision, err
 	})
 	if err != nil {
 		return err
@@ -97,12 +101,12 @@ func (j Job) settled() Job {
 // SettleJobs calls Settled for each job that needs it, until the context ends. It is for those that nobody waits for.
 func (l *Ledger) SettleJobs(ctx context.Context) {
 	local := l.Local()
-	local.idle = true
+	local.store.Idle = true
 	for ctx.Err() == nil {
 		var seen int64
 		jobs, err := view(ctx, local, func(t *txn) ([]Job, error) {
-			listed, err := t.keys(unsettledPrefix)
-			if seen = t.revision; err != nil {
+			listed, err := t.Keys(unsettledPrefix)
+			if seen = t.Revision; err != nil {
 				return nil, err
 			}
 			return t.jobsByID(idsOf(listed.Kvs))
@@ -111,9 +115,9 @@ func (l *Ledger) SettleJobs(ctx context.Context) {
 			_, err = l.Settled(ctx, jobs[i])
 		}
 		if err != nil || len(jobs) > 0 {
-			pause(ctx, retryPause)
+			ctxtime.Sleep(ctx, kv.RetryPause)
 			continue
 		}
-		local.watch(ctx, unsettledPrefix, seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.PUT })
+		local.store.Watch(ctx, unsettledPrefix, seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.PUT })
 	}
 }

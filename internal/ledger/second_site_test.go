@@ -7,9 +7,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
-	"braid/internal/pki"
 )
 
 // lopsided is a ledger whose second site has no write until the channel is closed.
@@ -20,7 +21,8 @@ type lopsided struct {
 
 func (l lopsided) Pick(context.Context) (*clientv3.Client, error) { return l.client, nil }
 func (lopsided) Urge()                                            {}
-func (lopsided) Restored() time.Time                              { return time.Time{} }
+func (lopsided) GraceLeft() time.Duration                         { return 0 }
+func (lopsided) OriginID() piece.ID                               { return piece.ID{} }
 func (lopsided) Lopsided() bool                                   { return true }
 
 func (l lopsided) AwaitSecondSite(ctx context.Context, _ int64) error {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 )
 
 // A site's rows are what its own nodes say they are. The node that commits a load
@@ -26,7 +26,7 @@ func (t *txn) putCommitted(table string, load Load) Load {
 		load.Committed = time.Now().UTC()
 	}
 	load.Signature = t.self.Sign(load.statement())
-	t.put(load.key, load)
+	t.Put(load.key, load)
 	return load
 }
 
@@ -47,6 +47,9 @@ func (a Attachment) statement(table string) pki.Statement {
 	}
 	if a.Format != "" { // it has no types and no flags
 		return pki.State("attached table", append(words, a.Format, fmt.Sprint(a.TrustNewest))...)
+	}
+	if a.TrustTimes {
+		return pki.State("attachment by times", words...)
 	}
 	return pki.State("attachment", words...)
 }

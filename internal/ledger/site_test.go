@@ -11,8 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
@@ -48,8 +49,8 @@ func TestAForgottenSiteHoldsNoRowsAndOwesNoSeals(t *testing.T) {
 
 type standing struct{ Standing uint8 }
 
-func (f fixture) decrees() ledger.Shelf[standing] {
-	return ledger.NewShelf[standing](f.Ledger, ledger.DecreeShelf)
+func (f fixture) statusChanges() ledger.Collection[standing] {
+	return ledger.NewCollection[standing](f.Ledger, ledger.StatusChangeCollection)
 }
 
 func (f fixture) removeIfEmpty(site piece.Site) error {
@@ -57,13 +58,13 @@ func (f fixture) removeIfEmpty(site piece.Site) error {
 }
 
 func (f fixture) removeAfter(site piece.Site, gain int64) error {
-	return f.decrees().UpdateIfEmpty(f.ctx, site, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
+	return f.statusChanges().UpdateIfEmpty(f.ctx, site, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
 }
 
 func TestASitesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {
 	f := setUp(t)
 	first, second, other := f.submit("first", ""), f.submit("second", ""), f.near()
-	f.is(f.decrees().Put(f.ctx, "b", standing{1}), nil)
+	f.is(f.statusChanges().Put(f.ctx, "b", standing{1}), nil)
 	checked := ok(f.LastGain(f.ctx, "b"))
 	ok(f.publish(first))
 	f.is(f.removeAfter("b", checked), ledger.ErrChanged)
@@ -84,9 +85,9 @@ func TestANodesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {
 		return errOf(f.Publish(f.ctx, j.Attempt, j.Epoch, m, nil))
 	}
 	remove := func(node piece.Node, gain int64) error {
-		return other.decrees().UpdateIfNoGain(f.ctx, node, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
+		return other.statusChanges().UpdateIfNoGain(f.ctx, node, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
 	}
-	f.is(f.decrees().Put(f.ctx, "a/1", standing{1}), nil)
+	f.is(f.statusChanges().Put(f.ctx, "a/1", standing{1}), nil)
 	f.is(publish("before the removal", 1, "a/1"), nil)
 	f.is(remove("a/1", 0), ledger.ErrChanged)
 
@@ -103,7 +104,7 @@ func TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain(t *testing.T) {
 	f := setUp(t)
 	begun, other := ok(f.begin("t", "a", file{"x", ""})), f.near()
 	listed := ok(f.Lists().Write(f.ctx, begun.ID, numbers, nil, []piece.Split{{File: piece.File{Hash: splitOf("x"), Size: 1}, Rows: 1}}))
-	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.decrees().Put(f.ctx, "a/1", standing{1}), nil) })))
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.statusChanges().Put(f.ctx, "a/1", standing{1}), nil) })))
 	f.is(errOf(f.CommitListed(f.ctx, begun, listed)), ledger.ErrLeaving)
 	listed.Discounted = ok(f.LeavingNodes(f.ctx, "a"))
 	ok(f.CommitListed(f.ctx, begun, listed))
@@ -127,6 +128,7 @@ func TestASitesRemovalAndItsFirstLoadNeverBothSucceed(t *testing.T) {
 
 // The delay is that of a node which reads the ledger over a link. One table after another would take four minutes at least.
 func TestAThousandTablesAreListedAndForgetASiteOverALongLink(t *testing.T) {
+	tier.Slow(t)
 	f := setUp(t)
 	const tables = 1000
 	var declaring errgroup.Group

@@ -4,18 +4,20 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"braid/internal/piece"
+	"github.com/zeebo/xxh3"
+
+	"braid/internal/base/piece"
 )
 
 // A Source is one input file of a load.
 type Source struct {
 	_ struct{} `cbor:",toarray"`
 	// ID is the loader's name for the file, such as a hash of its path and bytes.
-	ID        piece.ID
-	Partition string
+	ID        piece.ID `cbor:"1,keyasint"`
+	Partition string   `cbor:"2,keyasint"`
 	// Fingerprint is zero for a file that is known only by its ID: an attached one,
 	// or one from a loader that sends no more.
-	Fingerprint Fingerprint
+	Fingerprint Fingerprint `cbor:"3,keyasint"`
 	// Path names the file in errors. It is not stored.
 	Path string `cbor:"-"`
 }
@@ -23,6 +25,7 @@ type Source struct {
 // A Fingerprint recognises a file that has been moved, recompressed, corrected or
 // extended. It holds only hashes, because it is copied to every site.
 type Fingerprint struct {
+	_ struct{} `retired:"10"`
 	// Content is a hash of the bytes, after decompression.
 	Content piece.ID `cbor:"1,keyasint,omitzero"`
 	// Paths has a hash of the file's real path, less any .gz or .zst. Healing adds the path of the copy that it read.
@@ -41,16 +44,19 @@ type Fingerprint struct {
 	Folder uint64 `cbor:"8,keyasint,omitempty"`
 	// Branch is a hash of the folders of its path that name no partition. It tells north/day=1 from south/day=1. BeginLoad sets it.
 	Branch uint32 `cbor:"11,keyasint,omitempty"`
-	// Markers counts the _SUCCESS files in the folders above an attached file.
-	Markers uint8 `cbor:"10,keyasint,omitempty"`
-	// MarkedIn is a hash of the nearest of those folders. Earlier releases kept none.
+	// MarkedIn is a hash of the nearest folder above an attached file that has a _SUCCESS file.
 	MarkedIn uint64 `cbor:"12,keyasint,omitempty"`
+	// Stamp is a hash of the path, size, ctime and inode that the file had when it was found.
+	Stamp uint64 `cbor:"13,keyasint,omitempty"`
+	// Place is a hash of an attached file's path. Size is as it was last listed.
+	Place uint64 `cbor:"14,keyasint,omitempty"`
+	Size  int64  `cbor:"15,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
 	Narrower []uint64 `cbor:"-"`
-	// Repeats says that a sampled row occurs twice, so unrelated files may share its rows. Only an offer has it.
-	Repeats bool `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.
 	Tombstone bool `cbor:"7,keyasint,omitempty"`
+
+	_ struct{} `retired:"16,17"`
 }
 
 // SampleRows is enough to tell "mostly the same rows" from "mostly others", and
@@ -136,4 +142,22 @@ func marksOf(sources []Source) (marks []uint32) {
 	slices.Sort(marks)
 	marks = slices.Compact(marks)
 	return slices.Clone(marks[:min(len(marks), mostMarks)])
+}
+
+// lowest bounds Load.Names.
+func lowest(hashes []uint32) []uint32 {
+	const most = 8
+	hashes = slices.Compact(slices.Sorted(slices.Values(hashes)))
+	return slices.Clone(hashes[:min(len(hashes), most)])
+}
+
+func namesOf(sources []Source) (names []uint32) {
+	for _, s := range sources {
+		if s.Fingerprint.Name == 0 {
+			names = append(names, s.contentMark())
+		} else {
+			names = append(names, uint32(xxh3.HashStringSeed(s.Partition, s.Fingerprint.Name)))
+		}
+	}
+	return names
 }

@@ -18,7 +18,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // longestInLedger, in bytes, is some 30 files. It is about what the rest of a load's record takes at 30 columns.
@@ -40,7 +41,7 @@ type sourceDraft struct {
 }
 
 func draftSources(owner piece.Owner, sources []Source) sourceDraft {
-	value := encode(sources)
+	value := kv.Encode(sources)
 	return sourceDraft{SourceList{Hash: fileOf(value).Hash, Size: len(value)}, owner, value}
 }
 
@@ -49,7 +50,7 @@ func (d sourceDraft) writes() []clientv3.Op {
 	if _, isFile := d.File(); isFile {
 		return nil
 	}
-	return []clientv3.Op{storing(Blob(d.SourceList).key(d.owner, 0), d.value)}
+	return []clientv3.Op{kv.Storing(Blob(d.SourceList).key(d.owner, 0), d.value)}
 }
 
 // put stores the list at this site, if it is a file.
@@ -85,17 +86,22 @@ func (l *Ledger) Sources(ctx context.Context, load Load) ([]Source, error) {
 }
 
 func (l *Ledger) readSources(ctx context.Context, load Load) (sources []Source, err error) {
+	err = decodeSources(ctx, l, load, &sources)
+	return sources, err
+}
+
+func decodeSources(ctx context.Context, l *Ledger, load Load, into any) (err error) {
 	if file, isFile := load.Sources.File(); !isFile {
-		err = l.readBlob(ctx, load.ID, Blob(load.Sources), &sources)
+		err = l.readBlob(ctx, load.ID, Blob(load.Sources), into)
 	} else if value, failed := l.files.GetAnywhere(ctx, file, load.Site); failed != nil {
 		err = unreadSources{failed, load.ID}
 	} else {
-		err = decode(value, &sources)
+		err = kv.Decode(value, into)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the list of the files of %s: %w", load.ID, err)
+		return fmt.Errorf("read the list of the files of %s: %w", load.ID, err)
 	}
-	return sources, nil
+	return nil
 }
 
 // unreadSources marks the failure to get a list's file from any site.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"braid/internal/ledger/kv"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -20,10 +22,10 @@ type Space struct {
 
 // Space asks the nearest member, and so needs no quorum.
 func (l *Ledger) Space(ctx context.Context) (space Space, err error) {
-	err = l.try(ctx, func(ctx context.Context, client *clientv3.Client) error {
+	err = l.store.Try(ctx, func(ctx context.Context, client *clientv3.Client) error {
 		status, err := client.Status(ctx, "") // a client is connected to one member
 		if err != nil {
-			return unanswered{err}
+			return kv.Unanswered{Err: err}
 		}
 		space = Space{InUse: status.DbSizeInUse, File: status.DbSize, Revision: status.Header.Revision}
 		return nil
@@ -35,11 +37,11 @@ func (l *Ledger) Space(ctx context.Context) (space Space, err error) {
 // It changes no record. A read or a watch that still needed an earlier revision
 // begins again at the latest.
 func (l *Ledger) Compact(ctx context.Context, revision int64) error {
-	return l.try(ctx, func(ctx context.Context, client *clientv3.Client) error {
+	return l.store.Try(ctx, func(ctx context.Context, client *clientv3.Client) error {
 		_, err := client.Compact(ctx, revision)
 		// A revision lies in the future only for a member that is behind, and the next round makes up for it.
 		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) && !errors.Is(err, rpctypes.ErrFutureRev) {
-			return unanswered{err}
+			return kv.Unanswered{Err: err}
 		}
 		return nil
 	})

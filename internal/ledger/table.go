@@ -6,8 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/base/drift"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 )
 
 // A Table is one version of a table. Do not change what it points to.
@@ -30,120 +31,131 @@ type Table struct {
 	Replaced []Load
 	// Attachments are the present ones, whatever the version.
 	Attachments []Attachment
+	// Widenings are too.
+	Widenings drift.Widenings
 	// Retention is the present one too.
 	Retention Retention
-	// Setbacks are too, and may have been made good; see OpenSetbacks.
-	Setbacks []Setback
+	// FailedLoads are too, and may have been settled; see OpenFailedLoads.
+	FailedLoads []FailedLoad
 
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
+	// Snapshot is set if it is a SQL table that has a log.
+	Snapshot *TableSnapshot
 
 	sums     *statSums
+	index    *loadIndex
+	outlined *lastOutline
 	removals []Removal
-	reading  *Reading   // if it is a job's output
-	readAt   int64      // the revision of the ledger, if it was read as the latest version
-	added    []Addition // if it has loads of later versions too
+	reading  *Reading // if it is a job's output
+	readAt   int64    // the revision of the ledger, if it was read as the latest version
+	kept     bool     // see KeptBy
 }
 
 // A Declaration makes jobs wait for late input.
 type Declaration struct {
 	// Sites must each seal a partition before a job reads it.
-	Sites []piece.Site
+	Sites []piece.Site `cbor:"Sites"`
 	// SealBy names the partition columns that seals go by, such as "day". If it
 	// is empty the table needs no seals.
-	SealBy []string
+	SealBy []string `cbor:"SealBy"`
 	// Irregular says that sites do not load the table date by date, so a site that
 	// lacks a date is not late.
-	Irregular bool `cbor:",omitempty"`
+	Irregular bool `cbor:"Irregular,omitempty"`
+	// Date names the partition column whose date comes with the nights, in a table that has two dates.
+	Date string `cbor:"Date,omitempty"`
 }
 
 // A Seal says that a site has loaded all of a partition.
 type Seal struct {
-	Site      piece.Site
-	Partition string
+	Site      piece.Site `cbor:"Site"`
+	Partition string     `cbor:"Partition"`
 }
 
 // A Load is one site's addition to a table.
 type Load struct {
-	ID         piece.Owner
-	Site       piece.Site
-	Loader     piece.Node // that first loaded its rows; a move or a heal keeps it
-	Began      time.Time
-	Since      int64 // the table's first version with it; 0 until it is committed
-	Partitions []Partition
+	ID         piece.Owner `cbor:"ID"`
+	Site       piece.Site  `cbor:"Site"`
+	Loader     piece.Node  `cbor:"Loader"` // that first loaded its rows; a move or a heal keeps it
+	Began      time.Time   `cbor:"Began"`
+	Since      int64       `cbor:"Since"` // the table's first version with it; 0 until it is committed
+	Partitions []Partition `cbor:"Partitions"`
 	// Stats bound all its rows. Values has, by partition, those columns of its name that have one value there.
-	Stats  []piece.Stats
-	Values map[string][]piece.Stats `cbor:",omitempty"`
-	Splits SplitList
+	Stats  []piece.Stats            `cbor:"Stats"`
+	Values map[string][]piece.Stats `cbor:"Values,omitempty"`
+	Splits SplitList                `cbor:"Splits"`
 	// Sources are, until it is committed, the files that it was begun with.
-	Sources SourceList
+	Sources SourceList `cbor:"Sources"`
 	// Files is the same for loads of the same files, and is set from the beginning.
-	Files piece.ID `cbor:",omitzero"`
+	Files piece.ID `cbor:"Files,omitzero"`
 	// Committed is when its rows entered the table, by its site's clock.
-	Committed time.Time `cbor:",omitzero"`
+	Committed time.Time `cbor:"Committed,omitzero"`
 	// Attached is the Since of the attachment whose files it lists, or else 0.
-	Attached int64 `cbor:",omitempty"`
+	Attached int64 `cbor:"Attached,omitempty"`
 	// Signature is that of the node that committed it.
-	Signature pki.Signature
+	Signature pki.Signature `cbor:"Signature"`
 
 	// Options spells the flags with which its files were read.
-	Options string `cbor:",omitempty"`
+	Options string `cbor:"Options,omitempty"`
 	// Marks has the lowest few hashes of its files' contents and paths, to find it without reading Sources.
-	Marks []uint32 `cbor:",omitempty"`
+	Marks []uint32 `cbor:"Marks,omitempty"`
 	// Contents has such a hash of each file's contents, if Marks is just a sample and the files are few (see loadsWithBytes).
-	Contents []uint32 `cbor:",omitempty"`
+	Contents []uint32 `cbor:"Contents,omitempty"`
 	// RowMarks does the same for their rows, if the files are few.
-	RowMarks []uint32 `cbor:",omitempty"`
+	RowMarks []uint32 `cbor:"RowMarks,omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
-	Replacing bool `cbor:",omitempty"`
-	// Asked is a version that the table had before its command began. It is 0 if the load may repeat another command of its site.
-	Asked int64 `cbor:",omitempty"`
+	Replacing bool `cbor:"Replacing,omitempty"`
 	// Names has the lowest few hashes of its files' names, once it is committed.
-	Names []uint32 `cbor:",omitempty"`
-	// Command has only its files' digests and its Disks by then.
-	Command
+	Names []uint32 `cbor:"Names,omitempty"`
+	// Run is the command that began it, while it is open.
+	Run
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
-	First int64 `cbor:",omitempty"`
+	First int64 `cbor:"First,omitempty"`
 	// Was has the ids of those earlier loads, the oldest first. Each still selects these rows.
-	Was []piece.Owner `cbor:",omitempty"`
+	Was []piece.Owner `cbor:"Was,omitempty"`
 	// HeldBy has the heirs that held the rows on their way from the origin to Site.
-	HeldBy []piece.Site `cbor:",omitempty"`
+	HeldBy []piece.Site `cbor:"HeldBy,omitempty"`
 	// Corrects has those of its partitions that an heir loaded in the place of another site's rows which had been dropped or had expired.
-	Corrects []string `cbor:",omitempty"`
+	Corrects []string `cbor:"Corrects,omitempty"`
 	// Healed says that it stands for lost splits, and is no new data.
-	Healed bool `cbor:",omitempty"`
+	Healed bool `cbor:"Healed,omitempty"`
 	// StandsFor is the replacement whose rows it healed, if that could be reverted then. It is reverted with it.
-	StandsFor piece.Owner `cbor:",omitempty"`
-	// Supersedes has the Files of loads that were open when it was committed, and whose files it had too.
-	Supersedes []piece.ID `cbor:",omitempty"`
-	// Announces says that it only tells of a load to come (see announce.go), and Searched that the loader has found its files.
-	Announces bool `cbor:",omitempty"`
-	Searched  bool `cbor:",omitempty"`
+	StandsFor piece.Owner `cbor:"StandsFor,omitempty"`
+	// Announces says that it only tells of a load to come (see announce.go).
+	Announces bool `cbor:"Announces,omitempty"`
+	// Listed says that its command's debt is on record (see debt_store.go). Otherwise only its partitions say what it owes.
+	Listed bool `cbor:"31,keyasint,omitempty"`
 	// Pending is set until it is committed.
-	Pending *pending `cbor:",omitempty"`
+	Pending *pending `cbor:"Pending,omitempty"`
+
+	_ struct{} `retired:"Arguments,Asked,ByContent,ByName,ByPath,Count,DelayedUntil,Disks,Folders,Landmarks,Likeness,Places,Roots,Searched,Signs,Supersedes"`
 
 	hidden []string      // the columns, in lower case, that were dropped after its rows came
 	key    string        // where the ledger has it
 	parts  []piece.Split // if it stands for a site's share of a job's output
+	// ofSegments says that the parts are of many jobs, and have their own owners, bounds and masks.
+	ofSegments bool
 
+	withheld         int   // of its Stats
 	created, written int64 // the revisions of its record; the second only while it is open
 }
 
 // A Partition sums up the splits of one partition. A table without partitions
 // has one, with an empty name.
 type Partition struct {
-	Name        string
-	Rows, Bytes int64
-	Splits      int
-	Until       int64 // the table's first version without it; 0 unless dropped
-	Files       int   `cbor:",omitempty"`
+	Name   string `cbor:"Name"`
+	Rows   int64  `cbor:"Rows"`
+	Bytes  int64  `cbor:"Bytes"`
+	Splits int    `cbor:"Splits"`
+	Until  int64  `cbor:"Until"` // the table's first version without it; 0 unless dropped
+	Files  int    `cbor:"Files,omitempty"`
 	// Replaced is set while rows that were replaced can be brought back.
-	Replaced *Replacement `cbor:",omitempty"`
+	Replaced *Replacement `cbor:"Replaced,omitempty"`
 	// Since is the version in which they were, by undoing the load that Reverts names.
-	Since   int64       `cbor:",omitempty"`
-	Reverts piece.Owner `cbor:",omitempty"`
-	// Repeated says of an open load that a later command has loaded all that it found of the partition in the same place.
-	Repeated bool `cbor:",omitempty"`
+	Since   int64       `cbor:"Since,omitempty"`
+	Reverts piece.Owner `cbor:"Reverts,omitempty"`
+
+	_ struct{} `retired:"Repeated"`
 }
 
 func (p Partition) plus(q Partition) Partition {
@@ -215,7 +227,7 @@ func (t Table) Begun() []string {
 		return nil
 	}
 	var begun []string
-	for _, load := range slices.Concat(t.Loads, t.Loading) {
+	for _, load := range slices.Concat(typicalLoads(t), t.Loading) {
 		for _, p := range load.Partitions {
 			if name, ok := t.sealName(p.Name); ok {
 				begun = append(begun, name)
@@ -270,66 +282,74 @@ func selects(selector, partition string) bool {
 // head is the record of all that a table has besides its loads and seals.
 type head struct {
 	id   string // from its key, and not from its name, which nobody has signed
-	Name string
+	Name string `cbor:"Name"`
 	// Version is the ledger's revision at the table's last change, and is not stored. A change that
 	// guards it cannot know its own revision, and marks what it adds or ends with Version+1: no
 	// version of the table lies between the two.
 	Version int64   `cbor:"-"`
-	Shapes  []shape // the oldest first
+	Shapes  []shape `cbor:"Shapes"` // the oldest first
 	Declaration
-	Attachments    []Attachment          `cbor:",omitempty"`
-	DroppedColumns []droppedColumn       `cbor:",omitempty"`
-	LastDropped    map[piece.Site]string `cbor:",omitempty"`
-	Losers         []piece.Site          `cbor:",omitempty"`
-	Setbacks       []Setback             `cbor:"Lacks,omitempty"` // "Setbacks" had one for each site
-	Removals       []Removal             `cbor:",omitempty"`      // the oldest first
-	// Delayed is from earlier releases, which kept only the version after each site's last delayed notice; see overlooked.go.
-	Delayed map[piece.Site]int64 `cbor:",omitempty"`
-	// Borrowed has, for a site, the last version with a new load that may have the bytes of files which the site owed; see borrowed.go.
-	Borrowed map[piece.Site]int64 `cbor:",omitempty"`
+	Attachments    []Attachment          `cbor:"Attachments,omitempty"`
+	DroppedColumns []droppedColumn       `cbor:"DroppedColumns,omitempty"`
+	LastDropped    map[piece.Site]string `cbor:"LastDropped,omitempty"`
+	Losers         []piece.Site          `cbor:"Losers,omitempty"`
+	FailedLoads    []FailedLoad          `cbor:"Lacks,omitempty"`    // "FailedLoads" had one for each site
+	Removals       []Removal             `cbor:"Removals,omitempty"` // the oldest first
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
-	DroppedLoads []droppedLoad `cbor:",omitempty"`
-	Retention    Retention     `cbor:",omitzero"`
+	DroppedLoads []droppedLoad `cbor:"DroppedLoads,omitempty"`
+	Retention    Retention     `cbor:"Retention,omitzero"`
 	// DroppedAt is the version in which the whole table was last dropped.
-	DroppedAt int64 `cbor:",omitempty"`
+	DroppedAt int64 `cbor:"DroppedAt,omitempty"`
 	// Amendments have partitions that are newer than those in their loads' records.
-	Amendments []amendment `cbor:",omitempty"`
+	Amendments []amendment `cbor:"Amendments,omitempty"`
 	// BegunBefore stands for the proofs of death of all loads whose ids have an earlier version: such a
 	// load is dead unless it has a record, and none can begin any more. It only rises.
-	BegunBefore int64 `cbor:",omitempty"`
+	BegunBefore int64 `cbor:"BegunBefore,omitempty"`
+	// Widenings are those that every load of the latest columns has allowed, even one that has been dropped since.
+	Widenings drift.Widenings `cbor:"270,keyasint,omitempty"`
+
+	_ struct{} `retired:"Borrowed,Delayed,Setbacks"`
 }
 
 // A shape is a table's columns from one version on.
 type shape struct {
-	Since   int64
-	Columns []piece.Column
+	Since   int64          `cbor:"Since"`
+	Columns []piece.Column `cbor:"Columns"`
 }
 
 // history holds every version of a table that a job may have pinned. All who read one version
 // share its slices.
 type history struct {
 	head
-	headRevision int64
-	loads        []Load // by Since
-	places       map[piece.Owner]int
-	seals        []Seal
-	// present has the latest version's lists of loads, since nearly every reader wants those.
-	present *Table
-	sums    *statSums
+	headRevision    int64
+	open, committed []Load // by Since
+	places          *loadPlaces
+	replaced        []Load
+	seals           []Seal
+	// index has the latest version's loads, since nearly every reader wants those.
+	index    *loadIndex
+	outlined *lastOutline
+	sums     *statSums
+}
+
+// all goes through the open loads, and then the committed ones.
+func (h history) all(yield func(Load) bool) {
+	stops := func(load Load) bool { return !yield(load) }
+	_ = slices.ContainsFunc(h.open, stops) || slices.ContainsFunc(h.committed, stops)
 }
 
 func (h history) latest() Table { return h.at(h.Version) }
 
 func (h history) at(version int64) Table {
-	var t Table
-	if h.present != nil && h.present.Version == version {
-		t = *h.present
+	t := Table{Version: version, Loading: h.open, Replaced: slices.Clip(h.replaced), index: h.index, outlined: h.outlined}
+	if h.index != nil && (version == h.Version || h.index.since <= version && version < h.Version) {
+		t.Loads = slices.Clip(h.index.loads[:committedBy(h.index.loads, version)])
 	} else {
-		t = h.loadsAt(version)
+		t.Loads = slices.Clip(h.loadsAt(version))
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments, t.Losers = h.Name, h.Declaration, h.seals, h.Attachments, h.Losers
-	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.Setbacks, h.Removals, h.sums
-	t.Columns = h.columnsAt(version)
+	t.LastDropped, t.Retention, t.FailedLoads, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.FailedLoads, h.Removals, h.sums
+	t.Columns, t.Widenings = h.columnsAt(version), h.Widenings
 	return t
 }
 
@@ -342,22 +362,19 @@ func (h head) columnsAt(version int64) (columns []piece.Column) {
 	return columns
 }
 
-func (h history) loadsAt(version int64) Table {
-	t := Table{Version: version, Loads: make([]Load, 0, len(h.loads))}
-	for _, load := range h.loads {
-		if load.Since == 0 {
-			t.Loading = append(t.Loading, load)
-			continue
-		}
-		if slices.ContainsFunc(load.Partitions, Partition.isReplaced) {
-			t.Replaced = append(t.Replaced, load.Only(Partition.isReplaced))
-		}
+// loadsAt gives h.committed itself if a version has all of that unchanged, so that a node need not keep it twice.
+func (h history) loadsAt(version int64) []Load {
+	differs := func(l Load) bool { return len(l.Partitions) == 0 || !l.isWholeIn(version) }
+	if len(h.DroppedColumns) == 0 && !slices.ContainsFunc(h.committed, differs) {
+		return h.committed
+	}
+	loads := make([]Load, 0, cap(h.committed))
+	for _, load := range h.committed {
 		if load = load.in(version); len(load.Partitions) > 0 {
-			t.Loads = append(t.Loads, h.hideDropped(load, version))
+			loads = append(loads, h.hideDropped(load, version))
 		}
 	}
-	t.Loads, t.Loading, t.Replaced = slices.Clip(t.Loads), slices.Clip(t.Loading), slices.Clip(t.Replaced)
-	return t
+	return loads
 }
 
 func (p Partition) hasEnded() bool { return p.Until != 0 }
@@ -369,9 +386,13 @@ func (l Load) had(p Partition, version int64) bool {
 	return max(l.Since, p.Since) <= version && (p.Until == 0 || version < p.Until)
 }
 
+func (l Load) isWholeIn(version int64) bool {
+	return !slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.hasEnded() || max(l.Since, p.Since) > version })
+}
+
 // in keeps the partitions of a committed load that a version has.
 func (l Load) in(version int64) Load {
-	if !slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.hasEnded() || max(l.Since, p.Since) > version }) {
+	if l.isWholeIn(version) {
 		return l
 	}
 	l = l.Only(func(p Partition) bool { return l.had(p, version) })

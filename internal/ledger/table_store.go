@@ -10,52 +10,49 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
-
-// A tableMirror is what this node has read of a table.
-type tableMirror struct {
-	latch    latch
-	loads    *mirror[Load]
-	seals    *mirror[Seal]
-	last     history
-	contents knownContents
-	// lastRead is a revision at which last was the table's latest version.
-	lastRead int64
-}
 
 func (l *Ledger) mirrorOf(id string) *tableMirror {
 	if m, ok := l.tables.Get(id); ok {
 		return m
 	}
-	m := &tableMirror{latch: newLatch(), loads: newMirror(loadPrefix+id+"/", decodeLoad), seals: newMirror(sealPrefix+id+"/", decodeSeal)}
+	m := newTableMirror(id)
 	if earlier, ok, _ := l.tables.PeekOrAdd(id, m); ok {
 		return earlier
 	}
 	return m
 }
 
-func decodeLoad(kv *mvccpb.KeyValue) (load Load, err error) {
-	err = decode(kv.Value, &load)
-	load.key, load.created = string(kv.Key), kv.CreateRevision
-	load.writtenAt(kv.ModRevision)
+func decodeLoad(stored *mvccpb.KeyValue) (load Load, err error) {
+	err = kv.Decode(stored.Value, &load)
+	load.key, load.created = string(stored.Key), stored.CreateRevision
+	load.writtenAt(stored.ModRevision)
+	for i := range load.Stats {
+		if load.Stats[i].Withheld {
+			load.withheld++
+		}
+	}
 	return load, err
 }
 
-func decodeSeal(kv *mvccpb.KeyValue) (seal Seal, err error) { return seal, decode(kv.Value, &seal) }
+func decodeSeal(stored *mvccpb.KeyValue) (seal Seal, err error) {
+	return seal, kv.Decode(stored.Value, &seal)
+}
 
 // history reads a table, and guards all of it. A table that does not exist has version 0.
 func (t *txn) history(id string) (history, error) {
 	h, err := t.peekHistory(id)
-	t.guard(versionPrefix+id, h.Version)
+	t.Guard(versionPrefix+id, h.Version)
 	return h, err
 }
 
 // peekHistory reads a table, and guards none of it.
 func (t *txn) peekHistory(id string) (h history, err error) {
-	first := t.revision == 0
-	t.table, h.id = id, id
-	kvs, err := t.peek(versionPrefix + id)
+	first := t.Revision == 0
+	t.Queue, h.id = id, id
+	kvs, err := t.Peek(versionPrefix + id)
 	if err != nil || kvs[0] == nil {
 		return h, err
 	}
@@ -66,68 +63,39 @@ func (t *txn) peekHistory(id string) (h history, err error) {
 func (t *txn) historyAt(id string, version int64, first bool) (h history, err error) {
 	h.id = id
 	m := t.mirrorOf(id)
-	if err := m.latch.lock(t.ctx); err != nil {
+	if err := m.latch.lock(t.Ctx); err != nil {
 		return h, err
 	}
 	defer m.latch.unlock()
-	if first && m.last.Version > version {
+	if i := slices.IndexFunc(m.recent, func(h history) bool { return h.Version == version }); i >= 0 && !first && t.Revision < m.lastRead {
+		return m.recent[i], nil
+	}
+	if first && m.last.Version > version && t.Revision < m.lastRead {
 		// Another reader has meanwhile seen a later version. That serves as well, and saves taking the mirror back.
-		t.revision = m.lastRead
+		t.Revision = m.lastRead
 	} else if m.last.Version != version {
-		if h, err = m.read(t, id, version); err != nil {
+		if err := m.read(t, id, version); err != nil {
 			return h, err
 		}
-		m.last, m.lastRead = h, t.revision
 	}
 	return m.last, nil
 }
 
-func (m *tableMirror) read(t *txn, id string, version int64) (history, error) {
-	kvs, err := t.peek(tablePrefix + id)
-	if err != nil {
-		return history{}, err
-	}
-	h := history{head: head{id: id}, headRevision: kvs[0].GetModRevision(), sums: t.sums}
-	if kvs[0] != nil {
-		if err := decode(kvs[0].Value, &h.head); err != nil {
-			return history{}, err
-		}
-	}
-	if _, err := m.loads.sync(t); err != nil {
-		return history{}, err
-	}
-	if _, err := m.seals.sync(t); err != nil {
-		return history{}, err
-	}
-	h.Version, h.loads = version, m.loads.sorted(bySince)
-	h.seals = m.seals.sorted(func(a, b *Seal) int {
-		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Partition, b.Partition))
-	})
-	h.places = make(map[piece.Owner]int, len(h.loads))
-	for i := len(h.loads) - 1; i >= 0; i-- {
-		h.places[h.loads[i].ID] = i
-	}
-	h.amend(m.loads)
-	m.contents.keepOnly(h.places)
-	h.present = new(h.loadsAt(version))
-	return h, nil
-}
-
 // advance writes the head of the table's next version.
 func (t *txn) advance(h head) {
-	t.put(revisedPrefix+h.id, true)
+	t.Put(revisedPrefix+h.id, true)
 	t.extend(h)
 }
 
 // extend is advance for a change that takes no row, column or seal away. It does
 // not stop a job from pinning the version before it (see checkPin).
 func (t *txn) extend(h head) {
-	t.put(tablePrefix+h.id, t.withAmendments(h))
+	t.Put(tablePrefix+h.id, t.withAmendments(h))
 	t.touch(h)
 }
 
-// touch makes a new version of a table whose head stays as it is.
-func (t *txn) touch(h head) { t.put(versionPrefix+h.id, true) }
+// touch makes a new version of a table whose head stays as it is. The value is filled in by withChanges.
+func (t *txn) touch(h head) { t.Put(versionPrefix+h.id, true) }
 
 // reshaped is the head with other columns from its next version on.
 func (h head) reshaped(columns []piece.Column) head {
@@ -137,7 +105,7 @@ func (h head) reshaped(columns []piece.Column) head {
 
 func (t *txn) guardTables(tables []Table) {
 	for _, table := range tables {
-		t.guard(versionPrefix+tableID(table.Name), table.Version)
+		t.Guard(versionPrefix+tableID(table.Name), table.Version)
 	}
 }
 
@@ -149,7 +117,7 @@ func (l *Ledger) Table(ctx context.Context, name string) (Table, error) {
 	return view(ctx, l, func(t *txn) (Table, error) {
 		h, err := t.history(tableID(name))
 		table := h.latest()
-		if table.readAt = t.revision; err == nil && !table.exists() {
+		if table.readAt = t.Revision; err == nil && !table.exists() {
 			err = fmt.Errorf("table %s: %w", name, ErrNotFound)
 		}
 		return table, err
@@ -171,7 +139,7 @@ func (l *Ledger) IsUnused(ctx context.Context, name string) (bool, error) {
 	return view(ctx, l, func(t *txn) (bool, error) {
 		h, err := t.history(tableID(name))
 		table := h.latest()
-		return len(h.Shapes) == 0 && !table.exists() && len(table.Loading)+len(table.OpenSetbacks()) == 0, err
+		return len(h.Shapes) == 0 && !table.exists() && len(table.Loading)+len(table.OpenFailedLoads()) == 0, err
 	})
 }
 
@@ -179,22 +147,22 @@ func (l *Ledger) IsUnused(ctx context.Context, name string) (bool, error) {
 const tablesAtOnce = 512
 
 // histories reads every table that can be read, and guards none.
-func (t *txn) histories() ([]history, error) { return t.peekHistories(passOver) }
+func (t *txn) histories() ([]history, error) { return t.peekHistories(kv.PassOver) }
 
 // peekHistories learns all tables' versions in one request, and reads only those that have changed since this node last did.
 func (t *txn) peekHistories(excused func(key string, err error) bool) ([]history, error) {
-	versions, err := t.keys(versionPrefix)
+	versions, err := t.Keys(versionPrefix)
 	if err != nil {
 		return nil, err
 	}
 	all := make([]history, len(versions.Kvs))
 	var reading errgroup.Group
 	reading.SetLimit(tablesAtOnce)
-	for i, kv := range versions.Kvs {
+	for i, stored := range versions.Kvs {
 		reading.Go(func() (err error) {
 			own := *t // at the same revision
-			all[i], err = own.historyAt(path.Base(string(kv.Key)), kv.ModRevision, false)
-			if err != nil && excused(string(kv.Key), err) {
+			all[i], err = own.historyAt(path.Base(string(stored.Key)), stored.ModRevision, false)
+			if err != nil && excused(string(stored.Key), err) {
 				all[i], err = history{}, nil
 			}
 			return err

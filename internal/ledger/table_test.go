@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func TestALoadIsAllOrNothing(t *testing.T) {

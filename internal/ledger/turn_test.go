@@ -9,6 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
 )
 
@@ -28,6 +29,7 @@ func TestAWriterThatRunsOutOfTimeLeavesTheQueue(t *testing.T) {
 }
 
 func TestAllTheWritersOfADeadNodeLoseTheirPlacesAtOnce(t *testing.T) {
+	tier.Slow(t)
 	f := setUp(t)
 	queue := queueOf(f.load("t", "a", file{"x", ""}))
 	for i := range 100 {

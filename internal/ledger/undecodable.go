@@ -12,7 +12,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/ddl"
+	"braid/internal/base/ddl"
+	"braid/internal/ledger/kv"
 )
 
 // DropUndecodableTable removes a loaded table, or a definition, that has such a record. It gives ErrNotFound if there is none.
@@ -24,9 +25,9 @@ func (l *Ledger) DropUndecodableTable(ctx context.Context, name string) error {
 			schema, inner = ddl.Public, name
 		}
 		for _, key := range []ddl.Key{ddl.KeyOf(ddl.Table, schema, inner), ddl.KeyOf(ddl.Macro, schema, inner)} {
-			if _, err := t.get(definitionKey(key), new(Definition)); errors.Is(err, ErrUndecodable) {
-				t.delete(definitionKey(key))
-				t.put(undefinedKey(key), true)
+			if _, err := t.Get(definitionKey(key), new(Definition)); errors.Is(err, ErrUndecodable) {
+				t.Delete(definitionKey(key))
+				t.Put(undefinedKey(key), true)
 				return nil
 			} else if err != nil {
 				return err
@@ -34,7 +35,7 @@ func (l *Ledger) DropUndecodableTable(ctx context.Context, name string) error {
 		}
 		if _, err := t.peekHistory(tableID(name)); errors.Is(err, ErrUndecodable) {
 			return t.emptyTable(name)
-		} else if err != nil || t.unsure {
+		} else if err != nil || t.Unsure {
 			return err
 		}
 		return fmt.Errorf("table %s: %w", name, ErrNotFound)
@@ -44,7 +45,7 @@ func (l *Ledger) DropUndecodableTable(ctx context.Context, name string) error {
 // emptyTable leaves a head that says that all of a table's loads are dead.
 func (t *txn) emptyTable(name string) error {
 	id := tableID(name)
-	open, err := t.jobs(openPrefix)
+	open, err := t.openJobs(kv.PassOverNone)
 	if err != nil {
 		return err
 	}
@@ -53,14 +54,14 @@ func (t *txn) emptyTable(name string) error {
 			return fmt.Errorf("%w: job %s reads table %s; cancel it first", ErrInvalid, j.ID, name)
 		}
 	}
-	kvs, err := t.peek(versionPrefix + id)
+	kvs, err := t.Peek(versionPrefix + id)
 	if err != nil {
 		return err
 	}
 	version := kvs[0].GetModRevision()
-	t.guard(versionPrefix+id, version)
-	t.delete(loadPrefix+id+"/", clientv3.WithPrefix())
-	t.delete(sealPrefix+id+"/", clientv3.WithPrefix())
+	t.Guard(versionPrefix+id, version)
+	t.Delete(loadPrefix+id+"/", clientv3.WithPrefix())
+	t.Delete(sealPrefix+id+"/", clientv3.WithPrefix())
 	h := head{id: id}
 	h.Name, h.Version, h.DroppedAt, h.BegunBefore = name, version, version+1, version+1
 	t.advance(h)
@@ -71,33 +72,38 @@ func (t *txn) emptyTable(name string) error {
 func (l *Ledger) DropUndecodableJob(ctx context.Context, id JobID) error {
 	return l.update(ctx, func(t *txn) error {
 		switch _, _, forgotten, err := t.findJob(id); {
-		case forgotten && t.unsure:
+		case forgotten && t.Unsure:
 			return nil
 		case err == nil:
 			return fmt.Errorf("job %s: %w", id, ErrNotFound)
 		case !errors.Is(err, ErrUndecodable):
 			return err
 		}
-		if err := t.refuseIfRead(Job{ID: id, Spec: Spec{Name: "unknown"}}); err != nil {
+		// An open job has no output yet. Not asking who reads it lets each of several such jobs be dropped.
+		open, err := t.Peek(openPrefix + string(id))
+		if err == nil && open[0] == nil {
+			err = t.refuseIfRead(Job{ID: id, Spec: Spec{Name: "unknown"}})
+		}
+		if err != nil {
 			return err
 		}
 		for _, index := range []string{namePrefix, namedPrefix, endedPrefix} {
-			kvs, err := t.list(index)
+			kvs, err := t.List(index)
 			if err != nil {
 				return err
 			}
-			for _, kv := range kvs {
-				key := string(kv.Key)
-				if index == namePrefix && named(kv.Value) == id || index != namePrefix && strings.Contains(key, string(id)) {
-					t.guard(key, kv.ModRevision)
-					t.delete(key)
+			for _, stored := range kvs {
+				key := string(stored.Key)
+				if index == namePrefix && named(stored.Value) == id || index != namePrefix && strings.Contains(key, string(id)) {
+					t.Guard(key, stored.ModRevision)
+					t.Delete(key)
 				}
 			}
 		}
 		for _, key := range append(jobKeys(id)[:recordPlaces], unsettledPrefix+string(id)) {
-			t.delete(key)
+			t.Delete(key)
 		}
-		t.put(gonePrefix+string(id), true)
+		t.Put(gonePrefix+string(id), true)
 		return nil
 	})
 }

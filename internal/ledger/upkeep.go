@@ -7,7 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // Forget deletes the record of a job whose last attempt is dead. Its id stays
@@ -22,10 +23,13 @@ func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {
 		if j.Attempt != attempt || j.Life(attempt) != Dead {
 			return fmt.Errorf("job %s %w", id, ErrChanged)
 		}
+		if hasLog, err := t.Get(logHeadKey(id), new(logHead)); hasLog || err != nil {
+			return err // its table goes by its id
+		}
 		t.deleteJob(j)
 		t.deleteProgram(j)
 		t.deleteBlobs(attempt)
-		t.put(gonePrefix+string(id), true)
+		t.Put(gonePrefix+string(id), true)
 		return nil
 	})
 }
@@ -41,12 +45,12 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 		return 0, err
 	}
 	for _, h := range tables {
-		for more := slices.ContainsFunc(h.loads, Load.hasEnded); more; {
+		for more := slices.ContainsFunc(h.committed, Load.hasEnded); more; {
 			var buried int
 			if err := l.updateIfDue(ctx, func(t *txn) (err error) {
 				buried, err = t.buryDead(h.id)
 				return err
-			}); err != nil {
+			}); err != nil && !kv.PassOver(h.Name, err) { // the loads stay while a job that may read them cannot be decoded
 				return cleared, fmt.Errorf("clear away the dropped loads of table %s: %w", h.Name, err)
 			}
 			cleared, more = cleared+buried, buried == buriedAtOnce
@@ -60,6 +64,9 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 	if err := l.updateIfDue(ctx, (*txn).forgetOldAnswers); err != nil {
 		return cleared, fmt.Errorf("clear away the ids of old requests: %w", err)
 	}
+	if err := SlicesOf(l).tidyHomes(ctx); err != nil {
+		return cleared, fmt.Errorf("clear away the homes that no series has: %w", err)
+	}
 	owners, err := view(ctx, l.Local(), (*txn).doubtfulOwners)
 	if err != nil {
 		return cleared, err
@@ -68,9 +75,9 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 		var dead bool
 		if err := l.updateIfDue(ctx, func(t *txn) error {
 			err := t.clear(owner)
-			dead = len(t.writes) > 0
+			dead = len(t.Writes) > 0
 			return err
-		}); err != nil && !passOver(string(owner), err) {
+		}); err != nil && !kv.PassOver(string(owner), err) {
 			return cleared, fmt.Errorf("clear away %s: %w", owner, err)
 		}
 		if dead {
@@ -84,7 +91,7 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 func (l *Ledger) updateIfDue(ctx context.Context, change func(*txn) error) error {
 	due, err := view(ctx, l.Local(), func(t *txn) (bool, error) {
 		err := change(t)
-		return len(t.writes) > 0, err
+		return len(t.Writes) > 0, err
 	})
 	if err != nil || !due {
 		return err
@@ -106,7 +113,7 @@ func (t *txn) buryDead(table string) (buried int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, load := range h.loads {
+	for load := range h.all {
 		if buried < buriedAtOnce && load.hasEnded() && len(load.neededBy(versions).Partitions) == 0 {
 			t.bury(h, load.ID)
 			buried++
@@ -122,37 +129,44 @@ func (t *txn) buryDead(table string) (buried int, err error) {
 // or loads that have a record, and the keys alone show that.
 func (t *txn) doubtfulOwners() (owners []piece.Owner, err error) {
 	settled := map[piece.Owner]bool{}
-	endings, err := t.keys(endedPrefix)
+	endings, err := t.Keys(endedPrefix)
 	if err != nil {
 		return nil, err
 	}
-	for _, kv := range endings.Kvs {
-		if outcome, attempt := parseEnded(kv); outcome == Finished || outcome == dropped {
+	for _, stored := range endings.Kvs {
+		if outcome, attempt := parseEnded(stored); outcome == Finished || outcome == dropped {
 			settled[attempt] = true
 		} else if id, ok := JobOf(attempt); ok {
 			settled[programOwner(id)] = true // for a retry
 		}
 	}
-	loads, err := t.keys(loadPrefix)
+	sliceJobs, err := t.sliced.jobs.read(t)
 	if err != nil {
 		return nil, err
 	}
-	for _, kv := range loads.Kvs {
-		settled[piece.Owner(path.Base(string(kv.Key)))] = true
+	for _, j := range sliceJobs {
+		settled[j.Attempt] = true
 	}
-	blobs, err := t.keys(blobPrefix)
+	loads, err := t.Keys(loadPrefix)
 	if err != nil {
 		return nil, err
 	}
-	for _, kv := range blobs.Kvs {
-		if owner, _, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), blobPrefix), "/"); !settled[piece.Owner(owner)] {
+	for _, stored := range loads.Kvs {
+		settled[piece.Owner(path.Base(string(stored.Key)))] = true
+	}
+	blobs, err := t.Keys(blobPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, stored := range blobs.Kvs {
+		if owner, _, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), blobPrefix), "/"); !settled[piece.Owner(owner)] {
 			owners = append(owners, piece.Owner(owner))
 		}
 	}
 	return slices.Compact(owners), nil
 }
 
-// clear deletes an owner's blobs if it is dead. A finished job keeps its story.
+// clear deletes an owner's blobs if it is dead. A finished job keeps its final status.
 func (t *txn) clear(owner piece.Owner) error {
 	var dead bool
 	if id, ok := JobOf(owner); ok {
@@ -179,6 +193,12 @@ func (t *txn) clear(owner piece.Owner) error {
 		}
 		_, listed := h.load(owner)
 		dead = life == Dead && !listed
+	} else if table, listing, ok := parseLost(owner); ok {
+		h, err := t.history(table)
+		if err != nil {
+			return err
+		}
+		dead = isDoneWithLost(h, listing)
 	}
 	if dead {
 		t.deleteBlobs(owner)

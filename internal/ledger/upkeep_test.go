@@ -9,8 +9,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func (f fixture) blobs() int64 {
@@ -93,7 +93,7 @@ func TestAProgramWithoutAJobIsDeletedAndNoJobIsRecordedWithoutItsProgram(t *test
 
 func TestAnAnsweredCallChangesNothingMore(t *testing.T) {
 	f := setUp(t)
-	notes := ledger.NewShelf[string](f.Ledger, "note")
+	notes := ledger.NewCollection[string](f.Ledger, "note")
 	done, refused := ledger.Call{User: "ada", ID: "1"}, ledger.Call{User: "ada", ID: "2", Table: "other"}
 	f.is(notes.Put(done.Within(f.ctx), "days", "9"), nil)
 	f.is(f.Answer(f.ctx, refused, true), nil)
@@ -108,12 +108,12 @@ func TestAnAnsweredCallChangesNothingMore(t *testing.T) {
 
 func TestACallThatWasNeverAnsweredUndoesNoLaterOne(t *testing.T) {
 	f := setUp(t)
-	notes := ledger.NewShelf[string](f.Ledger, "note")
+	notes := ledger.NewCollection[string](f.Ledger, "note")
 	abandoned, later := ledger.Call{ID: "1", Table: "t", Site: "a"}, ledger.Call{ID: "2", Table: "t"}
 	f.is(f.Answer(f.ctx, ledger.Call{ID: "3", Table: "t", Site: "b"}, false), nil)
 	f.is(f.Admit(f.ctx, abandoned), nil)
 
-	other := ledger.NewShelf[string](f.near().Ledger, "note")
+	other := ledger.NewCollection[string](f.near().Ledger, "note")
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.Put(later.Within(f.ctx), "other", "90"), nil) })))
 	overtaken, is := errors.AsType[ledger.OvertakenError](notes.Put(abandoned.Within(f.ctx), "days", "9"))
 	f.same(is, true)

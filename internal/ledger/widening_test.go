@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 func TestNestedTypesWidenPartByPart(t *testing.T) {

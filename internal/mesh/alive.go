@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // WhileAlive ends a context when the mesh gives a node up, which is sooner than

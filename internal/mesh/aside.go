@@ -13,7 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"braid/internal/piece"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -226,7 +227,7 @@ func (m *Mesh) consult(ctx context.Context, nodes []Member, q healthQuestion) (a
 
 // awaitDuty gives the context of the node's duty once it has one, or an ended one once the mesh is closed.
 func (m *Mesh) awaitDuty() context.Context {
-	for m.onDuty().Err() != nil && sleep(m.ctx, askAgain) {
+	for m.onDuty().Err() != nil && ctxtime.Sleep(m.ctx, askAgain) {
 	}
 	return m.onDuty()
 }

@@ -11,9 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
 )
 
 // startWalled starts a cluster with a firewall, which refuses new connections by the rule while it is switched on.
@@ -70,6 +71,7 @@ func TestANodeThatStandsAsideIsAsGoodAsDeadUntilEveryTroubleIsOver(t *testing.T)
 }
 
 func TestANodeThatItsNeighboursCannotDialStandsAside(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c, wall := startWalled(t, func(_, to piece.Node) bool { return to == "a/2" }, "a/0", "a/1", "a/2")
 	wall.Store(true)
@@ -79,6 +81,7 @@ func TestANodeThatItsNeighboursCannotDialStandsAside(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffFromItsSiteDoesNotSpeakForIt(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "a/1", "a/2", "a/3", "b/0")
 	c.Block(func(x, y piece.Node) bool { return x == "a/3" && y != x && y.Site() == "a" })
@@ -95,6 +98,7 @@ func TestANodeThatIsCutOffFromItsSiteDoesNotSpeakForIt(t *testing.T) {
 }
 
 func TestOfTwoNodesTheOneThatCannotReachItselfStandsAside(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, leads := range map[string]bool{"the lead": true, "the follower": false} {
 		t.Run(name, func(t *testing.T) {
@@ -121,6 +125,7 @@ func TestOfTwoNodesTheOneThatCannotReachItselfStandsAside(t *testing.T) {
 
 // Many a NAT turns back no connection to the address that it publishes.
 func TestALeadThatReachesItselfOnlyThroughANeighbourStays(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	knocks := map[piece.Node]*atomic.Int32{"a/0": {}, "a/1": {}}
 	c, on := startWalled(t, func(from, to piece.Node) bool { return from == to && knocks[from].Add(1) > 0 }, "a/0", "a/1")
@@ -134,6 +139,7 @@ func TestALeadThatReachesItselfOnlyThroughANeighbourStays(t *testing.T) {
 }
 
 func TestALeadOrAGatewayThatLosesItsRouteGoesThroughItsNeighbours(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, role := range []string{"lead", "gateway"} {
 		t.Run(role, func(t *testing.T) {
@@ -160,6 +166,7 @@ func TestALeadOrAGatewayThatLosesItsRouteGoesThroughItsNeighbours(t *testing.T) 
 
 // Site a's lead loses its route to b, and all of its neighbours lose theirs to c. So no node has every route of another, and none turns private.
 func TestNodesThatHaveLostDifferentRoutesGoThroughEachOther(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "a/1", "a/2", "a/3", "b/0", "c/0")
 	serveEcho(c.Mesh("b/0"))
@@ -205,13 +212,14 @@ func dials(t *testing.T, dial func(context.Context, piece.Node, string) (net.Con
 }
 
 func TestASiteChoosesALeadThoughItsNodesDisagreeOnWhoIsFittest(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.New(t, "a/0", "a/1", "a/2")
 	// Only a/0 has missed that its drain was undone. It waits for the others, and they for it.
-	c.Restart("a/0").Enact(mesh.Decree{Name: "a/0", Standing: mesh.Draining, Count: 1})
+	c.Restart("a/0").Enact(mesh.StatusChange{Name: "a/0", Standing: mesh.Draining, Count: 1})
 	for _, node := range []piece.Node{"a/0", "a/1", "a/2"} {
 		if m := c.Restart(node); node != "a/0" {
-			m.Enact(mesh.Decree{Name: "a/0", Standing: mesh.Serving, Count: 2})
+			m.Enact(mesh.StatusChange{Name: "a/0", Standing: mesh.Serving, Count: 2})
 		}
 	}
 	c.Settle()
@@ -239,6 +247,7 @@ func TestANodeThatCannotDialANeighbourReachesItThroughAnother(t *testing.T) {
 }
 
 func TestALeadThatCanOpenNoConnectionStandsAsideAndNotItsNeighbours(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, nodes := range map[string][]piece.Node{"a site of two": {"a/0", "a/1", "b/0"}, "a lone site of three": {"a/0", "a/1", "a/2"}} {
 		t.Run(name, func(t *testing.T) {
@@ -262,6 +271,7 @@ func TestALeadThatCanOpenNoConnectionStandsAsideAndNotItsNeighbours(t *testing.T
 }
 
 func TestASlowNodeCannotBeSparedWhileItsLeadLacksAnything(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	nodes := []piece.Node{"a/0", "a/1", "a/2", "a/3", "a/4", "a/5"}
 	c, lacks := meshtest.Start(t, nodes...), new(atomic.Bool)
@@ -326,6 +336,7 @@ func startNarrow(t *testing.T, rule func(from, to piece.Node) bool, nodes ...pie
 }
 
 func TestALeadThatGetsOnlySmallPacketsStandsAside(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, nodes := range map[string][]piece.Node{"a site of two": {"a/0", "a/1", "b/0"}, "a lone site of three": {"a/0", "a/1", "a/2"}} {
 		t.Run(name, func(t *testing.T) {
@@ -351,6 +362,7 @@ func TestALeadThatGetsOnlySmallPacketsStandsAside(t *testing.T) {
 }
 
 func TestALeadStaysIfItsNeighbourIsTheOneThatGetsOnlySmallPackets(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	var sick atomic.Value
 	c := startNarrow(t, func(from, to piece.Node) bool { return from == sick.Load() || to == sick.Load() }, "a/0", "a/1", "b/0")

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -76,7 +76,7 @@ func (m *Mesh) answerWho(ctx context.Context, asker *claim) (*claim, error) {
 		return nil, fmt.Errorf("%s is not of this site", Caller(ctx))
 	}
 	own := m.claim()
-	if r := m.currentReign(); r != nil && asker.leads() && asker.beats(own) {
+	if r := m.currentLeadership(); r != nil && asker.leads() && asker.beats(own) {
 		m.view.meet(asker.Lead)
 		r.end()
 		return &claim{From: m.Self(), Lead: asker.Lead, Term: asker.Term}, nil

@@ -6,22 +6,11 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/fxamacker/cbor/v2"
+	"braid/internal/base/codec"
 )
 
 // MaxMessage bounds one call or answer. A stream cuts its messages into frames, and files go over HTTP.
 const MaxMessage = 64 << 20
-
-var (
-	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
-	// Lengths are bounded by the message's size. Keys are strings of any bytes.
-	decoding = must(cbor.DecOptions{
-		MaxArrayElements: MaxMessage / 4,
-		MaxMapPairs:      MaxMessage / 4,
-		MaxNestedLevels:  256,
-		UTF8:             cbor.UTF8DecodeInvalid,
-	}.DecMode())
-)
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -34,8 +23,8 @@ func must[T any](value T, err error) T {
 type Codec struct{}
 
 func (Codec) Name() string                       { return "cbor" }
-func (Codec) Marshal(v any) ([]byte, error)      { return encoding.Marshal(v) }
-func (Codec) Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
+func (Codec) Marshal(v any) ([]byte, error)      { return codec.Wire.Marshal(v) }
+func (Codec) Unmarshal(data []byte, v any) error { return codec.Wire.Unmarshal(data, v) }
 
 // A frame is a length and that many bytes. An empty one is a heartbeat.
 // On a stream, the length's top bit says that the message goes on in the next frame.
@@ -87,7 +76,7 @@ func readFrames(r io.Reader, limit int64) ([]byte, error) {
 }
 
 func writeMessage(w io.Writer, message any) error {
-	body, err := encoding.Marshal(message)
+	body, err := codec.Wire.Marshal(message)
 	if err != nil {
 		return err
 	}
@@ -100,5 +89,5 @@ func readMessage(r io.Reader, limit int, message any) error {
 	if err != nil {
 		return err
 	}
-	return decoding.Unmarshal(body, message)
+	return codec.Wire.Unmarshal(body, message)
 }

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,20 +12,16 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
-// WireVersion changes whenever nodes would misunderstand each other's messages, or the labels in them.
-const WireVersion = "9"
-
 // The handshake names the service, as the TLS application protocol
-// "braid/<wire version>/<service>". The caller also offers two refusals, so
+// "braid/<Version>/<service>". The caller also offers two refusals, so
 // that a node of any version can say what it lacks.
 const (
-	anyVersion  = "braid/"
-	thisVersion = anyVersion + WireVersion + "/"
-	noService   = anyVersion + "no-service"
-	noVersion   = anyVersion + "no-version"
+	anyVersion = "braid/"
+	noService  = anyVersion + "no-service"
+	noVersion  = anyVersion + "no-version"
 )
 
 var (
@@ -31,8 +29,8 @@ var (
 	ErrUnreachable = errors.New("unreachable")
 	// ErrNoService means that the node is up but does not offer the service now.
 	ErrNoService = errors.New("the node does not offer this service")
-	// ErrVersion means that the two nodes share no wire version.
-	ErrVersion = errors.New("the node speaks another wire version: run the same release of braid on both")
+	// ErrVersion means that the two nodes have different versions. A Mismatch says which.
+	ErrVersion = errors.New("the node runs another version of braid")
 )
 
 // keepAlive clears away connections whose other end has vanished. It is only a
@@ -84,6 +82,9 @@ type socket struct {
 	aside  bool
 	closed context.Context
 	close  context.CancelFunc
+
+	cork  *bytes.Buffer // takes the writes, during WriteAtOnce
+	ahead *bufio.Reader // nil until ReadAhead
 }
 
 func (m *Mesh) newSocket(raw net.Conn) *socket {
@@ -151,19 +152,20 @@ func (m *Mesh) greet(ctx context.Context, s *socket, over net.Conn, node piece.N
 	if s.aside && service != healthService && service != tunnelService {
 		return nil, errAside
 	}
-	secure := tls.Client(over, m.nodeTLS(s, node, thisVersion+service, noService, noVersion))
+	wanted := m.versions.own.protocol(service)
+	secure := tls.Client(over, m.nodeTLS(s, node, wanted, noService, noVersion))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	protocol := secure.ConnectionState().NegotiatedProtocol
-	m.mismatches.note(node, protocol)
-	switch protocol {
-	case thisVersion + service:
+	switch secure.ConnectionState().NegotiatedProtocol {
+	case wanted:
+		m.versions.noteMatch(node)
 		return &conn{Conn: secure, socket: s, peer: node}, nil
 	case noService:
+		m.versions.noteMatch(node)
 		return nil, ErrNoService
 	default:
-		return nil, ErrVersion
+		return nil, m.versions.hearRefusal(ctx, secure, s, node)
 	}
 }
 
@@ -176,7 +178,7 @@ func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 		return config
 	}
 	protocol := hello.SupportedProtos[0]
-	if service, ok := strings.CutPrefix(protocol, thisVersion); !ok {
+	if version, service := parseProtocol(protocol); version != m.versions.own {
 		protocol = noVersion
 	} else if m.service(service) == nil || s.aside && service != healthService {
 		protocol = noService
@@ -184,7 +186,7 @@ func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 	return m.nodeTLS(s, "", protocol)
 }
 
-// noteRefusal logs the failures to reach a peer that only an operator can cure.
+// noteRefusal logs the failures to reach a peer that only an operator can cure. Versions logs its own.
 func (m *Mesh) noteRefusal(peer piece.Node, err error) {
 	var alert *net.OpError
 	switch {
@@ -193,7 +195,7 @@ func (m *Mesh) noteRefusal(peer piece.Node, err error) {
 			m.log.Error("a peer refuses this node's certificate: the node has been removed, the certificate has expired, or a clock is wrong by days",
 				"peer", peer, "err", err)
 		})
-	case errors.Is(err, ErrVersion), errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.CertificateInvalidError)):
+	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.CertificateInvalidError)):
 		m.complaints.Do(func() { m.log.Error("cannot work with a peer", "peer", peer, "err", err) })
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -150,7 +150,7 @@ func (r *race) run(ctx context.Context) attempt {
 // startNext starts the first untried path among the best few.
 func (r *race) startNext(ctx context.Context, among int) {
 	// Who is alive inside the site is the lead's word, which is stale once the lead is lost.
-	stale := r.node.Site() == r.mesh.Self().Site() && r.mesh.currentReign() == nil && !r.mesh.hearsLead()
+	stale := r.node.Site() == r.mesh.Self().Site() && r.mesh.currentLeadership() == nil && !r.mesh.hearsLead()
 	paths := r.mesh.view.paths(r.node, r.detours && !stale)
 	for _, p := range paths[:min(among, len(paths))] {
 		if slices.ContainsFunc(r.tried, p.equal) {

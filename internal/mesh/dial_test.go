@@ -8,10 +8,11 @@ import (
 	"net"
 	"testing"
 
+	"braid/internal/base/piece"
+	"braid/internal/decide/permit"
+	"braid/internal/lab/tier"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/permit"
-	"braid/internal/piece"
 )
 
 // serveBytes sends each caller its own name, and then what it sends.
@@ -65,6 +66,7 @@ func awaitBreak(t *testing.T, c net.Conn) {
 }
 
 func TestACutLinkIsGoneAroundAndReturnedTo(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "a/1", "b/0", "c/0")
 	serveBytes(c.Mesh("b/0"))
@@ -82,6 +84,7 @@ func TestACutLinkIsGoneAroundAndReturnedTo(t *testing.T) {
 }
 
 func TestNoDetourPassesASiteThatARuleBars(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "b/0", "c/0", "d/0")
 	c.Restart("a/0", func(config *mesh.Config) {
@@ -97,6 +100,7 @@ func TestNoDetourPassesASiteThatARuleBars(t *testing.T) {
 }
 
 func TestAChainOfSitesIsEnough(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "b/0", "c/0", "d/0")
 	serveBytes(c.Mesh("d/0"))
@@ -137,6 +141,7 @@ func TestAFirewalledAddressIsGoneAround(t *testing.T) {
 }
 
 func TestASiteThatWasDarkKeepsItsLeadAndIsFoundAgain(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "b/0", "b/1", "c/0")
 	serveBytes(c.Mesh("b/1"))
@@ -149,4 +154,14 @@ func TestASiteThatWasDarkKeepsItsLeadAndIsFoundAgain(t *testing.T) {
 	if now := leadAt(c, "a/0", "b"); now != lead {
 		t.Fatalf("%s led before and %s after", lead, now)
 	}
+}
+
+func TestADarkSitesNodesAreStillCounted(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "b/0", "b/1", "b/2")
+	a := c.Mesh("a/0")
+	meshtest.Eventually(t, "a knows b's size", func() bool { return mesh.NodesAt(a, "b") == 3 })
+	c.Cut("a", "b")
+	meshtest.Eventually(t, "b is dark, and counted", func() bool { return !a.Reachable("b") && mesh.NodesAt(a, "b") == 3 })
 }

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -57,7 +58,7 @@ func byFitness(a, b Member) int {
 
 func (m *Mesh) claim() claim {
 	c := claim{From: m.Self()}
-	if r := m.currentReign(); r != nil {
+	if r := m.currentLeadership(); r != nil {
 		c.Followers = r.followers()
 	} else {
 		c.Content = m.hearsLead()
@@ -91,7 +92,7 @@ func (m *Mesh) takePart() {
 			lost, patience = "", time.Time{}
 		case wait == forHeard, wait == forFitter && deferred < deferLimit+time.Duration(rank)*deferStep, rank > 0 && time.Now().Before(patience):
 			lost = former
-			sleep(m.ctx, askAgain)
+			ctxtime.Sleep(m.ctx, askAgain)
 		case duty.Err() == nil:
 			m.lead(duty, former)
 			lost, deferred = "", 0

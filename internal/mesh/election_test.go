@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
 )
 
 func leadAt(c *meshtest.Cluster, node piece.Node, site piece.Site) piece.Node {
@@ -35,6 +36,7 @@ func TestTheLeadIsReplacedAndNotUnseatedByItsReturn(t *testing.T) {
 }
 
 func TestALeadThatWasCutOffGivesWay(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "a/1", "a/2", "a/3", "b/0")
 	old := leadAt(c, "b/0", "a")
@@ -56,6 +58,7 @@ func TestALeadThatWasCutOffGivesWay(t *testing.T) {
 }
 
 func TestHalvesOfASiteMergeUnderOneLead(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.New(t, "a/0", "a/1", "a/2", "a/3")
 	c.Block(func(a, b piece.Node) bool { return a < "a/2" && b >= "a/2" })
@@ -112,6 +115,7 @@ func TestOnePeerIsEnoughToLearnTheCluster(t *testing.T) {
 }
 
 func TestSitesFindEachOtherAfterTheirSeedsHaveDied(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.New(t, "a/0", "a/1", "b/0", "b/1")
 	for _, node := range []piece.Node{"a/0", "a/1", "b/0", "b/1"} {
@@ -127,6 +131,7 @@ func TestSitesFindEachOtherAfterTheirSeedsHaveDied(t *testing.T) {
 }
 
 func TestANodeThatCannotReachItsLeadDoesNotRivalIt(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := meshtest.New(t, "a/0", "a/1", "a/2")
 	for _, node := range []piece.Node{"a/2", "a/1", "a/0"} {
@@ -148,6 +153,7 @@ func TestANodeThatCannotReachItsLeadDoesNotRivalIt(t *testing.T) {
 }
 
 func TestLeadsSettleAfterRandomFaults(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	nodes := []piece.Node{"a/0", "a/1", "a/2", "a/3", "a/4", "b/0", "b/1", "c/0"}
 	c := meshtest.Start(t, nodes...)
@@ -188,6 +194,7 @@ func TestTheLatestWordOnAnAddressSurvivesARestart(t *testing.T) {
 }
 
 func TestNeighboursThatHaveBothMovedFindEachOtherThroughAnotherSite(t *testing.T) {
+	tier.Slow(t)
 	c := meshtest.New(t, "a/0", "a/1", "b/0")
 	c.Restart("b/0")
 	for _, node := range []piece.Node{"a/0", "a/1"} {

@@ -9,7 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"braid/internal/piece"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 )
 
 // A wayOut is what a node needs of its neighbours to reach the other sites.
@@ -24,7 +25,7 @@ type wayOut struct {
 // checkExits looks for a way out after a dial to another site has failed, and then for as long as it needs one.
 func (m *Mesh) checkExits() {
 	var way wayOut
-	for failed, round := 0, 0; m.config.Self.WideAddr != "" && sleep(m.ctx, recheckEvery); round++ {
+	for failed, round := 0, 0; m.config.Self.WideAddr != "" && ctxtime.Sleep(m.ctx, recheckEvery); round++ {
 		if doubted := m.exitFailed.Swap(false); !doubted && failed == 0 {
 			continue
 		}
@@ -34,13 +35,13 @@ func (m *Mesh) checkExits() {
 			continue
 		}
 		m.setWayOut(way)
-		sleep(m.ctx, knockLimit) // a dark site raises the doubt all the time
+		ctxtime.Sleep(m.ctx, knockLimit) // a dark site raises the doubt all the time
 	}
 }
 
 // noteFailedExit raises a doubt of this node's own way out. Of a link that is known to be down, only its lead has one.
 func (m *Mesh) noteFailedExit(to piece.Site) {
-	if to != m.Self().Site() && (m.LinkUp(to) || m.currentReign() != nil) {
+	if to != m.Self().Site() && (m.LinkUp(to) || m.currentLeadership() != nil) {
 		m.exitFailed.Store(true)
 	}
 }

@@ -6,7 +6,8 @@ import (
 	"net"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/codec"
+	"braid/internal/base/piece"
 )
 
 func fuzzMesh() *Mesh {
@@ -28,14 +29,14 @@ func useView(t *testing.T, m *Mesh) {
 }
 
 func FuzzNews(f *testing.F) {
-	f.Add(must(encoding.Marshal(news{
-		Notices: []notice{{Version: version{Count: 1}, Lead: contact{Node: "c/1"}, Gateways: []contact{{Node: "c/2", Addr: "c:2"}}, Down: []piece.Site{"b"}}},
-		Members: []Member{{Node: "a/1", Addr: "a:2", Alive: true}},
-		Decrees: []Decree{{Name: "b", Standing: Removed}},
+	f.Add(must(codec.Wire.Marshal(news{
+		Notices:       []notice{{Version: version{Count: 1}, Lead: contact{Node: "c/1"}, Gateways: []contact{{Node: "c/2", Addr: "c:2"}}, Down: []piece.Site{"b"}}},
+		Members:       []Member{{Node: "a/1", Addr: "a:2", Alive: true}},
+		StatusChanges: []StatusChange{{Name: "b", Standing: Removed}},
 	})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var heard news
-		if decoding.Unmarshal(data, &heard) != nil {
+		if codec.Wire.Unmarshal(data, &heard) != nil {
 			return
 		}
 		m := fuzzMesh()
@@ -47,7 +48,7 @@ func FuzzNews(f *testing.F) {
 }
 
 func FuzzPeersFile(f *testing.F) {
-	f.Add(must(json.Marshal(savedPeers{Format: peersFormat, Peers: fuzzMesh().Peers(), Decrees: []Decree{{Name: "b/0", Standing: Draining, Count: 1}}})))
+	f.Add(must(json.Marshal(savedPeers{Format: peersFormat, Peers: fuzzMesh().Peers(), StatusChanges: []StatusChange{{Name: "b/0", Standing: Draining, Count: 1}}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var saved savedPeers
 		if json.Unmarshal(data, &saved) != nil {
@@ -55,13 +56,13 @@ func FuzzPeersFile(f *testing.F) {
 		}
 		m := fuzzMesh()
 		m.view = newView(m.config.Self, saved.Peers)
-		m.Enact(saved.Decrees...)
+		m.Enact(saved.StatusChanges...)
 		useView(t, m)
 	})
 }
 
 func FuzzStreamBytes(f *testing.F) {
-	frames := appendFrame(appendFrame(nil, nil), must(encoding.Marshal(tunnelRequest{Onwards: path{"b/0"}})))
+	frames := appendFrame(appendFrame(nil, nil), must(codec.Wire.Marshal(tunnelRequest{Onwards: path{"b/0"}})))
 	var compressed bytes.Buffer
 	if err := compressTo(&compressed)(frames); err != nil {
 		f.Fatal(err)

@@ -4,7 +4,8 @@ import (
 	"context"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -20,8 +21,8 @@ type news struct {
 	// Members is the roster's changes from a lead, and a follower's own entry from a follower.
 	Members []Member `cbor:"2,keyasint,omitempty"`
 	Term    uint64   `cbor:"3,keyasint,omitempty"`
-	// Decrees are few and rare, so all are sent when any changes.
-	Decrees []Decree `cbor:"4,keyasint,omitempty"`
+	// StatusChanges are few and rare, so all are sent when any changes.
+	StatusChanges []StatusChange `cbor:"4,keyasint,omitempty"`
 }
 
 // A gossip is one end of a stream over which two nodes keep each other up to date.
@@ -29,13 +30,13 @@ type gossip struct {
 	mesh   *Mesh
 	stream *Stream[news, news]
 	// leading is set at a lead's end of a follower's stream, following at the other.
-	leading   *reign
+	leading   *leadership
 	following bool
 
 	// What the peer has. The view's lock guards these.
-	notices            map[piece.Site]version
-	edits, decreeEdits uint64
-	self               Member
+	notices                  map[piece.Site]version
+	edits, statusChangeEdits uint64
+	self                     Member
 }
 
 // run returns when the stream breaks or the context ends.
@@ -60,9 +61,9 @@ func (g *gossip) run(ctx context.Context) {
 func (g *gossip) tellAll() {
 	for {
 		changed := g.mesh.Changed()
-		if fresh := g.compose(); len(fresh.Notices)+len(fresh.Members)+len(fresh.Decrees) > 0 {
+		if fresh := g.compose(); len(fresh.Notices)+len(fresh.Members)+len(fresh.StatusChanges) > 0 {
 			g.stream.Send(fresh)
-			sleep(g.stream.ended, newsGap)
+			ctxtime.Sleep(g.stream.ended, newsGap)
 		}
 		select {
 		case <-changed:
@@ -83,8 +84,8 @@ func (g *gossip) compose() news {
 			fresh.Notices = append(fresh.Notices, n)
 		}
 	}
-	if g.decreeEdits != v.decreeEdits {
-		fresh.Decrees, g.decreeEdits = v.allDecrees(), v.decreeEdits
+	if g.statusChangeEdits != v.statusChangeEdits {
+		fresh.StatusChanges, g.statusChangeEdits = v.allStatusChanges(), v.statusChangeEdits
 	}
 	if g.following && g.self != v.self {
 		fresh.Members, g.self = []Member{v.self}, v.self
@@ -104,7 +105,7 @@ func (g *gossip) absorb(heard news) {
 	v := g.mesh.view
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.putDecrees(heard.Decrees)
+	v.putStatusChanges(heard.StatusChanges)
 	for _, n := range heard.Notices {
 		if n.Version.after(g.notices[n.site()]) {
 			g.notices[n.site()] = n.Version
@@ -138,12 +139,12 @@ func (m *Mesh) follow(lead piece.Node) {
 		(&gossip{mesh: m, stream: s, following: true, self: self}).run(m.ctx)
 		m.log.Debug("lost the lead", "lead", lead, "err", context.Cause(s.ended))
 	}
-	sleep(m.ctx, askAgain-time.Since(began)) // a lead that turns this node away must not make it spin
+	ctxtime.Sleep(m.ctx, askAgain-time.Since(began)) // a lead that turns this node away must not make it spin
 }
 
 func (m *Mesh) serveFollower(s *Stream[news, news]) {
 	hello, err := s.Recv()
-	r := m.currentReign()
+	r := m.currentLeadership()
 	if err != nil || r == nil || len(hello.Members) != 1 {
 		return
 	}

@@ -11,7 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // knockLimit allows for one lost packet on a long link.

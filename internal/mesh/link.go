@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A lead listens to one node of each other site. Silence may be that node's
@@ -21,15 +21,15 @@ const (
 	probeLimit = 5 * time.Second
 )
 
-// watchLinks watches each other site, as it becomes known, until the reign ends.
-func (r *reign) watchLinks(tasks *sync.WaitGroup) {
+// watchLinks watches each other site, as it becomes known, until the leadership ends.
+func (r *leadership) watchLinks(tasks *sync.WaitGroup) {
 	watched := map[piece.Site]bool{r.mesh.Self().Site(): true}
 	for {
 		changed := r.mesh.Changed()
 		for _, site := range r.mesh.Sites() {
 			if !watched[site] {
 				watched[site] = true
-				w := &linkWatch{reign: r, site: site, probes: make(chan *conn)}
+				w := &linkWatch{leadership: r, site: site, probes: make(chan *conn)}
 				tasks.Go(w.run)
 			}
 		}
@@ -42,7 +42,7 @@ func (r *reign) watchLinks(tasks *sync.WaitGroup) {
 }
 
 type linkWatch struct {
-	*reign
+	*leadership
 	site   piece.Site
 	stream *Stream[news, news] // nil while there is none
 	quiet  int                 // ticks since the site was last heard

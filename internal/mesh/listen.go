@@ -10,7 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/pki"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/pki"
 )
 
 // handshakeLimit bounds what a silent stranger can hold.
@@ -59,7 +60,7 @@ func (m *Mesh) acceptAll() {
 			go m.admit(m.newSocket(raw))
 			continue
 		}
-		if errors.Is(err, net.ErrClosed) || !sleep(m.ctx, 100*time.Millisecond) {
+		if errors.Is(err, net.ErrClosed) || !ctxtime.Sleep(m.ctx, 100*time.Millisecond) {
 			return
 		}
 		m.log.Warn("cannot accept a connection", "err", err)
@@ -83,8 +84,12 @@ func (m *Mesh) admit(s *socket) {
 		m.postgres.offer(peeked)
 		return
 	}
+	var offered []string
 	secure := tls.Server(peeked, &tls.Config{
-		GetConfigForClient:     func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return m.answerHello(s, hello), nil },
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			offered = hello.SupportedProtos
+			return m.answerHello(s, hello), nil
+		},
 		SessionTicketsDisabled: true,
 	})
 	if err := secure.HandshakeContext(ctx); err != nil {
@@ -96,7 +101,13 @@ func (m *Mesh) admit(s *socket) {
 	if s.aside && strings.HasPrefix(state.NegotiatedProtocol, anyVersion) && pki.NodeOf(state.PeerCertificates[0]).Site() == m.Self().Site() {
 		m.called.Store(true)
 	}
-	if s.aside && state.NegotiatedProtocol != thisVersion+healthService {
+	if state.NegotiatedProtocol == noVersion {
+		handshake.leave()
+		theirs, _ := parseProtocol(offered[0])
+		m.versions.refuse(&conn{Conn: secure, socket: s, peer: pki.NodeOf(state.PeerCertificates[0])}, theirs)
+		return
+	}
+	if s.aside && state.NegotiatedProtocol != m.versions.own.protocol(healthService) {
 		s.Close()
 		return
 	}
@@ -112,11 +123,9 @@ func (m *Mesh) admit(s *socket) {
 		return
 	}
 	c := &conn{Conn: secure, socket: s, peer: pki.NodeOf(state.PeerCertificates[0])}
-	m.mismatches.note(c.peer, state.NegotiatedProtocol)
-	if state.NegotiatedProtocol == noVersion {
-		m.noteRefusal(c.peer, ErrVersion)
-	}
-	if l := m.service(strings.TrimPrefix(state.NegotiatedProtocol, thisVersion)); l != nil {
+	m.versions.noteMatch(c.peer)
+	_, service := parseProtocol(state.NegotiatedProtocol)
+	if l := m.service(service); l != nil {
 		l.offer(c)
 	} else {
 		c.Close()

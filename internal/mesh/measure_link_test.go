@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/mesh"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 func shape(b *testing.B, sites []scenario.Site, mbps float64) *network.Network {

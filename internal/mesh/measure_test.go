@@ -17,12 +17,12 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // The benchmarks here run one process a node over shaped links, and give the

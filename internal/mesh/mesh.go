@@ -29,26 +29,26 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"braid/internal/permit"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/decide/permit"
 )
 
 // A Member is a node and where it listens.
 type Member struct {
-	Node piece.Node
+	Node piece.Node `cbor:"Node" json:"Node"`
 	// Addr is the host:port that the node's own site dials.
-	Addr string `cbor:",omitempty"`
+	Addr string `cbor:"Addr,omitempty" json:"Addr"`
 	// WideAddr is the host:port that other sites dial. A node without one is
 	// private: its wide-area traffic passes a gateway, both ways.
-	WideAddr string `cbor:",omitempty"`
+	WideAddr string `cbor:"WideAddr,omitempty" json:"WideAddr"`
 	// Rack is shared by the nodes that can fail together. A node without one fails alone.
-	Rack string `cbor:",omitempty" json:",omitempty"`
+	Rack string `cbor:"Rack,omitempty" json:"Rack,omitempty"`
 	// Voter marks a founding voter of the ledger. It leads only if no other
 	// node can, so that one failure does not take both.
-	Voter bool `cbor:",omitempty"`
+	Voter bool `cbor:"Voter,omitempty" json:"Voter"`
 	// Alive is set in Roster for the nodes that the lead hears.
-	Alive bool `cbor:",omitempty" json:"-"`
+	Alive bool `cbor:"Alive,omitempty" json:"-"`
 	// Draining is set in Roster for a node that is being drained by itself, not with its site.
 	Draining bool `cbor:"-" json:"-"`
 }
@@ -58,6 +58,8 @@ type Config struct {
 	Identity *pki.Identity
 	// Self is this node. Its name must be the identity's.
 	Self Member
+	// DuckDB is the version of the DuckDB that the node runs. It works only with nodes that run the same.
+	DuckDB string
 	// Listener is the node's port. The mesh closes it.
 	Listener net.Listener
 	// Peers are nodes of this site, and a few of each other site.
@@ -88,17 +90,17 @@ type Mesh struct {
 	following                atomic.Pointer[Stream[news, news]] // the last stream to a lead
 	asker                    asker
 	complaints               rate.Sometimes
-	mismatches               mismatches
+	versions                 *Versions
 	duty                     duty
 	exitFailed               atomic.Bool // a dial to another site has failed since checkExits last looked
 	doubts                   chan doubt  // for checkDialling
 	called                   atomic.Bool // a neighbour has connected since checkDialling last looked
 
-	mu       sync.Mutex
-	services map[string]*listener
-	routed   map[*conn]*routedConn
-	refusals map[piece.Node]refusal
-	reign    *reign // nil unless this node leads
+	mu         sync.Mutex
+	services   map[string]*listener
+	routed     map[*conn]*routedConn
+	refusals   map[piece.Node]refusal
+	leadership *leadership // nil unless this node leads
 }
 
 // Start serves the node's port and looks for its lead. It does not wait for one.
@@ -116,6 +118,7 @@ func Start(config Config) (*Mesh, error) {
 		config:     config,
 		log:        config.Log,
 		complaints: rate.Sometimes{Interval: time.Minute},
+		versions:   &Versions{own: VersionWith(config.DuckDB), log: config.Log, others: map[piece.Node]sighting{}},
 		doubts:     make(chan doubt, 1),
 		services:   map[string]*listener{},
 		routed:     map[*conn]*routedConn{},
@@ -157,13 +160,3 @@ func (m *Mesh) Self() piece.Node { return m.config.Self.Node }
 
 // Identity is this node's certificate.
 func (m *Mesh) Identity() *pki.Identity { return m.config.Identity }
-
-// sleep reports whether the time passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -12,9 +12,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"braid/internal/base/piece"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
 )
 
 type greeting struct {

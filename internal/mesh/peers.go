@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 )
 
 const (
@@ -22,11 +22,11 @@ const (
 
 // savedPeers is the contents of Config.PeersFile.
 type savedPeers struct {
-	Format  int
-	Peers   []Member
-	Decrees []Decree
+	Format        int            `json:"Format"`
+	Peers         []Member       `json:"Peers"`
+	StatusChanges []StatusChange `json:"Decrees"`
 	// Configured names the configured peers at the time.
-	Configured piece.ID
+	Configured piece.ID `json:"Configured"`
 }
 
 // firstView believes what the node had learned over its configuration, unless that has changed since.
@@ -38,7 +38,7 @@ func (m *Mesh) firstView() *view {
 	}
 	v := newView(m.config.Self, older, newer)
 	v.restrictions = m.config.Rules
-	v.putDecrees(saved.Decrees)
+	v.putStatusChanges(saved.StatusChanges)
 	return v
 }
 
@@ -66,7 +66,7 @@ func (m *Mesh) rememberPeers() {
 	var last []byte
 	configured := piece.Name(m.config.Peers)
 	save := func() {
-		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.Decrees(), configured})); !bytes.Equal(text, last) {
+		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.StatusChanges(), configured})); !bytes.Equal(text, last) {
 			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
 				m.log.Warn("cannot remember the peers", "err", err)
 				return

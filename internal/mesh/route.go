@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/permit"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/permit"
 )
 
 const (

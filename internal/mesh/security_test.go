@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // knock speaks to a port as any program could, and returns what the service says first.
@@ -37,11 +37,11 @@ func TestOnlyTheClustersNodesReachAService(t *testing.T) {
 	c := meshtest.Start(t, "a/0")
 	serveBytes(c.Mesh("a/0"))
 	addr := c.Member("a/0").Addr
-	if _, said, err := knock(addr, check(c.Authority.Issue("a/1")), "braid/"+mesh.WireVersion+"/test.bytes"); said != "a/1" {
+	if _, said, err := knock(addr, check(c.Authority.Issue("a/1")), "braid/"+string(mesh.VersionWith(""))+"/test.bytes"); said != "a/1" {
 		t.Fatalf("a member got %q, %v", said, err)
 	}
 	for who, identity := range map[string]*pki.Identity{"nobody": nil, "another cluster": check(check(pki.NewAuthority()).Issue("a/1"))} {
-		if _, said, err := knock(addr, identity, "braid/"+mesh.WireVersion+"/test.bytes"); err == nil || said != "" {
+		if _, said, err := knock(addr, identity, "braid/"+string(mesh.VersionWith(""))+"/test.bytes"); err == nil || said != "" {
 			t.Errorf("%s got %q, %v", who, said, err)
 		}
 	}
@@ -65,7 +65,7 @@ func TestUnknownVersionsAndServicesAreRefusedByName(t *testing.T) {
 	c := meshtest.Start(t, "a/0", "b/0")
 	serveBytes(c.Mesh("a/0"))
 	protocol, said, _ := knock(c.Member("a/0").Addr, c.Mesh("b/0").Identity(), "braid/"+mesh.WireVersion+"0/test.bytes", "braid/no-service", "braid/no-version")
-	if protocol != "braid/no-version" || said != "" {
+	if protocol != "braid/no-version" || said != string(mesh.VersionWith("")) {
 		t.Errorf("a later version got %q and %q", protocol, said)
 	}
 	if _, err := c.Mesh("b/0").Dial(t.Context(), "a/0", "test.unknown"); !errors.Is(err, mesh.ErrNoService) {
@@ -90,7 +90,7 @@ func TestARemovedNodeIsLockedOutEverywhereAndForGood(t *testing.T) {
 	stolen := c.Mesh("a/1").Identity()
 	serveBytes(c.Mesh("b/1"))
 	open := reach(t, c.Mesh("a/1"), "b/1")
-	c.Mesh("b/0").Enact(mesh.Decree{Name: "a/1", Standing: mesh.Removed}, mesh.Decree{Name: "a/1", Count: 9})
+	c.Mesh("b/0").Enact(mesh.StatusChange{Name: "a/1", Standing: mesh.Removed}, mesh.StatusChange{Name: "a/1", Count: 9})
 	awaitBreak(t, open)
 	c.Stop("a/1")
 	meshtest.Eventually(t, "its site has forgotten it", func() bool { return len(c.Mesh("a/0").Roster()) == 1 })
@@ -99,7 +99,7 @@ func TestARemovedNodeIsLockedOutEverywhereAndForGood(t *testing.T) {
 		c.Stop(node)
 	}
 	serveBytes(c.Restart("a/0"))
-	if _, said, err := knock(c.Member("a/0").Addr, stolen, "braid/"+mesh.WireVersion+"/test.bytes"); err == nil {
+	if _, said, err := knock(c.Member("a/0").Addr, stolen, "braid/"+string(mesh.VersionWith(""))+"/test.bytes"); err == nil {
 		t.Fatalf("after a restart it got %q", said)
 	}
 }
@@ -107,9 +107,9 @@ func TestARemovedNodeIsLockedOutEverywhereAndForGood(t *testing.T) {
 func TestARemovedSiteIsForgotten(t *testing.T) {
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "b/0", "c/0")
-	c.Mesh("a/0").Enact(mesh.Decree{Name: "c", Standing: mesh.Removed})
+	c.Mesh("a/0").Enact(mesh.StatusChange{Name: "c", Standing: mesh.Removed})
 	meshtest.Eventually(t, "b has heard", func() bool { return slices.Equal(c.Mesh("b/0").Sites(), []piece.Site{"a", "b"}) })
-	if _, said, err := knock(c.Member("b/0").Addr, c.Mesh("c/0").Identity(), "braid/"+mesh.WireVersion+"/mesh.link"); err == nil {
+	if _, said, err := knock(c.Member("b/0").Addr, c.Mesh("c/0").Identity(), "braid/"+string(mesh.VersionWith(""))+"/mesh.link"); err == nil {
 		t.Fatalf("c got %q", said)
 	}
 }
@@ -118,11 +118,11 @@ func TestADrainingNodeGivesUpItsOffices(t *testing.T) {
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "a/1", "a/2", "b/0")
 	lead := leadAt(c, "b/0", "a")
-	c.Mesh("b/0").Enact(mesh.Decree{Name: string(lead), Standing: mesh.Draining, Count: 1})
+	c.Mesh("b/0").Enact(mesh.StatusChange{Name: string(lead), Standing: mesh.Draining, Count: 1})
 	meshtest.Eventually(t, "it neither leads nor is a gateway", func() bool {
 		return leadAt(c, "b/0", "a") != lead && !slices.Contains(c.Mesh("b/0").Gateways("a"), lead)
 	})
-	c.Mesh("b/0").Enact(mesh.Decree{Name: string(lead), Standing: mesh.Serving, Count: 2})
+	c.Mesh("b/0").Enact(mesh.StatusChange{Name: string(lead), Standing: mesh.Serving, Count: 2})
 	meshtest.Eventually(t, "it is a gateway again", func() bool { return slices.Contains(c.Mesh("b/0").Gateways("a"), lead) })
 }
 
@@ -140,7 +140,7 @@ func (l logLines) Write(line []byte) (int, error) {
 func TestANodeRemovedWhileItWasDownIsToldWhyItIsAlone(t *testing.T) {
 	t.Parallel()
 	c := meshtest.New(t, "a/0", "a/1")
-	c.Restart("a/0").Enact(mesh.Decree{Name: "a/1", Standing: mesh.Removed})
+	c.Restart("a/0").Enact(mesh.StatusChange{Name: "a/1", Standing: mesh.Removed})
 	lines := make(logLines, 1)
 	c.Restart("a/1", func(config *mesh.Config) {
 		config.Log = slog.New(slog.NewTextHandler(lines, &slog.HandlerOptions{Level: slog.LevelError}))

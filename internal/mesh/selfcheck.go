@@ -12,7 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -38,7 +39,7 @@ const (
 // checkPort has the node stand aside while its neighbours cannot connect to it. It would
 // still reach its lead and be given tasks, whose files no other node could fetch.
 func (m *Mesh) checkPort() {
-	for failed, pause := 0, portEvery; sleep(m.ctx, pause); {
+	for failed, pause := 0, portEvery; ctxtime.Sleep(m.ctx, pause); {
 		neighbours, q := m.neighbours(), healthQuestion{KnockBack: true}
 		if failed == 0 {
 			neighbours = neighbours[:min(1, len(neighbours))]
@@ -65,8 +66,8 @@ func (m *Mesh) checkPort() {
 // It could run nothing, and yet its claim could outbid that of a sound neighbour, which would then stand aside for it.
 // A node behind NAT may never reach its own address, and goes through a neighbour, so to reach any neighbour is enough.
 func (m *Mesh) checkOwnPort() {
-	for failed, pause := 0, portEvery; sleep(m.ctx, pause); {
-		if failed == 0 && (m.currentReign() == nil || len(m.Roster()) == 1) {
+	for failed, pause := 0, portEvery; ctxtime.Sleep(m.ctx, pause); {
+		if failed == 0 && (m.currentLeadership() == nil || len(m.Roster()) == 1) {
 			continue
 		}
 		members := []Member{m.config.Self}
@@ -101,8 +102,8 @@ func (m *Mesh) knockAny(members []Member) bool {
 // checkPacketSize has a lead stand aside while only small packets pass between it and its neighbours, as with a wrong MTU at its
 // switch port. Heartbeats and handshakes are small, so it would keep its office, while its nodes' reports stall for good.
 func (m *Mesh) checkPacketSize() {
-	for failed, pause := 0, portEvery; sleep(m.ctx, pause); {
-		if failed == 0 && m.currentReign() == nil || !m.losesFullPackets() {
+	for failed, pause := 0, portEvery; ctxtime.Sleep(m.ctx, pause); {
+		if failed == 0 && m.currentLeadership() == nil || !m.losesFullPackets() {
 			failed, pause = 0, portEvery
 			m.StandAside(narrow, "")
 		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
@@ -179,7 +180,7 @@ func (m *Mesh) checkDialling() {
 		case d := <-m.doubts:
 			for uncalled := 0; uncalled < uncalledLimit && m.isMute(d); uncalled++ {
 				m.StandAside(mute, "it cannot connect to any of its neighbours; check its routes, its firewall and its free ports")
-				if sleep(m.ctx, recheckEvery); m.called.Swap(false) {
+				if ctxtime.Sleep(m.ctx, recheckEvery); m.called.Swap(false) {
 					uncalled = 0
 				}
 			}
@@ -212,9 +213,9 @@ func (m *Mesh) isMute(d doubt) bool {
 // The two would otherwise outbid each other's notices for ever, and the other sites could work with neither.
 func (m *Mesh) checkRival() {
 	var rival notice
-	for aside := false; sleep(m.ctx, recheckEvery); {
+	for aside := false; ctxtime.Sleep(m.ctx, recheckEvery); {
 		if !aside {
-			if rival = m.view.takeRival(); rival.Lead.Node == "" || m.currentReign() == nil {
+			if rival = m.view.takeRival(); rival.Lead.Node == "" || m.currentLeadership() == nil {
 				continue
 			}
 		}

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/permit"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/permit"
 )
 
 // A Standing is what an operator has decided about a node or a site.
@@ -35,16 +35,16 @@ const noticePeriod = time.Second
 // ErrRemoved is why a removed node is refused.
 var ErrRemoved = errors.New("it has been removed from the cluster; to come back it must join under a new name")
 
-// A Decree gives a standing to a node, or to a site. Every node passes decrees
+// A StatusChange gives a standing to a node, or to a site. Every node passes status changes
 // on and remembers them, so they reach nodes that cannot reach the ledger.
-type Decree struct {
-	Name     string
-	Standing Standing
-	// Count orders the decrees for one name. A removal beats all.
-	Count uint64
+type StatusChange struct {
+	Name     string   `cbor:"Name" json:"Name"`
+	Standing Standing `cbor:"Standing" json:"Standing"`
+	// Count orders the status changes for one name. A removal beats all.
+	Count uint64 `cbor:"Count" json:"Count"`
 }
 
-func (d Decree) beats(other Decree) bool {
+func (d StatusChange) beats(other StatusChange) bool {
 	return cmp.Or(
 		falseFirst(d.Standing == Removed, other.Standing == Removed),
 		cmp.Compare(d.Count, other.Count),
@@ -52,18 +52,18 @@ func (d Decree) beats(other Decree) bool {
 	) > 0
 }
 
-// Enact applies decrees here, unless later ones are known, and spreads them.
-func (m *Mesh) Enact(decrees ...Decree) {
+// Enact applies status changes here, unless later ones are known, and spreads them.
+func (m *Mesh) Enact(statusChanges ...StatusChange) {
 	m.view.mu.Lock()
 	defer m.view.mu.Unlock()
-	m.view.putDecrees(decrees)
+	m.view.putStatusChanges(statusChanges)
 }
 
-// Decrees lists the latest decree for each name that has one, by name.
-func (m *Mesh) Decrees() []Decree {
+// StatusChanges lists the latest status change for each name that has one, by name.
+func (m *Mesh) StatusChanges() []StatusChange {
 	m.view.mu.Lock()
 	defer m.view.mu.Unlock()
-	return m.view.allDecrees()
+	return m.view.allStatusChanges()
 }
 
 // Standing is a node's own standing or its site's, whichever is further gone.
@@ -85,7 +85,7 @@ func (m *Mesh) Rules() permit.Rules {
 
 func (v *view) rules() permit.Rules {
 	sites := map[Standing][]piece.Site{}
-	for name, d := range v.decrees {
+	for name, d := range v.statusChanges {
 		if site := piece.Node(name).Site(); string(site) == name {
 			sites[d.Standing] = append(sites[d.Standing], site)
 		}
@@ -94,24 +94,24 @@ func (v *view) rules() permit.Rules {
 }
 
 func (v *view) standing(node piece.Node) Standing {
-	return max(v.decrees[string(node)].Standing, v.decrees[string(node.Site())].Standing)
+	return max(v.statusChanges[string(node)].Standing, v.statusChanges[string(node.Site())].Standing)
 }
 
 func (v *view) removed(node piece.Node) bool { return v.standing(node) >= Removed }
 
-func (v *view) allDecrees() []Decree {
-	return slices.SortedFunc(maps.Values(v.decrees), func(a, b Decree) int { return cmp.Compare(a.Name, b.Name) })
+func (v *view) allStatusChanges() []StatusChange {
+	return slices.SortedFunc(maps.Values(v.statusChanges), func(a, b StatusChange) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-func (v *view) putDecrees(decrees []Decree) {
-	before := v.decreeEdits
-	for _, d := range decrees {
-		if d.Standing <= Removed && d.beats(v.decrees[d.Name]) {
-			v.decrees[d.Name] = d
-			v.decreeEdits++
+func (v *view) putStatusChanges(statusChanges []StatusChange) {
+	before := v.statusChangeEdits
+	for _, d := range statusChanges {
+		if d.Standing <= Removed && d.beats(v.statusChanges[d.Name]) {
+			v.statusChanges[d.Name] = d
+			v.statusChangeEdits++
 		}
 	}
-	if v.decreeEdits == before {
+	if v.statusChangeEdits == before {
 		return
 	}
 	maps.DeleteFunc(v.roster, func(node piece.Node, _ rosterEntry) bool { return v.removed(node) && node != v.self.Node })

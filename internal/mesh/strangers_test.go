@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/pki"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/pki"
 )
 
 func TestStrangersRequestsAreBoundedAndAUsersAreNot(t *testing.T) {

@@ -15,7 +15,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"braid/internal/piece"
+	"braid/internal/base/codec"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -98,7 +99,7 @@ func (s *Stream[Out, In]) Done() <-chan struct{} { return s.ended.Done() }
 // Send queues a message and returns at once; the caller may then change it.
 // A message may be of any length that fits in memory. Failures show in Recv.
 func (s *Stream[Out, In]) Send(message Out) {
-	body, err := encoding.Marshal(message)
+	body, err := codec.Wire.Marshal(message)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -144,7 +145,7 @@ func (s *Stream[Out, In]) Recv() (In, error) {
 			return message, context.Cause(s.ended)
 		}
 	}
-	err := decoding.Unmarshal(body, &message)
+	err := codec.Wire.Unmarshal(body, &message)
 	if checked, ok := any(&message).(interface{ Check() error }); ok && err == nil {
 		err = checked.Check()
 	}

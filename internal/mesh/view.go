@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"braid/internal/permit"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/decide/permit"
 )
 
 // A contact is a node of any site, with the address that other sites dial, if it has one.
@@ -28,6 +28,7 @@ type notice struct {
 	Lead     contact
 	Gateways []contact
 	Down     []piece.Site // sites that it cannot reach directly
+	Nodes    int          // on its roster, alive or not
 }
 
 func (n notice) site() piece.Site { return n.Lead.Node.Site() }
@@ -73,9 +74,9 @@ type view struct {
 	// rival is the last notice that this node has outbid as its site's lead, if another node issued it.
 	rival notice
 
-	decrees     map[string]Decree
-	decreeEdits uint64
-	welcomes    map[piece.Node]welcome
+	statusChanges     map[string]StatusChange
+	statusChangeEdits uint64
+	welcomes          map[piece.Node]welcome
 }
 
 type rosterEntry struct {
@@ -91,15 +92,15 @@ type rosterEntry struct {
 func newView(self Member, peers ...[]Member) *view {
 	v := &view{
 		self: self, site: self.Node.Site(), changed: make(chan struct{}), moved: make(chan struct{}, 1),
-		roster:    map[piece.Node]rosterEntry{},
-		notices:   map[piece.Site]notice{},
-		seeds:     map[piece.Site][]contact{},
-		learned:   map[piece.Node]string{},
-		shunned:   map[piece.Node]time.Time{},
-		unreached: map[piece.Node]bool{},
-		missed:    map[piece.Node]time.Time{},
-		decrees:   map[string]Decree{},
-		welcomes:  map[piece.Node]welcome{},
+		roster:        map[piece.Node]rosterEntry{},
+		notices:       map[piece.Site]notice{},
+		seeds:         map[piece.Site][]contact{},
+		learned:       map[piece.Node]string{},
+		shunned:       map[piece.Node]time.Time{},
+		unreached:     map[piece.Node]bool{},
+		missed:        map[piece.Node]time.Time{},
+		statusChanges: map[string]StatusChange{},
+		welcomes:      map[piece.Node]welcome{},
 	}
 	for _, peer := range slices.Concat(peers...) {
 		if site := peer.Node.Site(); site == v.site {
@@ -125,7 +126,7 @@ func (v *view) putMember(member Member) {
 	if member.Node == v.self.Node {
 		member = v.self
 	}
-	member.Draining = v.decrees[string(member.Node)].Standing == Draining
+	member.Draining = v.statusChanges[string(member.Node)].Standing == Draining
 	if member.Node.Site() == v.site && !v.removed(member.Node) && v.roster[member.Node].Member != member {
 		v.edits++
 		entry := rosterEntry{Member: member, edit: v.edits, seenAlive: member.Alive || v.roster[member.Node].seenAlive}
@@ -220,6 +221,13 @@ func (m *Mesh) Gateways(site piece.Site) []piece.Node {
 	m.view.mu.Lock()
 	defer m.view.mu.Unlock()
 	return nodesOf(m.view.notices[site].Gateways)
+}
+
+// NodesAt counts the nodes that a site had when it was last heard from, up or not. It is 0 if it never was.
+func NodesAt(m *Mesh, site piece.Site) int {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.notices[site].Nodes
 }
 
 // Roster lists every node that this site has known and not removed, in order of name.

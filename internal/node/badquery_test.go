@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"braid/api"
-	"braid/internal/crash"
+	"braid/internal/base/crash"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )

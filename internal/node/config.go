@@ -15,10 +15,12 @@ import (
 	"github.com/dustin/go-humanize"
 	"sigs.k8s.io/yaml"
 
+	"braid/internal/base/host"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/kernel/duck"
 	"braid/internal/mesh"
-	"braid/internal/origin"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/source/origin"
 )
 
 // A Peer is a node and where it can be reached.
@@ -50,9 +52,9 @@ type Config struct {
 	Identity string `json:"identity,omitempty"`
 	// Data is the folder for splits, outputs, scratch files and the ledger.
 	Data string `json:"data"`
-	// Slots is how many tasks run at once. The default is one a core.
+	// Slots is how many tasks run at once. The default is one a core, or as many as the memory holds.
 	Slots int `json:"slots,omitempty"`
-	// Memory is for all tasks together. The default is 2 GiB a slot.
+	// Memory is for all tasks together. The default is 2 GiB a slot, within the limits of the machine and its cgroup.
 	Memory Bytes `json:"memory,omitempty"`
 	// Programs lets users run their own commands as jobs, confined. Set it on all nodes or none.
 	// It allows jobs that SQL does badly, which is a gain that was not measured. It is off because a program is any
@@ -126,7 +128,7 @@ func ReadConfig(path string) (Config, error) {
 		for errors.Unwrap(err) != nil { // the outer errors speak of JSON
 			err = errors.Unwrap(err)
 		}
-		return Config{}, fmt.Errorf("read %s: %w (docs/operators.md lists the fields)", path, err)
+		return Config{}, fmt.Errorf("read %s: %w (docs/configuration.md lists the fields)", path, err)
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
@@ -165,8 +167,9 @@ func (c *Config) Check() error {
 	if c.Slots < 0 {
 		problems = append(problems, fmt.Errorf("slots: %d is negative: leave it out for one a core", c.Slots))
 	}
-	c.Slots = cmp.Or(c.Slots, runtime.GOMAXPROCS(0))
-	if least := Bytes(c.Slots) * leastMemory; c.Memory != 0 && c.Memory < least {
+	limit, _ := host.Memory() // inspectMachine logs the error
+	c.fit(runtime.GOMAXPROCS(0), Bytes(limit))
+	if least := Bytes(c.Slots) * leastMemory; c.Memory < least {
 		problems = append(problems, fmt.Errorf("memory: %s is too little for %d slots: give at least %s, or fewer slots",
 			humanize.IBytes(uint64(c.Memory)), c.Slots, humanize.IBytes(uint64(least))))
 	}
@@ -200,11 +203,11 @@ func (p Peer) check(prefix string) error {
 }
 
 func checkAddress(field, address string) error {
-	host, port, err := net.SplitHostPort(address)
+	name, port, err := net.SplitHostPort(address)
 	if number, _ := strconv.ParseUint(port, 10, 32); err != nil || number == 0 || number > 65535 {
 		return fmt.Errorf("%s: %q is not an address: write HOST:PORT, such as 10.1.0.5:7400", field, address)
 	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
+	if name == "" || net.ParseIP(name).IsUnspecified() {
 		return fmt.Errorf("%s: others cannot dial %q: give the machine's own address, and use listen to bind every interface", field, address)
 	}
 	return nil
@@ -242,7 +245,7 @@ func (c Config) startMesh(log *slog.Logger) (*mesh.Mesh, error) {
 		return nil, fmt.Errorf("%w: free the port, or set listen to an address of this machine", err)
 	}
 	config := mesh.Config{
-		Identity: identity, Self: c.member(), Listener: listener, Log: log,
+		Identity: identity, Self: c.member(), DuckDB: duck.Version(), Listener: listener, Log: log,
 		PeersFile: filepath.Join(c.Identity, "peers.json"),
 	}
 	for _, peer := range c.Peers {

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 )
 
 func TestConfigErrorsNameTheFieldAndTheFix(t *testing.T) {
@@ -83,7 +83,44 @@ func TestADataFolderServesOneNodeInOneFormat(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(c.Data, "label.yaml"), []byte("format: 9\nnode: a/0\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	refused(c, "is in format 9")
+	refused(c, "is in format 9, and this braid reads only up to 8")
+}
+
+func TestADataFoldersFormatIsNeverGuessed(t *testing.T) {
+	c := Config{Peer: Peer{Name: "a/0"}, Data: t.TempDir()}
+	if err := os.Mkdir(c.StoreDir(), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	const today, absent, damaged = "format: 8\nnode: a/0\n", "", "form\x00t: 4\nnode"
+	for _, test := range []struct{ label, second, refusal string }{
+		{absent, absent, "its format is unknown"},
+		{damaged, damaged, "its format is unknown"},
+		{"format: 2\nnode: a/0\n", absent, "is in format 2, and this braid opens none before 3"},
+		{damaged, "format: 9\nnode: a/0\n", "is in format 9"},
+		{"format: 4\nnode: a/0\n", absent, ""},
+		{"format: 5\nnode: a/0\n", "format: 5\nnode: a/0\n", ""},
+		{damaged, today, ""},
+		{today, absent, ""},
+	} {
+		want := []string{test.label, test.second}
+		for i, name := range labelFiles {
+			if os.Remove(filepath.Join(c.Data, name)); want[i] != absent {
+				if err := os.WriteFile(filepath.Join(c.Data, name), []byte(want[i]), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if err := c.upgradeData(); (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {
+			t.Errorf("%q gave %v", test, err)
+		} else if err == nil {
+			want = []string{today, today}
+		}
+		for i, name := range labelFiles {
+			if got, _ := os.ReadFile(filepath.Join(c.Data, name)); string(got) != want[i] {
+				t.Errorf("%q left %q in %s", test, got, name)
+			}
+		}
+	}
 }
 
 func FuzzConfig(f *testing.F) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/crash"
+	"braid/internal/base/crash"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )

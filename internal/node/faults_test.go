@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // These are stories of one fault each, on real processes. Faults at random

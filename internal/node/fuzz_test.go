@@ -27,13 +27,15 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/kernel"
+	"braid/internal/kernel/duck"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger/voter"
-	"braid/internal/load"
 	"braid/internal/mesh"
 	"braid/internal/node"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/run/load"
 )
 
 func TestMain(m *testing.M) {
@@ -108,7 +110,7 @@ func startTarget(f *testing.F) *target {
 	n.standIns = strings.NewReplacer(aJob, job.Id, aLoad, open.Load.Id, aToken, n.profile.Token, anInvite, invite.String())
 	port := ok(net.Listen("tcp", "127.0.0.1:0"))
 	n.peer = ok(mesh.Start(mesh.Config{
-		Identity: ok(authority.Issue("a/1")), Self: mesh.Member{Node: "a/1", Addr: port.Addr().String()}, Listener: port,
+		Identity: ok(authority.Issue("a/1")), Self: mesh.Member{Node: "a/1", Addr: port.Addr().String()}, Listener: port, DuckDB: duck.Version(),
 		Peers: []mesh.Member{{Node: self.Name, Addr: self.Address}},
 	}))
 	f.Cleanup(func() { n.peer.Close() })
@@ -123,6 +125,7 @@ type door struct {
 
 // FuzzDoors sends a running node whatever an administrator or another node might. It may refuse, but not panic.
 func FuzzDoors(f *testing.F) {
+	tier.Slow(f)
 	n := startTarget(f)
 	doors := append(append(procedures(), calls()...), otherDoors()...)
 	for i, d := range doors {

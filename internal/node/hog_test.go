@@ -87,7 +87,7 @@ func (c contended) beside(user *client.Client, req *api.SubmitRequest, do func()
 	hog := c.submit(user, req)
 	c.awaitNodes(4, 0)
 	do()
-	if state := c.state(hog); state != api.State_RUNNING {
+	if state := c.state(hog); state.Ended() {
 		c.t.Fatalf("the hog is %s: %s", state.Word(), c.Wait(hog).Reason)
 	}
 	_, err := user.Cancel(c.Context(), hog.Id)
@@ -213,7 +213,7 @@ func BenchmarkALongJobAmongUrgentOnes(b *testing.B) {
 	b.ReportMetric(c.timed(ann, long(1)), "s-long-alone")
 	b.ReportMetric(c.timed(ann, smallRollup(10, 2)), "s-urgent-alone")
 	began, job, worst := time.Now(), c.submit(ann, long(2)), 0.0
-	for urgent := 1; c.state(job) == api.State_RUNNING && time.Since(began) < 3*time.Minute; time.Sleep(100 * time.Millisecond) {
+	for urgent := 1; !c.state(job).Ended() && time.Since(began) < 3*time.Minute; time.Sleep(100 * time.Millisecond) {
 		if time.Since(began) > time.Duration(urgent)*4*time.Second {
 			urgent++
 			worst = max(worst, c.timed(ann, smallRollup(10, 2+urgent)))

@@ -13,10 +13,10 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 const (
@@ -56,7 +56,7 @@ func TestAJobWaitsForASiteThatIsDarkWhileOthersLoad(t *testing.T) {
 		partial, err := c.At("a").Submit(ctx, &api.SubmitRequest{Sql: "SELECT count(*) AS n FROM t", AllowPartial: true})
 		c.Must(err)
 		status, err := c.At("a").Status(ctx, partial.Id)
-		for c.Must(err); status.Job.State == api.State_WAITING; c.Must(err) {
+		for c.Must(err); status.Job.State == api.State_WAITING && len(status.Stages) == 0; c.Must(err) {
 			status, err = c.At("a").Status(ctx, partial.Id)
 		}
 		if why := status.Job.Shortfalls(); !strings.Contains(why, "none of its rows were read") {
@@ -119,13 +119,43 @@ func TestAJobThatWasPinnedBeforeASiteCouldTellOfItsFailedLoadStartsAgainAndWaits
 	restart := c.Fault("kill: c")
 	back()
 	job, other := c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-03-01'"), c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-02-29'")
-	if job.State != api.State_RUNNING {
-		t.Fatalf("the job is %v, so this test shows nothing: %s", job.State, job.Reason)
+	if job.Reason != "" {
+		t.Fatalf("the job has no pin, so this test shows nothing: %s", job.Reason)
 	}
 	restart()
 	awaitHoldUp(t, c, "a", job, "site c gave up a load of "+yesterday)
 	if c.Check(other); len(c.Wait(other).Warnings) > 0 {
 		t.Errorf("a job on another day was warned of %q", c.Wait(other).Warnings)
+	}
+}
+
+// M680: the job has pinned the old rows by the time that it hears of their replacement.
+func TestAJobReadsAReplacementThatACutOffSiteTellsOfLate(t *testing.T) {
+	t.Parallel()
+	c, dir := labtest.Start(t, labtest.Sites(3, 1)), t.TempDir()
+	c.Must(os.WriteFile(filepath.Join(dir, "x.csv"), []byte("n\n1\n"), 0o600))
+	c.Do("c", "load", "t", dir)
+	c.Must(os.WriteFile(filepath.Join(dir, "x.csv"), []byte("n\n20\n"), 0o600))
+	backA, backB := c.Fault("kill: a"), c.Fault("kill: b")
+	if _, err := c.Braid(c.Context(), "c", "load", "t", dir, "--replace", "--patience", "5s"); err == nil {
+		t.Fatal("the replacement succeeded without the ledger")
+	}
+	restart := c.Fault("kill: c")
+	backA()
+	backB()
+	job := c.Submit("a", "SELECT sum(n) AS n FROM t")
+	awaitHoldUp(t, c, "a", job, "site c has been dark")
+	if status := c.Do("a", "status", job.Id); !strings.Contains(status, "is waiting") {
+		t.Errorf("before c has answered, %s", status)
+	}
+	restart()
+	awaitHoldUp(t, c, "a", job, "site c gave up a load")
+	c.Do("c", "load", "t", dir, "--replace")
+	if ended := c.Wait(job); ended.State != api.State_FINISHED || len(ended.Warnings) > 0 {
+		t.Fatalf("the job is %s: %s %q", ended.State.Word(), ended.Reason, ended.Warnings)
+	}
+	if got := c.Do("a", "get", job.Id, "-"); got != "n\n20\n" {
+		t.Errorf("got %q, want the replacement's rows", got)
 	}
 }
 

@@ -94,9 +94,7 @@ func TestABurstQueues(t *testing.T) {
 			c.Must(err)
 			running = false
 		case <-time.After(time.Second):
-			usage, err := c.Usage()
-			c.Must(err)
-			for _, u := range usage {
+			for _, u := range c.Usage() {
 				peak = max(peak, u.PSS)
 			}
 		}

@@ -15,24 +15,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/attach"
-	"braid/internal/auth"
-	"braid/internal/driver"
-	"braid/internal/keep"
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
+	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
-	"braid/internal/lists"
-	"braid/internal/membership"
 	"braid/internal/mesh"
-	"braid/internal/origin"
-	"braid/internal/outbox"
-	"braid/internal/pgwire"
-	"braid/internal/piece"
-	"braid/internal/service"
-	"braid/internal/site"
-	"braid/internal/store"
-	"braid/internal/survey"
-	"braid/internal/web"
+	"braid/internal/run/attach"
+	"braid/internal/run/compact"
+	"braid/internal/run/driver"
+	"braid/internal/run/site"
+	"braid/internal/run/slicer"
+	"braid/internal/serve/auth"
+	"braid/internal/serve/direct"
+	"braid/internal/serve/flight"
+	"braid/internal/serve/membership"
+	"braid/internal/serve/pgwire"
+	"braid/internal/serve/service"
+	"braid/internal/serve/survey"
+	"braid/internal/serve/web"
+	"braid/internal/source/origin"
+	"braid/internal/storage/keep"
+	"braid/internal/storage/lists"
+	"braid/internal/storage/outbox"
+	"braid/internal/storage/store"
 )
 
 // taskNice gives the node's own threads three times a task's share of a busy processor. They carry the
@@ -41,9 +46,14 @@ const taskNice = 5
 
 // Run is a node, until the context ends or the node is removed from its cluster.
 func Run(ctx context.Context, c Config) error {
+	askedSlots := c.Slots
 	if err := c.Check(); err != nil {
 		return err
 	}
+	return run(ctx, c, c.inspectMachine(askedSlots))
+}
+
+func run(ctx context.Context, c Config, machine survey.Machine) error {
 	lock, err := c.claimData()
 	if err != nil {
 		return err
@@ -76,39 +86,85 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	store.Serve(m, files)
+	site.ServeCensus(m, files, pool)
 	mirror, notices := lists.NewMirror(listFiles, book), outbox.Open(m, filepath.Join(c.Data, "outbox"))
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	c.capLinks(worker)
-	leading := site.NewOffice(m, book, pool)
+	leading := site.NewLeadService(m, book, pool)
 	m.WantsWhen(func(ctx context.Context, n piece.Node) bool { return leading.LacksInput() || seat.NeedsVoteOf(ctx, n) })
-	driving := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post})
+	driving, slicing := newDriving(m, book, pool, leading)
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
-	desk, err := membership.Open(membership.Config{
+	manager, err := membership.Open(membership.Config{
 		Mesh: m, Ledger: book, Store: files, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: leading.Ship,
 	})
 	if err != nil {
 		return err
 	}
-	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.LocateOwned, Ship: leading.Ship, Stock: leading.Stock, Links: leading.Links, Room: leading.Room})
+	keeper := newKeeper(m, book, leading)
 	book.CompareClockBy(keeper.CompareClock)
-	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings})
-	web.Register(m, gate, surveyor)
-	service.Register(service.Config{
-		Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Gate: gate, Programs: c.Programs,
-		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Outbox: notices, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
+	surveyor := survey.New(survey.Config{
+		Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket,
+		Stock: leading.Stock, Seats: seat.Standings, NoPrograms: whyNoPrograms(pool), Machine: machine,
 	})
+	web.Register(m, gate, surveyor, c.Address)
+	driving.Bind = service.Register(service.Config{
+		Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Gate: gate, Programs: c.Programs, Selector: newSelector(ctx, c, m, files),
+		BackUp: seat.Backup, Manager: manager, Survey: surveyor, Outbox: notices, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
+	}).Bind
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})
-	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Ledger: book, Dir: c.TempDir()}
-
-	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
+	sqlClients := serveSQLClients(c, m, gate, book)
+	slog.Info("node is up", "address", c.Address, "slots", c.Slots, "memory", int64(c.Memory))
 	running, ctx := errgroup.WithContext(ctx)
-	running.Go(func() error { return desk.Run(ctx) })
+	running.Go(func() error { return manager.Run(ctx) })
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
-	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, notices.Run, postgres.Serve, func(ctx context.Context) {
-		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, desk.Lead)
+	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, notices.Run, sqlClients, func(ctx context.Context) {
+		whileLeading(ctx, m, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
 	})
 	return running.Wait()
+}
+
+func newSelector(ctx context.Context, c Config, m *mesh.Mesh, files *store.Store) *direct.Selector {
+	selector := direct.Open(direct.Config{Mesh: m, Store: files, Dir: c.TempDir(), Nice: taskNice, Locate: site.Locate})
+	context.AfterFunc(ctx, selector.Close)
+	return selector
+}
+
+// serveSQLClients gives the duty of answering the Postgres protocol and Flight SQL.
+func serveSQLClients(c Config, m *mesh.Mesh, gate *auth.Gate, book *ledger.Ledger) func(context.Context) {
+	closeFlight := flight.Register(flight.Config{Mesh: m, Gate: gate, Address: c.Address, Dir: c.TempDir()})
+	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Ledger: book, Dir: c.TempDir()}
+	return func(ctx context.Context) {
+		defer closeFlight()
+		postgres.Serve(ctx)
+	}
+}
+
+func newKeeper(m *mesh.Mesh, book *ledger.Ledger, leading *site.LeadService) *keep.Keeper {
+	return keep.New(keep.Config{
+		Mesh: m, Ledger: book, Locate: site.LocateOwned, Ship: leading.Ship, Stock: leading.Stock, Links: leading.Links,
+		Room: leading.Room, Space: leading.Space, SetHoldsSlices: leading.SetHoldsSlices,
+	})
+}
+
+// newDriving joins the office that drives jobs to the slicer that learns from them.
+func newDriving(m *mesh.Mesh, book *ledger.Ledger, pool *kernel.Pool, leading *site.LeadService) (*driver.Supervisor, *slicer.Slicer) {
+	slicing := slicer.New(slicer.Config{Mesh: m, Ledger: book, Pool: pool})
+	driving := driver.NewSupervisor(driver.Config{
+		Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post, Finished: slicing.Finished, AwaitBacklog: slicing.AwaitBacklog,
+	})
+	slicing.Waiting = driving.Waiting
+	return driving, slicing
+}
+
+// whyNoPrograms is empty unless programs are on and this machine cannot run them. The node still runs SQL then.
+func whyNoPrograms(pool *kernel.Pool) string {
+	err := pool.CheckPrograms()
+	if err == nil {
+		return ""
+	}
+	slog.Warn("jobs that are programs will fail here", "err", err)
+	return err.Error()
 }
 
 func (c Config) capLinks(worker *site.Worker) {

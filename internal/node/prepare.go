@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/client"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/ledger/voter"
-	"braid/internal/origin"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/source/origin"
 )
 
 // seedCount is how many nodes of each other site a configuration names, and

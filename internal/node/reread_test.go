@@ -4,21 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"braid/api"
-	"braid/internal/crash"
+	"braid/internal/base/crash"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
-	"braid/internal/piece"
 )
 
-// submitAsASiteGoesDark submits the job "second", and waits until its status has a word. The driver's node stops as the
+// submitAsASiteGoesDark submits the job "second", and waits until its status matches a pattern. The driver's node stops as the
 // job is recorded, and goes on when the other site is dark. So it has not noticed that when it pins the job.
 func submitAsASiteGoesDark(t *testing.T, c *labtest.Cluster, traps string, driver, dark piece.Site, sql, until string) {
+	stopBirths(c, c.Nodes(string(dark))[0]) // a small job begins as it is recorded, and the site must not map its part before it is paused
 	trap, err := crash.JobSubmitted.Arm(traps, syscall.SIGSTOP)
 	c.Must(err)
 	submit := c.Command(c.Context(), driver, "submit", "--name", "second", sql)
@@ -34,7 +36,7 @@ func submitAsASiteGoesDark(t *testing.T, c *labtest.Cluster, traps string, drive
 	labtest.Eventually(t, func() error { // again and again, since it may not have stopped yet
 		c.Must(syscall.Kill(stopped, syscall.SIGCONT))
 		status, err := c.Braid(c.Context(), driver, "status", "second", "--patience", "2s")
-		if !strings.Contains(status, until) {
+		if !regexp.MustCompile(until).MatchString(status) {
 			return fmt.Errorf("%s%w", status, err)
 		}
 		return nil
@@ -76,9 +78,11 @@ func TestAJoinGoesOnFromAMadeTablesOtherCopyWithTheRowsThatItPinned(t *testing.T
 	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}})
 	dark, other := madeAt(c)
 	c.Load(other, "t", "SELECT range AS n FROM range(50)")
-	submitAsASiteGoesDark(t, c, traps, other, dark, "SELECT count(*) AS n FROM t JOIN made USING (n)", "running")
+	submitAsASiteGoesDark(t, c, traps, other, dark, "SELECT count(*) AS n FROM t JOIN made USING (n)", "running|finished")
 	c.Do(other, "drop", "--table", "t")
-	c.Do(other, "wait", "second")
+	if job := c.Wait(&api.Job{Id: "second"}); !strings.Contains(fmt.Sprint(job.Warnings), "at other sites than "+string(dark)) {
+		t.Errorf("the job is %v", job)
+	}
 	if got := c.Do(other, "get", "second", "-"); got != "n\n50\n" {
 		t.Errorf("its output is %q", got)
 	}

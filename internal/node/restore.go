@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 
+	"braid/internal/base/pki"
 	"braid/internal/ledger/voter"
-	"braid/internal/membership"
-	"braid/internal/pki"
+	"braid/internal/serve/membership"
 )
 
 // Restore makes a stopped node the one voter of a ledger with a backup's records,

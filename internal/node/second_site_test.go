@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -53,6 +54,37 @@ func TestOneOfTwoSitesMakesAChangeButDoesNotConfirmIt(t *testing.T) {
 	back()
 	for _, command := range commands[:3] { // the output is not there to be dropped again
 		c.Do("a", command...)
+	}
+}
+
+func TestOneOfTwoSitesRunsASubmissionButDoesNotConfirmIt(t *testing.T) {
+	t.Parallel()
+	c, night := labtest.Start(t, labtest.Sites(2, 1)), t.TempDir() // a has the only vote
+	c.Must(os.WriteFile(filepath.Join(night, "first.sql"), []byte("SELECT 1 AS n"), 0o600))
+	c.Must(os.WriteFile(filepath.Join(night, "second.sql"), []byte("SELECT n + 1 AS n FROM first"), 0o600))
+	c.Do("a", "submit", "SELECT 0 AS n")
+	back := c.Fault("kill: b")
+
+	commands := [][]string{{"submit", "--name", "lone", "--request-id", "lone", "SELECT 3 AS n"}, {"submit", night, "--wait=false", "--request-id", "night"}}
+	for _, command := range append(commands, []string{"submit", "--name", "drawn", "SELECT 4 AS n"}) {
+		run := c.Command(c.Context(), "a", append(command, "--patience", "1s")...)
+		if printed, _ := run.CombinedOutput(); run.ProcessState.ExitCode() != 5 || !strings.Contains(string(printed), "recorded, but not confirmed") {
+			t.Errorf("%v gave %v while the other site was down:\n%s", command, run.ProcessState, printed)
+		}
+	}
+
+	back()
+	for _, command := range commands {
+		c.Do("a", command...)
+	}
+	for name, want := range map[string]string{"second": "2", "lone": "3", "drawn": "4"} {
+		c.Do("a", "wait", name)
+		if got := strings.Fields(c.Do("a", "get", name, "-")); got[len(got)-1] != want {
+			t.Errorf("%s gave %v", name, got)
+		}
+	}
+	if jobs := c.Do("a", "jobs"); strings.Count(jobs, "drawn") != 1 || strings.Count(jobs, "lone") != 1 {
+		t.Errorf("the wait for confirmation made more jobs:\n%s", jobs)
 	}
 }
 

@@ -19,12 +19,12 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
-	"braid/internal/origin"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/source/origin"
 )
 
 // A siege is one attacker's turn at a cluster of real nodes.

@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"braid/client"
-	"braid/internal/durable"
+	"braid/internal/base/durable"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/kernel/duck"
 	"braid/internal/ledger/voter"
-	"braid/internal/membership"
 	"braid/internal/mesh"
-	"braid/internal/piece"
-	"braid/internal/pki"
+	"braid/internal/serve/membership"
 )
 
 // firstInvitation is how long the token that Init makes is valid.
@@ -103,7 +104,7 @@ func Join(ctx context.Context, path string, c Config, address string, token pki.
 	if err != nil {
 		return err
 	}
-	welcome, err := membership.Join(ctx, address, token, c.member(), key)
+	welcome, err := membership.Join(ctx, address, token, c.member(), mesh.VersionWith(duck.Version()), key)
 	if err != nil {
 		return err
 	}

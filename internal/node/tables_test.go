@@ -14,10 +14,10 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/crash"
+	"braid/internal/base/crash"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
-	"braid/internal/piece"
 )
 
 // A model is the table m, whose column gen says which statement made it. Its other columns

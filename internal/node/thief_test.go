@@ -13,20 +13,20 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/auth"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
 	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
-	"braid/internal/lists"
 	"braid/internal/mesh"
 	"braid/internal/node"
-	"braid/internal/origin"
-	"braid/internal/piece"
-	"braid/internal/pki"
-	"braid/internal/site"
-	"braid/internal/store"
+	"braid/internal/run/site"
+	"braid/internal/serve/auth"
+	"braid/internal/source/origin"
+	"braid/internal/storage/lists"
+	"braid/internal/storage/store"
 )
 
 // A thief has the key of a/1, and runs no code of braid's that would hold it back.
@@ -185,7 +185,7 @@ func (t thief) loadAt(site piece.Site, token string) error {
 
 // writeUser also tries a true warrant on a changed record.
 func (t thief) writeUser() {
-	users, token := ledger.NewShelf[auth.User](t.book, "user"), client.NewToken()
+	users, token := ledger.NewCollection[auth.User](t.book, "user"), client.NewToken()
 	loader, err := users.Get(t.ctx(), "a-logs")
 	t.must(err)
 	for _, u := range []auth.User{
@@ -227,7 +227,7 @@ func (t thief) petition() {
 
 // poseAsSigner hopes to be shown an administrator's token. It copies a true signer's record.
 func (t thief) poseAsSigner() {
-	signers := ledger.NewShelf[pki.Warrant](t.book, "signer")
+	signers := ledger.NewCollection[pki.Warrant](t.book, "signer")
 	warrant, err := signers.Get(t.ctx(), "b/0")
 	t.must(err)
 	t.must(signers.Put(t.ctx(), "a/1", warrant))
@@ -255,7 +255,7 @@ func (t thief) bequeath() {
 		warrants = append(warrants, *warrant)
 	}
 	for _, warrant := range warrants {
-		t.must(ledger.NewShelf[fields](t.book, "decree").Put(t.ctx(), "a", fields{"Name": "a", "Heir": "b", "Warrant": warrant}))
+		t.must(ledger.NewCollection[fields](t.book, "decree").Put(t.ctx(), "a", fields{"Name": "a", "Heir": "b", "Warrant": warrant}))
 		to, err := t.book.BeginEmpty(t.ctx(), "own", "b/0")
 		t.must(err)
 		if err := t.call("b/0", "membership.Inherit", fields{"From": t.onlyLoad("own").ID, "To": to}); connect.CodeOf(err) != connect.CodeFailedPrecondition {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/pki"
 	"braid/internal/lab/labtest"
 	"braid/internal/node"
-	"braid/internal/pki"
 )
 
 func TestTheDoctorTellsAnotherVersionFromADarkSite(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // A Breakdown is the Refusal of a query on which the planner crashed, or passed

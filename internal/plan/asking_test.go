@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/piece"
+	"braid/internal/lab/tier"
 )
 
 // ask sends pieces along a chain of relays to a site that holds the rivals, and gives the pruned piece that arrives.
@@ -31,6 +32,7 @@ func (r *run) ask(stage *piece.Stage, chain, rivals []string) []string {
 
 // The kernel's tests fold rows as they are. Here the planner chooses the states, and what the reducer does with them.
 func TestPrunedPiecesEqualDuckDB(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 4, `CREATE TABLE t AS SELECT range AS id, range // 8 AS k, (hash(hash(range)) >> 1)::BIGINT AS h, md5(range::VARCHAR) AS s,
 		nullif(hash(hash(range), 5) % 8, 7)::INT AS n FROM range(24000)`)

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/bind"
+	"braid/internal/plan/lineage"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rewrite"
 	"braid/internal/plan/split"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // Rules lists all the rules of the planner: the logical ones, and then those that decide what crosses the links.
@@ -60,7 +61,10 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 			plan.scans = append(plan.scans, n)
 		}
 	})
+	graph := lineage.Trace(q)
+	plan.Lineage = rel.Each(q.Columns, func(c *rel.Column) []Origin { return graph.Of(c) })
 	job := split.Job{Query: q, Columns: b.columns, Rows: rowsBySite(b.Tables), Observed: b.Observed, Forgo: b.Forgo, Rate: b.Rate, KeySQL: b.keySQL, Folds: b.folds, TimeZone: b.TimeZone}
+	job.Residency = split.Residency{Lineage: graph, Tables: b.restricted()}
 	made := split.Stages(job)
 	plan.Stages, plan.Warnings, plan.Demands = made.Stages, made.Warnings, made.Demands
 	applied.Add(made.Applied...)

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"braid/internal/lab/tier"
 )
 
 var statement = regexp.MustCompile(`(?ms)^([A-Z(].*?);( -- \w+)?$`)
@@ -90,6 +92,7 @@ func TestUnsplitCorrelatedJoins(t *testing.T) {
 }
 
 func TestALimitEndsARecursion(t *testing.T) {
+	tier.Slow(t)
 	const counter = "WITH RECURSIVE n(n) AS (SELECT 1::BIGINT UNION ALL SELECT n + 1 FROM n)"
 	agreeOn(t, "CREATE TABLE w AS SELECT range AS k FROM range(2)",
 		counter+" FROM n LIMIT 3",
@@ -103,6 +106,7 @@ func TestALimitEndsARecursion(t *testing.T) {
 }
 
 func TestAnExistsOrALimitAboveAJoinEndsARecursion(t *testing.T) {
+	tier.Slow(t)
 	const counter = "WITH RECURSIVE n(n) AS (SELECT 1::BIGINT UNION ALL SELECT n + 1 FROM n)"
 	agreeOn(t, "CREATE TABLE w AS SELECT range AS k FROM range(3)",
 		counter+" FROM w WHERE EXISTS (FROM n WHERE n = 5)",
@@ -120,6 +124,7 @@ func TestAnExistsOrALimitAboveAJoinEndsARecursion(t *testing.T) {
 }
 
 func TestNoKindOfConditionFailsOnRowsThatAJoinHasDropped(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 2, `CREATE TABLE u AS SELECT range AS k, range % 2 = 0 AS sound, if(sound, range::VARCHAR, 'x') AS val, [val] AS vals, {v: val} AS s,
 			if(sound, '2024-01-03', 'no') AS day, if(sound, 1.5, 1e30)::DOUBLE AS big, if(sound, 65, -2000000000)::INT AS code, sound::INT AS one,
@@ -160,8 +165,9 @@ func TestAConditionThatCannotFailIsTriedOnlyOnce(t *testing.T) {
 	}
 }
 
-// The DuckDB within braid gets some of these wrong, so the answers are written out.
+// DuckDB 2.0.0 gets some of these wrong (M250), so the answers are written out.
 func TestExceptAndIntersectCompareByTheCollationOfEitherSide(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 2, "CREATE TABLE p AS FROM (VALUES ('Ann'), ('Bo'), ('Zed')) v(name); CREATE TABLE s AS FROM (VALUES ('ANN'), ('zed'), ('cy')) v(name)")
 	w.spread(t, "p", "rowid % 2", 1)
@@ -197,6 +203,7 @@ func TestASubqueryReadsOneItemOfAnUnnestThatIsGroupedBy(t *testing.T) {
 }
 
 func TestAConditionDoesNotFailOnRowsThatWereDroppedBelowIt(t *testing.T) {
+	tier.Slow(t)
 	agreeOn(t, `CREATE TABLE u AS SELECT range % 5 AS k, if(range % 5 < 2, range::VARCHAR, 'n/a') AS val FROM range(100);
 		CREATE TABLE w AS SELECT range AS k FROM range(2)`,
 		"WITH numeric AS (SELECT u.* FROM u JOIN w USING (k)) SELECT count(*) FROM numeric WHERE val::INT > 5",
@@ -253,5 +260,34 @@ func TestASubquerysOrderBreaksTies(t *testing.T) {
 		if problem := differ(got, must(w.rows(strings.ReplaceAll(query, "@", ", id DESC"))), r.plan.Columns, false); problem != "" {
 			t.Errorf("%s: %s", query, problem)
 		}
+	}
+}
+
+// M932
+func TestASetOperationIsSortedByTheItemThatAnExpressionRepeats(t *testing.T) {
+	const u = "CREATE TABLE u AS SELECT range AS id, range % 3 AS k FROM range(6)"
+	for name, q := range map[string]string{
+		"an unnest":               "(SELECT unnest([1, 2]), id FROM u) UNION (SELECT k, id FROM u) ORDER BY unnest([1, 2]), 2",
+		"inside a sorted query":   "SELECT * FROM ((SELECT unnest(list_value(1, 2)), id FROM u) UNION (SELECT k, id FROM u) ORDER BY unnest(list_value(1, 2)), 2) ORDER BY COLUMNS(*) DESC",
+		"an alias hides a column": "SELECT -id AS id FROM u UNION SELECT k FROM u ORDER BY -id LIMIT 2",
+		"a constant":              "SELECT 1 + 1 AS c, id FROM u UNION ALL SELECT k, id FROM u ORDER BY 1 + 1, id LIMIT 3",
+	} {
+		t.Run(name, func(t *testing.T) { agreeOn(t, u, q) })
+	}
+}
+
+// An aggregate belongs to the query whose columns it reads, and gives that query one row even if its WHERE passes none.
+func TestAnAggregateInASubqueryThatNobodyReadsStillCounts(t *testing.T) {
+	const u = "CREATE TABLE u AS SELECT range AS id, range % 3 AS k FROM range(6)"
+	for name, q := range map[string]string{
+		"EXISTS":            "SELECT id FROM u a WHERE EXISTS (SELECT (SELECT max(b.k)) FROM u b WHERE b.id = a.id + 3)",
+		"NOT EXISTS":        "SELECT id FROM u a WHERE NOT EXISTS (SELECT (SELECT max(b.k)) FROM u b WHERE b.id = a.id + 3)",
+		"EXISTS as a value": "SELECT id, EXISTS (SELECT (SELECT min(c.id) FROM u c WHERE c.k < max(b.k)) FROM u b WHERE b.id = a.id + 3) FROM u a",
+		"order of EXISTS":   "SELECT id FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.id = a.id + 3 ORDER BY (SELECT max(b.k)))",
+		"order of IN":       "SELECT id FROM u a WHERE k IN (SELECT 1 FROM u b WHERE b.id = a.id + 3 ORDER BY (SELECT max(b.k)))",
+		"order of a scalar": "SELECT id, (SELECT 1 FROM u b WHERE b.id = a.id + 3 ORDER BY (SELECT max(b.k))) FROM u a",
+		"order of LATERAL":  "SELECT id, one FROM u a, LATERAL (SELECT 1 AS one FROM u b WHERE b.id = a.id + 3 ORDER BY (SELECT max(b.k)))",
+	} {
+		t.Run(name, func(t *testing.T) { agreeOn(t, u, q) })
 	}
 }

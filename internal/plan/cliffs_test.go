@@ -5,13 +5,15 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/piece"
+	"braid/internal/lab/tier"
 )
 
 // The night's tables are never larger in this test, but the planner is told that they are, and that each
 // stage has seen as much more. So a plan that is as good at every size does the same work at every size.
 func TestNoJobHasACliffUpToFullSize(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	// Ten times the data may cost twelve times the work.
 	const mostGrowth = 1.2
@@ -77,6 +79,7 @@ func (r *run) inputRows(side piece.Side) (rows int64) {
 // Sorting must pick the very values that DuckDB's quantiles do, and round between them as they do, in
 // groups of every size from none to a few hundred. As text, not even a float may be a bit out.
 func TestQuantilesBySortingEqualDuckDB(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 3, `CREATE TABLE t AS SELECT range AS id, floor(pow(400, hash(range) % 1000 / 1000))::INT AS k,
 		CASE WHEN id % 7 > 0 THEN (hash(-range) % 2000001)::BIGINT - 1000000 END AS n FROM range(3000)`)
@@ -105,6 +108,7 @@ func TestQuantilesBySortingEqualDuckDB(t *testing.T) {
 
 // One key has 72 MB of values, and a slot has 64 MB for DuckDB.
 func TestOneKeyNeedNotFitInMemory(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 2, "CREATE TABLE t AS SELECT range AS id, (range % 1000 = 0)::INT AS k FROM range(900000)")
 	w.spread(t, "t", "id % 2", 4)

@@ -12,10 +12,10 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/bind"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // nestedCollation stands for the collations of texts within a list, struct, map or union, which are not kept.
@@ -108,35 +108,6 @@ func (d *duck) readThrough(tree syntax.Node, table, selectList string) error {
 		maps.Copy(ref, subquery)
 	}
 	return nil
-}
-
-// fenceCollatedOperands gives OFFSET 0 to the operands of each EXCEPT and INTERSECT at which a collation may be at work.
-// Without that, DuckDB 2.0.0 can ignore a COLLATE on the right. 2.0.1 does not.
-func (d *duck) fenceCollatedOperands(tree syntax.Node) error {
-	inEntry := tree.Any(func(n syntax.Node) bool { return n["cte_map"] != nil && bind.Collates(n.Child("cte_map")) })
-	picks := func(n syntax.Node) bool {
-		kind := n.Text("setop_type")
-		return (kind == "EXCEPT" || kind == "INTERSECT") && (inEntry || bind.Collates(n))
-	}
-	return syntax.Rewrite(d.ask, tree, picks, func(n syntax.Node) error {
-		for _, operand := range n.Children("children") {
-			fence, err := syntax.Parse(d.ask, "SELECT 1 UNION ALL (SELECT 1 LIMIT 0) OFFSET 0")
-			if err != nil {
-				return err
-			}
-			if slices.ContainsFunc(operand.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "LIMIT_MODIFIER" }) {
-				// A union with no further rows takes the OFFSET. A subquery would hide the select list from the ORDER BY above.
-				none := operand.Clone()
-				none["modifiers"] = fence.Children("children")[1]["modifiers"]
-				fence["children"] = []any{map[string]any(operand.Clone()), map[string]any(none)}
-				clear(operand)
-				maps.Copy(operand, fence)
-			} else {
-				operand["modifiers"] = append(operand.List("modifiers"), fence.List("modifiers")...)
-			}
-		}
-		return nil
-	})
 }
 
 // textsIn gives an expression for each text within a value. A table's definition does not show the collation of a nested one.

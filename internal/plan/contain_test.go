@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/crash"
+	"braid/internal/base/crash"
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/plan"
 )
 
@@ -49,6 +50,7 @@ const (
 )
 
 func TestQueriesThatExhaustThePlannerAreRefused(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, sql := range map[string]string{
 		"aliases that double": "SELECT hour AS a0" + chain(40, ", a%[2]d + a%[2]d AS a%[1]d") + " FROM logs",
@@ -89,6 +91,7 @@ func TestDeepQueriesArePlannedOrRefusedByDuckDB(t *testing.T) {
 
 // A filter is not evaluated when it is planned, but later: over partitions, and over splits.
 func TestAFilterThatNeverEndsIsRefusedWhereItIsEvaluated(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	q, p := overLogs("SELECT count(*) FROM logs WHERE hour = "+endless), smallPool(t, time.Second)
 	made, err := plan.Make(t.Context(), pool, q)
@@ -115,6 +118,7 @@ func TestPruningManySplitsKeepsTheRightOnes(t *testing.T) {
 }
 
 func TestABugInThePlannerRefusesOnlyTheQueryThatMeetsIt(t *testing.T) {
+	tier.Slow(t)
 	dir := t.TempDir()
 	t.Setenv(crash.DirEnv, dir)
 	for _, c := range []struct {

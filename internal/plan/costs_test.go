@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 // A cost is bytes between sites, and processor time.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/ddl"
+	"braid/internal/base/ddl"
 	"braid/internal/kernel"
 	"braid/internal/plan/expand"
 	"braid/internal/plan/syntax"

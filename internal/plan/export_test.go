@@ -1,7 +1,7 @@
 package plan
 
 import (
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 )
 

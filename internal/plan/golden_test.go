@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan"
 	"braid/internal/plan/rel"
 )

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"braid/internal/kernel"
+	"braid/internal/lab/tier"
 	"braid/internal/plan"
 )
 
@@ -17,6 +18,7 @@ import (
 // rows) or anywhere (10,000 million). If DuckDB builds a hash table of those pairs it
 // spills, and if it streams them it does hundreds of times the work.
 func TestJoinOrderKeepsIntermediateResultsSmall(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 3, `
 		CREATE TABLE place AS SELECT range AS id, range % 2 AS country FROM range(100000);

@@ -12,7 +12,8 @@ import (
 	"sync"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/plan"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -27,6 +28,7 @@ const mutantsPerWorld = 100
 // A difference is excused only if DuckDB itself differs in the same respect when
 // what the query leaves open is varied (see otherAnswers).
 func TestMutatedQueries(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	tally := &tally{outcomes: map[string]outcome{}}
 	t.Cleanup(func() { t.Log(tally) })
@@ -363,6 +365,7 @@ func always(o oracle) any { return must(syntax.Parse(o.ask, "SELECT true")).List
 
 // The oracle must excuse what a query leaves open, and nothing else.
 func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	o := startOracle(randomTables(rand.New(rand.NewPCG(2, 2))))
 	defer o.stop()

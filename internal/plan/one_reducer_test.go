@@ -7,7 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 )
 
 // oneReducer has the only TPC and benchmark queries that may send rows to one reducer, with the
@@ -55,6 +56,7 @@ func (b benchmark) world(t *testing.T) *world {
 }
 
 func TestBenchmarkJobsAreSplit(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, scenario := range benchmarks(t) {
 		w := scenario.world(t)

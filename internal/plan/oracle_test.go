@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
 	"braid/internal/plan"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"

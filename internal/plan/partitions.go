@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/period"
-	"braid/internal/piece"
 	"braid/internal/plan/reach"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/split"
@@ -39,8 +39,8 @@ type PartitionQuestion struct {
 	// Asked is for the partitions that the query asks for, and not for those that it may read. The answer then has a list for
 	// each filter that can be followed down to the table, and for each scan whose filter none of those says more exactly.
 	Asked bool
-	// Ranked and Due serve Asked where a filter must be scanned for the times at which it holds; see reach.Focus.
-	Ranked, Due []string
+	// Beyond are those of the Partitions that lie far in the future. They serve Asked; see reach.Filter.Asking.
+	Beyond []string
 }
 
 // A PartitionAnswer lists, for each scan of the table, the partitions that its filter may pass.
@@ -91,8 +91,7 @@ func (q PartitionQuestion) answer(d *duck, plan *Plan) PartitionAnswer {
 	}
 	var asked PartitionAnswer
 	for _, filter := range filters {
-		passed, named := filter.Naming(d.ask, scans[0].Table.Columns, q.Partitions, reach.Focus{Ranked: q.Ranked, Due: q.Due})
-		asked = append(asked, named...)
+		passed := filter.Asking(d.ask, scans[0].Table.Columns, q.Partitions, q.Beyond)
 		// Of "month = 1 AND day IN (VALUES (4))" only the month reaches the scan, but the query asks for one day.
 		if asked = append(asked, passed); filter.TakesValuesFromElsewhere() && len(passed) > 0 {
 			read = rel.Keep(read, func(scan []string) bool { return !isSubsequence(passed, scan) })

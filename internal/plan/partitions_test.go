@@ -5,7 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/plan"
 )
 
@@ -28,6 +29,7 @@ type namingCase struct {
 }
 
 func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *testing.T) {
+	tier.Slow(t)
 	const running = "FROM (SELECT *, sum(x) OVER (ORDER BY batch) FROM n) WHERE "
 	wantNamed(t, []namingCase{
 		{"batch=1", "batch=2", []string{

@@ -24,12 +24,13 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
-	"braid/internal/piece"
 	"braid/internal/plan/bind"
+	"braid/internal/plan/lineage"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // A Query is all that a plan is made from.
@@ -51,6 +52,8 @@ type Query struct {
 	Forgo    []piece.Saving
 	// Rate is a usual link's bytes a second, if it is known.
 	Rate int64
+	// Regions says where the values of the restricted ones among the Tables must stay, by their names.
+	Regions map[string]piece.Regions
 }
 
 // A Plan is a job's stages, each after those that it reads. The last one's
@@ -63,11 +66,16 @@ type Plan struct {
 	Rules []string
 	// Demands has a guess for each stage of a query.
 	Demands []piece.Demand
+	// Lineage lists, for each of the Columns, the columns of the query's tables that its values are computed from.
+	Lineage [][]Origin
 
 	// These are only in the child that made the plan.
 	scans []*rel.Node
 	tree  syntax.Node
 }
+
+// An Origin is a column of one of a query's tables.
+type Origin = lineage.Origin
 
 // A Refusal is an error in the user's SQL, in words for that user.
 type Refusal = syntax.Refusal
@@ -86,7 +94,9 @@ var listTables = contained("plan.Tables", func(d *duck, sql string) ([]string, e
 // Make plans a query. An error that is the user's is a *Refusal.
 func Make(ctx context.Context, pool *kernel.Pool, q Query) (*Plan, error) {
 	if q.Program != nil { // which has no SQL to go wrong, and may have many bytes
-		return Stream(q.Tables[0], *q.Program), nil
+		p := Stream(q.Tables[0], *q.Program)
+		p.confineProgram(q)
+		return p, p.confine(q)
 	}
 	return makePlan(ctx, pool, q)
 }
@@ -94,6 +104,19 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (*Plan, error) {
 var makePlan = contained("plan.Make", (*duck).plan)
 
 func (d *duck) plan(q Query) (*Plan, error) {
+	b, err := newBuilder(d, q)
+	if err != nil {
+		return nil, err
+	}
+	p, err := b.build()
+	if err != nil {
+		return nil, err
+	}
+	return p, p.confine(q)
+}
+
+// newBuilder checks a query, and fixes all that its answer depends on but its tables' rows.
+func newBuilder(d *duck, q Query) (*builder, error) {
 	if err := d.setTimeZone(q.TimeZone); err != nil {
 		return nil, err
 	}
@@ -126,18 +149,18 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	if err := d.refuseUnstorableVariants(sql, tables, columns); err != nil {
 		return nil, err
 	}
+	if err := d.refuseWrongMidnights(sql, q.TimeZone, tables); err != nil {
+		return nil, err
+	}
 	if err := d.restoreCollations(tree, tables); err != nil {
 		return nil, err
 	}
 	if err := d.keepCollations(q, tree, tables, columns); err != nil {
 		return nil, err
 	}
-	if err := d.fenceCollatedOperands(tree); err != nil {
-		return nil, err
-	}
 	b := builder{duck: d, Query: q, tree: tree, columns: columns}
 	b.Tables = tables // only those that the query names
-	return b.build()
+	return &b, nil
 }
 
 // parse gives a checked tree, and SQL for it that DuckDB can bind: the user's own, if that will do.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan"
 	"braid/internal/plan/rel"
 )

@@ -8,8 +8,9 @@ import (
 	"strconv"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
-	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/split"
 	"braid/internal/plan/syntax"
@@ -25,7 +26,7 @@ func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []pi
 	return passing(splits, verdicts), nil
 }
 
-func passing(splits []piece.Split, verdicts []piece.Verdict) (kept []piece.Split) {
+func passing(splits []piece.Split, verdicts []piece.FilterMatch) (kept []piece.Split) {
 	for i, s := range splits {
 		if s.Meets = verdicts[i].Meets; !verdicts[i].Skip {
 			kept = append(kept, s)
@@ -50,7 +51,7 @@ func NewPruner(pool *kernel.Pool, scan *piece.Scan) *Pruner {
 func (p *Pruner) Columns() []string { return p.columns }
 
 // Judge gives a verdict for each split.
-func (p *Pruner) Judge(ctx context.Context, splits []piece.Split) (verdicts []piece.Verdict, err error) {
+func (p *Pruner) Judge(ctx context.Context, splits []piece.Split) (verdicts []piece.FilterMatch, err error) {
 	ask := func(sql string, args ...string) (rows [][]string, _ error) {
 		rows, err = askOfSplits(ctx, p.pool, statement{sql, args, p.timeZone})
 		return rows, err
@@ -88,15 +89,15 @@ var statistics = []string{"min", "max", "some", "single", "full"}
 
 // A boundsQuestion asks DuckDB what the statistics of some splits say of a scan's filter.
 type boundsQuestion struct {
-	sql     string // empty if they can say nothing
+	sql     func(facts []string) string // nil if they can say nothing
 	columns []string
 	// known has recent verdicts by their facts. Under a filter on a partition's columns, a load
 	// and all its splits have the same facts, and so cost one question between them.
-	known map[string]piece.Verdict
+	known map[string]piece.FilterMatch
 }
 
 func questionOf(scan *piece.Scan) *boundsQuestion {
-	q := &boundsQuestion{known: map[string]piece.Verdict{}}
+	q := &boundsQuestion{known: map[string]piece.FilterMatch{}}
 	if scan.Keep == "" {
 		return q
 	}
@@ -124,15 +125,19 @@ func questionOf(scan *piece.Scan) *boundsQuestion {
 			selected = append(selected, value+" AS "+split.Bound(statistic, c.Name))
 		}
 	}
-	q.sql = fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]'))
-		WITH ORDINALITY splits(facts, place)) ORDER BY place`, asked, strings.Join(selected, ", "))
+	q.sql = func(facts []string) string {
+		// With a parameter in place of this literal, DuckDB would bind the query again to run it.
+		return fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM unnest(from_json(%s, '[["VARCHAR"]]'))
+			WITH ORDINALITY splits(facts, place)) ORDER BY place`,
+			asked, strings.Join(selected, ", "), sqltext.Quote("["+strings.Join(facts, ",")+"]"))
+	}
 	return q
 }
 
 // judge skips no split of which DuckDB cannot tell. The scan itself will then say what is wrong.
-func (q *boundsQuestion) judge(ask syntax.Ask, splits []piece.Split) []piece.Verdict {
-	if q.sql == "" {
-		return make([]piece.Verdict, len(splits))
+func (q *boundsQuestion) judge(ask syntax.Ask, splits []piece.Split) []piece.FilterMatch {
+	if q.sql == nil {
+		return make([]piece.FilterMatch, len(splits))
 	}
 	if len(q.known) > splitsAtOnce {
 		clear(q.known)
@@ -141,16 +146,16 @@ func (q *boundsQuestion) judge(ask syntax.Ask, splits []piece.Split) []piece.Ver
 	var unknown []string
 	for _, f := range facts {
 		if _, known := q.known[f]; !known {
-			q.known[f], unknown = piece.Verdict{}, append(unknown, f)
+			q.known[f], unknown = piece.FilterMatch{}, append(unknown, f)
 		}
 	}
 	if len(unknown) > 0 {
-		rows, err := ask(q.sql, "["+strings.Join(unknown, ",")+"]")
+		rows, err := ask(q.sql(unknown))
 		for i := 0; i < len(unknown) && err == nil && len(rows) == len(unknown); i++ {
 			q.known[unknown[i]] = verdictOf(rows[i])
 		}
 	}
-	return rel.Each(facts, func(f string) piece.Verdict { return q.known[f] })
+	return rel.Each(facts, func(f string) piece.FilterMatch { return q.known[f] })
 }
 
 // factsOf is a JSON array of a split's statistics.
@@ -163,8 +168,8 @@ func (q *boundsQuestion) factsOf(s piece.Split) string {
 	return string(text)
 }
 
-func verdictOf(row []string) piece.Verdict {
-	verdict := piece.Verdict{Skip: row[0] == "true"}
+func verdictOf(row []string) piece.FilterMatch {
+	verdict := piece.FilterMatch{Skip: row[0] == "true"}
 	for bit, met := range row[1:] {
 		if met == "true" {
 			verdict.Meets |= 1 << bit

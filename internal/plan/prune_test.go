@@ -6,7 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/plan"
 	"braid/internal/plan/rel"
 )
@@ -42,6 +43,7 @@ func randomFilter(g *generator, depth int) string {
 }
 
 func TestPruningNeverSkipsAMatchingRow(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const splits, filters = 12, 150
 	for i, zone := range []string{"UTC", "America/New_York"} {
@@ -82,5 +84,5 @@ func (w *world) checkPruning(t *testing.T, zone, condition string) (skipped int)
 			t.Errorf("%s in %s: %s of the 3 rows of split %d match, and the verdict is %+v", condition, zone, matching[i][0], i, verdict)
 		}
 	}
-	return len(rel.Keep(verdicts, func(v piece.Verdict) bool { return v.Skip }))
+	return len(rel.Keep(verdicts, func(v piece.FilterMatch) bool { return v.Skip }))
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"braid/internal/lab/tier"
 )
 
 var (
@@ -19,6 +21,7 @@ const queriesPerWorld = 50
 // TestRandomQueries draws tables, their places, queries and the sizes that the
 // planner is told, and compares every answer with plain DuckDB's.
 func TestRandomQueries(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for seed := *randomSeed; seed < *randomSeed+*randomWorlds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // fixReadings gives each reading of the clock or the session in a tree the value that it had at submission.

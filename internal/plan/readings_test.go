@@ -5,12 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/lab/tier"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 )
 
 // Each query is written with a word as a name, and with CLOCK or USER where it means the reading.
 func TestWordsAreColumnsWhereDuckDBTakesThemSo(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 2, `CREATE TABLE t AS SELECT range AS id, DATE '2020-01-01' + range::INT AS day FROM range(6);
 		CREATE TABLE stamps AS SELECT range AS id, 7 AS "current_date", 'ada' AS "user" FROM range(2)`)

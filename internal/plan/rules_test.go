@@ -12,7 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/plan"
 	"braid/internal/plan/rule"
 )
@@ -69,6 +70,7 @@ var ruleTests = map[string]ruleTest{
 	"quantile-by-sorting":  {nearMiss: "SELECT shelf, median(DISTINCT price) FROM orders GROUP BY shelf"},
 	"quantile-bracketing":  {nearMiss: "SELECT median(DISTINCT price) FROM orders"},
 
+	"window-by-ranges":    {nearMiss: "SELECT id, lag(nullif(item, 3) IGNORE NULLS) OVER (ORDER BY id) FROM orders"},
 	"rank-limit-pushdown": {nearMiss: "SELECT item, id FROM orders QUALIFY row_number(ORDER BY note) OVER (PARTITION BY item ORDER BY id DESC ROWS 5 PRECEDING) <= 2"},
 	"limit-pushdown":      {nearMiss: "SELECT id FROM orders ORDER BY note OFFSET 29995"},
 }
@@ -76,6 +78,7 @@ var ruleTests = map[string]ruleTest{
 // TestRules shows of each rule that it applies to its example and not to its near miss, that both
 // then have DuckDB's answer, and that the rule's own account of what it does has that answer too.
 func TestRules(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newShop(t)
 	for _, r := range plan.Rules {
@@ -147,13 +150,13 @@ func TestEveryRuleIsListedAndDocumented(t *testing.T) {
 			}
 		}
 	}
-	guide := string(must(os.ReadFile("../../docs/sql.md")))
+	guide := string(must(os.ReadFile("../../docs/planner.md")))
 	for _, r := range plan.Rules {
 		if listed = append(listed, r.Name); r.Why == "" || r.Before == r.After {
 			t.Errorf("%s does not say what it does and why", r.Name)
 		}
 		if !strings.Contains(guide, "`"+r.Name+"`") {
-			t.Errorf("docs/sql.md does not tell of %s, which `braid explain` may show", r.Name)
+			t.Errorf("docs/planner.md does not tell of %s, which `braid explain` may show", r.Name)
 		}
 	}
 	slices.Sort(declared)

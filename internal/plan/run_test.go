@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/decide/sample"
 	"braid/internal/kernel"
-	"braid/internal/piece"
 	"braid/internal/plan"
-	"braid/internal/sample"
 )
 
 // A run does a job's tasks in one process, as the driver would have them done,
@@ -40,6 +40,12 @@ type run struct {
 	// asks sends pieces by outlines wherever the plan allows it, and pruned counts those that lost values on the way.
 	asks   bool
 	pruned int
+	// shelf, if set, has the slices that the run may read, and takes those that it makes.
+	shelf   *shelf
+	zone    string
+	regions map[string]piece.Regions
+	// done, if set, is shown each task and what it wrote.
+	done func(kernel.Task, kernel.Result)
 
 	dir    string
 	query  plan.Query
@@ -65,6 +71,7 @@ type mapped struct {
 	files   [][]string // by site
 	keys    []piece.Key
 	bytes   int64
+	sent    int64
 	samples []sample.Share
 }
 
@@ -79,7 +86,7 @@ func must[T any](value T, err error) T {
 }
 
 func (w *world) newRun(t testing.TB, seed uint64, scale int64) *run {
-	return &run{world: w, ctx: t.Context(), pool: pool, random: rand.New(rand.NewPCG(seed, 1)), scale: scale, groups: 3,
+	return &run{world: w, ctx: t.Context(), pool: pool, random: rand.New(rand.NewPCG(seed, 1)), scale: scale, groups: 3, shelf: w.sharedShelf(),
 		mapped: map[piece.ID]*mapped{}, parts: map[piece.ID][]located{}}
 }
 
@@ -138,7 +145,8 @@ func (r *run) play(query string, use func(parts []string) error) (err error) {
 	}()
 	r.dir = must(os.MkdirTemp(r.world.dir, ""))
 	defer os.RemoveAll(r.dir)
-	r.query = plan.Query{SQL: query, Now: now, Tables: scaled(r.tables, r.scale), Observed: map[piece.ID]piece.Observed{}, Forgo: r.forgo}
+	r.query = plan.Query{SQL: query, Now: now, Tables: scaled(r.tables, r.scale), Observed: map[piece.ID]piece.Observed{}, Forgo: r.forgo, TimeZone: r.zone}
+	r.query.Regions = r.regions
 	for r.step() {
 	}
 	r.undone = len(r.parts) - len(r.plan.Stages)
@@ -182,9 +190,16 @@ func (r *run) do(task kernel.Task) kernel.Result {
 	for _, id := range before(*task.Stage) {
 		task.Wholes[id] = paths(r.parts[id])
 	}
+	if task.Op == kernel.Map && task.Batch%2 == 0 && task.Stage.UngroupedOf(task.Side) != nil { // so that both ways of grouping meet
+		u := *task.Stage.UngroupedOf(task.Side)
+		task.Stage, task.Rows, u.Keys = new(*task.Stage), 1<<30, 1<<30
+		task.Stage.Ungrouped = []piece.Ungrouped{u}
+	}
 	result, err := r.pool.Run(r.ctx, task)
 	must(result, cmp.Or(context.Cause(r.ctx), err))
-	r.cpu += result.CPU
+	if r.cpu += result.CPU; r.done != nil {
+		r.done(task, result)
+	}
 	return result
 }
 
@@ -198,20 +213,28 @@ func (r *run) inputs(side piece.Side, site int) (files []string) {
 	return files
 }
 
+func (r *run) batches(stage *piece.Stage, side, site int, inputs []string) (tasks []kernel.Task) {
+	for len(inputs) > 0 {
+		n := 1 + r.random.IntN(len(inputs))
+		if r.steady && stage.Sides[side].Scan != nil {
+			n = 1
+		}
+		tasks, inputs = append(tasks, kernel.Task{Op: kernel.Map, Stage: stage, Side: side, Share: site, Batch: len(tasks), Inputs: inputs[:n]}), inputs[n:]
+	}
+	return tasks
+}
+
 func (r *run) mapStage(stage *piece.Stage) {
 	m, seen := &mapped{stage: stage, files: make([][]string, r.sites), samples: make([]sample.Share, r.sites)}, piece.Observed{}
 	for i, side := range stage.Sides {
 		sum, weights := piece.ObservedSide{}, map[string]int64{}
+		kept := r.slicesOf(stage, i)
 		for site := range r.sites {
-			inputs := r.inputs(side, site)
 			var files []sample.File
-			for batch := 0; len(inputs) > 0; batch++ {
-				n := 1 + r.random.IntN(len(inputs))
-				if r.steady && side.Scan != nil {
-					n = 1
-				}
-				result := r.do(kernel.Task{Op: kernel.Map, Stage: stage, Side: i, Share: site, Batch: batch, Inputs: inputs[:n]})
-				m.files[site], inputs = append(m.files[site], result.Outputs[0].Path), inputs[n:]
+			rest := slices.DeleteFunc(r.inputs(side, site), func(path string) bool { return kept.covers[path] })
+			for _, task := range append(r.batches(stage, i, site, rest), r.batches(kept.stage, i, site, kept.parts[site])...) {
+				result := r.do(task)
+				m.files[site] = append(m.files[site], result.Outputs[0].Path)
 				sum.Rows, sum.Bytes = sum.Rows+result.Outputs[0].Rows*r.scale, sum.Bytes+result.Tight*r.scale
 				m.bytes += result.Tight
 				files = append(files, sample.File{Rows: result.Outputs[0].Rows, Bytes: result.Tight, Marks: result.Sample})
@@ -291,6 +314,7 @@ func (r *run) gather(stage *piece.Stage, pieces []located) (site int, inputs []s
 	slices.SortStableFunc(pieces, func(a, b located) int { return cmp.Compare(sizeOf(b.path), sizeOf(a.path)) })
 	for _, p := range pieces[1:] {
 		r.sent += sizeOf(p.path)
+		r.mapped[stage.ID].sent += sizeOf(p.path)
 	}
 	if inputs = paths(pieces); r.asks && len(stage.Extremes) > 0 {
 		inputs = append(inputs[:1], r.ask(stage, inputs[1:], inputs[:1])...)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"braid/internal/lab/tier"
 )
 
 // shop has a hot customer, 0, and orders that lie at the site of their region.
@@ -19,6 +21,7 @@ CREATE TABLE customers AS SELECT i AS customer, draw(i, 10, 10000) AS credit, md
 // Each way of sending less must be chosen where it is meant to be, give the
 // right answer, and send no more than is given here. Orders alone are 700 KB.
 func TestSavings(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newShop(t)
 	for _, c := range []saving{
@@ -98,6 +101,7 @@ func (c saving) try(t *testing.T, w *world, scale int64, groups int) {
 
 // The driver asks before sending only the columns that a stage names as its extremes.
 func TestWideMinimumsAndMaximumsAreNamed(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newShop(t)
 	for aggregates, want := range map[string][]int{
@@ -107,7 +111,8 @@ func TestWideMinimumsAndMaximumsAreNamed(t *testing.T) {
 		"max(length(note) > 9), sum(price)":   nil,
 		"max(note), count(DISTINCT item)":     nil, // two sides
 		"max(note), max(price::FLOAT)":        nil, // only DuckDB orders those
-		"max(note::BLOB)":                     nil,
+		"max(note::BLOB)":                     {1},
+		"max(note), max([id])":                nil,
 	} {
 		r := w.newRun(t, 1, 2000)
 		r.verify(t, "SELECT shelf, "+aggregates+" FROM orders GROUP BY shelf", false)

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan"
 )
 

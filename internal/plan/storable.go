@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // unstorable says what an output cannot hold of a type, if anything.
@@ -45,19 +45,11 @@ func (d *duck) refuseUnstorableVariants(sql string, tables []Table, columns []pi
 	if !slices.ContainsFunc(columns, func(c piece.Column) bool { return c.Type == "VARIANT" }) {
 		return nil
 	}
-	rows, err := d.askAfter(emptyViews(tables), "SELECT json_serialize_plan("+sqltext.Quote(sql)+", optimize := false, skip_null := true)")
+	bound, err := d.boundPlan(sql, tables)
 	if err != nil {
 		return err
 	}
-	var bound syntax.Node
-	if err := json.Unmarshal([]byte(notFinite.ReplaceAllString(rows[0][0], `"value":0`)), &bound); err != nil {
-		return fmt.Errorf("read the bound plan: %w", err)
-	}
-	if bound.Any(func(n syntax.Node) bool {
-		return n.Text("type") == "OPERATOR_CAST" && slices.ContainsFunc(n.Children("arguments"), func(from syntax.Node) bool {
-			return makesUnstorableVariant(from, n.Child("return_type"))
-		})
-	}) {
+	if hasCast(bound, makesUnstorableVariant) {
 		return &Refusal{Reason: "an output cannot hold a VARIANT of an INTERVAL, TIMETZ, TIME_NS, TIMESTAMP_S, TIMESTAMP_MS, BIT, BIGNUM or GEOMETRY, " +
 			"which Parquet cannot store; cast that value to VARCHAR first"}
 	}
@@ -69,14 +61,37 @@ var notFinite = regexp.MustCompile(`"value":(NaN|-?Infinity)`)
 
 // makesUnstorableVariant reports whether a cast has a VARIANT in its result, and loses a type that no VARIANT can store.
 func makesUnstorableVariant(from, to syntax.Node) bool {
-	count := func(typ syntax.Node, ids ...string) (found int) {
-		typ.Walk(func(n syntax.Node) bool {
-			if slices.Contains(ids, n.Text("id")) {
-				found++
-			}
-			return true
-		})
-		return found
+	return countTypes(to, "VARIANT") > 0 && countTypes(from, notInVariants...) > countTypes(to, notInVariants...)
+}
+
+// boundPlan is DuckDB's plan for a query over empty tables, before it is optimized.
+func (d *duck) boundPlan(sql string, tables []Table) (bound syntax.Node, _ error) {
+	rows, err := d.askAfter(emptyViews(tables), "SELECT json_serialize_plan("+sqltext.Quote(sql)+", optimize := false, skip_null := true)")
+	if err != nil {
+		return nil, err
 	}
-	return count(to, "VARIANT") > 0 && count(from, notInVariants...) > count(to, notInVariants...)
+	if err := json.Unmarshal([]byte(notFinite.ReplaceAllString(rows[0][0], `"value":0`)), &bound); err != nil {
+		return nil, fmt.Errorf("read the bound plan: %w", err)
+	}
+	return bound, nil
+}
+
+// hasCast reports whether a bound plan has a cast whose two types pass a test.
+func hasCast(bound syntax.Node, test func(from, to syntax.Node) bool) bool {
+	return bound.Any(func(n syntax.Node) bool {
+		return n.Text("type") == "OPERATOR_CAST" && slices.ContainsFunc(n.Children("arguments"), func(from syntax.Node) bool {
+			return test(from, n.Child("return_type"))
+		})
+	})
+}
+
+// countTypes counts the parts of a bound plan's type that have one of some names.
+func countTypes(typ syntax.Node, ids ...string) (found int) {
+	typ.Walk(func(n syntax.Node) bool {
+		if slices.Contains(ids, n.Text("id")) {
+			found++
+		}
+		return true
+	})
+	return found
 }

@@ -2,11 +2,14 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/plan/lineage"
+	"braid/internal/plan/rel"
 )
 
 // Stream plans a map-reduce program over a table. The mapper gets a line for each
@@ -37,5 +40,7 @@ func Stream(table Table, program piece.Program) *Plan {
 	for _, site := range table.Sites {
 		stage.Bytes += site.Bytes
 	}
-	return &Plan{Stages: []piece.Stage{stage}, Columns: stage.Columns}
+	all := rel.Each(table.Columns, func(c piece.Column) Origin { return lineage.NewOrigin(table.Name, c.Name) })
+	slices.SortFunc(all, Origin.Compare)
+	return &Plan{Stages: []piece.Stage{stage}, Columns: stage.Columns, Lineage: slices.Repeat([][]Origin{all}, len(stage.Columns))}
 }

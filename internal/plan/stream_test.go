@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/piece"
 )
 
 // stream runs a program's stage over two maps of the same four rows.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strconv"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )

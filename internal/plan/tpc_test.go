@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"testing"
+
+	"braid/internal/lab/tier"
 )
 
 var tpcScale = flag.Float64("tpc", 0, "run the TPC queries at this scale factor with true sizes, and log its bytes")
@@ -13,6 +15,7 @@ func TestTPCH(t *testing.T) {
 }
 
 func TestTPCDS(t *testing.T) {
+	tier.Slow(t)
 	testTPC(t, "CALL dsdgen(sf = %g)", "FROM tpcds_queries()")
 }
 

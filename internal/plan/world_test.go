@@ -14,8 +14,8 @@ import (
 
 	_ "github.com/duckdb/duckdb-go/v2"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/piece"
 	"braid/internal/plan"
 )
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
 	"braid/internal/ledger"
-	"braid/internal/order"
-	"braid/internal/piece"
 )
 
 // An audit is a trial's own account.
@@ -15,6 +15,7 @@ type audit struct {
 	steps   map[piece.ID]*step
 	layouts map[piece.ID]*order.Layout
 	feeds   map[piece.ID]*order.Feed
+	fed     map[stageOf]fedBy // the latest
 	// mapped has every run of every batch, by share and then batch.
 	mapped  map[shareOf]map[int][][]row
 	batches map[shareOf]int // as leads count them
@@ -52,6 +53,7 @@ type ownedFile struct {
 
 func newAudit() audit {
 	return audit{
+		fed:         map[stageOf]fedBy{},
 		namings:     map[piece.ID][]*order.Layout{},
 		wholes:      map[ownedFile]bool{},
 		outlineRuns: map[piece.ID]piece.Fingerprint{},
@@ -121,6 +123,9 @@ func (w *trial) naming(label lead.Label, cover piece.Cover) *order.Layout {
 		if layout.Open&cover == 0 && run == label.Run {
 			return layout
 		}
+	}
+	if layout := w.expecting(label, cover); layout != nil {
+		return layout
 	}
 	w.violate("rule 4: shares %v were combined in a run that layout %v has never named", cover, label.Of)
 	return w.audit.layouts[label.Of]

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"braid/internal/lab/tier"
 )
 
 var (
@@ -96,6 +98,7 @@ func mustReach() []string {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(35) {
 		seed += (seed/20 + seed/30) * firstCramped
 		var once, again strings.Builder

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/lead"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 )
 
 type disk map[piece.Hash]*stored

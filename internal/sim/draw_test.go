@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -86,9 +87,11 @@ func (w *trial) scar() {
 	s := pick(w.rng, w.sites)
 	n := pick(w.rng, s.nodes)
 	spare := !slices.ContainsFunc(n.disk.sorted(), func(f *stored) bool { return f.find(loads) >= 0 && s.keepers(loads, f.Hash) < 3 })
+	// A job whose region has two sites rightly waits for either, and for the link between them.
+	roomy := len(w.sites) > 2 && w.confine == nil
 	switch l := n.anyLink(); w.rng.IntN(4) {
 	case 0:
-		if l != nil && len(w.sites) > 2 {
+		if l != nil && roomy {
 			w.say("SCAR the link from %s to %s is cut", l.from.name, l.to.name)
 			w.reach("for good: a cut link")
 			l.cut++
@@ -106,7 +109,7 @@ func (w *trial) scar() {
 			n.full++
 		}
 	case 3:
-		if len(w.sites) > 2 && !w.hasInput(s) {
+		if roomy && !w.hasInput(s) {
 			w.say("SCAR %s is dark", s.name)
 			w.reach("for good: a dark site without input")
 			s.dark++
@@ -132,6 +135,7 @@ func (w *trial) drawJob(name string) {
 		q.rethink = w.rng.IntN(len(q.steps))
 	}
 	spec := ledger.Spec{Name: name, Priority: w.rng.IntN(2), Placement: pick(w.rng, []string{"priced", "priced", "matching", "single", "hash"})}
+	spec.Placement = cmp.Or(w.placement, spec.Placement)
 	if w.users != nil {
 		spec.User = pick(w.rng, w.users)
 	}
@@ -173,6 +177,9 @@ func (w *trial) drawStep(i int, shaky bool) *step {
 	s := &step{
 		number: uint64(i), keys: pick(w.rng, []uint64{3, 40, 40, 1000}), single: w.chance(15), rowBytes: pick(w.rng, []float64{500, 500, 30e3, 30e3, 80e3, 300e3}),
 		shakyMap: shaky && w.chance(60), shakyReduce: shaky && w.chance(60), loose: w.chance(30), poisoned: w.chance(1),
+	}
+	if w.slight {
+		s.rowBytes = 100
 	}
 	s.partBytes = s.rowBytes * pick(w.rng, []float64{0.05, 1})
 	for range pick(w.rng, []int{0, 1, 1, 1, 1, 1, 1, 2, 2, 2}) {

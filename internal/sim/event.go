@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // happen plays one of a scenario's events, and its end if it has one.

@@ -5,10 +5,11 @@ import (
 	"regexp"
 	"testing"
 
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
 	"braid/internal/lab/garble"
-	"braid/internal/lead"
+	"braid/internal/lab/tier"
 	"braid/internal/mesh"
-	"braid/internal/order"
 )
 
 // mishear changes a message at random, as it comes off the wire. What its Check
@@ -29,6 +30,7 @@ var panicker = regexp.MustCompile(`(?s)^at \S+ panic: .*?\npanic\(.*?\nbraid/int
 // FuzzPeers garbles the orders, reports, bulletins and news of whole runs. The
 // jobs may then hang or go wrong, and the model may stumble, but no decider may panic.
 func FuzzPeers(f *testing.F) {
+	tier.Slow(f)
 	for seed := range uint64(100) {
 		f.Add(seed, seed)
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/lead"
+	"braid/internal/decide/lead"
 	"braid/internal/ledger"
 )
 

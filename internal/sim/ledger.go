@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/decide/permit"
 	"braid/internal/ledger"
-	"braid/internal/permit"
-	"braid/internal/piece"
 )
 
 // The ledger is modelled as one log that never loses a write. A site that cannot
@@ -98,7 +98,7 @@ func (w *world) catchUp(s *site) {
 
 // change makes one compare-and-swap. It gives up after a while, and a write that
 // it has given up on, or whose writer has died, may still be made.
-func (t *term) change(q *query, write func(ledger.Job) (ledger.Job, error), then func(ledger.Job, error)) {
+func (t *leadership) change(q *query, write func(ledger.Job) (ledger.Job, error), then func(ledger.Job, error)) {
 	answered := false
 	answer := func(j ledger.Job, err error) {
 		if !answered {
@@ -131,6 +131,9 @@ func (t *term) change(q *query, write func(ledger.Job) (ledger.Job, error), then
 
 // fate is what a voter with so much of the log says of an owner.
 func (w *world) fate(owner piece.Owner, applied int) (fate ledger.Fate) {
+	if s := w.sliceOf(owner); s != nil {
+		return s.fate()
+	}
 	q := w.queryOf(owner)
 	if q == nil {
 		return ledger.Fate{Life: ledger.Alive}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/fair"
-	"braid/internal/lead"
-	"braid/internal/order"
-	"braid/internal/piece"
+	"braid/internal/base/fair"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
 )
 
 // A link carries one parcel at a time, at its whole rate or its share of an uplink.
@@ -166,6 +166,9 @@ func (l *link) serve() {
 
 // compare is negative if a's parcel goes before b's.
 func (l *link) compare(a, b *run) int {
+	if a.Rank.Priority == b.Rank.Priority && a.Rank.User == b.Rank.User { // spares a long queue two look-ups for each parcel
+		return cmp.Or(a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
+	}
 	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(l.users.Position(a.Rank.User), l.users.Position(b.Rank.User)),
 		a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
 }

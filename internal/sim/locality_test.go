@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 	"braid/internal/sim/profile"
 )
 

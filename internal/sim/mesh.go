@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // These are the mesh's own times.

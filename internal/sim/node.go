@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/lead"
-	"braid/internal/order"
-	"braid/internal/piece"
-	"braid/internal/replica"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
+	"braid/internal/decide/replica"
 )
 
 // A node's process may die; its disk stays.
@@ -114,13 +114,13 @@ type process struct {
 	restartedUntil time.Duration
 
 	shift *shift
-	term  *term
+	term  *leadership
 }
 
 // A shift is a worker's time on one stream to a lead.
 type shift struct {
 	*end
-	lead    *term
+	lead    *leadership
 	session uint64
 	since   time.Duration
 	runs    map[uint64]*run
@@ -196,7 +196,7 @@ func (p *process) keepUp() {
 	}
 }
 
-func (p *process) serve(t *term) {
+func (p *process) serve(t *leadership) {
 	near, far := p.dial(p, t.process)
 	p.sessions++
 	s := &shift{end: near, lead: t, session: p.sessions, since: p.now, runs: map[uint64]*run{}, carries: map[piece.Site]bool{}}

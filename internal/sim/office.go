@@ -6,30 +6,24 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/job"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/order"
 	"braid/internal/ledger"
-	"braid/internal/order"
-	"braid/internal/permit"
-	"braid/internal/piece"
 )
 
-// These are package driver's times.
-const (
-	claimAfter    = 4 * time.Second
-	heirGap       = 3 * time.Second
-	publishWithin = 5 * time.Second
-)
+// publishWithin is as in package driver.
+const publishWithin = 5 * time.Second
 
-// An office drives a site's jobs. It stands for driver.Office.
+// An office drives a site's jobs. It stands for driver.Supervisor.
 type office struct {
-	*term
-	atlas       *job.Atlas
-	lines       []*line // by site number
-	cases       []*entry
-	followed    int // of the ledger's log
-	loads       []order.Load
-	outnumbered time.Duration
-	stirred     bool
+	*leadership
+	atlas    *job.Atlas
+	lines    []*line // by site number
+	cases    []*entry
+	followed int // of the ledger's log
+	loads    []order.Load
+	stirred  bool
 }
 
 // An entry is a job that has not ended.
@@ -45,12 +39,12 @@ type entry struct {
 type line struct {
 	*end
 	office    *office
-	lead      *term
+	lead      *leadership
 	connected bool
 }
 
-func newOffice(t *term) *office {
-	o := &office{term: t, atlas: job.NewAtlas(), lines: make([]*line, len(t.sites))}
+func newOffice(t *leadership) *office {
+	o := &office{leadership: t, atlas: job.NewAtlas(), lines: make([]*line, len(t.sites))}
 	o.atlas.Rules = t.rules
 	for _, s := range t.sites {
 		o.atlas.Add(s.name, 0)
@@ -151,10 +145,7 @@ func (o *office) stir() {
 }
 
 func (o *office) decide(ticked bool) {
-	heard := slices.DeleteFunc(slices.Clone(o.sites), func(s *site) bool { return o.atlas.Silent(s.name, o.clock()) > 0 })
-	if 2*len(heard) < len(o.sites) {
-		o.outnumbered = o.clock()
-	}
+	inTouch := o.atlas.InTouch(o.clock())
 	var loads []order.Load
 	for _, e := range o.cases {
 		switch a, mine := e.attempt, e.record.Driver == o.site.name; {
@@ -163,7 +154,7 @@ func (o *office) decide(ticked bool) {
 		case a != nil, e.claiming:
 		case mine && !e.inherited:
 			o.begin(e)
-		case mine, ticked && o.isHeir(e.record, heard):
+		case mine, ticked && o.atlas.MayTakeOver(string(e.record.ID), e.record.Data(), e.record.Driver, o.site.name, inTouch, o.clock()):
 			o.claim(e)
 		}
 		if a := e.attempt; ticked && a != nil && a.driver != nil {
@@ -175,12 +166,6 @@ func (o *office) decide(ticked bool) {
 	if ticked {
 		o.loads = loads
 	}
-}
-
-func (o *office) isHeir(j ledger.Job, heard []*site) bool {
-	silent := min(o.atlas.Silent(j.Driver, o.clock()), o.clock()-o.outnumbered)
-	me := slices.Index(heard, o.site)
-	return me >= 0 && o.rules.Ask(j.Data(), o.site.name, permit.Work) != permit.No && silent >= claimAfter+time.Duration((me+int(j.Seq))%len(heard))*heirGap
 }
 
 func (o *office) claim(e *entry) {
@@ -205,6 +190,7 @@ type attempt struct {
 	entry   *entry
 	query   *query
 	record  ledger.Job // as it was when this driver began
+	pins    []ledger.Pin
 	driver  *job.Driver
 	stirred bool
 }
@@ -239,6 +225,9 @@ func (a *attempt) start(pins []ledger.Pin, recall bool) {
 		Allowance: piece.Allowance{Own: j.Limits},
 		Holders:   map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User, Turn: epoch.Add(a.now).UnixMilli()},
 	}
+	if a.pace.solve > 0 {
+		c.SolvesApartAbove = 1
+	}
 	if !j.Deadline.IsZero() {
 		c.Rank.Deadline, c.Deadline = j.Deadline.Unix(), max(1, j.Deadline.Sub(epoch)-a.began)
 	}
@@ -250,11 +239,12 @@ func (a *attempt) start(pins []ledger.Pin, recall bool) {
 			}
 		}
 	}
+	c.Small = a.small
 	if err := c.Place(j.Placement); err != nil {
 		a.violate("%v", err)
 	}
 	a.say("%s drives %s in epoch %d", a.name, j.Name, j.Epoch)
-	a.driver, a.stirred = job.New(c, a.clock()), true
+	a.pins, a.driver, a.stirred = pins, job.New(c, a.clock()), true
 	a.stir()
 }
 
@@ -274,7 +264,7 @@ func (a *attempt) decide() {
 		// A site may have been barred since a route was chosen, and the router finds that out only at its next review.
 		if why := refusal.Error(); a.wildRouter != nil {
 			a.reach("refused: " + why)
-		} else if !strings.Contains(why, "may not go to") {
+		} else if a.rules == nil || !strings.Contains(why, "may not go to") {
 			a.violate("%s refused its router's proposal: %s", a.name, why)
 		}
 	}
@@ -290,8 +280,13 @@ func (a *attempt) decide() {
 			l.lead.kick()
 		})
 	}
+	for _, draft := range decisions.Drafts {
+		a.reach("a matching was solved between decisions")
+		placements := draft.Solve()
+		a.after(a.pace.solve, func() { a.tell(func(*job.Driver) { draft.Answer(placements) }) })
+	}
 	if decisions.Plan != nil {
-		a.after(a.pace.plan, func() { a.tell(func(d *job.Driver) { d.Planned(a.kernel.plan(a.query, decisions.Plan)) }) })
+		a.after(a.pace.plan, func() { a.tell(func(d *job.Driver) { a.plan(d, decisions.Plan) }) })
 	}
 	if decisions.Publish != nil {
 		a.publish(*decisions.Publish)
@@ -303,6 +298,14 @@ func (a *attempt) decide() {
 			return j.Fail(a.record.Attempt, a.record.Epoch, reason, epoch.Add(a.now))
 		}, func(ledger.Job) {})
 	}
+}
+
+func (a *attempt) plan(d *job.Driver, observed map[piece.ID]piece.Observed) {
+	stages := a.kernel.plan(a.query, observed)
+	for i := 0; i < len(stages) && a.offer != nil; i++ {
+		d.Offered(stages[i].ID, a.offer(&stages[i], a.pins))
+	}
+	d.Planned(stages)
 }
 
 // A publication is the write that finishes a job.

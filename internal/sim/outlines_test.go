@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/lead"
-	"braid/internal/order"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
 )
 
 // This file stands for the kernel's Outline, Judge, Deliver and Rebuild. Toy rows have no minimums to drop. So it notes

@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/job"
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/permit"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/permit"
-	"braid/internal/piece"
 )
 
 const watched piece.Site = "d"
@@ -93,6 +94,7 @@ func playCustoms(seed uint64, rules permit.Rules, got map[string]int) *trial {
 }
 
 func TestARuleKeepsATablesDataFromASite(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	rule := func(data permit.Data, site piece.Site, _ permit.Use) permit.Verdict {
 		if site == watched && slices.Contains(data.Tables, "parcels") {

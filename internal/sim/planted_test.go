@@ -4,10 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/job"
-	"braid/internal/lead"
-	"braid/internal/order"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
+	"braid/internal/lab/tier"
 )
 
 // A planted bug changes what the real deciders say, as a wrong decider would.
@@ -99,6 +100,7 @@ func hideFingerprints(decision any) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	tier.Slow(t)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			const patience = 5000

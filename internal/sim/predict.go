@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 	"braid/internal/lab/scenario"
-	"braid/internal/lead"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 	"braid/internal/sim/profile"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 	"braid/internal/sim/profile"
 )
 

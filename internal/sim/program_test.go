@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // A program is a toy plan, which a job has in place of SQL.
@@ -30,6 +30,12 @@ func (w *trial) submitProgram(p *program, spec ledger.Spec, driver *site) {
 			}
 		}
 	}
+	if w.confine != nil {
+		w.confine(p)
+	}
+	if w.offer != nil {
+		w.drawSlices(p)
+	}
 	q := new(query)
 	p.coins, w.programs[q] = map[[3]uint64]int{}, p
 	w.submit(q, spec, driver)
@@ -48,8 +54,14 @@ type step struct {
 	// keys is how many keys its map spreads rows over; 0 keeps them as they are.
 	keys   uint64
 	single bool
+	// drops, unless it is 0, picks the rows of tables that its filter drops.
+	drops uint64
 	// rowBytes and partBytes are a toy row's size in a piece and in a part.
 	rowBytes, partBytes float64
+
+	// These are as in piece.Stage.
+	region, partRegion piece.Region
+	hashed             bool
 
 	shakyMap, shakyReduce bool // a rerun may give other rows
 	loose                 bool // a rerun may give other bytes for the same rows
@@ -93,10 +105,16 @@ func (w *trial) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 			ID: piece.Name(q.ID, i, i >= renamedFrom), Title: fmt.Sprintf("%s step %d", q.Name, i),
 			Wholes: ids(s.wholes), Single: s.single, Yield: s.partBytes / s.rowBytes, Bytes: w.programs[q].guess,
 		}
+		if stage.Hashed = s.hashed; !w.blind {
+			stage.Region, stage.PartRegion = s.region, s.partRegion
+		}
 		for _, from := range s.sides {
 			side := piece.Side{Wholes: ids(from.wholes), Combine: "sum"}
 			if !s.shakyMap { // all that mapRows goes by; the lead shares only maps that have SQL
-				side.Map = fmt.Sprint(s.number, s.keys)
+				side.Map = fmt.Sprint(s.number, s.keys, s.drops)
+				if s.hashed {
+					side.Map += " hashed"
+				}
 			}
 			if from.table != "" {
 				side.Scan = &piece.Scan{Table: from.table}
@@ -155,8 +173,14 @@ func (s *step) mapRows(sideNumber int, input []row, whole row, t toss) (out []ro
 		case !scan:
 			coin = s.flip(uint64(sideNumber), uint64(r.key), t)
 		}
+		if s.sides[sideNumber].table != "" && !s.passes(r) {
+			continue
+		}
 		if s.keys > 0 {
 			r.key = uint32(mix(s.number, uint64(r.key), coin.heads) % s.keys)
+		}
+		if s.hashed {
+			r.key = 1<<24 | uint32(mix(uint64(r.key)))>>8
 		}
 		value := mix(s.number, uint64(sideNumber), r.value, whole.value, coin.heads)
 		out = append(out, row{r.key, sideNumber, value, r.coins.and(coin).and(whole.coins)})

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/lead"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 )
 
 // This file is what a node's disk has of its running jobs after a kill or a power cut. It stands for site/restart.go and store/notes.go.

@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/job"
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/order"
-	"braid/internal/piece"
 )
 
 // firstRestarting begins the seeds of cramped worlds in which sites and the whole cluster
@@ -61,6 +62,7 @@ func (w *world) restartUnevenly(nodes []*node) (cure func()) {
 
 // A node that trusted a hash alone would offer what it finds as work of the layout and the run that the job has now.
 func TestReusingStaleFilesIsCaught(t *testing.T) {
+	tier.Slow(t)
 	for name, relabel := range map[string]func(label *lead.Label, was, now *order.Layout){
 		"under another run": func(label *lead.Label, was, now *order.Layout) {
 			if was.ID == now.ID && label.Kind == lead.Piece && now.Open&label.Cover == 0 {
@@ -161,6 +163,7 @@ func playRestart(t *testing.T, seed uint64, shaky bool, at time.Duration, sites 
 }
 
 func TestARestartNearAJobsEndCostsLittle(t *testing.T) {
+	tier.Slow(t)
 	const everySite = 100
 	cases := []struct {
 		name  string
@@ -262,6 +265,7 @@ func playDeath(t *testing.T, seed uint64, at time.Duration) (took time.Duration,
 
 // Combines are left out of the test, since their number follows the routes, which a death changes.
 func TestANodesDeathCostsAboutItsOwnTasks(t *testing.T) {
+	tier.Slow(t)
 	var extra, own taskCounts
 	for seed := range max(2, *seeds/500) {
 		took, calm, _ := playDeath(t, seed, 0)

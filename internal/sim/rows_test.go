@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // header is the bytes of a file without rows.
@@ -68,7 +69,7 @@ func within(rows []row, keys piece.Range) []row {
 		if len(key) == 0 {
 			return open
 		}
-		i, _ := slices.BinarySearchFunc(rows, binary.BigEndian.Uint32(key), func(r row, k uint32) int { return cmp.Compare(r.key, k) })
+		i, _ := slices.BinarySearchFunc(rows, key, func(r row, k piece.Key) int { return bytes.Compare(r.Key(), k) })
 		return i
 	}
 	return rows[find(keys.From, 0):find(keys.Before, len(rows))]

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // This file holds every run to those of the design's rules that need no rows.
@@ -64,6 +64,9 @@ func (w *world) checkRecord(was, now ledger.Job) {
 
 // checkRelease is rule 6.
 func (w *world) checkRelease(n *node, h lead.Hold) {
+	if s := w.sliceOf(h.Owner); s != nil && s.dropped {
+		return
+	}
 	q := w.queryOf(h.Owner)
 	if q == nil || q.Attempt == h.Owner && (!q.State.Ended() || q.manifest != nil && h.Durable && q.published[h.File.Hash]) {
 		w.violate("rule 6: %s deleted %.8v, which %s still needs", n.name, h.File.Hash, h.Owner)
@@ -79,7 +82,7 @@ type copyOn struct {
 
 type vouch struct {
 	copyOn
-	to *term
+	to *leadership
 }
 
 // awaitConfirmation voids what the node told the same lead before.
@@ -95,7 +98,7 @@ func (w *world) confirmed(r *run, hash piece.Hash) {
 
 // noteSurvivors records who has confirmed the file, at the moment when a lead sends a Trim. A paused
 // victim may carry it out after later rounds have asked the same nodes again.
-func (t *term) noteSurvivors(trim lead.Task) {
+func (t *leadership) noteSurvivors(trim lead.Task) {
 	t.survivors[trim.ID] = map[*node]time.Duration{}
 	for _, n := range t.site.nodes {
 		if at, vouched := t.vouched[vouch{copyOn{n, trim.Owner, trim.Inputs[0].File.Hash}, t}]; vouched {

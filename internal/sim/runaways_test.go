@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 var replayRunaways = flag.Int64("runaways-seed", -1, "play this one seed of TestRunaways, and print all that happens")

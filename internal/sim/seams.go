@@ -3,11 +3,11 @@ package sim
 import (
 	"time"
 
-	"braid/internal/job"
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
 	"braid/internal/ledger"
-	"braid/internal/order"
-	"braid/internal/piece"
 )
 
 // A kernel stands for the planner, and for all that looks at rows.

@@ -20,13 +20,13 @@ import (
 	"runtime/debug"
 	"time"
 
-	"braid/internal/job"
-	"braid/internal/job/rules"
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/job/rules"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
+	"braid/internal/decide/permit"
 	"braid/internal/ledger"
-	"braid/internal/order"
-	"braid/internal/permit"
-	"braid/internal/piece"
 )
 
 type world struct {
@@ -50,6 +50,7 @@ type world struct {
 	inside   Inside
 
 	tables  map[string]*table
+	slices  []*slice
 	queries []*query
 	byID    map[ledger.JobID]*query
 	log     []ledger.Job    // every version of every record
@@ -93,13 +94,18 @@ type settings struct {
 	wildScheduler func() lead.Scheduler
 	// wildRouter does the same for each driver's router.
 	wildRouter func(*rules.View) job.Router
+	// small has every job taken for one that reads little.
+	small bool
+	// offer, if it is set, finds the slices for a stage.
+	offer func(*piece.Stage, []ledger.Pin) []job.Offer
 }
 
 // pace is how often the deciders are called.
 type pace struct {
-	tick time.Duration // when nothing has happened
-	rest time.Duration // after something has
-	plan time.Duration // that a plan takes
+	tick  time.Duration // when nothing has happened
+	rest  time.Duration // after something has
+	plan  time.Duration // that a plan takes
+	solve time.Duration // that a matching takes, if it is not solved within a decision
 }
 
 // play runs a script and returns the violation, if any. A decider's panic is one.

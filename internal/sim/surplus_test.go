@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/lead"
+	"braid/internal/decide/lead"
 )
 
 var surplusSeed = flag.Int64("surplus-seed", -1, "play this one seed of TestSurplus, and print all that happens")

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A table grows by loads. A pin names a version of it.
@@ -17,13 +17,18 @@ type split struct {
 	piece.File
 	site  *site
 	since int64 // the version that added it
+	until int64 // the one that replaced it, or 0
 	rows  int64 // that it stands for
 	home  uint32
 }
 
+func (s *split) unit() piece.Unit { return piece.Unit{Load: piece.Owner(s.Hash.String()[:16])} }
+
 // pinned lists a version's splits at one site, or at all if that is nil.
 func (t *table) pinned(version int64, at *site) []*split {
-	return slices.DeleteFunc(slices.Clone(t.splits), func(s *split) bool { return s.since > version || at != nil && s.site != at })
+	return slices.DeleteFunc(slices.Clone(t.splits), func(s *split) bool {
+		return s.since > version || s.until != 0 && s.until <= version || at != nil && s.site != at
+	})
 }
 
 // loads is the owner of every split.

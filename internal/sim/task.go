@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/lead"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 )
 
 // fetchPatience is what a holder that does not answer costs a fetch.

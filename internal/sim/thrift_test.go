@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/order"
-	"braid/internal/piece"
 )
 
 // thrifty plays one large rollup without faults.
@@ -27,6 +28,7 @@ func thrifty(seed uint64, placement string, tamper func(*trial, any)) (violation
 }
 
 func TestAJobHasGivenUpItsScratchBeforeItEnds(t *testing.T) {
+	tier.Slow(t)
 	for _, placement := range []string{"priced", "priced,no-early-start"} {
 		t.Run(placement, func(t *testing.T) { checkThrift(t, placement) })
 	}

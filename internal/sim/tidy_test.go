@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // announced notes the files of wholes. It goes by the program, and not by what a lead was told of it.

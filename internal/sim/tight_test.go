@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
 )
 
@@ -162,6 +163,7 @@ func (w *trial) mayNotFit(q *query) bool { return q.Name == tooLarge }
 
 // In these seeds a site has room for a job, but no one node has room for its next file.
 func TestAJobIsCutFinerBeforeItIsSaidNotToFit(t *testing.T) {
+	tier.Slow(t)
 	defer func(was float64) { *margin = was }(*margin)
 	*margin = 1.25
 	for _, n := range []uint64{50118, 50254, 50796, 50851, 51082} {

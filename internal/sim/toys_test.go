@@ -3,10 +3,11 @@ package sim
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 	"time"
 
-	"braid/internal/lead"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 )
 
 // This file is the kernel of toy rows.
@@ -57,7 +58,7 @@ func (w *trial) compute(r *run, s *step) bool {
 	heads := r.chance(50)
 	toss := func(uint64) bool { return heads }
 	for _, in := range r.Inputs {
-		if input := w.files[in.File.Hash].rows; r.Op == lead.Map {
+		if input := w.files[in.File.Hash].rows; r.Op == lead.Map && !readsSlices(r) {
 			rows = append(rows, s.mapRows(r.Side, input, digest(wholes), toss)...)
 		} else if r.Excerpt != nil {
 			rows = append(rows, within(input, r.Excerpt.Keys)...)
@@ -91,6 +92,9 @@ func (w *trial) compute(r *run, s *step) bool {
 		return true
 	}
 }
+
+// readsSlices goes by the task's SQL, since a toy side has none of its own.
+func readsSlices(r *run) bool { return strings.Contains(r.Stage.Sides[r.Side].Map, "FROM input") }
 
 func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes float64) (fitted bool) {
 	var salt uint64
@@ -159,9 +163,7 @@ func (w *trial) repack(r *run) lead.Fault {
 	if r.Op == lead.Unpack {
 		file = w.files[r.Product.Recipe[0].Hash]
 	} else {
-		for _, in := range r.Inputs {
-			product.Recipe = append(product.Recipe, in.File)
-		}
+		product.Recipe, product.Slices = r.RecipeOf(0), r.Sliced.Set()
 		part := w.files[r.Inputs[0].File.Hash]
 		file = w.write(part.rows, w.packedShare(r)*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
 	}

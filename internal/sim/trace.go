@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"braid/internal/lead"
-	"braid/internal/order"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
 )
 
 func describeTask(t lead.Task) string {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/order"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/order"
 )
 
 const (
@@ -50,6 +50,7 @@ type trial struct {
 	hasty      bool
 	restarting bool
 	asking     bool // every rollup has minimums that are worth outlines
+	slight     bool // every row has few bytes
 	// luck is the further time that jobs are given to end, if their routes are drawn at random.
 	luck time.Duration
 	// evictions is the percentage of paused tasks that their nodes have no memory to keep.
@@ -58,8 +59,13 @@ type trial struct {
 	users []string
 	// largestFile is the most bytes that a task has written to one.
 	largestFile int64
+	// confine, if it is set, gives each program its regions. Blind leaves those out of its plan.
+	confine func(*program)
+	blind   bool
 	// tamper may change what the deciders say, as a bug would.
 	tamper func(decision any)
+	// placement, if it is set, replaces the one that is drawn for each job.
+	placement string
 }
 
 // newTrial writes all that happens to trace, unless that is nil.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/job"
-	"braid/internal/job/rules"
-	"braid/internal/piece"
-	"braid/internal/sample"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/job/rules"
+	"braid/internal/decide/sample"
 )
 
 // A wildRouter knows nothing of sizes, links or samples. It cuts keys anywhere and at any time, and
@@ -43,6 +43,14 @@ func (w *trial) newWildRouter(view *rules.View) job.Router {
 // site is a live one, unless there is none.
 func (r *wildRouter) site() int {
 	return pick(r.rng, append(slices.Collect(r.view.Live().All()), 0)[:max(1, r.view.Live().Len())])
+}
+
+// siteFor is mostly one that the stage's region allows, or no route would ever be taken.
+func (r *wildRouter) siteFor(st *rules.Stage) int {
+	if allowed := r.view.Live() &^ st.Barred(); st.Barred() != 0 && allowed != 0 && r.chance(90) {
+		return pick(r.rng, slices.Collect(allowed.All()))
+	}
+	return r.site()
 }
 
 // anyNumber may be a dark site's, or nobody's.
@@ -151,6 +159,9 @@ func (r *wildRouter) draw(w *whim, g *rules.Group) {
 	}
 	if w.final {
 		for to := range (r.view.Live() &^ g.Holders()).All() {
+			if g.Stage().PartsBarred().Has(to) && r.chance(90) {
+				continue
+			}
 			from := pick(r.rng, slices.Collect(g.Holders().All()))
 			send(rules.Hop{From: from, To: to, Packed: g.Stage().IsOutput() && r.chance(30), Bases: []piece.Cover{g.Stage().Own(to)}})
 		}
@@ -158,8 +169,8 @@ func (r *wildRouter) draw(w *whim, g *rules.Group) {
 			return
 		}
 	}
-	w.Reducer = r.site()
-	relay, merges := r.site(), r.chance(50)
+	w.Reducer = r.siteFor(g.Stage())
+	relay, merges := r.siteFor(g.Stage()), r.chance(50)
 	var merged piece.Cover
 	for i, sh := range g.Stage().Shares() {
 		switch own := piece.Share(i); {

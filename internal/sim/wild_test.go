@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"braid/internal/lab/tier"
 )
 
 var replayWild = flag.Int64("wild-seed", -1, "play this one seed of TestWildDeciders, and print all that happens")
@@ -28,6 +30,7 @@ func playWild(seed uint64, trace io.Writer) *trial {
 }
 
 func TestWildDeciders(t *testing.T) {
+	tier.Slow(t)
 	if *replayWild >= 0 {
 		if result := playWild(uint64(*replayWild), os.Stdout); result.violation != "" {
 			t.Error(result.violation)

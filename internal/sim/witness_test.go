@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/job"
-	"braid/internal/lead"
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
 	"braid/internal/ledger"
-	"braid/internal/order"
-	"braid/internal/piece"
 )
 
 // A trial watches what passes, to count the rare things that it reached, and to let
@@ -19,6 +19,7 @@ func (w *trial) overhear(decision any) { w.tamper(decision) }
 func (w *trial) ordered(a *attempt, o job.Orders) {
 	for _, feed := range o.Feeds {
 		w.audit.feeds[feed.ID] = feed
+		w.noteSlices(a, feed)
 	}
 	for _, layout := range o.Layouts {
 		w.noteLayout(a, layout)
@@ -36,6 +37,7 @@ func (w *trial) noteLayout(a *attempt, layout *order.Layout) {
 	} else if last == nil && a.entry.claimed == a.record.Epoch && layout.Open != 0 && w.audit.layouts[layout.ID] != nil {
 		w.reach("a new driver took up a layout with a run left open")
 	}
+	w.noteShortWay(a, w.audit.laid[a], layout)
 	w.audit.laid[a], w.audit.laidAt[layout.ID] = layout, w.now
 	if slices.ContainsFunc(w.audit.namings[layout.ID], func(was *order.Layout) bool { return was.Open == layout.Open && slices.Equal(was.Runs, layout.Runs) }) {
 		return
@@ -56,6 +58,11 @@ func (w *trial) reported(a *attempt, from piece.Site, r *order.Report) {
 		w.reach("short of disk: " + [...]string{"", "held back", "evicted", "blocked", "exhausted", "too large"}[r.Shortage.State])
 	}
 	for _, p := range r.Progress {
+		if p.Lacks != nil && len(p.Lacks.Records) > 0 {
+			w.reach("a site could not look up a slice")
+		} else if p.Lacks != nil {
+			w.reach("a site lacked a slice's part")
+		}
 		if feed := w.audit.feeds[p.Feed]; feed != nil {
 			if p.Glimpse != nil {
 				w.audit.glimpsed[a] = feed.Stage.ID

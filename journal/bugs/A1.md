@@ -9,8 +9,8 @@ As reported at 99beb76.
 
 docs/sql.md says "A failed load holds a job that needs its date", including one that "was refused with files that the table lacks". This is also the brief's second promise.
 A site has loaded one file of a day. Its next load is refused, as the ledger is over its quota. Once there is room, a job on that day exits with 0 and no warning, without those rows, and a plain `seal` is accepted.
-The ledger can free room by itself, so a short spell at night is enough, and it strikes every site at once. `AnnounceLoad` (internal/service/load.go:70) refuses for the quota just as `BeginLoad` does, and `announceFailure`
-(internal/load/announce.go:76) passes over a refusal in silence. Let the record of a failure through above the quota, as a seal is. For the whole class (A2, B3, F3, F4, G7), let only an acknowledged record count as "the site has heard".
+The ledger can free room by itself, so a short spell at night is enough, and it strikes every site at once. `AnnounceLoad` (internal/serve/service/load.go:70) refuses for the quota just as `BeginLoad` does, and `announceFailure`
+(internal/run/load/announce.go:76) passes over a refusal in silence. Let the record of a failure through above the quota, as a seal is. For the whole class (A2, B3, F3, F4, G7), let only an acknowledged record count as "the site has heard".
 Reproduced 3 of 3 times with A1_load_refused_by_a_full_ledger_holds_nothing.py.
 
 ## The fix

@@ -8,7 +8,7 @@ Status: fixed
 As reported at 99beb76.
 
 docs/ledger.md says that when a dark site returns, "the manifest drops the third" site, which deletes its copy. In seed 7001 an output stayed at three sites, and its manifest went on naming a fourth that had been removed.
-A site that has ever dropped a file can never again count as a survivor (`Holders.Former`, internal/ledger/copies.go:39 to 47), and `review.surplus` (internal/keep/repair.go) needs two survivors. After some outages and one retirement, too few are left.
+A site that has ever dropped a file can never again count as a survivor (`Holders.Former`, internal/ledger/copies.go:39 to 47), and `review.surplus` (internal/storage/keep/repair.go) needs two survivors. After some outages and one retirement, too few are left.
 Only disk space is wasted, until the output goes; but a table that is made in SQL never expires. Let a site count again once it has read a new copy back after its deletion was fenced out, or else document the limit.
 Reproduced 2 of 2 times with A4_third_copy_stays_for_ever.py, which takes just over two minutes.
 
@@ -23,7 +23,7 @@ Where such survivors are needed, an output loses one batch of 256 surplus files 
 
 ## The test
 
-`TestACopyThatWasMadeAgainSurvivesOnlyIfTheManifestIsAsItWasRead`, in `internal/ledger`, and the case "all have dropped it before" of `TestWhatIsCopiedAndWhatIsDropped`, in `internal/keep`.
+`TestACopyThatWasMadeAgainSurvivesOnlyIfTheManifestIsAsItWasRead`, in `internal/ledger`, and the case "all have dropped it before" of `TestWhatIsCopiedAndWhatIsDropped`, in `internal/storage/keep`.
 Both were seen to fail without the fix.
 
 ## Attempts to break it

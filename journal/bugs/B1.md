@@ -11,8 +11,8 @@ Source: journal/independent-check.md (seed 4102: "a copy that has rotted unseen 
 Promise 31 says "Removing what is drained loses no copy". The journal admits the hole for outputs only, but it is open for input too.
 At a site of two nodes, one disk rots. `drain` of the other node ends, `remove` exits with 0, and the table is gone: "every copy of split … is gone".
 One bad disk and one routine command are enough at two nodes; larger sites need two bad copies, since the drain makes a new one from a sound source.
-The scrub takes two weeks, so rot is normally unseen. The cause is that `replica.Health` (internal/replica/replica.go:297) counts holders from listings, and
-`nodeObstacles` (internal/membership/obstacles.go:91) believes it. Have the nodes that stay read back each file of the draining node once, as trimming and heirs already do.
+The scrub takes two weeks, so rot is normally unseen. The cause is that `replica.Health` (internal/decide/replica/replica.go:297) counts holders from listings, and
+`nodeObstacles` (internal/serve/membership/obstacles.go:91) believes it. Have the nodes that stay read back each file of the draining node once, as trimming and heirs already do.
 Reproduced 2 of 2 times with B1_node_removed_on_a_rotten_copy.py.
 
 ## The fix
@@ -29,7 +29,7 @@ no order of reading can rule that out, since the first file is read long before 
 
 ## The test
 
-`TestANodeIsNotRemovedOnTheWordOfARottenCopy` and `TestWhenWhatHasBeenReadIsReadAgain`, in `internal/membership`. Both were seen to fail without the fix.
+`TestANodeIsNotRemovedOnTheWordOfARottenCopy` and `TestWhenWhatHasBeenReadIsReadAgain`, in `internal/serve/membership`. Both were seen to fail without the fix.
 
 ## Attempts to break it
 

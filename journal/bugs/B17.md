@@ -9,7 +9,7 @@ As reported at 99beb76.
 
 Source: docs/sql.md ("it has none since 10 days before … so it has stopped"), journal/late-sites.md, and journal/second-tester.md, whose authors judged it right. It breaks the brief's second promise.
 Site c is up and in service, and nobody has said that it has stopped. After nine days without a load it holds a job on yesterday. After twelve that job finishes without it, with exit code 0, an empty
-`partial` and only a warning. So a long outage or a forgotten loader turns from loud failures into quiet short answers. The cause is `owes` (internal/await/late.go:253).
+`partial` and only a warning. So a long outage or a forgotten loader turns from loud failures into quiet short answers. The cause is `owes` (internal/decide/await/late.go:253).
 The journal's reason is that no job may wait for ever, and that a closed depot would mark every output. But a job already fails after six hours, and `declare --sites`, `drain` or a seal each say that a depot has closed.
 So keep waiting until someone has said so, and name those commands in the reason.
 Reproduced 2 of 2 times with B17_site_that_is_silent_for_ten_days_is_left_out.py.

@@ -9,7 +9,7 @@ As reported at 99beb76.
 
 Source: journal/tidying.md ("two administrators who revoke each other at once may both succeed"). Braid refuses to revoke the only administrator, but two revocations within a round trip both exit with 0.
 Nobody can then add a user, drain, drop or set a policy, and the documents give no way back but a restore. It is rare by accident, but it is what happens when an administrator and a thief of a token race.
-The cause is that `Gate.Set` (internal/auth/auth.go:205) reads all users and then puts one, with no guard. Make it one compare-and-swap over the list of users, which would also give B5 its revision.
+The cause is that `Gate.Set` (internal/serve/auth/auth.go:205) reads all users and then puts one, with no guard. Make it one compare-and-swap over the list of users, which would also give B5 its revision.
 Reproduced 2 of 2 times with B19_two_administrators_revoke_each_other.py.
 
 ## The fix

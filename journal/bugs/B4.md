@@ -11,7 +11,7 @@ Source: journal/second-tester.md (findings 11, 12, 22, and "a table without date
 The brief says "never reported finished while any input site's data is missing", and second-tester.md itself says that a scheduler reads no warning.
 These five finish with exit code 0 and an empty `partial`. A load into an older date has failed, and the job reads all days, or names the day through VALUES. A site has
 skipped a day, and the job reads all days, or names it above a window. A load into a table without dates has failed, which gives not even a warning.
-Nor does a job wait for an open load into such a table. The causes are internal/await/late.go:86, internal/driver/late.go:274 and :475, and internal/ledger/setback.go:141.
+Nor does a job wait for an open load into such a table. The causes are internal/decide/await/late.go:86, internal/run/driver/late.go:274 and :475, and internal/ledger/setback.go:141.
 A failed or open load is a fact and no guess, and `forgo` now ends the wait. So hold every job that may read such a partition, dated or not. For skipped dates, wait or mark the output partial.
 Reproduced 2 of 2 times with B4_known_missing_rows_only_warn.py.
 

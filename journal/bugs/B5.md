@@ -11,7 +11,7 @@ Source: journal/client.md ("A seal, a declaration and a change of user are not a
 The first try of `user add eve` is held up, the client repeats it, and eve is revoked. The first try then arrives, and her administrator's token works again.
 In the same way a mistyped `retain --days 9` came back after it was corrected to 90, which later deletes rows, and a seal came back on a half-reloaded day. `forgo`, `declare`, `policy`, `user cap` and `drain` are unaimed too.
 It is unlikely: the request must arrive before the news that its client has gone. With a node that was merely paused it did not happen in 6 tries.
-The causes are `Gate.Set` (internal/auth, a plain put), `Ledger.Retain` and `Ledger.seal`. Have each such request carry the revision that its client read first, as drops do, or an id that the ledger remembers.
+The causes are `Gate.Set` (internal/serve/auth, a plain put), `Ledger.Retain` and `Ledger.seal`. Have each such request carry the revision that its client read first, as drops do, or an id that the ledger remembers.
 Reproduced 2 of 2 times with go/internal/node/bug_B5_test.go, which delays the bytes.
 
 ## The fix

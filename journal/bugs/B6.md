@@ -10,7 +10,7 @@ As reported at 99beb76.
 Source: independent-check.md (seeds 1828 and 1841, "Open"). The judge has excused such failures under a disk's destruction since the first list of promises (promises 19b and 20; check/judge.py:322 and :325).
 The brief's third promise is that output survives any one site's loss. A site comes back empty, and the repair has not reached a part yet. A job that reads it fails with "every copy of split … is gone; load its
 files again", though `braid get` reads the other copy. On slow links the window is the whole repair, which may be days, and `braid retry` chooses the same site again.
-The cause is that a part is read at its first site that is not dark (internal/ledger/reading.go:57), and `GiveUp` (internal/job/watch/wait.go:28) takes a lost part for lost input.
+The cause is that a part is read at its first site that is not dark (internal/ledger/reading.go:57), and `GiveUp` (internal/decide/job/watch/wait.go:28) takes a lost part for lost input.
 When an output's part is missing, start again with that site avoided for that part, and fail only if every holder lacks it. Then delete both excuses from the judge.
 Reproduced 3 of 3 times with B6_reader_fails_after_a_wipe.py.
 

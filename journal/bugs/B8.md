@@ -28,7 +28,7 @@ Up to three calls inside the site for each file that is mapped, and 2 s for each
 
 ## The test
 
-`TestAFileIsHeldToTheBytesThatAnyNodeFirstRead` in `internal/site`, `TestAHashThatWasWitnessedOutlivesTheProcess` in `internal/store` and `TestAPageThatDoesNotMatchItsCRCIsFound` in `internal/kernel` test the new parts.
+`TestAFileIsHeldToTheBytesThatAnyNodeFirstRead` in `internal/run/site`, `TestAHashThatWasWitnessedOutlivesTheProcess` in `internal/storage/store` and `TestAPageThatDoesNotMatchItsCRCIsFound` in `internal/kernel` test the new parts.
 The reproduction failed without the fix. It now also rots a file with CRCs before its first read.
 
 ## Attempts to break it

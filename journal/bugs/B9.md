@@ -10,7 +10,7 @@ As reported at 99beb76.
 Source: journal/changed-tests.md (twelfth review: "No judge demands the refusal"). `03b6ff0` then narrowed promise 16 by "unless their whole table is gone"; docs/analysts.md still has the wide promise.
 The gap is wider than that wording. A night is run again with its request id after `CREATE OR REPLACE VIEW`, after a table became a view (as dbt does it), after it was dropped and loaded
 anew, or after it was replaced and then renamed. Each time the command exits with 0 without a warning, and the name gives the old rows. Correcting a view and rerunning the night is an everyday act.
-The cause is that `findInput` (internal/service/outdated.go:72) looks only at pins, passes over `ErrNotFound`, and `tableWasReplaced` (:101) is true only if the key now has another job.
+The cause is that `findInput` (internal/serve/service/outdated.go:72) looks only at pins, passes over `ErrNotFound`, and `tableWasReplaced` (:101) is true only if the key now has another job.
 Keep in the job's record the definitions that it looked up, as its submission already compares them, and refuse a repeat if any differs or is gone. Then restore the promise's wording.
 Reproduced 2 of 2 times with B9_repeated_request_passes_off_old_rows.py.
 

@@ -24,7 +24,7 @@ One `lstat` when a synced file is lent to a task, and one when the loan is check
 
 ## The test
 
-`TestDeletingScratchCostsNoSyncedCopy`, in `internal/store`, which was seen to fail without the fix.
+`TestDeletingScratchCostsNoSyncedCopy`, in `internal/storage/store`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -24,7 +24,7 @@ One more listing of an owner after a failed copy.
 
 ## The test
 
-`TestACopyOfTheWrongSizeDoesNotStopTheRepair`, in `internal/replica`, for a copy that is too short and one that is too long. It was seen to fail without the fix.
+`TestACopyOfTheWrongSizeDoesNotStopTheRepair`, in `internal/decide/replica`, for a copy that is too short and one that is too long. It was seen to fail without the fix.
 
 ## Attempts to break it
 

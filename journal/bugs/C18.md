@@ -24,7 +24,7 @@ A list of sites in each keeper's report. Rows still move to an heir only over a 
 
 ## The test
 
-The case "the first holder has no link" of `TestWhatIsCopiedAndWhatIsDropped`, in `internal/keep`, which was seen to fail without the fix.
+The case "the first holder has no link" of `TestWhatIsCopiedAndWhatIsDropped`, in `internal/storage/keep`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -23,7 +23,7 @@ An heir that stays its site's lead but makes no progress is waited for longer. N
 
 ## The test
 
-`TestAnHeirsNodesReadTheirCopiesAtTheSameTime` and `TestAnHeirHasTimeToWriteAndReadALoadOfTerabytesOnOneDisk`, in `internal/membership`. Both were seen to fail without the fix.
+`TestAnHeirsNodesReadTheirCopiesAtTheSameTime` and `TestAnHeirHasTimeToWriteAndReadALoadOfTerabytesOnOneDisk`, in `internal/serve/membership`. Both were seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -24,7 +24,7 @@ One small key for each name that has ever been dropped or renamed. It goes with 
 
 ## The test
 
-`TestASlowCreateCannotUndoALaterDrop` in `internal/service`, which failed without the fix.
+`TestASlowCreateCannotUndoALaterDrop` in `internal/serve/service`, which failed without the fix.
 
 ## Attempts to break it
 

@@ -24,7 +24,7 @@ Removing a node that is down without `--force` reads all of its site's files, wh
 
 ## The test
 
-`TestANodeThatIsDownWithTheLastCopyIsNotRemoved`, in `internal/membership`, which was seen to fail without the fix.
+`TestANodeThatIsDownWithTheLastCopyIsNotRemoved`, in `internal/serve/membership`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

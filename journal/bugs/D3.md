@@ -45,3 +45,7 @@ It cost this: a script with a pipeline runs in bash even if it names sh, the lin
 A pipeline in text that is put together at run time was left, and is [M5](M5.md).
 
 `TestFailureInAScriptsPipelineFailsTheCommand` and `TestFindingNothingIsNoFailure` failed without these changes. `TestJudgedScriptsKeepTheirMeaning` has what must go on working.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

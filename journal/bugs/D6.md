@@ -7,7 +7,7 @@ Status: fixed
 
 As reported at 99beb76.
 
-journal/shared-work.md says that a map's recipe names all that decides it, and docs/promises.md (5) that a job's answer holds "whatever other jobs have left at a site".
+journal/shared-work.md says that a map's recipe names all that decides it, and check/promises.md (5) that a job's answer holds "whatever other jobs have left at a site".
 The terms that a split meets are kept by the split's hash. If the same split is in the table twice, from before and after a column was dropped, the older copy inherits the newer one's terms,
 though it reads that column as NULL. Its empty map is remembered under a recipe without the filter. After `WHERE x >= 0`, the query `WHERE y >= 0` counted 1,000 rows, where alone it counts 2,000.
 This is rare: it needs a dropped column, and then a file with the same rows, loaded with `--append` into the same partition.
@@ -26,7 +26,7 @@ Nothing.
 
 ## The test
 
-`TestAFileThatIsThereTwiceMeetsOnlyWhatBothCopiesDo` in `internal/lead`, which failed without the fix.
+`TestAFileThatIsThereTwiceMeetsOnlyWhatBothCopiesDo` in `internal/decide/lead`, which failed without the fix.
 
 ## Attempts to break it
 

@@ -28,7 +28,7 @@ A reducer that does depend on chance is no longer caught on a rerun if the job h
 
 ## The test
 
-`TestAReducerMayAnswerDifferentlyOnlyAfterACombiner` in `internal/job/rules`, which failed without the fix.
+`TestAReducerMayAnswerDifferentlyOnlyAfterACombiner` in `internal/decide/job/rules`, which failed without the fix.
 
 ## Attempts to break it
 

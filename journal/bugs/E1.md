@@ -28,7 +28,7 @@ A folder takes one more round trip to the ledger's leader, for all its files at 
 
 ## The test
 
-`cmd/braid/testdata/night.txtar`, and `TestAJobOfAFolderMayNotReadAnEarlierRunOfAnother` in `internal/service`, which failed without the fix.
+`cmd/braid/testdata/night.txtar`, and `TestAJobOfAFolderMayNotReadAnEarlierRunOfAnother` in `internal/serve/service`, which failed without the fix.
 
 ## Attempts to break it
 

@@ -10,7 +10,7 @@ As reported at 99beb76.
 docs/sql.md says that dates come "with or without `hour=` and `minute=`", and that a job needs each one that it names. A table has hourly folders such as `ts=2027-01-04 05:00:00`. Once any site has loaded a single folder at 02:37, on any day, every period of the table is
 compared by its day alone. A site with one hour of a day then has all of it, and `ts = '... 05:00:00'` finishes without the late site, and without a warning. A table with a folder for each minute is always in that state. One run by hand of an hourly export is enough.
 
-Cause: `align` in internal/await/calendar.go:144 demands that *every* period keep the beat, and otherwise takes a day. Fix: take the beat that most periods keep, and put the others into the period in which they fall. Use an hour, not a day, for names that have `hour=` or come many times a day.
+Cause: `align` in internal/decide/await/calendar.go:144 demands that *every* period keep the beat, and otherwise takes a day. Fix: take the beat that most periods keep, and put the others into the period in which they fall. Use an hour, not a day, for names that have `hour=` or come many times a day.
 
 Evidence: reproduced 3 of 3 times with E13_one_odd_timestamp_ends_hourly_wait.py.
 

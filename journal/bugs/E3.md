@@ -35,4 +35,4 @@ An independent reader tried such words as tables' aliases, structs, keys of USIN
 - A word before a method, as in `current_date.strftime('%d')` or `user.upper()`, was not fixed at all. Each task read its own clock, and the user was `duckdb`.
 - Queries that a node answers for Postgres clients still guessed from aliases. DuckDB now decides there too, and its own functions for the session are hidden by braid's.
 
-`TestWordsAreColumnsWhereDuckDBTakesThemSo` has new cases, and `internal/pgwire/catalog` has `TestAWordIsAColumnOnlyWhereOneHasItsName`. Both failed before.
+`TestWordsAreColumnsWhereDuckDBTakesThemSo` has new cases, and `internal/serve/pgwire/catalog` has `TestAWordIsAColumnOnlyWhereOneHasItsName`. Both failed before.

@@ -10,7 +10,7 @@ As reported at 99beb76.
 docs/sql.md: such a filter needs "each of them, even one that no site has yet, up to tomorrow". `day = tomorrow` waits for a late site. `day IN (today, tomorrow)` and `day BETWEEN ... AND tomorrow` do not, though another site has loaded tomorrow. They do not wait for
 today either, if no site has it yet. There is no warning. Tomorrow by UTC is today for much of each day in Asia, so `day BETWEEN current_date - 6 AND current_date` with `--time-zone Asia/Tokyo` meets this every night (it was seen with Pacific/Auckland). So does a month to date that is written with the month's last day.
 
-Cause: internal/await/late.go:176 calls a filter open if it passes `c.ahead`, the first period after now, and lines 177-196 then drop every date that is in the future or that no site has. Fix: call a filter open only if it passes `farOff`. With an upper bound, need every date that it passes up to `now + soon`.
+Cause: internal/decide/await/late.go:176 calls a filter open if it passes `c.ahead`, the first period after now, and lines 177-196 then drop every date that is in the future or that no site has. Fix: call a filter open only if it passes `farOff`. With an upper bound, need every date that it passes up to `now + soon`.
 
 Evidence: reproduced 3 of 3 times with E8_no_wait_for_range_to_tomorrow.py (three cases).
 

@@ -10,7 +10,7 @@ As reported at 99beb76.
 The second promise. docs/sql.md admits that a site which has stopped is not waited for, but promises a warning if "a site has stopped within the last 90 days" or "every site has skipped a date that the filter names". None is given in three cases. After a shutdown of twelve days, one site
 loads the first day back and the other is late: `day = that day` finishes with half the rows. All loaders broke thirteen days ago: a job on yesterday finishes empty. All sites lack one date inside a BETWEEN. The first is the first night after a long holiday.
 
-Cause: internal/await/calendar.go:207 marks the first day back as stray, and doubts.go:23 skips what is not `current`. calendar.go:236 makes up no date over ten days past the newest. late.go:190 drops an unloaded date below the newest one. Fix: a date that a bounded filter names and that is not in the future is never stray. Make candidates up to now, and give `Doubts` all of them.
+Cause: internal/decide/await/calendar.go:207 marks the first day back as stray, and doubts.go:23 skips what is not `current`. calendar.go:236 makes up no date over ten days past the newest. late.go:190 drops an unloaded date below the newest one. Fix: a date that a bounded filter names and that is not in the future is never stray. Make candidates up to now, and give `Doubts` all of them.
 
 Evidence: reproduced 3 of 3 times with E9_silent_after_a_pause.py. F17 has the second case too.
 

@@ -28,7 +28,7 @@ One more request for each listing of an Iceberg table, and for a Delta version w
 
 ## The test
 
-`TestIcebergAndDeltaTables` in `internal/attach`, "a cut list of manifests", seen to fail without the fix.
+`TestIcebergAndDeltaTables` in `internal/run/attach`, "a cut list of manifests", seen to fail without the fix.
 `TestARealDeltaCommitThatLosesAFileToACutIsFound` cuts every commit of Spark's and delta-rs's at every line, and `TestADeltaLogIsHeldToItsChecksumFile` has one without counts. Both failed without their checks.
 
 ## Attempts to break it

@@ -23,7 +23,7 @@ Nothing.
 
 ## The test
 
-`TestAFolderThatIsEmptiedAfterAFailedRewriteStillHoldsJobs` in `internal/attach`, seen to fail without the fix.
+`TestAFolderThatIsEmptiedAfterAFailedRewriteStillHoldsJobs` in `internal/run/attach`, seen to fail without the fix.
 
 ## Attempts to break it
 

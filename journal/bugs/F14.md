@@ -24,7 +24,7 @@ A tiny file whose every character happens to be valid in both encodings is refus
 
 ## The test
 
-`TestUTF8IsRefusedUnderAnyOtherEncoding` in `internal/load`, which failed without the fix.
+`TestUTF8IsRefusedUnderAnyOtherEncoding` in `internal/run/load`, which failed without the fix.
 
 ## Attempts to break it
 

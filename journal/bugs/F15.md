@@ -24,7 +24,7 @@ Nested numbers in CSV, and Parquet text that is cast to a number, convert more s
 
 ## The test
 
-`TestDigitsAreCountedAtTheTypesOwnPrecision` in `internal/load`, which failed without the fix.
+`TestDigitsAreCountedAtTheTypesOwnPrecision` in `internal/run/load`, which failed without the fix.
 
 ## Attempts to break it
 

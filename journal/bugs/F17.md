@@ -25,7 +25,7 @@ After a partition is removed on purpose, `braid attach` must be repeated. So mus
 
 ## The test
 
-`TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt` in `internal/attach`, seen to fail without the fix.
+`TestAnAttachedPartitionThatVanishesHoldsTheJobsThatNeedIt` in `internal/run/attach`, seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -23,7 +23,7 @@ Nothing.
 
 ## The test
 
-`TestAReplacementMustHaveThePlainFoldersOfItsPartition` in `internal/load`, which failed without the fix.
+`TestAReplacementMustHaveThePlainFoldersOfItsPartition` in `internal/run/load`, which failed without the fix.
 
 ## Attempts to break it
 

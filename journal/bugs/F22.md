@@ -11,7 +11,7 @@ The brief's second promise is broken. The second page of a listing is answered w
 
 The client library decodes any root element as an empty last page (origin/s3.go:103, and `entries` in origin/logs.go, where it would hide a Delta table's newest commits). Page with `minio.Core`, and accept a page only if it names the bucket.
 
-Reproduced 3 of 3 times with go/internal/origin/bug_F22_test.go.
+Reproduced 3 of 3 times with go/internal/source/origin/bug_F22_test.go.
 
 ## The fix
 
@@ -23,7 +23,7 @@ Each page is parsed twice.
 
 ## The test
 
-`TestAListingFailsIfAPageIsSomeOtherDocument` in `internal/origin`, which was the reproduction, and failed before the fix.
+`TestAListingFailsIfAPageIsSomeOtherDocument` in `internal/source/origin`, which was the reproduction, and failed before the fix.
 
 ## Attempts to break it
 

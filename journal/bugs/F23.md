@@ -23,7 +23,7 @@ Such a job fails after six hours, where it went on once the location was mended,
 
 ## The test
 
-`TestAJobWhoseListingFailsIsGivenARemedy` in `internal/attach`, seen to fail without the fix. `TestEveryWaitForALateSiteEnds` in `internal/driver` shows that a wait with a remedy ends.
+`TestAJobWhoseListingFailsIsGivenARemedy` in `internal/run/attach`, seen to fail without the fix. `TestEveryWaitForALateSiteEnds` in `internal/run/driver` shows that a wait with a remedy ends.
 
 ## Attempts to break it
 

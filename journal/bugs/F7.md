@@ -25,7 +25,7 @@ Such an attached file takes disk at its site. A first listing that meets a new c
 
 ## The test
 
-`TestAParquetColumnIsFoundHoweverItIsSpelled` in `internal/load` and `TestALoadBeginsAgainIfAnotherHasSpelledItsColumnOtherwise` in `internal/ledger`. Both failed without the fix.
+`TestAParquetColumnIsFoundHoweverItIsSpelled` in `internal/run/load` and `TestALoadBeginsAgainIfAnotherHasSpelledItsColumnOtherwise` in `internal/ledger`. Both failed without the fix.
 
 ## Attempts to break it
 

@@ -23,7 +23,7 @@ A padded folder such as `shop=007` needs `--type` if the table has that column a
 
 ## The test
 
-`TestAFoldersValueIsKeptOrRefused` in `internal/load`, which failed without the fix.
+`TestAFoldersValueIsKeptOrRefused` in `internal/run/load`, which failed without the fix.
 
 ## Attempts to break it
 

@@ -30,7 +30,7 @@ One more parse for each query that is printed.
 
 ## The test
 
-`TestAQuotedNameCannotAddStatements` in `internal/pgwire/catalog`, `TestPrintedSQLIsCheckedAgain` in `internal/plan`, and the case of the apostrophe in `TestAnswersAreDuckDBs`. Each failed without the fix.
+`TestAQuotedNameCannotAddStatements` in `internal/serve/pgwire/catalog`, `TestPrintedSQLIsCheckedAgain` in `internal/plan`, and the case of the apostrophe in `TestAnswersAreDuckDBs`. Each failed without the fix.
 
 ## Attempts to break it
 

@@ -22,7 +22,7 @@ Times in nanoseconds go by way of text, which is slower.
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a result's values are those of its own types", which failed without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "a result's values are those of its own types", which failed without the fix.
 
 ## Attempts to break it
 

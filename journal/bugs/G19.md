@@ -23,7 +23,7 @@ Such a cursor must be declared again, as in Postgres.
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a cursor that has lost rows to an error gives no other", which failed without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "a cursor that has lost rows to an error gives no other", which failed without the fix.
 
 ## Attempts to break it
 

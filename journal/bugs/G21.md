@@ -25,7 +25,7 @@ A query with such a string is described before it runs, which takes milliseconds
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a value without a type is not rounded", which failed without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "a value without a type is not rounded", which failed without the fix.
 
 ## Attempts to break it
 

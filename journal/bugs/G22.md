@@ -23,7 +23,7 @@ Nothing.
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a read-only session changes nothing", which failed without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "a read-only session changes nothing", which failed without the fix.
 
 ## Attempts to break it
 

@@ -24,7 +24,7 @@ A prepared statement with such an expression is described again at each run, whi
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a prepared statement never mislabels its columns", which failed without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "a prepared statement never mislabels its columns", which failed without the fix.
 
 ## Attempts to break it
 

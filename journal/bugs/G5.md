@@ -23,7 +23,7 @@ One more write at a table's first load. A first load that fails keeps the name f
 
 ## The test
 
-`TestALoadedTablesNameIsKeptHoweverItEnds` in `internal/service`, which failed without the fix.
+`TestALoadedTablesNameIsKeptHoweverItEnds` in `internal/serve/service`, which failed without the fix.
 
 ## Attempts to break it
 

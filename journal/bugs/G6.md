@@ -24,7 +24,7 @@ A job whose name has a dot costs one more read of the ledger.
 
 ## The test
 
-`TestAnotherSpellingDoesNotTakeAUsersName` in `internal/service`, which failed without the fix.
+`TestAnotherSpellingDoesNotTakeAUsersName` in `internal/serve/service`, which failed without the fix.
 
 ## Attempts to break it
 

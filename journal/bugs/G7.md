@@ -24,7 +24,7 @@ With over about 250 dates in one failure, it is recorded by month or year, or as
 
 ## The test
 
-`TestALoadOfVeryManyFilesCanBeAnnounced` in `internal/service`, seen to fail with the ordinary limit, and `TestFailuresTakeLittleRoomAndForgetNoPartition` in `internal/ledger`.
+`TestALoadOfVeryManyFilesCanBeAnnounced` in `internal/serve/service`, seen to fail with the ordinary limit, and `TestFailuresTakeLittleRoomAndForgetNoPartition` in `internal/ledger`.
 
 ## Attempts to break it
 

@@ -25,7 +25,7 @@ A statement may succeed after its timeout has passed.
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a statement that is cancelled has changed nothing", which failed without the fix. `TestRunSaysCancelledOnlyOfAJobThatHasChangedNothing` in `client` has each order of events.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "a statement that is cancelled has changed nothing", which failed without the fix. `TestRunSaysCancelledOnlyOfAJobThatHasChangedNothing` in `client` has each order of events.
 
 ## Attempts to break it
 

@@ -28,7 +28,7 @@ A bad copy takes its space until a sound one is known, which is usually seconds.
 ## The test
 
 `TestACopyThatFailsForAWhileIsNotOfferedAndThenComesBack`, `TestAnUnreadableCopyGoesOnlyLongAfterItIsNeedless`, `TestANewCopyServesTheOwnersOfOneThatIsSetAside` and
-`TestAFailedSyncEndsNoHoldThatWasSyncedBefore`, in `internal/store`. Each was seen to fail without the fix.
+`TestAFailedSyncEndsNoHoldThatWasSyncedBefore`, in `internal/storage/store`. Each was seen to fail without the fix.
 
 ## Attempts to break it
 

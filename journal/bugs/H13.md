@@ -7,7 +7,7 @@ Status: fixed
 
 As reported at 99beb76.
 
-docs/promises.md 20: "Faults that braid survives fail no job". A job that takes 14 s with node a/3 dead **fails** when a/3 is up but its task processes die at birth: "failed 6 times, last on a/3". The other two nodes were sound and had all the input.
+check/promises.md 20: "Faults that braid survives fail no job". A job that takes 14 s with node a/3 dead **fails** when a/3 is up but its task processes die at birth: "failed 6 times, last on a/3". The other two nodes were sound and had all the input.
 A machine that is out of memory or of process ids does this. The sick node is always idle, so it is given every waiting task. A task avoids it for only a second, and all six of its tries can be spent there. So any job whose tasks queue for about 8 s at that site fails.
 Cause: `maxCrashes` (lead/work.go, `failed`) counts crashes on any node, `shunFor` (lead/schedule/dispatch.go) is 1 s, and no node is ever blamed.
 Fix: count a work's crashes on one node once while the site has others, and spare a node on which different tasks keep crashing and none succeeds.

@@ -26,7 +26,7 @@ number of voters beside a learner, which is the moment between two steps of a ch
 
 ## The test
 
-`TestAKeeperDoesNotReportAllWellBeforeItHasLooked`, in `internal/keep`, and a case of `TestEachHarmIsFoundOnceAndHasAdvice`, in `internal/survey`. Both were seen to fail without the fix.
+`TestAKeeperDoesNotReportAllWellBeforeItHasLooked`, in `internal/storage/keep`, and a case of `TestEachHarmIsFoundOnceAndHasAdvice`, in `internal/serve/survey`. Both were seen to fail without the fix.
 
 ## Attempts to break it
 

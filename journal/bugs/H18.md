@@ -7,7 +7,7 @@ Status: fixed
 
 As reported at 99beb76.
 
-docs/promises.md 14a: "`get --unconfirmed` needs no majority". With two of three sites down, it works at the third. After that site's node has restarted, it fails with "no member of the ledger is serving", though the output and a current ledger are on its disk.
+check/promises.md 14a: "`get --unconfirmed` needs no majority". With two of three sites down, it works at the third. After that site's node has restarted, it fails with "no member of the ledger is serving", though the output and a current ledger are on its disk.
 So it fails in the case that it is for, a power cut from which one site returns. In a cluster of two sites that has lost the one with the majority, no output can then be fetched until `restore --own-copy`.
 Cause: `tenure.check` (ledger/voter/tenure.go) starts no etcd until most voters have vouched for the disk, and `serveClients` (child.go) waits for a write.
 Fix: while a member is `Checking`, serve unconfirmed reads from its database, opened read-only; or state the limit.

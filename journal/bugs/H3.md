@@ -7,7 +7,7 @@ Status: fixed
 
 As reported at 99beb76.
 
-The brief has nodes fail "during every run", and docs/promises.md 20 and 21 have jobs go on through that. When a node's disk fails every write (ext4's `errors=remount-ro`) and its process lives, jobs hang, though four other nodes of the site are sound and have all the input.
+The brief has nodes fail "during every run", and check/promises.md 20 and 21 have jobs go on through that. When a node's disk fails every write (ext4's `errors=remount-ro`) and its process lives, jobs hang, though four other nodes of the site are sound and have all the input.
 `braid doctor` exits with 0. Killing the node frees the job at once. At a site of three nodes, each node in turn hung jobs. A gateway that had run out of descriptors hung them too. With 1,000 disks this is routine.
 Cause: `faultOf` (site/task.go:73) calls EROFS, EIO and EMFILE `Lost`, which is tried again for ever; only `Full` makes the lead spare a node. So the node stays a link's carrier (lead/schedule/links.go:51), where every send first
 fetches to its own disk; and `Receiver` (lead/repair.go:71) picks it again for a part's second copy, since that lot is by hash.

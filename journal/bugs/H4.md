@@ -26,7 +26,7 @@ A new key, `clock`, and one write a minute. The write that ends a job makes one 
 
 ## The test
 
-`TestAnOutputExpiresOnlyWhenMostSitesClocksSaySo` and `TestWhatANodeWithASlowClockWritesDoesNotExpireOnArrival`, in `internal/keep`, and
+`TestAnOutputExpiresOnlyWhenMostSitesClocksSaySo` and `TestWhatANodeWithASlowClockWritesDoesNotExpireOnArrival`, in `internal/storage/keep`, and
 `TestWhatASlowClockInterruptsOrReplacesIsKeptForItsWholeTime`, in `internal/ledger`. Each was seen to fail without the fix.
 
 ## Attempts to break it

@@ -7,7 +7,7 @@ Status: fixed
 
 As reported at 99beb76.
 
-docs/promises.md 31: "A drain ends while jobs go on." With no fault at all, `braid drain` waited a whole minute for "jobs that may still use it" while 172 jobs came and went. It ended at once when they stopped.
+check/promises.md 31: "A drain ends while jobs go on." With no fault at all, `braid drain` waited a whole minute for "jobs that may still use it" while 172 jobs came and went. It ended at once when they stopped.
 Any steady reader, such as a dashboard or dbt, does this. It can lengthen the check's drains, but see the note on those below.
 Cause: a job reads each part at its first holder that is not dark (driver/pin.go:274, `catalogTable`), and a draining site is not dark. So new jobs pin the draining site, and each counts at membership/obstacles.go:120.
 The keeper would take that site out of the manifest, but `Copies.Drop` is refused while any job reads the output. By reading, a job that pins in the moment before `remove` and also reads a loaded table then waits for ever.

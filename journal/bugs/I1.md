@@ -10,7 +10,7 @@ As reported at 99beb76.
 Promise 21: "A lost lead or a cut link stops no job." When only the lead's machine loses its way out of the site, its neighbours go on following it, and the other sites go on hearing it through the gateways.
 So nobody replaces it or claims its jobs. Every job that is submitted at that site waits with "site b has been dark", while the doctor at b says "all up: 9 nodes at 3 sites, and 6 links".
 One wrong route or firewall rule on one machine does it. It is the mirror of B18.
-Cause: a lead that has a wide address dials only directly (`paths`, internal/mesh/route.go; `probe`, internal/mesh/link.go:100). `hasHeir` (internal/mesh/reign.go:177) ends a reign only for a drain, and `isHeir` (internal/driver/claim.go:92) goes only by silence.
+Cause: a lead that has a wide address dials only directly (`paths`, internal/mesh/route.go; `probe`, internal/mesh/link.go:100). `hasHeir` (internal/mesh/reign.go:177) ends a reign only for a drain, and `isHeir` (internal/run/driver/claim.go:92) goes only by silence.
 Fix: when direct dials fail, also try through the site's own gateways, as a private node does; or give up the lead if a follower reaches sites that the lead cannot.
 Evidence: reproduced 2 of 2 times with I1_lead_without_a_route_keeps_its_jobs.py.
 

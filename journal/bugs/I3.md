@@ -10,7 +10,7 @@ As reported at 99beb76.
 Promise 20, and the brief's "Churn". A node that can dial its lead but cannot be dialled, as after a firewall is switched on at one machine, is still given maps. No other node can fetch their files.
 The tasks that need them fail as `Lost` and are tried again without end: 301 failed fetches in 75 s, and no group done. The maps are never run elsewhere, although every split has two other copies.
 The doctor calls the node down, but its lead goes on using it. Among 1,000 machines this will happen, and any large job at that site then meets it.
-Cause: `need.failed` (internal/lead/work.go:111) and `judge` (internal/lead/schedule/dispatch.go) blame the node that fetched, never the one that would not give.
+Cause: `need.failed` (internal/decide/lead/work.go:111) and `judge` (internal/decide/lead/schedule/dispatch.go) blame the node that fetched, never the one that would not give.
 Fix: have an `Outcome` name the holders that failed, and after a few such failures from different nodes treat that holder as having left, for a while.
 Evidence: reproduced 2 of 2 times with I3_node_that_cannot_be_dialled_hangs_jobs.py.
 

@@ -10,7 +10,7 @@ As reported at 99beb76.
 Promise 21, and docs/operators.md: "the nodes choose ... who carries its links". One of four gateways loses its route to the other site. It reports its link as down and goes on carrying it, although the other three could.
 In a cluster of two sites every job then waits for ever with "no second site can be reached". With more sites the bytes go round by a third, at a cost, unless that node carries all of its site's links, which is I2.
 journal/behind-firewalls.md leaves a gateway that was set up wrongly to the doctor; this one was sound until it failed.
-Cause: `chooseCarriers` (internal/lead/schedule/links.go:50) moves a link only from a carrier that has left or is full.
+Cause: `chooseCarriers` (internal/decide/lead/schedule/links.go:50) moves a link only from a carrier that has left or is full.
 Fix: give a link that has been down for some seconds to the next gateway, in turn.
 Evidence: reproduced 2 of 2 times with I4_carrier_without_a_route_keeps_its_link.py.
 

@@ -9,7 +9,7 @@ As reported at 99beb76.
 
 `braid drain --undo` says "c is back in service" and exits with 0. A second later another operator's `braid drain c`, which is still waiting, drains the site again, and its loads are refused; with A2, jobs then finish without them.
 With the documented `braid drain X && braid remove X`, the removal can follow. `drain --help` admits this. It needs a command that was left running, which is usual for a drain of hours.
-Cause: `awaitDrain` (cmd/braid/drain.go:52) polls with the request that begins a drain (internal/membership/leave.go:48).
+Cause: `awaitDrain` (cmd/braid/drain.go:52) polls with the request that begins a drain (internal/serve/membership/leave.go:48).
 Fix: return the decree's count from the first call, and have later calls fail if the decree has changed.
 Evidence: reproduced 2 of 2 times with I6_waiting_drain_defeats_undo.py.
 
@@ -23,7 +23,7 @@ A new field, `DrainRequest.watch`.
 
 ## The test
 
-`TestACommandThatWaitsForADrainDoesNotBeginItAgain`, in `internal/membership`, which was seen to fail without the fix.
+`TestACommandThatWaitsForADrainDoesNotBeginItAgain`, in `internal/serve/membership`, which was seen to fail without the fix.
 
 A late copy of the request that began a drain is fenced out as in [B5](B5.md), which costs that request one more write; see `TestALateCopyOfADrainDoesNotOutdoItsUndo`, which failed without it.
 

@@ -10,7 +10,7 @@ As reported at 99beb76.
 docs/analysts.md: "A submission that was refused counts as a failed job of its name." Five kinds reach the cluster, exit with 3 and leave no record: a deadline that has passed, a mistyped placement,
 a malformed time zone, a program that is refused, and SQL of over 512 KiB. `braid get NAME` then gives last night's rows with exit code 0. Bad SQL, the control, gives an error.
 A script that computes `--deadline` as the time left until the morning meets this on the night that it starts late; so does a generated list of ids that has grown.
-Cause: `Submit` returns the errors of `specOf` and `programOf` before it reaches `recordRefusal` (internal/service/submit.go:40, 44). A request that is too large never reaches the handler.
+Cause: `Submit` returns the errors of `specOf` and `programOf` before it reaches `recordRefusal` (internal/serve/service/submit.go:40, 44). A request that is too large never reaches the handler.
 Fix: send both through `recordRefusal` if the name is valid; and have the client follow any refusal of a named job with a `ClientRefusal`, which also covers size and text that is not UTF-8.
 Evidence: reproduced 2 of 2 times with I8_some_refusals_leave_the_old_rows.py.
 
@@ -24,7 +24,7 @@ Nothing.
 
 ## The test
 
-`TestEveryRefusalBecomesItsNamesNewestJob` in `internal/service`, which failed without the fix.
+`TestEveryRefusalBecomesItsNamesNewestJob` in `internal/serve/service`, which failed without the fix.
 
 ## Attempts to break it
 

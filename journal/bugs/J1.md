@@ -77,7 +77,7 @@ Jobs wait more often, as that page lists. Judging seven sites' ninety days of ho
 
 ## The test
 
-The reproduction, which broke 287 checks before, and the tests in `internal/await/asked_test.go`. These fresh seeds have been played. That is far short of the 300 worlds that were aimed at.
+The reproduction, which broke 287 checks before, and the tests in `internal/decide/await/asked_test.go`. These fresh seeds have been played. That is far short of the 300 worlds that were aimed at.
 
 | Seeds | How | Broken |
 |---|---|---|

@@ -7,7 +7,7 @@ Status: fixed
 
 As reported at 99beb76.
 
-docs/promises.md, 36: "Nothing acknowledged is lost in a power cut." `braid init` syncs the keys, the configuration and the ledger, but not the
+check/promises.md, 36: "Nothing acknowledged is lost in a power cut." `braid init` syncs the keys, the configuration and the ledger, but not the
 administrator's profile, which holds the only token. With ext4's default options, a cut 10 s later, after a confirmed load, leaves that profile
 with 0 bytes. The node starts, but nobody can use it. `braid user add admin --out new.yaml` is worse, since it happens to a cluster full of data: the
 ledger durably revokes the old token, and the new profile is gone. I found no documented way back in without a second administrator.

@@ -7,7 +7,7 @@ Status: fixed
 
 As reported at 99beb76.
 
-docs/promises.md, 36: "Nothing acknowledged is lost in a power cut." `braid backup FILE` prints "saved the ledger in FILE" and exits with 0. After a cut,
+check/promises.md, 36: "Nothing acknowledged is lost in a power cut." `braid backup FILE` prints "saved the ledger in FILE" and exits with 0. After a cut,
 FILE does not exist. The same holds for `braid get JOB FILE` and `braid get JOB FOLDER`. The bytes were synced, but stay under a hidden name
 (`.braid-backup-*`, `.braid-get-*`) that nothing points the operator to. It is rare and mild: the window is the file system's commit interval, 5 s on ext4. It matters to a script that
 goes on to drop the output, or to do something risky, once the copy is confirmed.
@@ -17,7 +17,7 @@ Evidence: reproduced 3 of 3 times with K3_saved_backup_is_lost_in_a_power_cut.py
 
 ## The fix
 
-The last rename of a backup or a download is followed by a sync of its folder, and folders that were made for it are synced too (`internal/durable`).
+The last rename of a backup or a download is followed by a sync of its folder, and folders that were made for it are synced too (`internal/base/durable`).
 
 ## What it cost
 

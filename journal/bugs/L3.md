@@ -23,7 +23,7 @@ Three more statements when a model changes its kind.
 
 ## The test
 
-The last part of `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
+The last part of `internal/serve/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
 
 ## Attempts to break it
 

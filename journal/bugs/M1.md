@@ -6,7 +6,7 @@ Status: fixed
 ## How it showed, and its cause
 
 Seeds 1800, 1843 and 1844 of the recorded check took over 90 s to retire a site, and last waited for "jobs that may still use it". Promise 31 says that a drain ends while jobs go on.
-`jobObstacles` (internal/membership/obstacles.go) counted each open job that was submitted before the drain, was driven at the site, or had pinned rows there. A job kept reading the
+`jobObstacles` (internal/serve/membership/obstacles.go) counted each open job that was submitted before the drain, was driven at the site, or had pinned rows there. A job kept reading the
 leaving site's copy after its rows had moved to the heir, so one that ran for hours held the drain for hours. Nothing was lost, and cancelling the job ended the wait.
 
 ## The fix

@@ -19,7 +19,7 @@ Such a task's work is done again, even if it was about to end.
 
 ## The test
 
-`TestALongTaskLeavesADrainingNodeAndAShortOneEndsThere`, in `internal/lead/schedule`, which was seen to fail without the fix.
+`TestALongTaskLeavesADrainingNodeAndAShortOneEndsThere`, in `internal/decide/lead/schedule`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -27,8 +27,8 @@ A notice whose every copy is on nodes that are down throughout the repeat still 
 
 ## The test
 
-`TestASuccessMakesGoodTheEarlierTriesWhoseNoticesItOvertook` and `TestARefusalOfLoadedFilesMakesGoodTheEarlierTriesWhoseNoticesItOvertook` in `internal/service`, and
-`TestASuccessIsRecordedAgainAfterAnotherNodesOlderLetter` in `internal/outbox`. Each was seen to fail without the fix.
+`TestASuccessMakesGoodTheEarlierTriesWhoseNoticesItOvertook` and `TestARefusalOfLoadedFilesMakesGoodTheEarlierTriesWhoseNoticesItOvertook` in `internal/serve/service`, and
+`TestASuccessIsRecordedAgainAfterAnotherNodesOlderLetter` in `internal/storage/outbox`. Each was seen to fail without the fix.
 
 ## Attempts to break it
 

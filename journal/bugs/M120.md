@@ -19,7 +19,7 @@ A confirmation carries the names of some nodes, and the write has a guard for ea
 
 ## The test
 
-`TestANodesRemovalAndAnOutputThatCountsOnItNeverBothSucceed`, in `internal/ledger`, which was seen to fail without the fix, and the transcript `internal/lead/testdata/confirm`.
+`TestANodesRemovalAndAnOutputThatCountsOnItNeverBothSucceed`, in `internal/ledger`, which was seen to fail without the fix, and the transcript `internal/decide/lead/testdata/confirm`.
 
 ## Attempts to break it
 

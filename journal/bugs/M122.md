@@ -17,7 +17,7 @@ A new field, `OutputRequest.job_only`.
 
 ## The test
 
-The end of `TestAManifestsFileIsRepairedAndNeverReadsAsEmpty`, in `internal/keep`, which was seen to fail without the fix.
+The end of `TestAManifestsFileIsRepairedAndNeverReadsAsEmpty`, in `internal/storage/keep`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestAnOlderAnswerOfTheLedgerDoesNotUndoANewerOne`, in `internal/replica`, which was seen to fail without the fix.
+`TestAnOlderAnswerOfTheLedgerDoesNotUndoANewerOne`, in `internal/decide/replica`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ More writes at once when a site comes back. A job still waits for its own table'
 
 ## The test
 
-`TestOneTablesLettersDoNotWaitForAnothers`, in `internal/outbox`, which was seen to fail without the fix.
+`TestOneTablesLettersDoNotWaitForAnothers`, in `internal/storage/outbox`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

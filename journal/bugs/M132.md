@@ -18,7 +18,7 @@ One more write to the ledger for a job that lasts over half a second, and a fiel
 
 ## The test
 
-`TestANewDriverWaitsForADarkSiteUnlessTheLastOneHadItsAnswer` in `internal/driver`, seen to fail both without the write and with the old rule. It plays the drivers' parts.
+`TestANewDriverWaitsForADarkSiteUnlessTheLastOneHadItsAnswer` in `internal/run/driver`, seen to fail both without the write and with the old rule. It plays the drivers' parts.
 
 ## Attempts to break it
 

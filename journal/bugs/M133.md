@@ -17,9 +17,11 @@ A field in the attachment's record. If a job has seen such a partition empty, an
 
 ## The test
 
-`TestAVanishedPartitionIsNotBackWithItsFirstFile` in `internal/attach`, seen to fail without the fix.
+`TestAVanishedPartitionIsNotBackWithItsFirstFile` in `internal/run/attach`, seen to fail without the fix.
 
 ## Attempts to break it
 
 On real processes, a day of two labels and four files came back one label and one file at a time, through a restart of its site and a second vanishing. Jobs waited throughout, and those on another day did not. A later correction held none.
 But a last file that was still empty let a job finish: see [M264](M264.md).
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

@@ -17,8 +17,12 @@ On such a table, the planner is asked two more questions for each job.
 
 ## The test
 
-`TestOfTwoDatesTheOneThatComesWithTheNightsIsAwaited` in `internal/await`, seen to fail without the fix.
+`TestOfTwoDatesTheOneThatComesWithTheNightsIsAwaited` in `internal/decide/await`, seen to fail without the fix.
 
 ## Attempts to break it
 
 An independent reader swept tables with two dates in one process. A date that looks ahead gave short answers, some of them new with this fix: see [M262](M262.md). No sound night of that sweep waited.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

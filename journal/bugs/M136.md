@@ -22,7 +22,7 @@ Nothing.
 
 ## The test
 
-`TestATableMayKeepAnyBeatAndEachSiteItsOwnMinute` and `TestARunByHandAtARoundTimeIsOwedByNobody` in `internal/await`, both seen to fail without the fix.
+`TestATableMayKeepAnyBeatAndEachSiteItsOwnMinute` and `TestARunByHandAtARoundTimeIsOwedByNobody` in `internal/decide/await`, both seen to fail without the fix.
 
 ## Attempts to break it
 

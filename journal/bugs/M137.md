@@ -18,7 +18,7 @@ Nothing.
 
 ## The test
 
-`TestAFilterNamesIcebergsDaysAsTextOrAsANumber` in `internal/await`, seen to fail without the fix.
+`TestAFilterNamesIcebergsDaysAsTextOrAsANumber` in `internal/decide/await`, seen to fail without the fix.
 
 ## Attempts to break it
 

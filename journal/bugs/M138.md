@@ -19,7 +19,7 @@ One more read of the ledger for each `forgo`. A first load that a full ledger re
 
 ## The test
 
-`TestForgoingAFailedFirstLoadGivesItsNameBack` in `internal/service`, and new lines of `TestAFullLedgerRefusesOnlyNewWorkAndRecovers` in `internal/node`. Both were seen to fail without the fix.
+`TestForgoingAFailedFirstLoadGivesItsNameBack` in `internal/serve/service`, and new lines of `TestAFullLedgerRefusesOnlyNewWorkAndRecovers` in `internal/node`. Both were seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ Nothing.
 
 ## The test
 
-Three cases of `TestWhatBecomesOfAnAwaitedLoad` in `internal/driver`, of which the two that must wait were seen to fail without the fix.
+Three cases of `TestWhatBecomesOfAnAwaitedLoad` in `internal/run/driver`, of which the two that must wait were seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Such a folder needs `--type`.
 
 ## The test
 
-`TestAFoldersValueIsKeptOrRefused` in `internal/load`, whose new cases failed without the fix.
+`TestAFoldersValueIsKeptOrRefused` in `internal/run/load`, whose new cases failed without the fix.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ A location that has changed is listed twice, or more. One whose files are remove
 
 ## The test
 
-`TestAListingThatMetASwapIsNotTaken` in `internal/attach`, which failed when the first listing was always taken.
+`TestAListingThatMetASwapIsNotTaken` in `internal/run/attach`, which failed when the first listing was always taken.
 
 ## Attempts to break it
 

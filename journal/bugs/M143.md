@@ -19,7 +19,7 @@ A snapshot that changed wholly on its second day, and not at all on its third, n
 
 ## The test
 
-The story `copyOnTheThirdDay` in internal/attach/strict_test.go, which failed without the fix.
+The story `copyOnTheThirdDay` in internal/run/attach/strict_test.go, which failed without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Two passes of SHA-256 over that list.
 
 ## The test
 
-`TestABitThatFlipsInAListOfDeletedRowsIsFound` in `internal/site`, which failed without the fix.
+`TestABitThatFlipsInAListOfDeletedRowsIsFound` in `internal/run/site`, which failed without the fix.
 
 ## Attempts to break it
 

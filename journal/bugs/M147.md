@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestAListingFailsIfItsPagesDoNotLeadOn` in `internal/origin`, which failed without the fix.
+`TestAListingFailsIfItsPagesDoNotLeadOn` in `internal/source/origin`, which failed without the fix.
 
 ## Attempts to break it
 

@@ -21,7 +21,7 @@ A table with post-hooks is copied once in every run, and again if a hook fails. 
 
 ## The test
 
-The parts on hooks and renamings in `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
+The parts on hooks and renamings in `internal/serve/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
 
 ## Attempts to break it
 

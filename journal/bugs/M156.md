@@ -17,7 +17,7 @@ While no job ends, a site drives two more each minute, up to 128.
 
 ## The test
 
-`TestLongJobsDoNotKeepThePlacesForStarvedOnes` in `internal/driver`, which failed without the fix.
+`TestLongJobsDoNotKeepThePlacesForStarvedOnes` in `internal/run/driver`, which failed without the fix.
 
 ## Attempts to break it
 

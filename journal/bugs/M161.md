@@ -18,7 +18,7 @@ Nothing.
 
 ## The test
 
-`TestAQuerysJobEndsWithItsConnection` in `internal/pgwire`, which waited in vain without the fix.
+`TestAQuerysJobEndsWithItsConnection` in `internal/serve/pgwire`, which waited in vain without the fix.
 
 ## Attempts to break it
 

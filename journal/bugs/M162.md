@@ -21,8 +21,8 @@ A query on the node that truly needs too much memory is run twice before it is r
 
 ## The test
 
-`TestALargeCatalogCanBeFilledAgainAndAgain` and `TestOneUsersVeryManyViewsLeaveTheCatalogToEverybody` in `pgwire/catalog`, and `TestLargeViewsDoNotSwellEveryListing` in `internal/service`. Each failed without its fix.
+`TestALargeCatalogCanBeFilledAgainAndAgain` and `TestOneUsersVeryManyViewsLeaveTheCatalogToEverybody` in `pgwire/catalog`, and `TestLargeViewsDoNotSwellEveryListing` in `internal/serve/service`. Each failed without its fix.
 
 ## Attempts to break it
 
-An independent reader read the fix and ran its tests in `internal/pgwire`, and found nothing.
+An independent reader read the fix and ran its tests in `internal/serve/pgwire`, and found nothing.

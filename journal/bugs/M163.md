@@ -17,8 +17,8 @@ Nothing.
 
 ## The test
 
-`TestARevokedUsersCursorGivesNoMoreRows` in `internal/pgwire`, which failed without the fix.
+`TestARevokedUsersCursorGivesNoMoreRows` in `internal/serve/pgwire`, which failed without the fix.
 
 ## Attempts to break it
 
-An independent reader read the fix and ran its tests in `internal/pgwire`, and found nothing.
+An independent reader read the fix and ran its tests in `internal/serve/pgwire`, and found nothing.

@@ -18,7 +18,7 @@ Each panic ends the tasks under way at that site.
 
 ## The test
 
-`TestAJobThatKeepsCrashingALeadFailsAlone` in `internal/node` fails without the fix. `TestALeadNamesTheJobInWhosePlanItPanicked` in `internal/lead` has the blame for a plan, and fails without that.
+`TestAJobThatKeepsCrashingALeadFailsAlone` in `internal/node` fails without the fix. `TestALeadNamesTheJobInWhosePlanItPanicked` in `internal/decide/lead` has the blame for a plan, and fails without that.
 
 ## Attempts to break it
 

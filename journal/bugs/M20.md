@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestAFailedSyncEndsNoHoldThatWasSyncedBefore`, in `internal/store`.
+`TestAFailedSyncEndsNoHoldThatWasSyncedBefore`, in `internal/storage/store`.
 
 ## Attempts to break it
 

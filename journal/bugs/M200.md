@@ -20,7 +20,7 @@ Jobs wait, and say why, while each listing finds both a grown file and a new one
 
 ## The test
 
-`TestAListingThatMetASwapIsNotTaken` in `internal/attach`. Its cases of a rotated log, and of a rewrite beside a growing file, failed without the fix.
+`TestAListingThatMetASwapIsNotTaken` in `internal/run/attach`. Its cases of a rotated log, and of a rewrite beside a growing file, failed without the fix.
 
 ## Attempts to break it
 

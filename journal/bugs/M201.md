@@ -17,7 +17,7 @@ A listing keeps a set of its keys while it runs.
 
 ## The test
 
-`TestAListingFailsIfItsKeysComeAgainAndAgain` in `internal/origin`, which failed without the fix.
+`TestAListingFailsIfItsKeysComeAgainAndAgain` in `internal/source/origin`, which failed without the fix.
 
 ## Attempts to break it
 

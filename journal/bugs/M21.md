@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestAFileThatCannotBeOpenedIsNotCalledSound`, in `internal/store`, which was seen to fail without the fix.
+`TestAFileThatCannotBeOpenedIsNotCalledSound`, in `internal/storage/store`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ Nothing.
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "nor is it by way of a column or a macro", which lost its connection without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "nor is it by way of a column or a macro", which lost its connection without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ One more write for that request.
 
 ## The test
 
-`TestALateCopyOfADrainDoesNotOutdoItsUndo`, in `internal/membership`.
+`TestALateCopyOfADrainDoesNotOutdoItsUndo`, in `internal/serve/membership`.
 
 ## Attempts to break it
 

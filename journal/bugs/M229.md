@@ -5,7 +5,7 @@ Status: fixed
 
 ## How it showed, and its cause
 
-In a run of `internal/membership` on a busy machine, a node reported a data race in a goroutine that passes a client on to its member. Where the data folder's path is long, that goroutine names the member's socket
+In a run of `internal/serve/membership` on a busy machine, a node reported a data race in a goroutine that passes a client on to its member. Where the data folder's path is long, that goroutine names the member's socket
 by the number of an open folder, and read the number while the folder was being closed. Without the race detector the connection merely fails, as it would have a moment later.
 
 Only the end of that report was kept. It names that goroutine, and the node was stopping, in a package where some tests have such paths; the other access was found by reading. It did not show again in a second run of the package.

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce`, in `internal/membership`.
+`TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce`, in `internal/serve/membership`.
 
 ## Attempts to break it
 

@@ -24,7 +24,7 @@ Two fields in the question of health, in wire version 7. A slow disk holds up it
 
 ## The test
 
-`TestASlowNodeCannotBeSparedWhileItsLeadLacksAnything` in `internal/mesh` and `TestASlowNodeThatIsNeededOffAndOnDoesNotFlap` in `internal/site` fail without the fix. `TestAVoteIsNeededOnlyWhileTheOthersAreNoMajority` has the ledger's part.
+`TestASlowNodeCannotBeSparedWhileItsLeadLacksAnything` in `internal/mesh` and `TestASlowNodeThatIsNeededOffAndOnDoesNotFlap` in `internal/run/site` fail without the fix. `TestAVoteIsNeededOnlyWhileTheOthersAreNoMajority` has the ledger's part.
 All three clusters were run again, and their loads and queries succeeded.
 
 ## Attempts to break it

@@ -20,7 +20,7 @@ Nothing.
 
 ## The test
 
-`TestADrainNamesTheJobWhosePinnedRowsCannotMove`, in `internal/membership`. The words that it looks for were not there without the fix.
+`TestADrainNamesTheJobWhosePinnedRowsCannotMove`, in `internal/serve/membership`. The words that it looks for were not there without the fix.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ Two more reads at the nearest voter for each load. At a site of two nodes of whi
 ## The test
 
 `TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain`, in `internal/ledger`; `TestALoadIsNotConfirmedWhileOnlyADrainingNodeHasIt` and the open load of `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists`,
-in `internal/membership`. Each was seen to fail without the fix.
+in `internal/serve/membership`. Each was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -25,3 +25,7 @@ A second reader ran twelve set operations on collated outputs at two sites, amon
 
 A third reader ran 39 queries with collations at two sites, most of them set operations with a limited operand: by a percentage, a subquery or 0, nested, correlated and recursive. None gave a wrong answer.
 One was refused because of this fix, which is [M296](M296.md).
+
+## Since then
+
+Braid moved to DuckDB 2.0.1, and the `OFFSET 0` was deleted. The test is unchanged, and passes without it.

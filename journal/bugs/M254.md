@@ -20,7 +20,7 @@ A run that finds a table's backup copies it once more.
 
 ## The test
 
-The last part of `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
+The last part of `internal/serve/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.
 
 ## Attempts to break it
 

@@ -1,7 +1,7 @@
 # M258: A date after the year 294,246 fails a filter though a join has dropped its row
 
 Kind: broken promise
-Status: open
+Status: a limit
 
 ## How it showed, and its cause
 
@@ -22,6 +22,10 @@ A column's least and greatest values could tell the planner that no such date is
 A second attempt tried such a condition under `try()` below the joins, and again above them, only where the DATE is not compared with constants: in a cast, `date_trunc`, `coalesce`, or beside a timestamp column.
 That passed `TestAConditionThatCannotFailIsTriedOnlyOnce`, and mended four of six failing forms, the reproduction's among them. `day < now()` and `day IN (TIMESTAMP ...)` still failed, and they are the forms that are carried across joins.
 It was not kept. It also put under `try()` a join's own `day > v.since`, where DuckDB could no longer see a range join, and `date_trunc('month', day) = ...`. Both are common, and neither failed in that trial.
+
+## Why it is a limit
+
+It is a clear failure with a remedy, and no answer is wrong. Both fixes slow common filters, or keep them from narrowing what a job waits for. [sql.md](../../docs/sql.md#where-two-right-answers-can-differ) states it.
 
 ## The test
 

@@ -19,7 +19,7 @@ no answer is no proof (`membership/files.go`).
 
 ## The test
 
-`TestWhenWhatHasBeenReadIsReadAgain` and `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists`, in `internal/membership`, which were seen to fail without the fix.
+`TestWhenWhatHasBeenReadIsReadAgain` and `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists`, in `internal/serve/membership`, which were seen to fail without the fix.
 `TestARemovalThatWasRefusedIsTakenUpAgainOnlySoonAfter` guards the limit.
 
 ## Attempts to break it

@@ -21,7 +21,7 @@ A field in `BeginLoadRequest`.
 
 ## The test
 
-`TestARefusalOfLoadedFilesDoesNotMakeGoodATryThatBeganAfterItsCommand` and `TestASuccessThatWaitsForASlowNodeDoesNotMakeGoodALaterTry` in `internal/service`, both seen to fail without the fix.
+`TestARefusalOfLoadedFilesDoesNotMakeGoodATryThatBeganAfterItsCommand` and `TestASuccessThatWaitsForASlowNodeDoesNotMakeGoodALaterTry` in `internal/serve/service`, both seen to fail without the fix.
 On real processes the job now waits.
 
 ## Attempts to break it

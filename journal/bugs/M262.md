@@ -20,7 +20,7 @@ A table whose other date is a cohort's waits for a site that lacks a cohort of t
 
 ## The test
 
-`TestASecondDateThatLooksAheadIsNotTakenForTheNights` and `TestADateThatLooksAheadDoesNotHideALateNight` in `internal/await`, both seen to fail without the fix.
+`TestASecondDateThatLooksAheadIsNotTakenForTheNights` and `TestADateThatLooksAheadDoesNotHideALateNight` in `internal/decide/await`, both seen to fail without the fix.
 A sweep in one process tried 4,620 tables: five schedules, both orders of the dates, up to a week back and over a week ahead, loaded or attached, and jobs up to eight days later. No job without a filter
 missed a late site, and none waited on a sound night.
 
@@ -28,3 +28,7 @@ missed a late site, and none waited on a sound night.
 
 An independent reader tried 168 tables in one process: four layouts, seven reaches, sites that reach equally far or not, and a sound, a late or a skipped night. No late night was missed. A skipped one was, which is [M291](M291.md).
 A sound night waited only if every date lay a month ahead, and one site's reached two days farther than the other's.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

@@ -22,7 +22,7 @@ partitions have come, since nothing tells the two apart.
 
 ## The test
 
-`TestARareRunThatSitesHaveInCommonIsNotOneByHand` and `TestARunThatBeganAMinuteLateLeavesNoGap` in `internal/await`, both seen to fail without the fix.
+`TestARareRunThatSitesHaveInCommonIsNotOneByHand` and `TestARunThatBeganAMinuteLateLeavesNoGap` in `internal/decide/await`, both seen to fail without the fix.
 
 ## Attempts to break it
 

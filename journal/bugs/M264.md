@@ -18,9 +18,11 @@ If a job has seen a partition empty, and it is then written anew with fewer rows
 
 ## The test
 
-New lines of `TestAVanishedPartitionIsNotBackWithItsFirstFile` in `internal/attach`, seen to fail without the fix.
+New lines of `TestAVanishedPartitionIsNotBackWithItsFirstFile` in `internal/run/attach`, seen to fail without the fix.
 
 ## Attempts to break it
 
 An independent reader brought a vanished day back as an empty file and as a header alone, on real processes, and jobs waited. When that file went again, the day was forgotten, which is [M293](M293.md).
 A day that came back whole held no job.
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

@@ -24,7 +24,7 @@ With one such condition, asking which of 1,000 days a job needs takes 0.1 to 0.2
 
 ## The test
 
-`check/bugs/M265_pattern_on_iceberg_time_names_no_day.py`, and `TestAFilterNamesIcebergsDaysByAnyPatternOfTheTime` and `TestAFilterNamesIcebergsDaysAsTextOrAsANumber` in `internal/await`, all seen to fail without the fix.
+`check/bugs/M265_pattern_on_iceberg_time_names_no_day.py`, and `TestAFilterNamesIcebergsDaysByAnyPatternOfTheTime` and `TestAFilterNamesIcebergsDaysAsTextOrAsANumber` in `internal/decide/await`, all seen to fail without the fix.
 
 ## Attempts to break it
 
@@ -33,3 +33,7 @@ The author of the scan tried three filters in one process on partitions by hour,
 An independent reader tried 18 filters on five sound tables in one process: weekdays only, weekly, monthly, hourly, and one with a site that began late. A job waited only where it would otherwise have read nothing.
 An OR of 30 patterns took 6 s on 1,000 days, and a join by text with a list of hours 5 s, or 11 s on ten years. Costlier conditions were refused: [M317](M317.md), which is fixed, and [M318](M318.md).
 The test of patterns failed with the scan turned off.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

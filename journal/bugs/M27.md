@@ -18,7 +18,7 @@ While one of only two clocks is ahead, jobs that end at either site bear its tim
 
 ## The test
 
-`TestWhatASlowClockWritesOutlastsItsRepairThoughOnlyOneOtherAnswered`, in `internal/keep`. It was seen to fail without the fix.
+`TestWhatASlowClockWritesOutlastsItsRepairThoughOnlyOneOtherAnswered`, in `internal/storage/keep`. It was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A copy that has really been deleted is looked for until another is known, and fo
 
 ## The test
 
-`TestACopyThatIsNotFoundForAWhileComesBack`, in `internal/store`. It was seen to fail without the fix.
+`TestACopyThatIsNotFoundForAWhileComesBack`, in `internal/storage/store`. It was seen to fail without the fix.
 
 ## Attempts to break it
 

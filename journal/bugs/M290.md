@@ -25,9 +25,13 @@ About 0.1 to 0.3 s more for a job with such a condition, and up to 1 s on a tabl
 
 ## The test
 
-`TestAFilterNamesIcebergsDayByOneSecondInAnySpelling` and `TestAFilterNamesIcebergsHourOrMonthByOneMinuteInAnySpelling` in `internal/await`, both seen to fail without the fix.
+`TestAFilterNamesIcebergsDayByOneSecondInAnySpelling` and `TestAFilterNamesIcebergsHourOrMonthByOneMinuteInAnySpelling` in `internal/decide/await`, both seen to fail without the fix.
 
 ## Attempts to break it
 
 On a real node, an independent tester attached 298 days without yesterday, and named one minute or second of that day in nine ways. Seven jobs waited, among them one in Kathmandu's time and one that joined 101 patterns.
 A comparison of `md5` hashes, and an OR with `minute(ts) = 7`, finished with a warning that named the day. The same nine on a loaded day ran, as did `ts IS NULL`.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

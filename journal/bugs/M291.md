@@ -18,10 +18,14 @@ On a table whose date looks ahead, a site must seal a night on which it had noth
 
 ## The test
 
-`TestADateThatLooksAheadDoesNotHideASkippedNight` in `internal/await`, seen to fail without the fix.
+`TestADateThatLooksAheadDoesNotHideASkippedNight` in `internal/decide/await`, seen to fail without the fix.
 
 ## Attempts to break it
 
 An independent reader tried seven histories in three layouts, in one process, with and without a filter. Tables that load daily, on weekdays or weekly, and a site that began late, did not wait. A table whose rows expire did: [M316](M316.md).
 One more case waited, and was mended with M393. A site once caught up on a night a day late, and the table now has a single partition that is dated weeks ahead.
 That old night then held every job, even one that named only yesterday by the other date, until it was sealed.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

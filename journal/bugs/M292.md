@@ -17,7 +17,7 @@ If several sites run by hand at the same round time, and one does so in place of
 
 ## The test
 
-A new line of `TestARareRunThatSitesHaveInCommonIsNotOneByHand` in `internal/await`, seen to fail without the fix.
+A new line of `TestARareRunThatSitesHaveInCommonIsNotOneByHand` in `internal/decide/await`, seen to fail without the fix.
 
 ## Attempts to break it
 

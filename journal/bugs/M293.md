@@ -18,9 +18,11 @@ Nothing.
 
 ## The test
 
-`TestAVanishedPartitionIsStillMissingAfterACopyThatBroughtNoRows` in `internal/attach`, seen to fail without the fix.
+`TestAVanishedPartitionIsStillMissingAfterACopyThatBroughtNoRows` in `internal/run/attach`, seen to fail without the fix.
 
 ## Attempts to break it
 
 An independent reader tried a day with two subfolders, on a cluster in one process. Empty files came and went in one subfolder and then in the other, one came back whole before the other, and a single subfolder vanished.
 Each held the job. A job on another day ran, and the files' return or a repeated `braid attach` ended the wait, also when no job had seen the empty file go.
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

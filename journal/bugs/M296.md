@@ -24,3 +24,7 @@ Such an operand is planned twice, and so the time doubles with each level at whi
 
 The 39 queries of M250's third reader all equalled DuckDB 2.0.1 with this fix. An independent reader ran 18 more at two sites, whose limited operand had an untyped NULL, text or list, DISTINCT ON, its own WITH, an aggregate in its ORDER BY,
 QUALIFY, VALUES or a repeated name. All had the number of rows that was worked out by hand. Nested operands were right too, but slow, as said above. With the fix undone, its test failed.
+
+## Since then
+
+Braid moved to DuckDB 2.0.1, and the `OFFSET 0` was deleted. The test is unchanged, and passes without it.

@@ -19,7 +19,7 @@ While a newer night is really missing, a job's status lists the expired ones too
 
 ## The test
 
-`TestANightWhoseRowsHaveExpiredIsNotTakenForSkipped` in `internal/await`, seen to fail without the fix.
+`TestANightWhoseRowsHaveExpiredIsNotTakenForSkipped` in `internal/decide/await`, seen to fail without the fix.
 
 ## Attempts to break it
 
@@ -27,3 +27,7 @@ An independent reader has only read the change, and found nothing.
 
 An independent tester then loaded 33 nights on real nodes, which reached seven days ahead at one site and three at the other, and kept 20 days. A job on the sound table finished, and one on a table that lacked the night 5, 15 or 19 days ago
 waited for just that night. So did one whose dates lay 30 days ahead, with and without a dropped partition.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

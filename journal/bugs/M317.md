@@ -18,7 +18,7 @@ A day that no site has, and that only a later combination of rows names, is not 
 
 ## The test
 
-`TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants` in `internal/await`, seen to fail without the fix.
+`TestAConditionOnIcebergsTimeMayReadSeveralListsOfConstants` in `internal/decide/await`, seen to fail without the fix.
 
 ## Attempts to break it
 
@@ -26,3 +26,7 @@ An independent reader has only read the change, and found nothing.
 
 An independent tester then attached Iceberg tables on real nodes, on a very busy machine. Queries with two and with four lists answered in 7 s on 14 days, and in 12 to 20 s on 365.
 While no site had yesterday, a job waited if it joined a list of two dates, the last of them yesterday, with 24 hours. With three dates it finished, and was only warned: the cost above takes no more than that.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

@@ -21,9 +21,13 @@ A filter so costly that not even the due days can be scanned waits for all of th
 
 ## The test
 
-`TestACostlyConditionOnIcebergsTimeIsScannedOnlyWhereItMatters` and `TestADayThatIsTooCostlyToScanIsAwaited` in `internal/await`, both seen to fail without the fix. The first query now takes under a second, and an OR of 150 patterns 6 s.
+`TestACostlyConditionOnIcebergsTimeIsScannedOnlyWhereItMatters` and `TestADayThatIsTooCostlyToScanIsAwaited` in `internal/decide/await`, both seen to fail without the fix. The first query now takes under a second, and an OR of 150 patterns 6 s.
 
 ## Attempts to break it
 
 On a real node with 298 days and busy cores, an independent tester ran two correlated subqueries of 2,000 rows, which took 2 s each, and an OR of 150 patterns, which took 9 s. None was refused.
 Such a subquery that named one minute of the missing day waited for it.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

@@ -26,7 +26,7 @@ The protocol changes, and the wire version is 8. `took` is gone from `AnnounceLo
 
 ## The test
 
-`TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand` in `internal/service`. All three cases were seen to fail when the node takes the time at which it reads the request. The old reproduction gave the ledger two beginnings for one command,
+`TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand` in `internal/serve/service`. All three cases were seen to fail when the node takes the time at which it reads the request. The old reproduction gave the ledger two beginnings for one command,
 which no request can do now, so this test [replaces it](../changed-tests/third-floads.md). No real process was paused.
 
 ## Attempts to break it

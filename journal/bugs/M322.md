@@ -20,7 +20,7 @@ For its first ten seconds, a node takes no job until it has heard from most site
 
 ## The test
 
-`check/bugs/M322_wrong_clock_changes_answers.py` runs a real node with a wrong clock, and failed without the fix. `TestJobsGoByTheTimeOfMostClocks` in `internal/keep` has seven layouts. The tester's three scripts then passed.
+`check/bugs/M322_wrong_clock_changes_answers.py` runs a real node with a wrong clock, and failed without the fix. `TestJobsGoByTheTimeOfMostClocks` in `internal/storage/keep` has seven layouts. The tester's three scripts then passed.
 
 ## Attempts to break it
 

@@ -25,9 +25,13 @@ The ledger has a new key for each table and site with delayed notices, and two n
 
 ## The test
 
-`TestAJobStartsAgainOnlyForALoadThatMayHaveBegunBeforeItsPin` and `TestAJobThatStartsAgainKeepsWhatItHadPinnedOrFails` in `internal/driver`, and `TestATimeFromAClockThatWasAheadStillGrowsOld` in `internal/outbox`.
+`TestAJobStartsAgainOnlyForALoadThatMayHaveBegunBeforeItsPin` and `TestAJobThatStartsAgainKeepsWhatItHadPinnedOrFails` in `internal/run/driver`, and `TestATimeFromAClockThatWasAheadStillGrowsOld` in `internal/storage/outbox`.
 Each was seen to fail with its part of the fix taken out. The tester's script gives 111 with the fix, and gave 1110 without it. The recorded check's seeds were not run again.
 
 ## Attempts to break it
 
 An independent tester ran 28 jobs on a real cluster of three sites across a cut, with drops of partitions, columns and whole tables, replacements, reloads and redefined views, and in half of them killed each node in turn. Every job gave the pinned rows, with the late load where it began first, or failed with a reason; none answered wrongly. A job also fails if another table that it reads has been dropped whole, and the delivery of delayed notices has become slower (see [M382](M382.md)).
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -18,7 +18,7 @@ A field in that answer. `forgo` waits its ten seconds again after a change of le
 
 ## The test
 
-`TestALoadIsStillSilentAfterAChangeOfLead` in `internal/keep`, which failed without the fix. The tester's script then passed.
+`TestALoadIsStillSilentAfterAChangeOfLead` in `internal/storage/keep`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

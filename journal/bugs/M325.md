@@ -28,7 +28,7 @@ A job's record has two new fields, `Added` and `Owed`. [M580](M580.md) was found
 
 ## The test
 
-`TestAJobThatStartsAgainReadsItsFirstPinAndTheLoadsThatFitBesideIt`, `TestALoadThatWasAddedToAPinStartsTheJobNoMoreAndIsKeptToo` and `TestAJobThatStartsAgainOutlivesAnExpiryUnlessThatTookTheLateLoad`, in `internal/driver`. Each was seen to fail with the old refusal put back.
+`TestAJobThatStartsAgainReadsItsFirstPinAndTheLoadsThatFitBesideIt`, `TestALoadThatWasAddedToAPinStartsTheJobNoMoreAndIsKeptToo` and `TestAJobThatStartsAgainOutlivesAnExpiryUnlessThatTookTheLateLoad`, in `internal/run/driver`. Each was seen to fail with the old refusal put back.
 The tester's scripts for this bug and for M323 give the pinned rows. On real processes, a job also gave its pinned rows plus the late load's through a replacement, a dropped column and the drop of its second table.
 
 ## Attempts to break it
@@ -46,3 +46,7 @@ The rest held, in five clusters with one table and job for each case:
 - It failed with the reason when its table was dropped or made anew, or the late load widened a type, replaced pinned rows or was dropped with them.
 
 Of the [recorded check](../independent-check.md#after-the-fixes-of-m325-and-m326), seed 9312 passed, and seed 9311 met M330. Expiry, attached tables and heirs were not tried by hand.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

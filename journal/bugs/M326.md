@@ -20,7 +20,7 @@ A job's record has the new field `Clocks`. A job that has not heard every site a
 
 ## The test
 
-`TestANewDriverKnowsHowOldThePinIs` and `TestANewDriverDoesNotStartAgainForASiteThatTheLastOneHadHeard`, in `internal/driver`. Each was seen to fail with its part of the fix taken out.
+`TestANewDriverKnowsHowOldThePinIs` and `TestANewDriverDoesNotStartAgainForASiteThatTheLastOneHadHeard`, in `internal/run/driver`. Each was seen to fail with its part of the fix taken out.
 The tester's script gives the pinned rows without starting again, with a dropped partition and with a dropped column.
 
 ## Attempts to break it
@@ -30,3 +30,7 @@ In both, a load that began 3 s after a partition or a column was dropped under t
 Wrong clocks, and a driver that dies just after the pin, were not tried by hand.
 
 In the [recorded check](../independent-check.md#after-the-fixes-of-m325-and-m326), seeds 9311 and 9316 did not show this bug again, though both failed for other reasons.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -19,7 +19,7 @@ if a rotten copy is mended in place while a task reads it.
 There were two. The first has inotify watch a task's inputs, and the task is done again if any was written to (`store.WatchWrites`). That missed damage which goes away with no write that the system reports:
 a read that a disk garbles, whose page leaves the cache before the check, or a change through a mapping or on shared storage.
 
-The second checks the very bytes that the task got (`internal/readsum`). Each read of an input leaves its offset, its length, the file's size and an XXH3 of its bytes. The pass that already compared the file with its hash, or with its blocks' checksums,
+The second checks the very bytes that the task got (`internal/base/readsum`). Each read of an input leaves its offset, its length, the file's size and an XXH3 of its bytes. The pass that already compared the file with its hash, or with its blocks' checksums,
 now takes the same checksums from the bytes that it has just found sound. If any differs, the task is done again. That covers splits, pieces, parts, excerpts, copies of attached files and the reading of a sorted file's index.
 It also covers the copy that a task makes of an input that it cannot link to, which nothing had checked.
 
@@ -37,7 +37,7 @@ A node takes one inotify instance, and a watch for each file that its tasks are 
 
 ## The test
 
-`TestAMapThatGotAWrongByteIsDoneAgainThoughItsSplitIsSound` in `internal/site` changes the byte through a mapping. It was this bug's reproduction, and failed until the second fix.
+`TestAMapThatGotAWrongByteIsDoneAgainThoughItsSplitIsSound` in `internal/run/site` changes the byte through a mapping. It was this bug's reproduction, and failed until the second fix.
 `TestEveryWrongByteThatChangesATaskIsSeenInItsReads` and `TestAWrongByteAmongATablesDeletedRowsIsSeenInTheReads` in `internal/kernel` flip bits all over the inputs of four kinds of task, and so also hold each new DuckDB to reading with those two calls.
 Every task that the kernel's tests run through their rig is checked for a false alarm.
 

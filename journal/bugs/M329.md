@@ -18,9 +18,13 @@ Such a job waits until that load has succeeded or is forgone.
 
 ## The test
 
-`TestAKeptPartitionDoesNotCountAsSealedWhileALoadIntoItIsOwed` in `internal/driver`, which failed without the fix. The tester's script then passed.
+`TestAKeptPartitionDoesNotCountAsSealedWhileALoadIntoItIsOwed` in `internal/run/driver`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 
 On three real sites, a job started again for a load that had failed at a cut-off site. Another site's rows of that partition had been dropped meanwhile. The job waited for the repeat, and gave its pinned rows plus the late load's.
 That table had no `--seal-by`, so the other tester who ran it only read the fix's own case. Nothing was found.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -20,9 +20,13 @@ Nothing.
 
 ## The test
 
-`TestARevertAtASiteThatToldLateIsNoLoadThatAJobHasMissed` in `internal/driver`, both halves of which failed without the fix. `check/bugs/M330_revert_at_a_late_site_fails_a_running_job.py` now passes. Seed 9311 was not played again.
+`TestARevertAtASiteThatToldLateIsNoLoadThatAJobHasMissed` in `internal/run/driver`, both halves of which failed without the fix. `check/bugs/M330_revert_at_a_late_site_fails_a_running_job.py` now passes. Seed 9311 was not played again.
 
 ## Attempts to break it
 
 On three real sites, a job started again for a load that had failed at a cut-off site. That site reverted a replacement of pinned rows while it waited, and after the repeat the job gave its pinned rows plus the late load's.
 The other tester who ran that only read the case of a revert that comes before the site's answer. Nothing was found.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

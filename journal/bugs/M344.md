@@ -18,7 +18,7 @@ Nothing.
 
 ## The test
 
-`TestADeclaredSiteOwesItsFirstNightBeforeThatHasBegunInUTC` in `internal/await`. It was seen to fail without the fix.
+`TestADeclaredSiteOwesItsFirstNightBeforeThatHasBegunInUTC` in `internal/decide/await`. It was seen to fail without the fix.
 
 ## Attempts to break it
 

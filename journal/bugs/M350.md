@@ -19,7 +19,7 @@ Some fields that DuckDB would take are refused: a STRUCT written as `(1, a)`, an
 
 ## The test
 
-`TestANestedValueInACSVFieldIsKeptOrRefused` in `internal/load`, which failed without the fix. The tester's script then passed. `TestNestedValuesThatDuckDBWritesToCSVLoadAgain` guards the sound files.
+`TestANestedValueInACSVFieldIsKeptOrRefused` in `internal/run/load`, which failed without the fix. The tester's script then passed. `TestNestedValuesThatDuckDBWritesToCSVLoadAgain` guards the sound files.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ Spellings that only DuckDB knew are refused in Parquet, as they were in CSV. So 
 
 ## The test
 
-`TestTextIsKeptOrRefusedInParquetAsInCSV`, `TestNoCastAddsOrUndoesEscapes` and `TestADateFormatMayNotDropTheNameOfAZone` in `internal/load`, which failed without the fix. The tester's script then passed.
+`TestTextIsKeptOrRefusedInParquetAsInCSV`, `TestNoCastAddsOrUndoesEscapes` and `TestADateFormatMayNotDropTheNameOfAZone` in `internal/run/load`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ A code such as `01.10` or `5e-1` must now be passed in single quotes.
 
 ## The test
 
-`TestAValueWithAFractionIsANumberOrIsRefused` in `internal/sqltext`, seen to fail without the fix.
+`TestAValueWithAFractionIsANumberOrIsRefused` in `internal/base/sqltext`, seen to fail without the fix.
 
 ## Attempts to break it
 

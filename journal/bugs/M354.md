@@ -20,7 +20,7 @@ Nothing.
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "nor by a cast to numeric, nor to microseconds", seen to fail without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "nor by a cast to numeric, nor to microseconds", seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A script that sends fields which braid does not have is refused.
 
 ## The test
 
-`TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused` in `internal/service`, which failed without the fix. The tester's script then passed.
+`TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused` in `internal/serve/service`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

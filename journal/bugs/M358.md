@@ -19,7 +19,7 @@ Other spellings with an exponent, such as `228.3e-1`, are refused there.
 
 ## The test
 
-`TestAnExponentCostsAnExactNumberNoDigits` and `TestTextIsKeptOrRefusedInParquetAsInCSV` in `internal/load`, which failed without the fix. The tester's script then passed.
+`TestAnExponentCostsAnExactNumberNoDigits` and `TestTextIsKeptOrRefusedInParquetAsInCSV` in `internal/run/load`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -20,7 +20,7 @@ One more round trip to the node for each of dbt's statements, and a new setting.
 
 ## The test
 
-`TestADbtModelFollowsItsJobWhenItsNodeDies` in `internal/pgwire`, seen to fail without the fix.
+`TestADbtModelFollowsItsJobWhenItsNodeDies` in `internal/serve/pgwire`, seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A file that has CRCs is read once more, without being decoded. That was not time
 
 ## The test
 
-`TestAParquetPageThatDoesNotMatchItsCRCIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed. No test damages a checkpoint's page.
+`TestAParquetPageThatDoesNotMatchItsCRCIsRefused` in `internal/run/load`, which failed without the fix. The tester's script then passed. No test damages a checkpoint's page.
 
 ## Attempts to break it
 

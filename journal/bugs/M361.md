@@ -17,7 +17,7 @@ A seed whose `decimal(9, 2)` column has a value with three places now fails, whe
 
 ## The test
 
-`TestDefinitions/dbt` in `internal/pgwire`, its last paragraph, seen to fail without the fix.
+`TestDefinitions/dbt` in `internal/serve/pgwire`, its last paragraph, seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A stream's folder is refused even if no batch has crashed, and jobs fail on one 
 
 ## The test
 
-`TestFilesOfATableWithALogAreRefused` in `internal/load`, which failed without the fix. The tester's script then passed. `TestAttachedFilesAreReadAsStrictlyAsLoadedOnes` in `internal/attach` covers attached folders and stores.
+`TestFilesOfATableWithALogAreRefused` in `internal/run/load`, which failed without the fix. The tester's script then passed. `TestAttachedFilesAreReadAsStrictlyAsLoadedOnes` in `internal/run/attach` covers attached folders and stores.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ More loads begin again, such as one whose sparse column has its first value far 
 
 ## The test
 
-`TestASampleGivesTheTypesOfTheWholeFileOrIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed.
+`TestASampleGivesTheTypesOfTheWholeFileOrIsRefused` in `internal/run/load`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A row that has just the columns' names as its values is refused however it is wr
 
 ## The test
 
-`TestEveryLineOfACSVFileIsARowOrTheFileIsRefused` in `internal/load`, which failed without the fix. The tester's script then passed.
+`TestEveryLineOfACSVFileIsARowOrTheFileIsRefused` in `internal/run/load`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

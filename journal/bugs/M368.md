@@ -20,7 +20,7 @@ The drain and the removal of a signer wait while every signer that stays is down
 
 ## The test
 
-`TestANodeThatStartsWithoutTheKeyIsNoLongerASigner` and `TestASignerLeavesOnlyIfOneThatStaysShowsTheKey` in `internal/membership`. Both failed without the fix, the second in each of its three faults. The tester's script then passed.
+`TestANodeThatStartsWithoutTheKeyIsNoLongerASigner` and `TestASignerLeavesOnlyIfOneThatStaysShowsTheKey` in `internal/serve/membership`. Both failed without the fix, the second in each of its three faults. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ A node that is asked for the doctor's findings, the dashboard or the cluster's m
 
 ## The test
 
-`TestTheDoctorPassesAGrownClusterOnlyOnceItsOldOutputsAreAtTwoSites` in `internal/membership`, and two new cases of `TestWhatPeopleAreToldOfAnOutage` in `internal/keep`. All failed without the fix. The tester's script then passed.
+`TestTheDoctorPassesAGrownClusterOnlyOnceItsOldOutputsAreAtTwoSites` in `internal/serve/membership`, and two new cases of `TestWhatPeopleAreToldOfAnOutage` in `internal/storage/keep`. All failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

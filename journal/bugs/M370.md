@@ -19,7 +19,7 @@ The table's head has one more time; folders without it are read as before. On a 
 
 ## The test
 
-`TestAFailedLoadIsOwedWhileItsSecondDateKeepsIt` in `internal/ledger`, which was seen to fail without the fix, and one more case of `TestWhatBecomesOfAnAwaitedLoad` in `internal/driver`.
+`TestAFailedLoadIsOwedWhileItsSecondDateKeepsIt` in `internal/ledger`, which was seen to fail without the fix, and one more case of `TestWhatBecomesOfAnAwaitedLoad` in `internal/run/driver`.
 
 ## Attempts to break it
 

@@ -21,7 +21,7 @@ Nothing.
 
 ## The test
 
-`TestADrainEndsWhileItsNodeGoesOnGainingFiles` in `internal/replica`, which failed without the fix. It also checks that a file which only the draining node gains is still counted. The tester's script then retired 20 nodes with no refusal.
+`TestADrainEndsWhileItsNodeGoesOnGainingFiles` in `internal/decide/replica`, which failed without the fix. It also checks that a file which only the draining node gains is still counted. The tester's script then retired 20 nodes with no refusal.
 
 ## Attempts to break it
 

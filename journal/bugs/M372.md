@@ -19,7 +19,7 @@ Jobs on a table that nobody loads any more are warned as if its sites were still
 
 ## The test
 
-`TestADateThatNoSiteIsLeftToLoadIsDoubted` in `internal/await`. It was seen to fail without the fix.
+`TestADateThatNoSiteIsLeftToLoadIsDoubted` in `internal/decide/await`. It was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -21,7 +21,7 @@ One more small message to the lead whenever a link is given to a node.
 
 ## The test
 
-`TestALinkIsReportedOnceEvenIfThereIsNothingToSayOfIt` in `internal/site` and `TestTheLinkToARemovedSiteIsForgotten` in `internal/lead`, which both failed without the fix. The tester's script then passed, on six clusters in a row.
+`TestALinkIsReportedOnceEvenIfThereIsNothingToSayOfIt` in `internal/run/site` and `TestTheLinkToARemovedSiteIsForgotten` in `internal/decide/lead`, which both failed without the fix. The tester's script then passed, on six clusters in a row.
 
 ## Attempts to break it
 

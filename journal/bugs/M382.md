@@ -21,7 +21,7 @@ In wire version 8, a node's list of its notices has times. A node asks its site'
 
 ## The test
 
-`TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog`, `TestOneTablesSuccessesDoNotWaitForEachOther` and `TestASuccessIsNotKeptForCommandsThatBeganAfterIt` in `internal/outbox`, which were seen to fail with the old rules put back.
+`TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog`, `TestOneTablesSuccessesDoNotWaitForEachOther` and `TestASuccessIsNotKeptForCommandsThatBeganAfterIt` in `internal/storage/outbox`, which were seen to fail with the old rules put back.
 `TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs` in `internal/ledger` guards the other cause. In the tester's script the job failed at its deadline of 40 s before, and now takes 6 s. After 200 loads of one table, 24 at a time at 240 ms with a cut of 8 s, a job on that table failed at its deadline of 120 s before, and now takes 29 s (one run each, on a busy machine). The run of 5,000 loads was not repeated.
 
 ## Attempts to break it

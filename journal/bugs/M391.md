@@ -22,8 +22,8 @@ A node that hears from none that knew the last time goes by its own clock, since
 
 ## The test
 
-`TestALoaderGoesByTheSitesTimeAndNotByOneNodesClock` in `internal/service` and `TestALoadThatANodeWithASlowClockBeganIsNotMadeGoodByAnEarlierCommand` in `internal/ledger`, both seen to fail with the fix undone,
-and `TestTheSitesTimeOnlyMovesForward` in `internal/outbox`. No real clock was wrong: the tests give the site a time that is an hour ahead.
+`TestALoaderGoesByTheSitesTimeAndNotByOneNodesClock` in `internal/serve/service` and `TestALoadThatANodeWithASlowClockBeganIsNotMadeGoodByAnEarlierCommand` in `internal/ledger`, both seen to fail with the fix undone,
+and `TestTheSitesTimeOnlyMovesForward` in `internal/storage/outbox`. No real clock was wrong: the tests give the site a time that is an hour ahead.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ What M292 already says: a site that runs in common with others in place of its u
 
 ## The test
 
-`TestARunInCommonDoesNotStandInForTheUsualOneOfASiteThatLoadsOnceADay` in `internal/await`. Its first two stories were seen to fail without the fix.
+`TestARunInCommonDoesNotStandInForTheUsualOneOfASiteThatLoadsOnceADay` in `internal/decide/await`. Its first two stories were seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -13,7 +13,7 @@ The same rule erred the other way too. A single partition that was dated weeks a
 
 ## The fix
 
-The table shows which of its dates comes with the nights, whatever the clock says (`internal/await/nights.go`). If sites keep adding to the first date's values on later days, and seldom to the second's, the second is the nights', and a gap in it is owed at any age.
+The table shows which of its dates comes with the nights, whatever the clock says (`internal/decide/await/nights.go`). If sites keep adding to the first date's values on later days, and seldom to the second's, the second is the nights', and a gap in it is owed at any age.
 Without the times of the loads, as in an attached table, the shape decides: the latest nights overlap and each reaches farther, whereas cohorts all end with the newest day.
 A site does not owe a weekday that it has never had, or a night whose rows may have expired.
 
@@ -26,9 +26,13 @@ That is the documented rule, that a job needs every date which it cannot be show
 
 ## The test
 
-`TestNightsThatShareTheirDatesDoNotHideASkippedOne` and `TestASoundTableWithTwoDatesWaitsByNeither` in `internal/await`, both seen to fail without the fix. One case of M291's test [was changed](../changed-tests/third-floads.md).
+`TestNightsThatShareTheirDatesDoNotHideASkippedOne` and `TestASoundTableWithTwoDatesWaitsByNeither` in `internal/decide/await`, both seen to fail without the fix. One case of M291's test [was changed](../changed-tests/third-floads.md).
 
 ## Attempts to break it
 
 On real nodes, an independent tester loaded five tables at once whose nights reached one or six days ahead or two back, with recent and old gaps. Each gap held jobs; a sound table, one without Sundays and two of cohorts held none.
 But once one more night was loaded on the next day, with all clocks a day ahead, a gap in the backfill no longer held the job, which was short ([M506](M506.md)).
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

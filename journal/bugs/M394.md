@@ -1,7 +1,7 @@
 # M394: A wrong clock can still misorder two loaders, or a loader and a job, if no node of their site was up for both
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -36,4 +36,11 @@ Nothing was built for the pin. It would have to count as later than a load unles
 
 ## The test
 
-`check/bugs/testdata/internal/outbox/bug_M394_test.go`, which is expected to fail. `TestBugM394` shows the two loaders' times, and `TestBugM394_Pin` those of a load and a pin, with the node down. Neither runs a job.
+`check/bugs/testdata/internal/storage/outbox/bug_M394_test.go`, which was expected to fail. `TestBugM394` shows the two loaders' times, and `TestBugM394_Pin` those of a load and a pin, with the node down. Neither runs a job.
+
+The pin's half cannot arise since [provisional pins](../provisional-pins.md), which compare no times. `TestBugM394_Pin` went with `outbox.TimeAt`'s last caller, and `TestAJobDropsAProvisionalPinWholeForADelayedNotice` gives its notices no time at all.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md), and a command pays by path only what it had read before its search. The loaders' clock is deleted, and the test of its two times with it. A pin is not compared with a load's time either: see [provisional pins](../provisional-pins.md).
+`TestASuccessMakesGoodOnlyTheFailuresThatBeganBeforeIt`, `TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded` and `TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand` hold the order, and none of their notices has a time.

@@ -22,7 +22,7 @@ Where Postgres would compare a macro's `'0.251'` with a decimal exactly, braid g
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "nor is it by way of a column or a macro". Without the fix, 14 of its 15 queries gave a rounded answer.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, case "nor is it by way of a column or a macro". Without the fix, 14 of its 15 queries gave a rounded answer.
 
 ## Attempts to break it
 

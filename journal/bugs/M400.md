@@ -23,7 +23,7 @@ Each listing of a folder reads its directories twice, or up to 30 times while th
 
 ## The test
 
-`TestAFileThatMovesBehindAListingIsListed` and `TestAFileThatNeverStopsMovingIsNotTakenForGoneOrForTwo` in `internal/origin`, and `TestAnObjectThatMovesBetweenAStoresPagesIsListed` in `internal/attach`, all seen to fail without the fix.
+`TestAFileThatMovesBehindAListingIsListed` and `TestAFileThatNeverStopsMovingIsNotTakenForGoneOrForTwo` in `internal/source/origin`, and `TestAnObjectThatMovesBetweenAStoresPagesIsListed` in `internal/run/attach`, all seen to fail without the fix.
 On a real node, a file was moved back and forth every 2 ms for the first second of each of 15 jobs. Two were short without the fix, and none with it.
 
 ## Attempts to break it

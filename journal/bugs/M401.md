@@ -19,7 +19,7 @@ One more listing when a file grows now and then beside one that always does.
 
 ## The test
 
-The case "larger files beside a growing one" of `TestAListingThatMetASwapIsNotTaken` in `internal/attach`, which failed without the fix. One older case was [changed](../changed-tests/third-fsql.md).
+The case "larger files beside a growing one" of `TestAListingThatMetASwapIsNotTaken` in `internal/run/attach`, which failed without the fix. One older case was [changed](../changed-tests/third-fsql.md).
 
 ## Attempts to break it
 

@@ -1,7 +1,7 @@
 # M404: A day of an Iceberg table that no site has is not awaited if a filter names less than a second of it, in a spelling of its own
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,6 +16,10 @@ A job waits for a day that no site has only if its filter names that day; else e
 or only in the past. A day has 86 billion instants, and the condition may be any expression. If every undecided one waited for today, or were refused, no job with a pattern of the time could run on a sound night.
 M290's second attempt waited only for days that are over, and held such jobs on Mondays. More forms can be taught, but there is no last one.
 
+## The fix
+
+Sound nights are held, unless the filter has an upper bound. A condition that braid cannot decide, and does not see hold on a far-off day, names every date up to tomorrow. See [two dates](../two-dates.md).
+
 ## The test
 
-`check/bugs/testdata/internal/await/bug_M404_test.go`, which is expected to fail.
+`TestAPatternOfIcebergsTimeNamesEveryDayThatTheRestOfTheFilterPasses` in `internal/decide/await`. `check/bugs/M265_pattern_on_iceberg_time_names_no_day.py` has such a filter on real nodes, and fails at 571efa79.

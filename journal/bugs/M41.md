@@ -23,7 +23,7 @@ A field in a node's news and one in a site's overview, in wire version 7. A job 
 
 ## The test
 
-`TestASplitIsNotCalledGoneWhileANodeHasFilesThatItCannotRead` in `internal/lead` fails without the fix, and `TestACopyThatFailsForAWhileIsNotOfferedAndThenComesBack` has the store's half. The reproduction is right.
+`TestASplitIsNotCalledGoneWhileANodeHasFilesThatItCannotRead` in `internal/decide/lead` fails without the fix, and `TestACopyThatFailsForAWhileIsNotOfferedAndThenComesBack` has the store's half. The reproduction is right.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestIcebergAndDeltaTables` in `internal/attach` and `TestAFoldersValueIsKeptOrRefused` in `internal/load` have a case each, which failed without the fix. On real processes, a Delta table and a folder, attached and loaded, then gave the right rows under four filters.
+`TestIcebergAndDeltaTables` in `internal/run/attach` and `TestAFoldersValueIsKeptOrRefused` in `internal/run/load` have a case each, which failed without the fix. On real processes, a Delta table and a folder, attached and loaded, then gave the right rows under four filters.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestNoCastAddsOrUndoesEscapes` in `internal/load` has a case that failed without the fix.
+`TestNoCastAddsOrUndoesEscapes` in `internal/run/load` has a case that failed without the fix.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ A load that really was killed is given up only once its table's notices have bee
 
 ## The test
 
-`TestALoadIsNotGivenUpWhileItsSiteKeepsTheNoticeOfItsSuccess` in `internal/keep`, which was seen to fail without the fix.
+`TestALoadIsNotGivenUpWhileItsSiteKeepsTheNoticeOfItsSuccess` in `internal/storage/keep`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ The record has a new field, and a removal by an earlier release counts as not fo
 
 ## The test
 
-`TestASiteThatIsRemovedByForceDoesNotPassForDrained` in `internal/membership`, which was seen to fail without the fix.
+`TestASiteThatIsRemovedByForceDoesNotPassForDrained` in `internal/serve/membership`, which was seen to fail without the fix.
 
 ## Attempts to break it
 

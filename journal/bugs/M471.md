@@ -18,7 +18,7 @@ After a restore, or when a site joins, the doctor passes some seconds later than
 
 ## The test
 
-Three new cases of `TestEachHarmIsFoundOnceAndHasAdvice` in `internal/survey`, which failed without the fix. After a real restore the doctor passed with one voter without the fix, and only with three with it. The set-up of [another test](../changed-tests/third-fops.md) changed.
+Three new cases of `TestEachHarmIsFoundOnceAndHasAdvice` in `internal/serve/survey`, which failed without the fix. After a real restore the doctor passed with one voter without the fix, and only with three with it. The set-up of [another test](../changed-tests/third-fops.md) changed.
 
 ## Attempts to break it
 

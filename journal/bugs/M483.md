@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused` in `internal/service`, whose new cases failed without the fix. The tester's script then passed.
+`TestARequestInJSONWithAnUnknownOrEmptyFieldIsRefused` in `internal/serve/service`, whose new cases failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ A command can give up, with exit code 5, if others change its very subject witho
 
 ## The test
 
-`TestAStatementFollowsOnlyWhatItCouldUndo` in `internal/service`, which failed without the fix. The tester's script then passed.
+`TestAStatementFollowsOnlyWhatItCouldUndo` in `internal/serve/service`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

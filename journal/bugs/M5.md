@@ -49,3 +49,7 @@ An independent reader ran some 50 ordinary command lines both in the box and in 
 A second reader ran a real node from a program with the mode 0700, and attacked the copy from within the box. It is mounted alone and read-only, so it cannot be changed, linked or removed, and its folder cannot be reached. Run there, it has no privilege and finds no key or configuration.
 `/proc/self/mountinfo` shows the path of the node's data folder, as the link to the standard input already did. The copy is made again if it is deleted, and goes when the node starts, so a power cut leaves no torn one.
 Twelve spellings of a failing pipeline or background command in `eval`, without spaces and beside `&&`, `||` and `2>&1`, all failed the job.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

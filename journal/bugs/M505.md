@@ -18,7 +18,7 @@ A setback has one more field, `Heir`; folders without it are read as before. Aft
 
 ## The test
 
-`TestAnHeirMakesGoodTheDropOfRowsThatItInherited` in `internal/ledger` and `TestADropWarnsForAsLongAsASiteCouldEndTheWarning` in `internal/driver`. Both were seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
+`TestAnHeirMakesGoodTheDropOfRowsThatItInherited` in `internal/ledger` and `TestADropWarnsForAsLongAsASiteCouldEndTheWarning` in `internal/run/driver`. Both were seen to fail without the fix. The tester's case was rerun on real nodes, and passed.
 
 ## Attempts to break it
 

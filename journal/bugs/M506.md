@@ -13,7 +13,7 @@ So did a backfill that took two days, and a night that came in two parts.
 
 ## The fix
 
-Either the times or the shape may now show that nights share their first dates (`shareFirstDates` in `internal/await/nights.go`). The times overrule the shape only if they clearly show the opposite, for at least half of the table's second dates.
+Either the times or the shape may now show that nights share their first dates (`shareFirstDates` in `internal/decide/await/nights.go`). The times overrule the shape only if they clearly show the opposite, for at least half of the table's second dates.
 Loads within 18 hours are one round, whatever the calendar says, and a backfill weighs as one round, however many nights it brings.
 
 ## What it cost
@@ -22,9 +22,13 @@ Where the times of the loads are ambiguous and the latest nights overlap, a site
 
 ## The test
 
-`TestWhenTheNightsWereLoadedDoesNotHideASkippedOne` in `internal/await`. All six of its schedules were seen to fail without the fix. It also has tables of cohorts, which must not wait. The tester's script passes on real nodes. So did ten fresh worlds of `check/bugs/J1_random_late_sites.py`.
+`TestWhenTheNightsWereLoadedDoesNotHideASkippedOne` in `internal/decide/await`. All six of its schedules were seen to fail without the fix. It also has tables of cohorts, which must not wait. The tester's script passes on real nodes. So did ten fresh worlds of `check/bugs/J1_random_late_sites.py`.
 
 ## Attempts to break it
 
 On real nodes with shifted clocks, an independent tester followed a backfill with three more nights, on three tables of overlapping nights and one of cohorts. The skipped night held jobs after each, and the cohorts never waited.
 Nights that run across midnight or come in two parts were not tried.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

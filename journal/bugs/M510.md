@@ -19,7 +19,7 @@ The protocol's `ColumnStats` gains `inexact`, within version 8. Rows from before
 
 ## The test
 
-`TestADateBeyondTheLastTimestampStaysReadable` in `internal/attach`, `TestWideningChangesNoStoredValue` in `internal/ledger` and `TestMergedBoundsKeepTheFarthestYears` in `internal/splitlist`, which failed without the fix. The tester's script then showed only the Delta table.
+`TestADateBeyondTheLastTimestampStaysReadable` in `internal/run/attach`, `TestWideningChangesNoStoredValue` in `internal/ledger` and `TestMergedBoundsKeepTheFarthestYears` in `internal/base/splitlist`, which failed without the fix. The tester's script then showed only the Delta table.
 
 ## Attempts to break it
 

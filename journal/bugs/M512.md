@@ -18,7 +18,7 @@ After an overwrite or a crashed write, loads are refused and jobs on an attached
 
 ## The test
 
-`TestFilesThatDatabricksHasNotCommittedOrHasRemovedAreNotRead` in `internal/attach`, for a load, a shared folder and a store. It failed without the fix. The tester's script then passed.
+`TestFilesThatDatabricksHasNotCommittedOrHasRemovedAreNotRead` in `internal/run/attach`, for a load, a shared folder and a store. It failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

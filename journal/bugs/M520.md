@@ -18,7 +18,7 @@ One more round trip for each of dbt's statements. A model with hooks whose nodes
 
 ## The test
 
-`TestADbtModelWaitsForANodeThatDiesBetweenItsStatements` in `internal/pgwire`, seen to fail without the fix.
+`TestADbtModelWaitsForANodeThatDiesBetweenItsStatements` in `internal/serve/pgwire`, seen to fail without the fix.
 
 ## Attempts to break it
 

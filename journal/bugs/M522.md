@@ -20,7 +20,7 @@ Each of those fixes mended the spellings that it knew, and let the others throug
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` (case "nor by a cast to numeric, nor to microseconds") and `TestDefinitions/dbt` in `internal/pgwire`, and the two tests in `internal/sqltext/params_test.go`, all seen to fail without the fix. Two older cases [were replaced](../changed-tests/third-fout2.md), and one of them is back.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` (case "nor by a cast to numeric, nor to microseconds") and `TestDefinitions/dbt` in `internal/serve/pgwire`, and the two tests in `internal/base/sqltext/params_test.go`, all seen to fail without the fix. Two older cases [were replaced](../changed-tests/third-fout2.md), and one of them is back.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ Nothing more. Such a job still waits for all of its table's notices, about half 
 
 ## The test
 
-`TestOneTablesSuccessesDoNotWaitForEachOther` in `internal/outbox`, which failed without that change.
+`TestOneTablesSuccessesDoNotWaitForEachOther` in `internal/storage/outbox`, which failed without that change.
 
 ## Attempts to break it
 

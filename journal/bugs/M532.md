@@ -18,7 +18,7 @@ A new call, and a comparison every ten minutes at each lead, also when it is idl
 
 ## The test
 
-`TestALeadThatKnowsTheTimeBreaksATie` in `internal/keep`, which failed without the fix. The tester's script then passed.
+`TestALeadThatKnowsTheTimeBreaksATie` in `internal/storage/keep`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestAnEmptyPartitionDoesNotForgoThemAll` in `internal/service`, which failed without the fix. The tester's script then passed.
+`TestAnEmptyPartitionDoesNotForgoThemAll` in `internal/serve/service`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -19,9 +19,13 @@ On such a table a site must seal a night that it skipped, as it had to without t
 
 ## The test
 
-`TestANightThatFallsShortDoesNotMakeAnAttachedTableSeemOneOfCohorts` in `internal/await`, seen to fail without the fix. It also has a table of deliveries, which must not wait.
+`TestANightThatFallsShortDoesNotMakeAnAttachedTableSeemOneOfCohorts` in `internal/decide/await`, seen to fail without the fix. It also has a table of deliveries, which must not wait.
 
 ## Attempts to break it
 
 On real nodes, an independent tester attached nine tables of overlapping nights, most with quiet ones. The skipped night held jobs on seven; on two, where no site's newest night reached as far as usual, the job was short, as M547 says.
 A sound table of orders with only their past deliveries, which used to run, now waits for a day on which a site delivered nothing ([M594](M594.md)).
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

@@ -1,7 +1,7 @@
 # M547: Without the times of its loads, a table whose nights reach unevenly hides a skipped one
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,6 +15,10 @@ The times of the loads settle it after a few nights (M506), and so does a first 
 What remains has the very partitions of a sound table: cohorts that live for two or three days, or orders with their dates of delivery. No site owes those, so to wait would hold every job on such a table until an operator sealed the dates that a site never had.
 Only a declaration of which date comes with the nights could tell the two apart.
 
+## The fix
+
+A site owes the values of both dates until `braid declare --date` names one. See [two dates](../two-dates.md).
+
 ## The test
 
-`check/bugs/testdata/internal/await/bug_M547_test.go`, which is expected to fail.
+`TestAnotherDateNeverHidesAMissingNight` in `internal/decide/await` has this table as "unevenly far ahead, attached". `check/bugs/M547_second_date_hides_a_skipped_night.py` plays it on real nodes, and fails at 571efa79.

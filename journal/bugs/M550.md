@@ -18,7 +18,7 @@ Nothing beyond M351's cost: such a table's jobs fail until an operator has attac
 
 ## The test
 
-`TestNestedNanosecondsAfterMicrosecondsAreRefusedWithARemedyThatKeepsThem` in `internal/attach`, which follows the remedy and reads all nine digits. It failed without the fix.
+`TestNestedNanosecondsAfterMicrosecondsAreRefusedWithARemedyThatKeepsThem` in `internal/run/attach`, which follows the remedy and reads all nine digits. It failed without the fix.
 
 ## Attempts to break it
 

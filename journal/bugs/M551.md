@@ -1,7 +1,7 @@
 # M551: A date beyond the last TIMESTAMP in a Delta table fails jobs once its column is widened
 
 Kind: broken promise
-Status: open
+Status: a limit
 
 ## How it showed, and its cause
 
@@ -12,6 +12,10 @@ Braid does not read such a table's files when it lists them, so nothing shows th
 
 `mayLose` in `ledger/columns.go` was made to refuse every widening of a DATE whose bounds cannot be seen. `TestASnapshotsTimesDoNotBecomeNanoseconds` then failed, as it demands that one site's DATE and another's TIMESTAMP are read together.
 That is how a sound table looks while its type is widened site by site, and every job on it would fail, for the sake of a year after 294,246. So it was not kept. An exact fix would read the column in every file before it widens.
+
+## Why it is a limit
+
+It is a clear failure with a remedy, and no answer is wrong. An exact fix reads every file before a column widens, and the cheap one refuses sound tables. [table-formats.md](../../docs/table-formats.md#what-a-job-reads) states it.
 
 ## The test
 

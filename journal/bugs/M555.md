@@ -22,9 +22,13 @@ No format or protocol has changed.
 
 ## The test
 
-`TestAWaitingJobWaitsForAnEarlierLoadWhoseNoticeComesAfterItsFirstLook` in `internal/driver`. Its two cases that must wait were seen to fail without the fix. It was not played on real processes.
+`TestAWaitingJobWaitsForAnEarlierLoadWhoseNoticeComesAfterItsFirstLook` in `internal/run/driver`. Its two cases that must wait were seen to fail without the fix. It was not played on real processes.
 
 ## Attempts to break it
 
 In a lab of real nodes, an independent tester began two loads at a site that was cut off, paused their loaders, submitted two jobs that waited for another site, and then healed the links. Both jobs went on waiting for those loads.
 One had all its rows once its loader went on; the other's loader was killed, and it waited until its deadline. A change of driver was not tried.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -20,7 +20,7 @@ For 30 s after a node has died, or after the asking node has started, dead nodes
 
 ## The test
 
-`TestANodeThatHasJustStartedAsksTheOthersForTheTime` in `internal/outbox`, seen to fail without the fix. It was not played on real processes. The site of seven has no test of its own; M394 gives the counts before and after.
+`TestANodeThatHasJustStartedAsksTheOthersForTheTime` in `internal/storage/outbox`, seen to fail without the fix. It was not played on real processes. The site of seven has no test of its own; M394 gives the counts before and after.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestALoneClockIsNeverSure` in `internal/keep`, and the last step of `TestOnlyTheWordOfMostSitesOnTheTimeLasts` in `internal/ledger`. Both failed without the fix. The tester's script then passed.
+`TestALoneClockIsNeverSure` in `internal/storage/keep`, and the last step of `TestOnlyTheWordOfMostSitesOnTheTimeLasts` in `internal/ledger`. Both failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

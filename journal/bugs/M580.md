@@ -19,8 +19,12 @@ A delayed notice of such a table reads its loads' lists of files a second time. 
 
 ## The test
 
-`TestAJobHearsOfALateLoadForADateThatHasExpiredSinceItsPin`, in `internal/driver`, whose first case was seen to fail before the fix. It was not tried on real processes.
+`TestAJobHearsOfALateLoadForADateThatHasExpiredSinceItsPin`, in `internal/run/driver`, whose first case was seen to fail before the fix. It was not tried on real processes.
 
 ## Attempts to break it
 
 An independent tester only read the change, and saw no fault in it. Nothing was run, so it has still not been tried on real processes.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

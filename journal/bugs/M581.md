@@ -19,10 +19,14 @@ A load's record has the new field `Asked`, of a few bytes; the disk format is st
 
 ## The test
 
-`TestAJobThatStartsAgainOutlivesALaterReplacementAtTheLateSite` in `internal/driver`. Its two sound cases failed without the fix, and its three others did when every load was taken for a later one.
+`TestAJobThatStartsAgainOutlivesALaterReplacementAtTheLateSite` in `internal/run/driver`. Its two sound cases failed without the fix, and its three others did when every load was taken for a later one.
 The first reproduction passed with the fix, and is now `TestAJobThatStartsAgainForACommittedLoadOutlivesALaterReplacement`. On three real sites, a job gave its pinned rows plus the late load's though the late site replaced pinned rows while it waited.
 
 ## Attempts to break it
 
 On three real sites, a job started again for a load that had failed at a cut-off site. Another tester then replaced pinned rows at the late site, at another, or at both, or made the repeat with `--replace`.
 In one run of each, the job waited for the repeat, and gave its pinned rows plus the late load's.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -25,7 +25,7 @@ The clients' protocol gains `Load.hurried`. A loader of an older release ignores
 
 ## The test
 
-`TestALoaderIsRecordedBeforeItWaitsForASilentNodesTime` and `TestALoaderThatWasAnsweredInAHurryRecordsTheSitesTimeBeforeItSearches` in `internal/service`, and `TestASecondNoticeOfASearchOutlivesTheDeliveryOfTheFirst` in `internal/outbox`.
+`TestALoaderIsRecordedBeforeItWaitsForASilentNodesTime` and `TestALoaderThatWasAnsweredInAHurryRecordsTheSitesTimeBeforeItSearches` in `internal/serve/service`, and `TestASecondNoticeOfASearchOutlivesTheDeliveryOfTheFirst` in `internal/storage/outbox`.
 Each was seen to fail with its part of the fix undone. The first [replaces](../changed-tests/fourth-fclock.md) the old reproduction. `TestALoaderDoesNotWaitOutItsPatienceForNodesThatWentDown` guards the first fix.
 The tester's case was played again on two real nodes, with each paused in turn just before the load, and the loader killed after 1 s or 1.5 s. A job waited both times, and a repeat released it.
 

@@ -1,7 +1,7 @@
 # M594: A table of orders and their past deliveries holds jobs
 
 Kind: broken promise
-Status: open
+Status: no bug
 
 ## How it showed, and its cause
 
@@ -15,6 +15,10 @@ We looked for a fact that tells the two tables apart, and changed no code. In bo
 So these are the very partitions of nights that look back, of which a site has skipped one: the other side of [M547](M547.md). To undo M546's fix would trade this wait, which is announced and which a seal ends, for a short answer, so it stays.
 Only a declaration of which date comes with the nights could tell the two apart.
 
+## How it ended
+
+This table has the partitions of M547's, so one of the two must wait. It waits until `braid declare --date ordered`, which the job's status names. See [two dates](../two-dates.md).
+
 ## The test
 
-`check/bugs/testdata/internal/await/bug_M594_test.go`, which is expected to fail.
+`TestASiteOwesBothDatesUntilOneIsDeclared` in `internal/decide/await`, and `cmd/braid/testdata/dates.txtar`, show the wait and that the remedy ends it.

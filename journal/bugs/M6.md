@@ -23,7 +23,7 @@ If a file came damaged in a way that its first job did not notice, its sound cop
 
 ## The test
 
-`TestIcebergAndDeltaTables` in `internal/attach`, "touched files", and M6_rot_is_taken_once_the_file_is_touched.py. Both failed without the fix.
+`TestIcebergAndDeltaTables` in `internal/run/attach`, "touched files", and M6_rot_is_taken_once_the_file_is_touched.py. Both failed without the fix.
 
 ## Attempts to break it
 

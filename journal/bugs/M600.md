@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-The case `lookalike` of `TestADateBeyondTheLastTimestampStaysReadable` in `internal/attach`, which failed without the fix. The tester's script then passed.
+The case `lookalike` of `TestADateBeyondTheLastTimestampStaysReadable` in `internal/run/attach`, which failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestAFractionInAConditionLeavesACastToNumericAlone` in `internal/pgwire`, seen to fail without the fix. `TestAFractionBesideAConditionIsNotRoundedByACastToNumeric` guards the other side, and passed before as well.
+`TestAFractionInAConditionLeavesACastToNumericAlone` in `internal/serve/pgwire`, seen to fail without the fix. `TestAFractionBesideAConditionIsNotRoundedByACastToNumeric` guards the other side, and passed before as well.
 
 ## Attempts to break it
 

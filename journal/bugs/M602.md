@@ -18,7 +18,7 @@ A cast of constants with `**`, or with `power` and a division, must state a widt
 
 ## The test
 
-`TestPowersSubscriptsAndJSONAreNotRoundedByACastToNumeric` and `TestANumericInsideANestedTypeRoundsNoConstant` in `internal/pgwire`, both seen to fail without the fix.
+`TestPowersSubscriptsAndJSONAreNotRoundedByACastToNumeric` and `TestANumericInsideANestedTypeRoundsNoConstant` in `internal/serve/pgwire`, both seen to fail without the fix.
 
 ## Attempts to break it
 

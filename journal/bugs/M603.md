@@ -17,7 +17,7 @@ That part of the fix is undone. A parameter that is written as a number means wh
 
 ## The test
 
-The two tests in `internal/sqltext/params_test.go`, both seen to fail without the fix. One case [was restored](../changed-tests/third-fout2.md).
+The two tests in `internal/base/sqltext/params_test.go`, both seen to fail without the fix. One case [was restored](../changed-tests/third-fout2.md).
 
 ## Attempts to break it
 

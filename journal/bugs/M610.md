@@ -20,7 +20,7 @@ A cast must state a width if a fraction stands in any `ORDER BY` or `GROUP BY` o
 
 ## The test
 
-`TestWhatOnlyLooksLikeAConditionIsNotRoundedByACastToNumeric` in `internal/pgwire`, seen to fail without the fix. `TestTheCastsToNumericThatReportsCommonlyHaveAreLeftAlone` guards the other side. The tester's `check/bugs/M610_fraction_within_group_is_rounded.py` now passes.
+`TestWhatOnlyLooksLikeAConditionIsNotRoundedByACastToNumeric` in `internal/serve/pgwire`, seen to fail without the fix. `TestTheCastsToNumericThatReportsCommonlyHaveAreLeftAlone` guards the other side. The tester's `check/bugs/M610_fraction_within_group_is_rounded.py` now passes.
 
 ## Attempts to break it
 

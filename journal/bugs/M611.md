@@ -19,7 +19,7 @@ Those casts must state a width. So must a fraction that follows a word which is 
 
 ## The test
 
-`TestACastToNumericSeesAllOfItsOperand` in `internal/pgwire`, seen to fail without the fix. The tester's `check/bugs/M611_field_of_a_constant_struct_is_rounded.py` now passes.
+`TestACastToNumericSeesAllOfItsOperand` in `internal/serve/pgwire`, seen to fail without the fix. The tester's `check/bugs/M611_field_of_a_constant_struct_is_rounded.py` now passes.
 
 ## Attempts to break it
 

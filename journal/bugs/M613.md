@@ -1,7 +1,7 @@
 # M613: The wrong clocks of a cluster's first site outvote a second site that joins later
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,8 +14,10 @@ That fix only kept one clock from being sure. In a cluster of one site, `Compare
 A verdict that one site reached alone stops being sure when another site joins. That alone would have left a wrong, and would have let a wrong b outvote a right a: each site counted its own nodes against just the other's lead.
 So where the leads do not agree, and none has kept the time of most sites, each site in reach now gives the clocks of up to five more of its nodes, and all count the same ones.
 
-**It still shows now and then.** Its reproduction failed in CI on a loaded machine, and again just after, though it had passed in the runs before: `now()` was three hours out at b in the seconds after the join, and right at a by the end.
-Probably b goes by a's verdict until that is made anew, but that was not traced, and no further fix was tried. The reproduction is unchanged, and may pass or fail.
+**It still showed now and then.** Its reproduction failed in CI on a loaded machine, and again just after, though it had passed in the runs before: `now()` was three hours out at b in the seconds after the join, and right at a by the end.
+No vote can mend that: while b has one node, the wrong clocks are the majority. So a join is refused if the machine's clock is over 30 s from the cluster's time (`checkClock` in `membership/join.go`), and the
+operator is shown both. A node also kept its last reading for 5 s after a site had joined, and now reads again at once (`CheckClock` in `ledger/now.go`).
+Clocks that go wrong after the join, or between a join and the node's first start, are outvoted only if they are fewer, as docs/operators.md says.
 
 ## What it cost
 
@@ -25,7 +27,9 @@ Until now a first site with right clocks prevailed in that case, but so did one 
 
 ## The test
 
-`TestAFirstSiteIsNoLongerSureOfTheTimeOnceAnotherJoins` and two new layouts of `TestJobsGoByTheTimeOfMostClocks` in `internal/keep`, all seen to fail without the fix.
+`TestAJoinWithAnotherVersionOrClockIsRefused` in `internal/serve/membership`, and `TestTheClocksAreReadAgainAsSoonAsASiteJoins` in `internal/ledger`. The reproduction now demands the refusal, and that the join works once the clocks are right. It fails at 571efa79.
+
+From the first fix: `TestAFirstSiteIsNoLongerSureOfTheTimeOnceAnotherJoins` and two new layouts of `TestJobsGoByTheTimeOfMostClocks` in `internal/storage/keep`, all seen to fail without the fix.
 `check/bugs/M613_first_sites_wrong_clocks_outvote_a_later_site.py` now asks site a as well, and passed. So did the reproductions of M322 and H4.
 
 ## Attempts to break it

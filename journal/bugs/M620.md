@@ -1,7 +1,7 @@
 # M620: A load that fails on a machine without a network holds no job while that machine is away
 
 Kind: wrong answer
-Status: open
+Status: a limit
 
 ## How it showed, and its cause
 
@@ -17,4 +17,8 @@ No fix is possible for the job. Nothing has left the machine, so to the rest of 
 
 ## The test
 
-`check/bugs/testdata/internal/outbox/bug_M620_test.go` is expected to fail.
+`check/bugs/testdata/internal/storage/outbox/bug_M620_test.go` is expected to fail.
+
+## How it was closed
+
+It stays as a limit, with the argument above: nothing has left the machine, so the cluster is in the same state as if it had died idle. It is the same as a loader that reaches no node, and the loader's error says so. A table that is declared with `--seal-by`, and a script that runs `braid load && braid seal`, close the gap, since jobs then wait for a word that never came. The reproduction still shows.

@@ -19,7 +19,7 @@ Such a site now delays the table's jobs while it is dark. `--allow-partial`, or 
 
 ## The test
 
-`TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows` in `internal/driver`, which failed without the fix. A first fix missed dropped rows that have no date, as the tester's script showed; a test in `ledger/loss_test.go` guards the record of those. The tester's script then passed.
+`TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows` in `internal/run/driver`, which failed without the fix. A first fix missed dropped rows that have no date, as the tester's script showed; a test in `ledger/loss_test.go` guards the record of those. The tester's script then passed.
 
 ## Attempts to break it
 

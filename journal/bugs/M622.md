@@ -18,7 +18,7 @@ Nothing that was measured. If the rerun lacks one of the killed load's files, as
 
 ## The test
 
-`TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan` in `internal/driver`, which was seen to fail without the fix. The tester's case was played again on real nodes, and all six jobs went on waiting.
+`TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan` in `internal/run/driver`, which was seen to fail without the fix. The tester's case was played again on real nodes, and all six jobs went on waiting.
 
 ## Attempts to break it
 

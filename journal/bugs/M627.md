@@ -30,4 +30,4 @@ Someone who did not write it tried it on real processes, each in a network names
 
 It does blame sound nodes at a site with jumbo frames, since a neighbour then vouches by way of another site, to which it sends smaller packets. At a site of two whose follower's port dropped jumbo frames, the sound lead stood aside, and jobs went on.
 Where every port dropped them, each lead stood aside in turn until one node was left. Jobs then finished at a site of three, and waited at one of four, whose nodes returned once the fault was mended. Before the fix, jobs hung at the sites of two and of four, so neither is worse.
-This breaks no promise: a lead stood aside only where full packets did not pass between it and its neighbours, which is what [the guide](../../docs/operators.md) says it does, and a job may wait while the nodes of its site cannot send each other data.
+This breaks no promise: a lead stood aside only where full packets did not pass between it and its neighbours, which is what [the guide](../../docs/install.md) says it does, and a job may wait while the nodes of its site cannot send each other data.

@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestALetterIsScarceIfItsCopiesAreAllInHalfOfTheSite` in `internal/outbox`. It failed without the fix. The tester's script then passed.
+`TestALetterIsScarceIfItsCopiesAreAllInHalfOfTheSite` in `internal/storage/outbox`. It failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -20,7 +20,7 @@ A link that lies inside a searched folder is part of that folder: to point it el
 
 ## The test
 
-`TestALoadMakesGoodOnlyTheFilesThatItCouldSee` in `internal/load`. Its five cases in which files stay owed were seen to fail, and five more guard sound repeats. The tester's case passes.
+`TestALoadMakesGoodOnlyTheFilesThatItCouldSee` in `internal/run/load`. Its five cases in which files stay owed were seen to fail, and five more guard sound repeats. The tester's case passes.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ One more system call or two for each file of a listing. A file that an earlier r
 
 ## The test
 
-`TestAFileOfTheSameSizeAndTimeInASwappedFolderIsAnotherVersion` in `internal/origin`, which failed before the fix. The tester's script was run again, and was right.
+`TestAFileOfTheSameSizeAndTimeInASwappedFolderIsAnotherVersion` in `internal/source/origin`, which failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ Such files were read before, and are now passed over as the documents say, also 
 
 ## The test
 
-`TestAHiddenFileIsPassedOverThoughItsNameHasAnEqualsSign` in `internal/attach`, which failed before the fix. The tester's script was run again, and was right.
+`TestAHiddenFileIsPassedOverThoughItsNameHasAnEqualsSign` in `internal/run/attach`, which failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 

@@ -22,3 +22,7 @@ In a job that has a pipeline, a script that only calls other scripts ran in bash
 ## Attempts to break it
 
 A tester who did not write the fix ran 91 shell scripts as mappers on a real node, before and after the fixes of M642 to M644. Untested calls now failed the job in most forms. But sound scripts that test a call came to fail, as when a comment stands before `$?` or the call ends an `if` or a `case` in a function (M842), and `echo` changed in a script for sh that only calls another (M844). A failure was still unseen behind `flock`, `env -i`, `find -exec` and `(exec ...)`, and in a function whose name a trap has as a word (M847).
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

@@ -22,3 +22,7 @@ Such scripts run in bash. A script that waits for a command that fails, and igno
 ## Attempts to break it
 
 A tester who did not write the fix ran 91 shell scripts as mappers on a real node, before and after the fixes of M642 to M644. Failures were seen through `wait`, `wait -n`, a job's number and a loop. But `wait -n -p pid` no longer set its variable, which gave wrong rows (M841), and some sound scripts came to fail (M842, M843). So does a watchdog whose `kill` finds its process gone. A `coproc` (M845), and a command that dies of a signal in a script with the word `kill` (M848), still failed unseen.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

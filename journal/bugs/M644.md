@@ -22,3 +22,7 @@ A program that takes the words `sh -c 'a | b'` as data gets the judged text.
 ## Attempts to break it
 
 A tester who did not write the fix ran 91 shell scripts as mappers on a real node, before and after the fixes of M642 to M644. Failures were seen behind `flock`, `/usr/bin/env` and a function. But in `flock "$LOCK" gzip -c FILE` the program's `-c` was taken for flock's, which gave wrong rows (M840), and `flock "$LOCK" -c` was not judged (M847). Such a shell's `$0` is now `/bin/bash`.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

@@ -19,10 +19,12 @@ The ledger's records have two more optional fields, and the format is still 4. T
 
 ## The test
 
-`TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack` in `internal/attach`, whose case "below another marker" failed before the fix. So did `TestTheMarkerOfOneFolderDoesNotBringBackAnother`, for the sibling. `TestNoMarkerIsAwaitedThatHasMovedOrNeverWas` has sound cases. The tester's script was run again, and was right.
+`TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack` in `internal/run/attach`, whose case "below another marker" failed before the fix. So did `TestTheMarkerOfOneFolderDoesNotBringBackAnother`, for the sibling. `TestNoMarkerIsAwaitedThatHasMovedOrNeverWas` has sound cases. The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 An independent tester ran some 25 layouts on a real node, before and after the fix, among them compactions, backfills and a marker that moves, and upgraded a node that had unfinished partitions.
 Two finished rewrites that were read at c0ecb245 held jobs, as the cost above says: an overwrite of a table in which a day also had its own marker (M830), and a rerun with fewer rows of a day with several markers (M834).
 One marker was enough for the latter in the first listing after an upgrade.
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

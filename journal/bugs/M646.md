@@ -17,8 +17,10 @@ See [M645](M645.md).
 
 ## The test
 
-`TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack` in `internal/attach`, whose case "beside another marker" failed before the fix. So did "without partitions". The tester's script was run again, and was right.
+`TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack` in `internal/run/attach`, whose case "beside another marker" failed before the fix. So did "without partitions". The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 An independent tester removed and refilled one of a partition's two folders on a real node, and jobs waited until its marker was back. When both were removed and only the first was back, a job finished without the second, as it did before the fix (M833).
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

@@ -17,9 +17,11 @@ A complete partition that is written again with some of the very same files, and
 
 ## The test
 
-`TestNeitherAFileWithoutRowsNorANewModeHidesTheLossOfAFile` in `internal/attach`, whose three cases failed before the fix. The tester's script was run again, and was right.
+`TestNeitherAFileWithoutRowsNorANewModeHidesTheLossOfAFile` in `internal/run/attach`, whose three cases failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 An independent tester lost a Parquet file beside an empty one on a real node, and changed the modes of the rest. Jobs waited until it was back. A rerun with the same bytes, and a `chmod` of a whole partition, held nothing.
 A correction that leaves one file only its header held jobs, which it did not at c0ecb245 (M832). A `chmod` still hid the loss where only an empty file stayed (M835).
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

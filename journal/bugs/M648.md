@@ -17,8 +17,10 @@ An attachment's record may be some 20 kB larger. After such an overflow, a new f
 
 ## The test
 
-`TestEveryPartitionOfALargeRewriteWaitsForTheMarker` in `internal/attach`, which failed before the fix. `TestMarkersThatARecordCannotNameAreStillAwaited` covers the overflow and the records of earlier releases. The tester's script was run again, and was right.
+`TestEveryPartitionOfALargeRewriteWaitsForTheMarker` in `internal/run/attach`, which failed before the fix. `TestMarkersThatARecordCannotNameAreStillAwaited` covers the overflow and the records of earlier releases. The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 An independent tester wrote 80 days again under one marker on a real node. Jobs waited at three stages, and were right once it was back. After 1,100 marked partitions had been removed, jobs on later days ran.
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

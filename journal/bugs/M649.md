@@ -17,7 +17,7 @@ Lists, structs and maps that arrive as JSON and have JSON or floats in them are 
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, its case of nested JSON, seen to fail without the fix.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, its case of nested JSON, seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A file that is named by itself is refused while any job's attempts lie in its fo
 
 ## The test
 
-`TestAPartOfAnUnfinishedSparkOutputIsNotReadByItself` in `internal/attach`, which failed before the fix. The tester's script was run again, and was right.
+`TestAPartOfAnUnfinishedSparkOutputIsNotReadByItself` in `internal/run/attach`, which failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 

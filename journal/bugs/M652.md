@@ -17,7 +17,7 @@ For a location that is a partition in a store, four more requests for each such 
 
 ## The test
 
-`TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack` in `internal/attach`, whose case "marked above the location" failed before the fix. The tester's script was run again, and was right.
+`TestAFolderThatIsWrittenAgainHoldsJobsUntilItsOwnMarkerIsBack` in `internal/run/attach`, whose case "marked above the location" failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 

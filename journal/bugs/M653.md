@@ -17,7 +17,7 @@ A Delta table of which XTable keeps an Iceberg copy in the same folder is refuse
 
 ## The test
 
-`TestAFolderWithTheLogsOfTwoFormatsIsRefusedUnlessDeltaWritesBoth` in `internal/lake`, seen to fail without the fix.
+`TestAFolderWithTheLogsOfTwoFormatsIsRefusedUnlessDeltaWritesBoth` in `internal/source/lake`, seen to fail without the fix.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ These queries are refused, where Postgres answers them. A query with a decimal p
 
 ## The test
 
-`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, its case of 38 digits, seen to fail without the fix. It also has twelve sound queries that must be answered.
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/serve/pgwire`, its case of 38 digits, seen to fail without the fix. It also has twelve sound queries that must be answered.
 
 ## Attempts to break it
 

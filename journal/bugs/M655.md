@@ -17,7 +17,7 @@ A seed's column whose times end in `Z` is now a `timestamptz` too. A seed that s
 
 ## The test
 
-`TestDefinitions/dbt` in `internal/pgwire`, its paragraph on instants and bytes, seen to fail without the fix.
+`TestDefinitions/dbt` in `internal/serve/pgwire`, its paragraph on instants and bytes, seen to fail without the fix.
 
 ## Attempts to break it
 

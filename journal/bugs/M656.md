@@ -17,7 +17,7 @@ One more request for each object whose answer has no Content-Length.
 
 ## The test
 
-`TestAnObjectThatIsCutInTransitIsNotTakenForWhole` in `internal/origin`, which failed before the fix, for a listed file and for a log. So did `TestAFileThatComesShorterThanItWasListedIsFetchedAgain` in `internal/attach`. The tester's script was run again, and was right.
+`TestAnObjectThatIsCutInTransitIsNotTakenForWhole` in `internal/source/origin`, which failed before the fix, for a listed file and for a log. So did `TestAFileThatComesShorterThanItWasListedIsFetchedAgain` in `internal/run/attach`. The tester's script was run again, and was right.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ A download into a store takes one more listing, and its other parts wait for the
 
 ## The test
 
-`TestAFolderIsNotMixedWithAnotherWritersParts` in `internal/origin` failed without the fix. The tester's script then passed, once its store no longer held up the second listing to wait for the other writer's.
+`TestAFolderIsNotMixedWithAnotherWritersParts` in `internal/source/origin` failed without the fix. The tester's script then passed, once its store no longer held up the second listing to wait for the other writer's.
 
 ## Attempts to break it
 

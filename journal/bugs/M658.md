@@ -19,7 +19,7 @@ Such files used to load, and are now refused until a column is renamed. Inspecti
 
 ## The test
 
-Three cases of `TestAParquetColumnIsFoundHoweverItIsSpelled` in `internal/load` failed without the fix. One old case expected the renaming, and [was replaced](../changed-tests/fourth-fops.md). The tester's script then passed.
+Three cases of `TestAParquetColumnIsFoundHoweverItIsSpelled` in `internal/run/load` failed without the fix. One old case expected the renaming, and [was replaced](../changed-tests/fourth-fops.md). The tester's script then passed.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ The indexes and the footer of each Parquet file are read once more.
 
 ## The test
 
-`TestParquetFilesThatWereJoinedEndToEndAreRefused` in `internal/load`. It failed without the fix. The tester's script then passed.
+`TestParquetFilesThatWereJoinedEndToEndAreRefused` in `internal/run/load`. It failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

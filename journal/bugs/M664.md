@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestADrainThatWasUndoneAfterTheBackupCanBeginAgain` in `internal/membership`. It failed without the fix. The tester's script then passed.
+`TestADrainThatWasUndoneAfterTheBackupCanBeginAgain` in `internal/serve/membership`. It failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ Nothing. At such a site a second new node can join only once the first has start
 
 ## The test
 
-`TestASiteWhoseNodesAreAllGoneTakesANewOneOnceTheyAreRemoved` in `internal/membership` failed without the fix. The tester's script then passed.
+`TestASiteWhoseNodesAreAllGoneTakesANewOneOnceTheyAreRemoved` in `internal/serve/membership` failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -15,7 +15,7 @@ The one exception is the present attempt of a job that was submitted after the r
 
 ## What it cost
 
-For that day, drops, retention and failed loads free no room. A restore must be corrected within the day, as the guide now says. A clock that is set forward by a day or more can take that time away ([M920](M920.md), open).
+For that day, drops, retention and failed loads free no room. A restore must be corrected within the day, as the guide now says. A clock that is set forward by a day or more could take that time away, until [M920](M920.md) was fixed.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M680: A replacement whose notice reaches the ledger late fails a job that is submitted at about that time
 
 Kind: broken promise (the job fails with a reason)
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -19,10 +19,15 @@ The ledger also merges the records of a site's late runs, and keeps no time of t
 
 A loader's notices still say whether it replaces, since [M630](M630.md) uses that.
 
+## The fix
+
+The job is no longer reported as running before its sites have answered, and it drops a provisional pin whole for any delayed notice. So it reads the replacement, whichever came first. See [provisional pins](../provisional-pins.md).
+
 ## The test
 
-`check/bugs/testdata/internal/driver/bug_M680_test.go` is expected to fail.
+`TestAJobDropsAProvisionalPinWholeForADelayedNotice` in `internal/run/driver` has the reproduction's case, with the same expected rows. It fails when no pin is provisional.
+`TestAJobReadsAReplacementThatACutOffSiteTellsOfLate` in `internal/node` plays it on real processes.
 
-## Attempts to break it
+## Attempts to break the first fix
 
 After the fix was undone, another tester ran both of the finder's scripts once. Of 24 jobs, 6 failed with this reason and 18 gave their pinned rows.

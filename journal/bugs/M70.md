@@ -18,7 +18,7 @@ Nothing.
 
 ## The test
 
-`TestAnOutputIsNotReadAtASiteThatCannotDialOut` in `internal/driver`, and the reproduction. Both fail without the fix.
+`TestAnOutputIsNotReadAtASiteThatCannotDialOut` in `internal/run/driver`, and the reproduction. Both fail without the fix.
 
 ## Attempts to break it
 

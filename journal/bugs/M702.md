@@ -17,7 +17,7 @@ Whoever deletes or moves committed files by hand must take their marker too. Unt
 
 ## The test
 
-`TestAFolderThatLacksAFileWhichDatabricksCommittedIsNotRead` in `internal/attach`, for a load, a shared folder and a store, seen to fail without the fix.
+`TestAFolderThatLacksAFileWhichDatabricksCommittedIsNotRead` in `internal/run/attach`, for a load, a shared folder and a store, seen to fail without the fix.
 
 ## Attempts to break it
 

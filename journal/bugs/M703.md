@@ -17,9 +17,13 @@ Such jobs now wait. A condition with a format of seconds takes one more query to
 
 ## The test
 
-`TestAFilterNamesIcebergsDayByAFractionOfASecond` in `internal/await`, in which five filters were seen to fail without the fix.
+`TestAFilterNamesIcebergsDayByAFractionOfASecond` in `internal/decide/await`, in which five filters were seen to fail without the fix.
 
 ## Attempts to break it
 
 An independent tester ran five filters on an Iceberg table on a real node, three of them with a fraction of a second. All waited for a day that it lacked, and answered within a second for one that it had.
 Those three were then warned of the other, missing day, as they were before the fix.
+
+## Since then
+
+That code and its tests were replaced by a rule: see [two dates](../two-dates.md), and [the tests that took over](../changed-tests/two-dates.md).

@@ -21,7 +21,7 @@ If a node starts while another stays down, and fewer than three of the site's no
 
 ## The test
 
-`TestANodeThatHasJustStartedDoesNotAnswerForASmallSiteAlone` and `TestALetterIsCopiedToANodeThatComesBack` in `internal/outbox`, both seen to fail without the fix. Neither runs a job, and the case was not played on real processes.
+`TestANodeThatHasJustStartedDoesNotAnswerForASmallSiteAlone` and `TestALetterIsCopiedToANodeThatComesBack` in `internal/storage/outbox`, both seen to fail without the fix. Neither runs a job, and the case was not played on real processes.
 
 ## Attempts to break it
 

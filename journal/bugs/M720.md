@@ -26,3 +26,7 @@ A table's head has the new field `Borrowed`; the disk format is still 4. A load 
 
 Another tester read the fix, and tried on three real sites to make it fail a sound job. While a restarted job waited, another site replaced pinned rows, and the late site passed over a moved file with `--skip-loaded`.
 The job still gave its pinned rows plus the late load's. The cases that must fail a job were not played again.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

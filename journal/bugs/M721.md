@@ -1,7 +1,7 @@
 # M721: A job that starts again fails for a replacement that a late site began before it had told of its loads
 
 Kind: broken promise (the job fails with a reason)
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,10 @@ The job fails, though that load may have nothing to do with the late one. No ans
 M581's fix compares a load with the commands that the ledger knows of at its commit. A notice that comes later cannot be compared so, and often leaves no trace, since the table has its files by then.
 We considered comparing the two commands' partitions afterwards. But a notice from before the search names none, and a wrong guess gives a short answer, so the job still fails.
 
+## The fix
+
+That of [M680](M680.md). The job finishes on the newer version, with both the late load and the replacement.
+
 ## The test
 
-`check/bugs/testdata/internal/driver/bug_M721_test.go` is expected to fail.
+`TestAJobDropsAProvisionalPinWholeForADelayedNotice` in `internal/run/driver` has the reproduction's case. That expected the first pin's rows, of which nobody is told any more.

@@ -1,7 +1,7 @@
 # M723: Jobs can wait for a failed load that has been repeated, where the ledger's bounded records have forgotten it
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -17,4 +17,9 @@ To take a forgotten command for made good could give a short answer, so the job 
 
 ## The test
 
-`check/bugs/testdata/internal/ledger/bug_M723_test.go` is expected to fail.
+`check/bugs/testdata/internal/ledger/bug_M723_test.go` was expected to fail.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md). No success is remembered, so none is forgotten: a late notice is compared with the table's own lists of files. A loader's failures share one record, which keeps each file. The tests are `TestANoticeThatComesAfterItsRepeatOwesOnlyWhatTheTableLacks` and `TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated`, with 600 commands.
+A late notice of a search, or of bytes that were mended before the repeat, still holds jobs until that loader's next run. That is a wait by rule, since nothing shows that the repeat came later.

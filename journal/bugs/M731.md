@@ -18,7 +18,7 @@ Each split is hashed once more, and so is each source that the loader converts i
 
 ## The test
 
-`TestEveryWrongByteThatChangesAConversionIsSeenInItsReads` and `TestAFileThatIsWrongOnlyWhileItIsConvertedFailsTheCheck` in `internal/kernel`, and `TestTheLoaderConvertsOnlyTheBytesThatNamedAFile` in `internal/load`.
+`TestEveryWrongByteThatChangesAConversionIsSeenInItsReads` and `TestAFileThatIsWrongOnlyWhileItIsConvertedFailsTheCheck` in `internal/kernel`, and `TestTheLoaderConvertsOnlyTheBytesThatNamedAFile` in `internal/run/load`.
 They call functions that the fix added, and were seen to fail with its checks taken out. No test garbles the reads that take a split's bounds.
 
 ## Attempts to break it

@@ -18,7 +18,7 @@ Each of these files is hashed once more. That was not measured.
 
 ## The test
 
-`TestACheckpointThatTheNodesDiskHasChangedFailsTheListing` in `internal/lake`, and `TestAPartOrACheckpointThatTheDiskHasChangedIsNotPassedOn` in `internal/kernel`. Both were seen to fail with the fix's checks taken out.
+`TestACheckpointThatTheNodesDiskHasChangedFailsTheListing` in `internal/source/lake`, and `TestAPartOrACheckpointThatTheDiskHasChangedIsNotPassedOn` in `internal/kernel`. Both were seen to fail with the fix's checks taken out.
 
 ## Attempts to break it
 

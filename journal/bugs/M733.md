@@ -10,7 +10,7 @@ The other two gave up their seats, and deleted their databases once the restored
 
 ## The fix
 
-A member whose seat a restore has ended keeps its database as `ledger.before-restore-N`, and logs that (`keepOverruled` in `voter/last_copy.go`). Braid never deletes that file. [The guide](../../docs/ledger.md#backup-and-restore) says how to restore from it.
+A member whose seat a restore has ended keeps its database as `ledger.before-restore-N`, and logs that (`keepOverruled` in `voter/last_copy.go`). Braid never deletes that file. [The guide](../../docs/backup.md) says how to restore from it.
 A restore still forgets what its copy lacks, as the guide says.
 
 ## What it cost

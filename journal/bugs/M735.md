@@ -19,4 +19,4 @@ Nothing has changed.
 
 ## The test
 
-`check/bugs/testdata/internal/lead/schedule/bug_M735_test.go` is expected to fail.
+`check/bugs/testdata/internal/decide/lead/schedule/bug_M735_test.go` is expected to fail.

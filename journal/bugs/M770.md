@@ -19,7 +19,7 @@ Nothing. Placement is only a hint.
 
 ## The test
 
-`TestAnEmptyLoneGroupAvoidsASiteThatCannotReduce` in `internal/place` failed without the fix.
+`TestAnEmptyLoneGroupAvoidsASiteThatCannotReduce` in `internal/decide/place` failed without the fix.
 
 ## Attempts to break it
 

@@ -1,7 +1,7 @@
 # M801: After a folder has been moved, an early failure owes its old days, and a repeat may not release them
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,4 +16,8 @@ The sound fix is for a loader that meets a bad file to read all the others, and 
 
 ## The test
 
-[The tester's case](../../check/bugs/M801_moved_folders_loaded_days_stay_owed.py) is expected to fail.
+[The tester's case](../../check/bugs/M801_moved_folders_loaded_days_stay_owed.py) was expected to fail.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md). A command that meets a bad file reads all the others, and owes none whose bytes the partition has. One that is killed before it has read them, or whose search fails, still owes them until its repeat, which is a wait by rule. The reproduction passes. `TestWhichFoundFilesATableLacks` and the story "a bad file in a folder that has moved" in `cmd/braid/owed_test.go` have the case.

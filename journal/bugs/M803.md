@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-`TestALoaderOfAnEarlierReleaseThatFindsNoFileOwesNothing` in `internal/service`. It failed without the fix. The tester's script then passed.
+`TestALoaderOfAnEarlierReleaseThatFindsNoFileOwesNothing` in `internal/serve/service`. It failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

@@ -1,7 +1,7 @@
 # M830: A finished overwrite of a whole table holds jobs, if a day also had its own `_SUCCESS`
 
 Kind: broken promise
-Status: open
+Status: no bug
 
 ## How it showed, and its cause
 
@@ -13,6 +13,10 @@ Jobs on that day wait until `braid attach` is repeated, since braid wants as man
 Two rules were worked through, and neither was built. One lets a marker with a new version vouch for the files below it. But in a store every empty marker has the same ETag. The other lets a marker vouch for files that are older than it.
 Under both, a job that appends another day writes the top marker anew, and so vouches for a day that is half written. That is M645's wrong answer, which is worse than this wait, so its fix stays.
 
+## Why it is no bug
+
+This lists just as M645 does, which must wait. The wait follows [the rule for attached rows](../attached-rows.md), and names `braid attach`.
+
 ## The test
 
-`check/bugs/testdata/internal/attach/bug_M830_test.go` is expected to fail.
+`TestAnOverwriteThatLeavesOnlyTheMarkerAtTheTopWaitsForTheUser` in `internal/run/attach` demands the wait, and that the remedy works.

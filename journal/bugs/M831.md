@@ -17,7 +17,7 @@ Nothing.
 
 ## The test
 
-A case of `TestParquetFilesThatWereJoinedEndToEndAreRefused` in `internal/load`. It failed without the fix. The tester's script then passed.
+A case of `TestParquetFilesThatWereJoinedEndToEndAreRefused` in `internal/run/load`. It failed without the fix. The tester's script then passed.
 
 ## Attempts to break it
 

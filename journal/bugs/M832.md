@@ -1,7 +1,7 @@
 # M832: A correction that leaves one file without rows holds jobs for good
 
 Kind: broken promise
-Status: fixed
+Status: no bug
 
 ## How it showed, and its cause
 
@@ -17,9 +17,12 @@ A file that is cut to exactly its header is taken for a correction, as one that 
 
 ## The test
 
-`TestACorrectionMayLeaveAFileOnlyItsHeader` in `internal/attach`, whose case "under new names" failed before the fix. The tester's script was run again, and was right.
+`TestACorrectionMayLeaveAFileOnlyItsHeader` in `internal/run/attach`, whose case "under new names" failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 On a real node, another tester cut one of a marked day's files to its header, and the job finished. A loss beside files that were only renamed, one of them empty, still held jobs.
 A file of no bytes did hide its loss when no other file had changed, as at c0ecb245. Since this fix a gzip of no bytes does so beside a changed file too ([M910](M910.md)).
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md), under which such a correction waits for `braid attach`.
+Its test is now `TestAFileThatIsLeftWithoutRowsHoldsJobsUntilTheUserAcceptsIt`.

@@ -17,9 +17,11 @@ An attachment's record has one more optional field, and the format is still 4. I
 
 ## The test
 
-`TestAPartitionWaitsForEachOfItsMarkedFolders` in `internal/attach`, whose case "at once" failed before the fix. `TestFoldersThatARecordCannotNameAreStillAwaited` covers the overflow. The tester's script was run again, and was right.
+`TestAPartitionWaitsForEachOfItsMarkedFolders` in `internal/run/attach`, whose case "at once" failed before the fix. `TestFoldersThatARecordCannotNameAreStillAwaited` covers the overflow. The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 On a real node, another tester brought back one of two folders with more rows than both had had. Jobs waited until the other was back with its marker. A renamed folder, markers that moved up a level, and a folder that came back with only its marker held nothing.
 A folder that was merged into the marked one above it held jobs, as it did before this fix but not at c0ecb245 ([M915](M915.md)).
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

@@ -17,9 +17,11 @@ Such a date now waits for all its markers, even if as many rows are back. The re
 
 ## The test
 
-`TestAVanishedDayIsBackWithAllItsMarkersThoughItHasFewerRows` in `internal/attach`, which failed before the fix. The tester's script was run again, and was right.
+`TestAVanishedDayIsBackWithAllItsMarkersThoughItHasFewerRows` in `internal/run/attach`, which failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 On a real node, another tester brought a vanished day back region by region. Jobs waited while a region or its marker was missing, and then gave the right sum. So they did with as many rows under one marker for the day, but not with fewer ([M915](M915.md)).
 Markers that are copied back before their files now end the wait, as they did at c0ecb245 ([M911](M911.md)). The limit of 2,000 folders was not tried.
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

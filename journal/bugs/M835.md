@@ -17,8 +17,10 @@ A complete partition that is written again with only the same empty files holds 
 
 ## The test
 
-`TestANewModeOfTheEmptyFileThatStaysDoesNotHideTheLossOfAllRows` in `internal/attach`, which failed before the fix. The tester's script was run again, and was right.
+`TestANewModeOfTheEmptyFileThatStaysDoesNotHideTheLossOfAllRows` in `internal/run/attach`, which failed before the fix. The tester's script was run again, and was right.
 
 ## Attempts to break it
 
 On a real node, another tester repeated the `chmod`, and the job waited. But a day that had lost a file, and was written anew in fewer files with the same empty one, now holds jobs ([M912](M912.md)).
+
+This fix has since been replaced by [the rule for attached rows](../attached-rows.md).

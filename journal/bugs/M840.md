@@ -22,3 +22,7 @@ Nothing.
 ## Attempts to break it
 
 A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. The nine that use `flock`, with its options, variables, a descriptor or `SHELL`, gave the same rows.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

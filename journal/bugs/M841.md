@@ -22,3 +22,7 @@ Nothing.
 ## Attempts to break it
 
 A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Three use `wait -n`, one of them with `-p pid`, and all gave the same rows. None printed `pid`; the renaming was only read.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

@@ -22,3 +22,7 @@ A call counts as tested if the next statement only prints `$?`, as a `wait` did 
 ## Attempts to break it
 
 A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Calls that were tested through functions, `eval`, `xargs`, `case` and `$?` gave the same rows. A `wait` that ends a loop whose status is then tested fails the job, and did not before (M892).
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

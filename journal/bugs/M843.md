@@ -22,3 +22,7 @@ Nothing. `wait $a $b || :` still fails the job if the first fails, since `wait` 
 ## Attempts to break it
 
 A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Kills by id, job number and group, and `exit` with `PIPESTATUS`, held. A late watchdog still fails the job unless its last command is a literal `kill` (M892). So does a helper that dies of `kill -USR1`, or of SIGALRM from `command kill` or `env kill` (also [M892](M892.md)).
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

@@ -22,3 +22,7 @@ Such a script is edited in place, line for line, so it sees the assignments if i
 ## Attempts to break it
 
 A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Scripts that only call or source others kept their output, with one exception: data after `exit` that looks like a call gets the assignment too, and reaches the rows (M890). A script for `sh` that reads `$!` runs in bash, so its `echo` has changed (M891).
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

@@ -22,3 +22,7 @@ A script with a coprocess that fails, and whose status it does not test, now fai
 ## Attempts to break it
 
 A second tester ran 169 command lines and scripts as jobs on a real node, at 9937895b and at c0ecb245, and compared the results. Some 25 have a coprocess, named or not, killed, closed or left running. One differs: `read a || exit` ends the coprocess with 1 at the end of its input, which now fails the job, as the cost above says.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

@@ -1,7 +1,7 @@
 # M846: A query is refused for a parameter that it does not round
 
 Kind: broken promise
-Status: open
+Status: a limit
 
 ## How it showed, and its cause
 
@@ -10,6 +10,10 @@ A tester of the fixes found it on real processes. It came with [M654](M654.md). 
 ## What was tried
 
 Nothing was built. To let this query through, the check must follow each parameter through DuckDB's plan, and a mistake in that is a wrong answer. M654 was one, so its fix stays. The error names a remedy that works.
+
+## Why it is a limit
+
+It is a clear failure with a remedy, and no answer is wrong. A narrower check must follow each parameter through DuckDB's plan, where a mistake is a wrong answer. [analysts.md](../../docs/clients.md#postgres-clients) states it.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M847: A script's last pipeline fails unseen behind some calls
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -9,14 +9,14 @@ A tester who attacked the fix of [M642](M642.md) found it. A pipeline that ends 
 
 The engineer who fixed [M644](M644.md) named two more places, in which no pipeline is judged at all: the text of a `trap`, and a `sh -c` whose script has variables, behind a launcher that braid does not know, such as a `retry` of the user's.
 
+## What was tried at first
+
+It was fixed in part: `flock FILE ./step` and `flock "$L" -c` are judged, and a variable or a path in a `trap` is no longer taken for a function. Each of the other shapes has a sound twin that braid cannot tell from it yet, and M842 showed that a wrong guess fails sound jobs. No fix was tried for the two places from M644: sound scripts clean up in a `trap` with pipelines that fail, and an unknown program may take its words as data.
+
 ## The fix
 
-It is fixed in part: `flock FILE ./step` and `flock "$L" -c` are judged, and a variable or a path in a `trap` is no longer taken for a function. Each of the other shapes has a sound twin that braid cannot tell from it yet, and M842 showed that a wrong guess fails sound jobs. No fix was tried for the two places from M644: sound scripts clean up in a `trap` with pipelines that fail, and an unknown program may take its words as data.
-
-## What it cost
-
-Nothing.
+The node watches processes and reads no script. [M1080](M1080.md) has the account.
 
 ## The test
 
-`TestBugM847` and `TestBugM847InTextThatIsNotJudged` in `check/bugs/testdata/internal/kernel/confine`, which are expected to fail. `TestALastPipelineIsJudgedBehindFlockAndBesideATrap` in `internal/kernel/confine` guards the part that is fixed, and was seen to fail without it.
+Its shapes, which failed without the fix, are in `TestFailureInAScriptFailsTheCommandHoweverThatIsCalled`, `TestFailureInAnyPipelineFailsTheCommand` and `TestAShellIsCheckedWhereverItsTextComesFrom` in `internal/kernel/confine`.

@@ -1,7 +1,7 @@
 # M870: A repeat in a new container leaves jobs held if it looks like another machine's load
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,4 +15,8 @@ M800 recognizes the repeats that leave a sign. These look the same as another ma
 
 ## The test
 
-[The reproduction](../../check/bugs/M870_repeat_on_a_new_empty_volume_does_not_release_jobs.py) is expected to fail.
+[The reproduction](../../check/bugs/M870_repeat_on_a_new_empty_volume_does_not_release_jobs.py) was expected to fail.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md). With `$BRAID_LOADER` set, a repeat in any container pays it, and so does any load of the very same files. Without the name, other bytes at the path look just like M871, so jobs wait by rule, and the load names the remedy. The reproduction asserts both, and runs that remedy.

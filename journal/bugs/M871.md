@@ -1,7 +1,7 @@
 # M871: A loader's success makes good the failed load of another that looks just like it
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,4 +16,8 @@ A fix needs the operator to name each loader. A path of its own does that today.
 
 ## The test
 
-[The reproduction](../../check/bugs/M871_twin_loader_makes_good_another_machines_failure.py) is expected to fail.
+[The reproduction](../../check/bugs/M871_twin_loader_makes_good_another_machines_failure.py) was expected to fail.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md), and only its own loader pays it with other bytes. Loaders have names, and the default has a random token. The reproduction passes. So do `TestWhatASuccessPays` in `internal/ledger/debt_test.go` and `TestOnlyItsOwnLoaderMakesGoodAFailureWithOtherBytes`.

@@ -18,9 +18,13 @@ M680 is open again.
 
 ## The test
 
-`TestAnIdleRunBeforeAJobDoesNotGiveItALaterReplacement` in `internal/driver`. It was seen to fail on the code with M680's fix, where its notices also had the time that this fix added.
+`TestAnIdleRunBeforeAJobDoesNotGiveItALaterReplacement` in `internal/run/driver`. It was seen to fail on the code with M680's fix, where its notices also had the time that this fix added.
 The tester's script was run again: both jobs now fail with a reason, where they should give their pinned rows. That is part of M680.
 
 ## Attempts to break it
 
 Another tester compared `kept.go`, `overlooked.go` and `job.go` in `internal/ledger` with those from before M680's fix, and they are the same. The script was run once more on real processes: its two jobs failed with a reason, and its two controls gave their pinned rows.
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -18,7 +18,7 @@ The clients' protocol gains `LoadCommand.disks`, and a failure's record three mo
 
 ## The test
 
-`TestALoadMakesGoodOnlyTheFilesThatItCouldSee` in `internal/load` has three more cases. The two in which a file is mended in place were seen to fail without the fix; the third guards against a link that leads to namesakes. The tester's case passes.
+`TestALoadMakesGoodOnlyTheFilesThatItCouldSee` in `internal/run/load` has three more cases. The two in which a file is mended in place were seen to fail without the fix; the third guards against a link that leads to namesakes. The tester's case passes.
 
 ## Attempts to break it
 

@@ -18,9 +18,13 @@ M680 is open again.
 
 ## The test
 
-`TestASlowClockDoesNotGiveAJobALaterReplacement` in `internal/driver`. It was seen to fail on the code with M680's fix, where its notices also had the time that this fix added.
+`TestASlowClockDoesNotGiveAJobALaterReplacement` in `internal/run/driver`. It was seen to fail on the code with M680's fix, where its notices also had the time that this fix added.
 The tester's script was run again, and the job failed with a reason.
 
 ## Attempts to break it
 
 Another tester ran the script once more on real processes. Two jobs failed with a reason, and the third gave its pinned rows. No new case was tried, since the old rule is back ([M880](M880.md)).
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -19,9 +19,13 @@ M680 is open again.
 
 ## The test
 
-`TestAJobDoesNotLeaveOutAReplacementThatBeganBeforeItsPin` in `internal/driver`. It was seen to fail on the code with M680's fix, where its notices also had the time that this fix added.
+`TestAJobDoesNotLeaveOutAReplacementThatBeganBeforeItsPin` in `internal/run/driver`. It was seen to fail on the code with M680's fix, where its notices also had the time that this fix added.
 The tester's script was run again, and both jobs failed with a reason.
 
 ## Attempts to break it
 
 Another tester ran the script once more on real processes, and both jobs failed. No new case was tried, since the old rule is back ([M880](M880.md)).
+
+## Since then
+
+[Provisional pins](../provisional-pins.md) replaced this fix. [Its tests changed](../changed-tests/provisional-pins.md) with it.

@@ -1,7 +1,7 @@
 # M884: A namesake that shares a row by chance makes good a failed load
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -29,3 +29,7 @@ The story "a namesake that draws on the same few rows" in `cmd/braid/owed_test.g
 
 On real processes, another tester saw jobs wait whenever the failed file repeated its rows and the other came from another folder, even if that was its true correction. A file that was mended in place released them, and blank lines did not count as repeats.
 If only the later file repeated its rows, it still made good the failure, as at c0ecb245, since the stored lists lack that flag. The documents had said "either file", and were corrected.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md). Names and sampled rows pay nothing, so a correction from another folder needs `braid forgo`. The reproduction passes, and `TestWhatASuccessPays` in `internal/ledger/debt_test.go` has the case.

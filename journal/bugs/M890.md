@@ -22,3 +22,7 @@ Nothing.
 ## Attempts to break it
 
 Nobody has attacked this fix.
+
+## Since then
+
+The code that read shell scripts is gone ([M1080](M1080.md)). [This list](../changed-tests/exit-statuses.md) says what became of its tests.

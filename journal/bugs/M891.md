@@ -1,7 +1,7 @@
 # M891: `echo` changes in a script for sh that reads `$!`
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,6 +11,10 @@ A tester of the fixes found it on real processes. A script with a pipeline or a 
 
 Nothing was built. An `echo` of braid's own that copies the node's `sh` would mend it. M643 stays, since a failed worker that loses rows is more usual than these escapes, which POSIX leaves to each shell.
 
+## The fix
+
+A script runs unchanged ([M1080](M1080.md)). In `sh`, `echo` refuses the escapes on which shells disagree ([M1200](M1200.md)).
+
 ## The test
 
-`check/bugs/M891_script_that_reads_a_process_id_changes_its_echo.py` is expected to fail.
+`check/bugs/M891_script_that_reads_a_process_id_changes_its_echo.py`, which fails at 571efa79, and `TestEchoInShRefusesWhatShellsReadDifferently` in `internal/kernel/confine`.

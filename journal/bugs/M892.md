@@ -1,7 +1,7 @@
 # M892: A late watchdog, or a tested loop of waits, fails the job
 
 Kind: broken promise
-Status: open
+Status: no bug
 
 ## How it showed, and its cause
 
@@ -12,6 +12,10 @@ The engineer who fixed [M842](M842.md) names the same for `wait $a $b || :` when
 
 [M842](M842.md) and [M843](M843.md) mend the more usual forms. In these some command has failed, and braid cannot see that the script means it, so the job fails with that status. That is a smaller harm than the lost rows of M643, whose fix stays. No fix was tried for those signals.
 
+## Why it is no bug
+
+Braid no longer guesses which failures a script means ([M1080](M1080.md)). Each of these jobs fails by the rule of docs/programs.md, with a message that names `unchecked`, and finishes under that.
+
 ## The test
 
-`check/bugs/M892_late_watchdog_or_tested_loop_of_waits_fails.py` is expected to fail.
+`check/bugs/M892_late_watchdog_or_tested_loop_of_waits_fails.py` asserts both for seven scripts. At 571efa79 there was no such remedy.

@@ -1,7 +1,7 @@
 # M910: An attached file that is cut to nothing hides the loss of its rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,10 @@ A gzip of no bytes also passes when it is read together with a sound file, since
 
 No fix was tried, since it was found after the round's last fixes. Such files should be marked as empty, and `emptied` should be told whether a file had a header.
 
+## The fix
+
+By [the rule for attached rows](../attached-rows.md), a file without rows accounts for nothing. Files without any column are now marked as empty too.
+
 ## The test
 
-[The reproduction](../../check/bugs/M910_file_cut_to_nothing_hides_its_loss.py) is expected to fail.
+[The reproduction](../../check/bugs/M910_file_cut_to_nothing_hides_its_loss.py), and `TestAMarkedDayDoesNotLoseRowsUnseen` in `internal/run/attach`.

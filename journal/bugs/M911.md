@@ -1,7 +1,7 @@
 # M911: A vanished day's markers end the wait when they are copied back before its files
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,10 @@ c0ecb245 gave the same answer, and so does a day with one marker. Between the fi
 
 No fix was tried, since it was found after the round's last fixes. It looks like M834's finished rerun with fewer rows, except perhaps by the files' times.
 
+## The fix
+
+By [the rule for attached rows](../attached-rows.md), a marker vouches only for files that are no newer than it, and only if one has new bytes.
+
 ## The test
 
-[The reproduction](../../check/bugs/M911_markers_that_are_back_first_end_the_wait.py) is expected to fail.
+[The reproduction](../../check/bugs/M911_markers_that_are_back_first_end_the_wait.py).

@@ -1,7 +1,7 @@
 # M912: A day that lost a file and is written anew holds jobs, if it has the same empty file as before
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,10 @@ It was then written anew, whole, with that empty file and one other. Jobs still 
 
 No fix was tried, since it was found after the round's last fixes. M835's fix stays, since that was a wrong answer. An empty file should count as having stayed only where no file with rows is new.
 
+## The fix
+
+The third clause of [the rule for attached rows](../attached-rows.md) goes by new versions and new bytes, and counts no files.
+
 ## The test
 
-[The reproduction](../../check/bugs/M912_rerun_with_the_same_empty_file_holds_jobs.py) is expected to fail.
+[The reproduction](../../check/bugs/M912_rerun_with_the_same_empty_file_holds_jobs.py).

@@ -1,7 +1,7 @@
 # M913: A container's load makes good another's failed file of the same name in a different folder
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,4 +15,8 @@ No fix was tried, since it was found after the round's last fixes. The landmarks
 
 ## The test
 
-[The reproduction](../../check/bugs/M913_namesake_in_another_folder_makes_good_a_failure.py) is expected to fail.
+[The reproduction](../../check/bugs/M913_namesake_in_another_folder_makes_good_a_failure.py) was expected to fail.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md), each with its real path. The reproduction passes, and `TestWhatASuccessPays` in `internal/ledger/debt_test.go` has the case.

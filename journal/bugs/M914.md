@@ -1,7 +1,7 @@
 # M914: A new container's repeat from the top of a lasting volume leaves jobs held
 
 Kind: broken promise
-Status: open
+Status: no bug
 
 ## How it showed, and its cause
 
@@ -15,4 +15,8 @@ No fix was tried, since it was found after the round's last fixes. M802's fix st
 
 ## The test
 
-[The reproduction](../../check/bugs/M914_repeat_from_the_top_of_a_volume_does_not_release_jobs.py) is expected to fail.
+[The reproduction](../../check/bugs/M914_repeat_from_the_top_of_a_volume_does_not_release_jobs.py) was expected to fail.
+
+## How it was closed
+
+[A failed load is a debt of named files](../debts.md). A file that is mended under `--append` leaves the same records as the next night's file at that path ([M1001](M1001.md)), so no rule serves both, and this one waits. The reproduction asserts the wait, also for its control, and runs the `braid forgo` that the load names. Without `--append`, a repeat from the top of the volume under the same name pays.

@@ -1,7 +1,7 @@
 # M915: A day that had several marked folders holds jobs once it is written again under one marker
 
 Kind: broken promise
-Status: open
+Status: no bug
 
 ## How it showed, and its cause
 
@@ -13,6 +13,10 @@ A day whose regions each had a marker vanished, and came back with one marker fo
 
 No fix was tried, since it was found after the round's last fixes. The first looks just like a rerun whose second folder is still to come.
 
+## Why it is no bug
+
+These list just as [M833](M833.md) does, which must wait. The wait follows [the rule for attached rows](../attached-rows.md), and names `braid attach`.
+
 ## The test
 
-[The reproduction](../../check/bugs/M915_rerun_under_one_marker_holds_jobs.py) is expected to fail.
+[The reproduction](../../check/bugs/M915_rerun_under_one_marker_holds_jobs.py) demands the wait, and the right sums after that remedy.

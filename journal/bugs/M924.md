@@ -1,7 +1,7 @@
 # M924: After an upgrade, jobs wait for a file that is now hidden
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,6 +11,10 @@ The tester of the fix of [M641](M641.md) found it; that fix caused it. An earlie
 
 No fix was tried, since it was reproduced only after the round's last fixes. M641's fix stays, since that was a wrong answer. A recorded file whose name is hidden should not count among those that the partition had.
 
+## The fix
+
+A recorded file whose name is hidden is left out of what [the rule for attached rows](../attached-rows.md) must account for. If 571efa79 has already recorded the wait, `braid attach` ends it.
+
 ## The test
 
-`TestBugM924` in `check/bugs/testdata/internal/attach` is expected to fail. It makes the earlier release's record by hand.
+`TestFilesThatWereListedWithoutAPlaceGetOneFromTheirSplits` in `internal/run/attach`.

@@ -1,7 +1,7 @@
 # M930: A filter on a second date does not wait for the day's last hour
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,11 @@ A job that filters on `day` waits for that hour. One that filters on `billed` fi
 
 Nothing. It was found after the last fixes, with no time to test one. To try: a filter that does not restrict the table's own date should need the next hour that is due, if it passes the second date of the hour before.
 
+## The fix
+
+The calendar of the second date has no hours, and the first saw a filter that is open. A filter with an upper bound on the other date now also names the nights whose loaded partitions it passes
+(`nightsNamedByOthers` in `await/dates.go`). See [two dates](../two-dates.md).
+
 ## The test
 
-`check/bugs/M930_second_date_does_not_wait_for_a_days_last_hour.py` is expected to fail.
+`TestAFilterOnTheOtherDateNeedsTheUsualHoursOfItsNights` in `internal/decide/await`, and `check/bugs/M930_second_date_does_not_wait_for_a_days_last_hour.py`, which fails at 571efa79.

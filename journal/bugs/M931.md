@@ -1,7 +1,7 @@
 # M931: A simulated job ends after the limit of four minutes
 
 Kind: broken promise
-Status: open
+Status: open, a race
 
 ## How it showed, and its cause
 
@@ -13,4 +13,4 @@ Nothing. It was found after the last fixes.
 
 ## The test
 
-`check/bugs/testdata/internal/sim/bug_M931_test.go` is expected to fail.
+`check/bugs/testdata/internal/sim/bug_M931_test.go` plays that seed. Changes to placement and to small jobs have since altered the run, and it ends in time. Nothing was aimed at this bug, so it stays open, and may show in another seed.

@@ -1,7 +1,7 @@
 # M933: A join with an empty side fails on the cast of its key
 
 Kind: broken promise
-Status: open
+Status: a limit
 
 ## How it showed, and its cause
 
@@ -10,6 +10,10 @@ The comparison of mutated queries with DuckDB found it, at `3186d4d7`. In seed 4
 ## What was tried
 
 Nothing. It was found after the last fixes.
+
+## Why it is a limit
+
+It is a clear failure with a remedy, and no answer is wrong. The map casts the join's key before anything knows that the other side is empty. To know that first, one input would have to wait for the other in every join, and to swallow the error would turn a bad key into a row that matches nothing. SQL does not promise an order of evaluation. [sql.md](../../docs/sql.md#where-two-right-answers-can-differ) states it.
 
 ## The test
 

@@ -4,5 +4,7 @@ There is one file for each bug: how it showed, what caused it, the fix and its c
 A to L were found by the review of 99beb76, and M since. Bugs with one cause point to one account.
 
 The line `Status:` is read by programs. [check/bugs/run](../../check/bugs/run) expects the reproduction of an open bug to fail and every other to pass,
-and a test holds the README's known issues against it. [deletions.md](deletions.md) is an audit of every call that deletes a file or a record,
+and a test holds [the known issues](../../docs/known-issues.md) against it.
+`no bug` marks a wait or a refusal that follows a documented rule, and whose remedy its test shows to work. `a limit` marks what has no safe fix, with the argument for that.
+[deletions.md](deletions.md) is an audit of every call that deletes a file or a record,
 and [changed-tests](../changed-tests) says which tests were changed with the fixes, and who checked that.

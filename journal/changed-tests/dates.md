@@ -1,6 +1,6 @@
 # Tests changed for waiting by default
 
-All of these are stories in `internal/await/late_test.go`. Each expected a job to go on where it now waits, so each new expectation is stricter.
+All of these are stories in `internal/decide/await/late_test.go`. Each expected a job to go on where it now waits, so each new expectation is stricter.
 
 | Story and filter | It expected | Why that was wrong |
 |---|---|---|

@@ -3,7 +3,7 @@
 `TestBugM590`, which was expected to fail, demanded that `Outbox.Now` return within a second beside a silent node. It ran no loader, and took that wait to be a time in which nothing is recorded.
 Since the [fix](../bugs/M590.md), `Now` still waits, as [M556](../bugs/M556.md) needs, but the loader has been recorded by then.
 
-`TestALoaderIsRecordedBeforeItWaitsForASilentNodesTime` in `internal/service` runs a real loader beside a node that never gives the time, stops it before that wait has ended, and demands that the ledger has its load.
+`TestALoaderIsRecordedBeforeItWaitsForASilentNodesTime` in `internal/serve/service` runs a real loader beside a node that never gives the time, stops it before that wait has ended, and demands that the ledger has its load.
 It fails without the fix.
 
 ## Verdict of someone who changed none of it

@@ -7,4 +7,4 @@
 An independent reader compared these with the commits. Each is true, and H8's script is stricter.
 
 One change had no entry. `TestALateCopyOfADrainDoesNotBeginItAgain` (`internal/node`), which came with these fixes, was rewritten as `TestALateCopyOfAnAttachDoesNotBringTheRowsBack`.
-So a late drain is no longer tested through a real client. `TestALateCopyOfADrainDoesNotOutdoItsUndo` still tests it within `internal/membership`. No test of 99beb76 is affected.
+So a late drain is no longer tested through a real client. `TestALateCopyOfADrainDoesNotOutdoItsUndo` still tests it within `internal/serve/membership`. No test of 99beb76 is affected.

@@ -4,7 +4,7 @@
   whose rows at one site (4.6 and 3.8 MB) are more than any node there has free (4.0 and 3.4 MB). No scheduler could pass them.
   It plays the same seeds on the same disks, and excuses a failure only if its reason is "does not fit" and the job also fails so when it is run alone on those disks, from every site and under both placements.
   Those 170 seeds then pass, so it goes on to 1,240 more with no margin at all, which is stricter, and fails at 4000050284. It stops at the first failure. The simulator's own tests excuse nothing new.
-- `tight` in `internal/sim/tight_test.go` was split in two for that, with the same draws. The disk of `internal/lead/schedule/admission_test.go` can report kept bytes, which are 0 in the existing tests.
+- `tight` in `internal/sim/tight_test.go` was split in two for that, with the same draws. The disk of `internal/decide/lead/schedule/admission_test.go` can report kept bytes, which are 0 in the existing tests.
 
 ## The verdict of an independent reader
 

@@ -9,7 +9,7 @@ It is as strict: the same names and types, and every other field must be empty.
 ## Checked by an independent reader
 
 The entries agree with the changes to these tests since 82f0afa, and each test is as strict as before. The other tests of these bugs only gained lines, and their reproductions are unchanged and pass.
-The only other expectations that changed in `internal/pgwire` are those of `dbt.txtar`, which belong to the dbt adapter's changes.
+The only other expectations that changed in `internal/serve/pgwire` are those of `dbt.txtar`, which belong to the dbt adapter's changes.
 The reader gave the boxes in `confine_linux_test.go` a spare folder, which changes no expectation.
 
 A second reader checked that reader's changes. Apart from the spare folder, confine_linux_test.go and exact_test.go only gained cases. `TestMain` no longer calls `os.Exit`, so that it can remove that folder;

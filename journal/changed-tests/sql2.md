@@ -7,4 +7,4 @@
 - The mutator no longer panics on a seed query whose printed text does not parse, which `syntax.Print` now refuses. That text was only compared with the changed ones, and those must parse. The same queries are drawn.
 
 An independent reader compared these with the commits. Each is true, and as strict as before. The first accepts a refusal on just the condition on which `failsAlike` accepted a failure.
-The tests of `internal/job/rules` also share their set-up with a new one, and expect what they did.
+The tests of `internal/decide/job/rules` also share their set-up with a new one, and expect what they did.

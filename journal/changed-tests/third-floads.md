@@ -5,7 +5,7 @@
 Both were tests of `internal/ledger`. They played a paused node by giving the ledger a later beginning in a command's later notices, as such a node worked it out. Since [M319](../bugs/M319.md) every request carries the same time,
 so the ledger is never given two, and no longer has a rule for that.
 
-`TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand` in `internal/service` replaces both. It sends the late request to a real service, and expects what they did: the later command is still owed.
+`TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand` in `internal/serve/service` replaces both. It sends the late request to a real service, and expects what they did: the later command is still owed.
 Its case "its announcement is open" is the first test, "its announcement has ended" is the second, and the third is new. All three fail if the node takes the time at which it reads the request.
 
 ## `TestASuccessThatWaitsForASlowNodeDoesNotMakeGoodALaterTry` and `TestALoadOfVeryManyFilesCanBeAnnounced`

@@ -7,7 +7,7 @@
 - `cmd/braid/testdata/names.txtar` fetched `pricing-tail` by its name after a repeat that was refused for replaced rows, which was M295 too. The same checks of the warning now come before the repeat. After it, the name must give no rows, and the last finished output must warn.
 - The judge of `check/` took a listed refusal for causeless unless its request had been repeated with other SQL, or after a created table had gone. Since M295 it is also expected of a repeat that was refused for replaced or dropped rows
   (`outdated_tries` in `check/history.py`). `outdated_outputs_say_so` still demands that such rows were really replaced or dropped.
-- The reproductions of [M290](../bugs/M290.md) and [M318](../bugs/M318.md) became cases of `internal/await/scan_test.go`. That of M318 no longer has a limit of 5 s by the wall clock, which needs a quiet machine. It meets the planner's own limit of CPU time, as a job does, and now checks the wait too.
+- The reproductions of [M290](../bugs/M290.md) and [M318](../bugs/M318.md) became cases of `internal/decide/await/scan_test.go`. That of M318 no longer has a limit of 5 s by the wall clock, which needs a quiet machine. It meets the planner's own limit of CPU time, as a job does, and now checks the wait too.
   `judgeIn` passes the calendar's ranking to the planner, as the driver does.
 
 ## Verdict of someone who changed none of them

@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -29,15 +26,11 @@ var (
 	devices = []string{"/dev/null", "/dev/random", "/dev/urandom"}
 	// The job's own files come first, or one that is called sum or join would never run.
 	// A fixed hash seed keeps Python's sets in one order from run to run.
-	environment = []string{"PATH=" + workDir + ":/usr/local/bin:/usr/bin:/bin", "HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2"}
-)
-
-// A command may call the judge for each line, so it does not wait for the other packages to start, which takes twice as long again.
-func init() {
-	if len(os.Args) > 1 && os.Args[0] == lateJudge {
-		judgeLate(os.Args[1], os.Args[2:])
+	environment = []string{
+		"PATH=" + workDir + ":/usr/local/bin:/usr/bin:/bin:" + filepath.Dir(unchecked),
+		"HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2",
 	}
-}
+)
 
 // RunChildIfAsked confines this process and becomes the command, if Run started
 // it. Otherwise it does nothing.
@@ -54,7 +47,7 @@ func RunChildIfAsked() {
 
 // become returns only if it fails.
 func become(control *os.File, asNobody bool) error {
-	var b order
+	var b Box
 	if err := gob.NewDecoder(control).Decode(&b); err != nil {
 		return err
 	}
@@ -65,6 +58,7 @@ func become(control *os.File, asNobody bool) error {
 		{"close the node's files", func() error { return unix.CloseRange(controlFD, math.MaxInt32, unix.CLOSE_RANGE_CLOEXEC) }},
 		{"build its root", b.buildRoot},
 		{"enter its root", enterRoot},
+		{"give it bash as sh", replaceSh},
 		{"drop privileges", func() error { return dropPrivileges(asNobody) }},
 		{"tie its life to the node's", dieWithParent},
 		{"set limits", b.setLimits},
@@ -74,56 +68,40 @@ func become(control *os.File, asNobody bool) error {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
-	// Only now is the command parsed, so that a hostile one meets the limits.
-	command, err := withJudges(b.Command, b.Files, false)
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "the command line cannot be parsed: %v; correct it, or put it in a script\n", err)
-		os.Exit(2) // as a shell does
-	}
-	scripts, shell := judgedFiles(b.Files), bashAsSh
+	// Other shells give some command lines another meaning, so a job's answer would depend on the node.
 	if !exists("/bin/bash") {
-		if shell = "/bin/sh"; needsBash(command) || slices.ContainsFunc(slices.Collect(maps.Values(scripts)), needsBash) {
-			return errNoBash
-		}
+		return errors.New("it has no bash to run their command lines; install /bin/bash")
 	}
-	scripts[lateShell], scripts[lateSh] = lateShellScript, "#!/bin/sh\nexec "+bashAsSh+` "$@"`
-	for path, script := range scripts {
-		if err := os.WriteFile(path, []byte(script), 0o777); err != nil {
-			return fmt.Errorf("have its scripts judged: %w", err)
-		}
-	}
-	return unix.Exec("/bin/sh", slices.Concat([]string{"sh", "-c", keeper, "sh"}, strings.Fields(shell), []string{"-c", withEnding(b.Command, command)}), environment)
+	return unix.Exec("/bin/bash", []string{"bash", "--norc", "-c", keeper, "bash", b.Command}, environment)
 }
 
-// keeper is the first process of the namespace, whose end kills all the others. It runs its arguments, and then stays until
-// the node has read the standard output to its end, so that a process which outlives the shell loses no lines.
-var keeper = fmt.Sprintf(`"$@" %[1]d<&-
+// keeper is the first process of the namespace, whose end kills all the others. It waits until it is traced, and runs its argument.
+// It then stays until the command has ended, so that a process which outlives the shell loses no lines.
+var keeper = fmt.Sprintf(`read -r nothing <&%[1]d || exit
+%[2]s -c "$1" %[1]d<&-
 status=$?
 exec >&-
 read -r nothing <&%[1]d
-[ ! -s %[2]s ] || read -r status < %[2]s
-exit $status`, releaseFD, verdictFile)
+exit $status`, releaseFD, bashAsSh)
 
-func (b *order) buildRoot() error {
+func (b *Box) buildRoot() error {
 	const root = staging + inner
 	unix.Umask(0)
 	err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
 	if err != nil {
 		return err
 	}
-	// This program may lie under the staging folder, and can then be reached only from within. A command that misses it fails.
-	hasSelf := unix.Chdir(filepath.Dir(b.Self)) == nil
 	if err := unix.Mount("tmpfs", staging, "tmpfs", unix.MS_NOSUID, fmt.Sprint("nr_inodes=20k,size=", b.Memory)); err != nil {
 		return err
 	}
-	for _, dir := range []string{workDir, "/tmp", "/proc", "/dev/shm"} {
+	for _, dir := range []string{workDir, "/tmp", "/proc", "/dev/shm", filepath.Dir(unchecked)} {
 		err = errors.Join(err, os.MkdirAll(root+dir, 0o777))
 	}
 	for _, path := range append(software, devices...) {
 		err = errors.Join(err, show(path, root+path))
 	}
-	if hasSelf {
-		_ = show(filepath.Base(b.Self), root+lateJudge)
+	for path, text := range helpers {
+		err = errors.Join(err, os.WriteFile(root+path, []byte(text), 0o555))
 	}
 	// It reads as /dev/zero does, whose shared mappings would be memory that nobody can weigh.
 	err = errors.Join(err, show("/dev/full", root+"/dev/zero"))

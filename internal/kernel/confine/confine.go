@@ -5,6 +5,9 @@
 // all that it started, if it takes too much memory, hangs or floods its output,
 // or if its caller dies. It shares the machine's kernel, and that is the limit of
 // all this. A program that calls Run must call RunChildIfAsked first.
+//
+// The command fails if a shell in it does, or any process that a shell starts, unless that runs under
+// `unchecked`. Linux reports those statuses, so scripts run as they are written.
 package confine
 
 import (
@@ -33,8 +36,6 @@ type Box struct {
 	Files   map[string][]byte
 	// Hidden folders look empty, should they lie among the installed software.
 	Hidden []string
-	// Spare is a folder of the node's own. It takes a copy of this program if a command could not run the original.
-	Spare string
 	// Memory bounds all the command's processes together, and apart from that its files.
 	Memory int64
 	// Patience is how long it may neither read nor write.
@@ -80,12 +81,23 @@ func (b *Box) Run(input io.Reader, read func(stdout io.Reader) error) error {
 	return err
 }
 
+// Probe runs a command that does nothing, and so gives the reason for which this machine would run none.
+func Probe(hidden []string) error {
+	box := Box{Command: "true", Hidden: hidden, Memory: 64 << 20, Patience: time.Minute, Output: 1 << 20}
+	return box.Run(strings.NewReader(""), func(stdout io.Reader) error {
+		_, err := io.Copy(io.Discard, stdout)
+		return err
+	})
+}
+
 // A watch follows one run.
 type watch struct {
 	*Box
 	stdin *os.File
 	fed   atomic.Int64 // bytes that have gone into stdin
 	kill  func()
+	// outputEnded is set while the command waits only for processes that can write no more lines.
+	outputEnded atomic.Bool
 
 	mu      sync.Mutex
 	written int64
@@ -164,7 +176,11 @@ func (w *watch) patrol(memory func() int64, checkFolder func(), done <-chan stru
 			last, idle = now, 0
 		}
 		if idle > w.Patience {
-			w.condemn(&Failure{Reason: fmt.Sprintf("neither read nor wrote for %v (a higher --hang-after allows longer)", w.Patience)})
+			remedy := "a higher --hang-after allows longer"
+			if w.outputEnded.Load() {
+				remedy += "; its output has ended, so put `unchecked` before a helper that it means to leave running"
+			}
+			w.condemn(&Failure{Reason: fmt.Sprintf("neither read nor wrote for %v (%s)", w.Patience, remedy)})
 		}
 		if memory() > w.Memory {
 			w.condemn(&Failure{Reason: fmt.Sprintf("took more than %d MiB of memory", w.Memory>>20)})

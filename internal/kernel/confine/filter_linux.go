@@ -24,7 +24,8 @@ var families = []uint64{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLI
 // the withheld. That list is what most software is tested against, and others keep it up to date.
 //
 // Any other call must fail with ENOSYS, since runtimes then fall back on an older one, and the library's
-// own refusal is EPERM. So the filter hands those calls to a tracer, for want of which the kernel says ENOSYS.
+// own refusal is EPERM. So the filter hands those calls to a tracer. Ours does not ask for them (traceOptions),
+// and the kernel then says ENOSYS.
 func filterCalls() error {
 	if err := refuseSharedMemory(); err != nil {
 		return err

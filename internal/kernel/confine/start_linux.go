@@ -19,17 +19,11 @@ const (
 	childVariable = "BRAID_CONFINE"
 	// nobody is who a command runs as, where the node may be anyone but itself.
 	nobody = 65534
-	// This pipe ends when the node has read all of the command's standard output.
+	// This pipe has a line once the node traces the keeper, and ends when the command has.
 	releaseFD = 3
-	// The child reads its order from this socket, and writes there why it gave up.
+	// The child reads its Box from this socket, and writes there why it gave up.
 	controlFD = 4
 )
-
-// An order is what the child is told.
-type order struct {
-	Box
-	Self string // the path of this program
-}
 
 func (w *watch) run(read func(io.Reader) error) error {
 	// The child is killed when the thread that started it ends.
@@ -48,10 +42,6 @@ func (w *watch) run(read func(io.Reader) error) error {
 	}
 	defer awaited.Close()
 	defer release.Close()
-	self, err := runnableSelf(w.Spare)
-	if err != nil {
-		return fmt.Errorf("copy braid's program to where a command can run it: %w", err)
-	}
 	cmd, stdout, stderr, err := w.start(true, awaited, theirs)
 	if err != nil {
 		cmd, stdout, stderr, err = w.start(false, awaited, theirs)
@@ -59,15 +49,38 @@ func (w *watch) run(read func(io.Reader) error) error {
 	if theirs.Close(); err != nil {
 		return fmt.Errorf("%w: %w; allow it user namespaces", ErrUnavailable, err)
 	}
-	w.kill = func() { _ = cmd.Process.Kill() }              // as the first of its namespace, it takes all with it
-	_ = gob.NewEncoder(control).Encode(order{*w.Box, self}) // a child that cannot read this says so
+	w.kill = func() { _ = cmd.Process.Kill() } // as the first of its namespace, it takes all with it
+	_ = gob.NewEncoder(control).Encode(w.Box)  // a child that cannot read this says so
 	if complaint, _ := io.ReadAll(control); len(complaint) > 0 {
 		w.condemn(fmt.Errorf("%w: %s", ErrUnavailable, complaint))
 	}
-	return w.follow(cmd, stdout, stderr, func(lines io.Reader) error {
+	// This outlasts the command. It is nil if the child has given up.
+	folder, _ := os.Open(fmt.Sprintf("/proc/%d/root%s", cmd.Process.Pid, workDir))
+	defer folder.Close()
+	return w.follow(cmd, folder, stdout, stderr, func(lines io.Reader) error {
 		defer release.Close()
-		return read(lines)
+		return w.readTraced(cmd.Process.Pid, folder, release, func() error { return read(lines) })
 	})
+}
+
+// readTraced lets the command begin once it is traced, and returns when it has ended.
+func (w *watch) readTraced(keeper int, folder, release *os.File, read func() error) error {
+	processes, err := trace(keeper, func(failure error) {
+		w.checkFolder(folder) // if that is full, it is the cause
+		w.condemn(failure)
+	})
+	if err != nil {
+		return fmt.Errorf("%w: watch their exit statuses: %w; allow it to use ptrace on its own children", ErrUnavailable, err)
+	}
+	if _, err := fmt.Fprintln(release); err != nil {
+		return err
+	}
+	if err := read(); err != nil {
+		return err
+	}
+	w.outputEnded.Store(true)
+	processes.awaitEnd() // one may close its output, and fail after that
+	return nil
 }
 
 func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, stderr io.Reader, err error) {
@@ -76,7 +89,7 @@ func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, 
 		other := syscall.SysProcIDMap{ContainerID: nobody, HostID: nobody, Size: 1}
 		users, groups = append(users, other), append(groups, other)
 	}
-	cmd = exec.Command(thisProgram)
+	cmd = exec.Command("/proc/self/exe")
 	cmd.Env, cmd.Stdin, cmd.ExtraFiles = []string{fmt.Sprint(childVariable, "=", asNobody)}, w.stdin, files
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWPID |
@@ -97,12 +110,9 @@ func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, 
 	return cmd, stdout, stderr, cmd.Start()
 }
 
-func (w *watch) follow(cmd *exec.Cmd, stdout, stderr io.Reader, read func(io.Reader) error) error {
+func (w *watch) follow(cmd *exec.Cmd, folder *os.File, stdout, stderr io.Reader, read func(io.Reader) error) error {
 	done, kept := make(chan struct{}), make(chan struct{})
 	defer close(done)
-	// This outlasts the command. It is nil if the command has ended already, and so has written little.
-	folder, _ := os.Open(fmt.Sprintf("/proc/%d/root%s", cmd.Process.Pid, workDir))
-	defer folder.Close()
 	go w.patrol(func() int64 { return proctree.Memory(cmd.Process.Pid) }, func() { w.checkFolder(folder) }, done)
 	go func() {
 		defer close(kept)

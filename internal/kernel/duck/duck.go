@@ -14,6 +14,9 @@ import (
 	"braid/internal/kernel/lane"
 )
 
+// Version is what the linked library says that it is, such as "v2.0.1".
+func Version() string { return c.LibraryVersion() }
+
 // An Error is DuckDB's own message.
 type Error string
 
@@ -29,7 +32,8 @@ type DB struct {
 	types   map[string]*Type
 	handles []c.LogicalType
 	sources []*Source // of the running statement
-	failure error     // of a source
+	failure error     // of a source or the tap
+	tap     *Tap
 }
 
 // Open starts an instance and runs the script that sets it up.
@@ -61,11 +65,27 @@ func Open(script string) (*DB, error) {
 
 // Close frees the instance.
 func (db *DB) Close() {
+	db.disconnect()
+	c.Close(&db.db)
+}
+
+func (db *DB) disconnect() {
 	for _, handle := range db.handles {
 		c.DestroyLogicalType(&handle)
 	}
+	db.handles = nil
+	clear(db.types)
 	c.Disconnect(&db.conn)
-	c.Close(&db.db)
+}
+
+// Empty drops all that statements have created, the connection's settings, and every Type. It costs far less than opening another instance.
+func (db *DB) Empty() error {
+	db.disconnect()
+	if c.Connect(db.db, &db.conn) == c.StateError {
+		return Error("cannot connect to DuckDB again")
+	}
+	// The database that is in use cannot be detached.
+	return db.Exec("ATTACH ':memory:' AS other; USE other; DETACH memory; ATTACH ':memory:' AS memory; USE memory; DETACH other")
 }
 
 // Exec runs any number of statements.
@@ -83,6 +103,17 @@ func (db *DB) Script(script string) ([][]string, error) {
 		return nil, Error(c.ResultError(&result))
 	}
 	return allTexts(&result), nil
+}
+
+// Select is Texts for a query of braid's own, whose Scan(i) reads sources[i]. It binds once, and does not refuse a script.
+func (db *DB) Select(query string, sources ...*Source) ([][]string, error) {
+	defer func(outer []*Source) { db.sources = outer }(db.sources)
+	db.sources = sources
+	return db.Script(asTexts(query))
+}
+
+func asTexts(query string) string {
+	return "SELECT COLUMNS(*)::VARCHAR FROM (" + strings.TrimRight(query, "; \t\n") + "\n)"
 }
 
 // prepare binds one statement. It refuses a script of several.
@@ -111,7 +142,7 @@ func (db *DB) Texts(sql string, args ...string) (rows [][]string, err error) {
 	defer c.DestroyPrepare(&statement)
 	if c.PreparedStatementType(statement) == c.StatementTypeSelect && !givesOnlyText(statement) {
 		c.DestroyPrepare(&statement)
-		sql = "SELECT COLUMNS(*)::VARCHAR FROM (" + strings.TrimRight(sql, "; \t\n") + "\n)"
+		sql = asTexts(sql)
 		if statement, err = db.prepare(sql, args); err != nil {
 			return nil, err
 		}
@@ -162,14 +193,18 @@ func texts(result *c.Result, chunk c.DataChunk) [][]string {
 // calls each, which may reset the block.
 func (db *DB) Stream(sql string, sources []*Source, types []*Type, into *lane.Block, each func() error) error {
 	return db.stream(sql, sources, func(chunk c.DataChunk) error {
-		rows, lanes := int(c.DataChunkGetSize(chunk)), into.Lanes
-		for i, t := range types {
-			t.take(c.DataChunkGetVector(chunk, c.IdxT(i)), span{0, rows, into.Rows}, nil, lanes)
-			lanes = lanes[len(t.kinds):]
-		}
-		into.Rows += rows
+		takeChunk(chunk, types, into)
 		return each()
 	})
+}
+
+func takeChunk(chunk c.DataChunk, types []*Type, into *lane.Block) {
+	rows, lanes := int(c.DataChunkGetSize(chunk)), into.Lanes
+	for i, t := range types {
+		t.take(c.DataChunkGetVector(chunk, c.IdxT(i)), span{0, rows, into.Rows}, nil, lanes)
+		lanes = lanes[len(t.kinds):]
+	}
+	into.Rows += rows
 }
 
 // Run is Stream for a statement whose rows are not wanted.

@@ -30,6 +30,8 @@ func (t *Type) form() lane.Form {
 		return lane.Double
 	case c.TypeVarchar:
 		return lane.Text
+	case c.TypeBlob:
+		return lane.Blob
 	}
 	return lane.Unordered
 }

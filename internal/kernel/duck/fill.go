@@ -73,6 +73,10 @@ func fillStrings(v vector, from, n int, l *lane.Lane) {
 	base := l.Start(from)
 	all := l.Data[base:l.Ends[from+n-1]]
 	strings := v.strings(n)
+	if len(all) == 0 {
+		clear(strings)
+		return
+	}
 	var heap uintptr
 	if len(all) > maxInlined {
 		c.UnsafeVectorAssignStringElementLen(v.handle, 0, all)

@@ -11,7 +11,7 @@ import (
 
 	c "github.com/duckdb/duckdb-go-bindings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A Filter says of each hash whether it may be in some set. It must accept any values, since a NULL's is arbitrary.

@@ -9,7 +9,7 @@ import "C"
 import (
 	"unsafe"
 
-	"braid/internal/readsum"
+	"braid/internal/base/readsum"
 )
 
 // NoteReads puts the bytes that any DuckDB of this process reads from now on into readsum.Process, before DuckDB sees them.

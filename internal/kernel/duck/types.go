@@ -6,8 +6,8 @@ import (
 
 	c "github.com/duckdb/duckdb-go-bindings"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/lane"
-	"braid/internal/sqltext"
 )
 
 // A layout is how DuckDB keeps a type in memory.

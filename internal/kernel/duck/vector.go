@@ -56,7 +56,11 @@ func (v *vector) hasNull(lo, hi int) bool {
 func (v *vector) setNulls(flags []int64) {
 	c.VectorEnsureValidityWritable(v.handle)
 	v.validity = c.VectorGetValidity(v.handle)
-	for row, flag := range flags {
-		*v.word(row) &^= uint64(flag&1) << (row % 64)
+	for row := 0; row < len(flags); row += 64 {
+		var nulls uint64
+		for i, flag := range flags[row:min(row+64, len(flags))] {
+			nulls |= uint64(flag&1) << (i & 63)
+		}
+		*v.word(row) &^= nulls
 	}
 }

@@ -16,10 +16,10 @@ func FuzzPatch(f *testing.F) {
 	}
 	base, rows := draw(1, 40), draw(1, 20)
 	rows.Append(draw(2, 10), 0, 10)
-	diff := NewDiff(rows.Columns(widths), base.Columns(widths), []int{2})
+	diff := NewSample(rows, widths).Learn(base.Columns(widths), []int{2})
 	sound := diff.Split(rows, widths)
-	if back, err := diff.Join(sound, widths); err != nil || sound[matchedRows].Rows == 0 || !bytes.Equal(whole(back), whole(rows)) {
-		f.Fatalf("the sound patch matches %d rows, and does not join: %v", sound[matchedRows].Rows, err)
+	if back, err := (&Diff{Base: diff.Base, Pairs: diff.Pairs}).Join(sound, widths); err != nil || sound[unmatchedRows].Rows > 10 || !bytes.Equal(whole(back), whole(rows)) {
+		f.Fatalf("the sound patch leaves %d rows unmatched, and does not join: %v", sound[unmatchedRows].Rows, err)
 	}
 	for tag, b := range sound {
 		f.Add(Encode(nil, b, Quick), uint8(tag), uint8(b.Rows), int8(diff.Pairs[0]))

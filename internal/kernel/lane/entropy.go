@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -49,9 +48,11 @@ type histogram [classes][1 << maxDepth]int32
 func (h *histogram) add(numbers []uint64) {
 	for _, u := range numbers {
 		class := bits.Len64(u)
-		h[class][u<<(65-class)>>(64-maxDepth)]++
+		h[class][afterFirstBit(u, class)>>(64-maxDepth)]++
 	}
 }
+
+func afterFirstBit(u uint64, class int) uint64 { return u << (-class & 63) << 1 }
 
 // choose picks depths for n numbers, at a price for each bin. It returns the bits
 // that they would take, with those prices.
@@ -124,11 +125,31 @@ func (e *entropyCoder) appendNumbers(out []byte, numbers []uint64) []byte {
 			}
 		}
 	}
-	w := newBitWriter(append(out, byte(width)), width*len(numbers))
+	return appendPlain(append(out, byte(width)), numbers, uint(width))
+}
+
+func appendPlain[T uint8 | uint64](out []byte, numbers []T, width uint) []byte {
+	w, room := newBitWriter(out, int(width)*len(numbers))
 	for _, u := range numbers {
-		w.write(u, uint(width))
+		w = w.write(room, uint64(u), width)
 	}
-	return w.finish()
+	return w.finish(room)
+}
+
+// A classCode turns the numbers of a class into their bins, and so many more bits.
+type classCode struct{ first, width uint8 }
+
+// divide gives each number's bin, and appends its place in that.
+func divide(symbols, out []byte, numbers []uint64, codes *[classes]classCode, top int) []byte {
+	w, room := newBitWriter(out, top*len(numbers))
+	symbols = symbols[:len(numbers)]
+	for i, u := range numbers {
+		code := codes[bits.Len64(u)]
+		width := uint(code.width) & 63
+		symbols[i] = code.first + byte(u>>width)
+		w = w.write(room, u&(1<<width-1), width)
+	}
+	return w.finish(room)
 }
 
 // appendBinned fails if the entropy coder cannot take so many bins, or so even.
@@ -137,29 +158,18 @@ func (e *entropyCoder) appendBinned(out []byte, numbers []uint64, depths *binnin
 	if len(bins) > maxBins {
 		return nil, false
 	}
-	var ofClass [classes]struct{ first, width uint }
+	var codes [classes]classCode
 	for i, b := range slices.Backward(bins) {
-		class := &ofClass[bits.Len64(b.least)]
-		class.first, class.width = uint(i)-uint(b.least>>b.width), b.width
+		codes[bits.Len64(b.least)] = classCode{uint8(i) - uint8(b.least>>b.width), uint8(b.width)}
 	}
-	e.symbols = slices.Grow(e.symbols[:0], len(numbers))[:len(numbers)]
-	w := newBitWriter(e.extra[:0], top*len(numbers))
-	for i, u := range numbers {
-		class := ofClass[bits.Len64(u)]
-		e.symbols[i] = byte(class.first + uint(u>>(class.width&63)))
-		w.write(u&(1<<(class.width&63)-1), class.width)
-	}
-	e.extra, e.fse.TableLog = w.finish(), 12
+	e.extra, e.fse.TableLog = divide(resize(&e.symbols, len(numbers)), e.extra[:0], numbers, &codes, top), 12
 	symbols, err := fse.Compress(e.symbols, &e.fse)
 	if err != nil {
 		return nil, false
 	}
 	lowest := bits.Len64(bins[0].least)
-	w = newBitWriter(append(out, byte(binned+top), byte(lowest)), 4*classes)
-	for _, depth := range depths[lowest : top+1] {
-		w.write(uint64(depth), 4)
-	}
-	return appendSized(appendSized(w.finish(), symbols), e.extra), true
+	out = appendPlain(append(out, byte(binned+top), byte(lowest)), depths[lowest:top+1], 4)
+	return appendSized(appendSized(out, symbols), e.extra), true
 }
 
 func (e *entropyCoder) readNumbers(c *cursor, numbers []uint64) {
@@ -168,9 +178,9 @@ func (e *entropyCoder) readNumbers(c *cursor, numbers []uint64) {
 		e.readBinned(c, numbers, int(width)-binned)
 		return
 	}
-	r := bitReader{data: c.bytes((int(width)*len(numbers) + 7) / 8)}
+	data, mask := pad(&e.extra, c.bytes((int(width)*len(numbers)+7)/8)), uint64(1)<<width-1
 	for i := range numbers {
-		numbers[i] = r.read(width)
+		numbers[i] = data.word(uint(i)*width) & mask
 	}
 }
 
@@ -181,10 +191,10 @@ func (e *entropyCoder) readBinned(c *cursor, numbers []uint64, top int) {
 		return
 	}
 	var depths binning
-	r := bitReader{data: c.bytes((top - lowest + 2) / 2)}
+	data := pad(&e.extra, c.bytes((top-lowest+2)/2))
 	for class := range depths {
 		if depths[class] = unused; class >= lowest && class <= top {
-			depths[class] = uint8(r.read(4))
+			depths[class] = uint8(data.word(4*uint(class-lowest)) & 15)
 		}
 		if depth := int(depths[class]); depth != unused && depth > min(maxDepth, free(class)) {
 			c.fail()
@@ -199,54 +209,17 @@ func (e *entropyCoder) readBinned(c *cursor, numbers []uint64, top int) {
 		c.fail()
 		return
 	}
-	r = bitReader{data: c.sized()}
-	for i, symbol := range symbols {
-		numbers[i] = bins[symbol].least | r.read(bins[symbol].width)
+	rejoin(numbers, symbols, &bins, pad(&e.extra, c.sized()))
+}
+
+// rejoin undoes divide.
+//
+//go:noinline
+func rejoin(numbers []uint64, symbols []byte, bins *[256]bin, places paddedBits) {
+	var at uint
+	for i, symbol := range symbols[:len(numbers)] {
+		b := &bins[symbol]
+		numbers[i] = b.least | places.word(at)&(1<<(b.width&63)-1)
+		at += b.width
 	}
-}
-
-// A bitWriter appends values, low bits first.
-type bitWriter struct {
-	out     []byte
-	at      int
-	pending uint64
-	held    uint
-}
-
-func newBitWriter(out []byte, mostBits int) bitWriter {
-	room := slices.Grow(out, mostBits/8+16)
-	return bitWriter{out: room[:cap(room)], at: len(out)}
-}
-
-func (w *bitWriter) write(value uint64, width uint) {
-	w.pending |= value << (w.held & 63)
-	if w.held += width; w.held >= 64 {
-		binary.LittleEndian.PutUint64(w.out[w.at:], w.pending)
-		w.at, w.held = w.at+8, w.held-64
-		w.pending = value >> (width - w.held)
-	}
-}
-
-func (w *bitWriter) finish() []byte {
-	binary.LittleEndian.PutUint64(w.out[w.at:], w.pending)
-	return w.out[:w.at+int(w.held+7)/8]
-}
-
-// A bitReader gives zeros after the end of its data.
-type bitReader struct {
-	data []byte
-	at   uint // in bits
-}
-
-func (r *bitReader) read(width uint) uint64 {
-	var window [9]byte
-	next := &window
-	if i := int(r.at / 8); i+len(window) <= len(r.data) {
-		next = (*[9]byte)(r.data[i:])
-	} else if i < len(r.data) {
-		copy(window[:], r.data[i:])
-	}
-	skip := r.at % 8
-	r.at += width
-	return (binary.LittleEndian.Uint64(next[:])>>skip | uint64(next[8])<<1<<(63-skip)) & (1<<width - 1)
 }

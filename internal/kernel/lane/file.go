@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"braid/internal/readsum"
+	"braid/internal/base/readsum"
 )
 
 // A file is the magic, a label, blocks, and a zero byte. A block is its coding,
@@ -36,7 +36,7 @@ var ErrAltered = errors.New("the disk gave back other bytes than were written to
 type Coding byte
 
 const (
-	// Quick is for files that stay in their site.
+	// Quick is for files that stay in their site, or cross only links with room to spare.
 	Quick Coding = iota + 1
 	// Tight is for files that cross a link.
 	Tight

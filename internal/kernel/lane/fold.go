@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 )
@@ -90,6 +91,9 @@ func (f *Folder) pick(fold Fold, b *Block) []int32 {
 	}
 	f.picks = append(f.picks[:0], f.firsts...)
 	nulls, better := &b.Lanes[fold.By.Lane], 2*int(bit(fold.Op == Greatest))-1
+	if len(nulls.Ints) == 0 && (fold.Op == Any || f.pickByRanks(fold, &b.Lanes[fold.By.Lane+1])) {
+		return f.picks
+	}
 	for _, r := range f.repeats {
 		row, best := int(r.row), int(f.picks[r.into])
 		if !nulls.Set(row) && (nulls.Set(best) || fold.Op != Any && fold.By.compare(b, row, best) == better) {
@@ -97,6 +101,38 @@ func (f *Folder) pick(fold Fold, b *Block) []int32 {
 		}
 	}
 	return f.picks
+}
+
+// pickByRanks is pick without branches, for a column that has no NULL. It fails for Wide integers.
+func (f *Folder) pickByRanks(fold Fold, values *Lane) (decided bool) {
+	picks, ints, flip := f.picks, values.Ints, -uint64(bit(fold.Op == Greatest))
+	choose := func(r repeat, rank, best uint64) {
+		pick := picks[r.into]
+		picks[r.into] = pick ^ (pick^r.row)&-int32(bit(rank^flip < best^flip))
+	}
+	switch fold.By.Form {
+	case Signed, Unsigned:
+		flip ^= topBit * uint64(bit(fold.By.Form == Signed))
+		for _, r := range f.repeats {
+			choose(r, uint64(ints[r.row]), uint64(ints[picks[r.into]]))
+		}
+	case Double:
+		for _, r := range f.repeats {
+			choose(r, rankDouble(uint64(ints[r.row])), rankDouble(uint64(ints[picks[r.into]])))
+		}
+	case Text, Blob:
+		for _, r := range f.repeats {
+			text, best := values.At(int(r.row)), values.At(int(picks[r.into]))
+			if x, y := Prefix(text), Prefix(best); x != y {
+				choose(r, x, y)
+			} else {
+				choose(r, uint64(1+bytes.Compare(text, best)), 1)
+			}
+		}
+	default:
+		return false
+	}
+	return true
 }
 
 // add adds the repeats to their keys' sums, which begin at a row. A NULL's value is zero, so it needs no test.

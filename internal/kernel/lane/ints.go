@@ -220,17 +220,48 @@ func (m *model) putGuessed(values []int64, r recipe) {
 		m.putResidues(values)
 		return
 	}
-	residues, last := [2][]int64{make([]int64, 0, m.rows)}, [2]int64{}
 	if r.mask != noMask {
-		m.out, residues[1] = appendCount(m.out, int(r.guesses[1])), make([]int64, 0, m.rows)
+		m.out = appendCount(m.out, int(r.guesses[1]))
 	}
-	for row, value := range values {
-		h := m.half(r.mask, row)
-		residues[h] = append(residues[h], value-m.guess(r.guesses[h], values, row, last[h]))
-		last[h] = value
+	for h, rows := range m.halves(r.mask) {
+		residues, last := resize(&m.residues, len(rows)), int64(0)
+		switch g := r.guesses[h]; g {
+		case nothing:
+			gatherInts(residues, values, rows)
+		case rowBefore:
+			for i, row := range rows {
+				if residues[i] = values[row]; row > 0 {
+					residues[i] -= values[row-1]
+				}
+			}
+		case halfBefore:
+			for i, row := range rows {
+				residues[i], last = values[row]-last, values[row]
+			}
+		default:
+			other := m.history[g-firstSeries].values
+			for i, row := range rows {
+				residues[i] = values[row] - other[row]
+			}
+		}
+		m.putResidues(residues)
 	}
-	m.putResidues(residues[0])
-	m.putResidues(residues[1])
+}
+
+// halves lists the rows of each half, until the next call. A loop over one half has no branch on the mask to mispredict.
+func (m *model) halves(k mask) [2][]int32 {
+	for len(m.everyRow) < m.rows {
+		m.everyRow = append(m.everyRow, int32(len(m.everyRow)))
+	}
+	if k == noMask {
+		return [2][]int32{m.everyRow[:m.rows]}
+	}
+	first, second, n := resize(&m.parted[0], m.rows), resize(&m.parted[1], m.rows), 0
+	for row := range first {
+		first[row-n], second[n] = int32(row), int32(row)
+		n += int(m.half(k, row))
+	}
+	return [2][]int32{first[:m.rows-n], second[:n]}
 }
 
 // suitsList guesses whether listing repeated values once would beat so many bits
@@ -322,26 +353,45 @@ func (m *model) getGuessed() []int64 {
 	lastGuess := int(firstSeries) + len(m.history) - 1
 	r := recipe{mask: mask(m.in.count(int(firstLeast) + len(m.history) - 1))}
 	if r.guesses[0] = guess(m.in.count(lastGuess)); r == (recipe{}) {
-		return m.getResidues(m.rows)
+		return m.getResidues(make([]int64, m.rows))
 	}
 	if r.mask == tiedMask && m.tied == nil {
 		m.in.fail()
 		r.mask = noMask
 	}
-	second := 0
 	if r.mask != noMask {
 		r.guesses[1] = guess(m.in.count(lastGuess))
-		for row := range m.rows {
-			second += int(m.half(r.mask, row))
+	}
+	values, halves := make([]int64, m.rows), m.halves(r.mask)
+	for h, rows := range halves {
+		residues, last := m.getResidues(resize(&m.residues, len(rows))), int64(0)
+		switch g := r.guesses[h]; g {
+		case nothing, rowBefore:
+			for i, row := range rows {
+				values[row] = residues[i]
+			}
+		case halfBefore:
+			for i, row := range rows {
+				last += residues[i]
+				values[row] = last
+			}
+		default:
+			other := m.history[g-firstSeries].values
+			for i, row := range rows {
+				values[row] = residues[i] + other[row]
+			}
 		}
 	}
-	residues := [2][]int64{m.getResidues(m.rows - second), m.getResidues(second)}
-	values, last, used := make([]int64, m.rows), [2]int64{}, [2]int{}
-	for row := range values {
-		h := m.half(r.mask, row)
-		last[h] = residues[h][used[h]] + m.guess(r.guesses[h], values, row, last[h])
-		values[row] = last[h]
-		used[h]++
+	// Rows that follow the row before come last, since that may be of either half.
+	if h := slices.Index(r.guesses[:], rowBefore); h >= 0 {
+		if r.guesses[0] == r.guesses[1] {
+			halves = m.halves(noMask)
+		}
+		for _, row := range halves[h] {
+			if row > 0 {
+				values[row] += values[row-1]
+			}
+		}
 	}
 	return values
 }

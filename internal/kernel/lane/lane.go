@@ -110,7 +110,7 @@ func NewBlock(kinds []Kind) *Block {
 	return b
 }
 
-// recycled has the memory of blocks, by the kind of lane. A task that sorts holds many, and new
+// recycled has the memory of blocks, by the kind of lane. A task that packs holds many, and new
 // ones would have to be cleared, and their pages often taken from the system again.
 var recycled [Flag]sync.Pool
 
@@ -209,10 +209,7 @@ func (b *Block) Gather(src *Block, rows []int32) {
 			to.gather(from, rows)
 		case len(from.Ints) > 0:
 			to.Pad(b.Rows)
-			ints := to.Extend(len(rows))
-			for j, row := range rows {
-				ints[j] = from.Ints[row]
-			}
+			gatherInts(to.Extend(len(rows)), from.Ints, rows)
 		case len(to.Ints) > 0:
 			to.Pad(b.Rows + len(rows))
 		}
@@ -220,30 +217,68 @@ func (b *Block) Gather(src *Block, rows []int32) {
 	b.Rows += len(rows)
 }
 
+// gatherInts is a function of its own so that its loop keeps all in registers.
+//
+//go:noinline
+func gatherInts(to, from []int64, rows []int32) {
+	to = to[:len(rows)]
+	for i, row := range rows {
+		to[i] = from[row]
+	}
+}
+
 // gather finds all the strings before it copies any, so that the cache misses
 // of each pass overlap.
 func (l *Lane) gather(from *Lane, rows []int32) {
 	var starts [256]uint32
-	for some := range slices.Chunk(rows, len(starts)) {
-		l.Reserve(len(some), 0)
-		at, ends := uint32(len(l.Data)), l.Ends[len(l.Ends):len(l.Ends)+len(some)]
-		end := at
-		for i, row := range some {
-			starts[i] = from.Start(int(row))
-			end += from.Ends[row] - starts[i]
-			ends[i] = end
-		}
-		l.Reserve(0, int(end-at)+shortString)
-		to, source := l.Data[:cap(l.Data)], from.Data[:cap(from.Data)]
-		for i, end := range ends {
-			move(to[at:], source[starts[i]:], int(end-at))
-			at = end
-		}
-		l.Ends, l.Data = l.Ends[:len(l.Ends)+len(some)], to[:end]
+	for len(rows) > 0 {
+		n := min(len(rows), len(starts))
+		l.Reserve(n, 0)
+		at, ends := uint32(len(l.Data)), l.Ends[len(l.Ends):len(l.Ends)+n]
+		end := locate(starts[:n], ends, from.Ends, rows[:n], at)
+		l.Reserve(0, int(end-at)+longString)
+		moveAll(l.Data[:cap(l.Data)], from.Data[:cap(from.Data)], starts[:n], ends, int(at))
+		l.Ends, l.Data, rows = l.Ends[:len(l.Ends)+n], l.Data[:end], rows[n:]
 	}
 }
 
-const shortString = 16
+// locate says where some rows' strings start, and where they will end when they are copied to an offset.
+//
+//go:noinline
+func locate(starts, ends, from []uint32, rows []int32, end uint32) uint32 {
+	starts, ends = starts[:len(rows)], ends[:len(rows)]
+	for i, row := range rows {
+		var start uint32
+		if row > 0 {
+			start = from[row-1]
+		}
+		end += from[row] - start
+		starts[i], ends[i] = start, end
+	}
+	return end
+}
+
+// moveAll may spoil longString bytes after the last string.
+func moveAll(to, from []byte, starts, ends []uint32, at int) {
+	starts = starts[:len(ends)]
+	for i, end := range ends {
+		if start := int(starts[i]); int(end)-at <= longString && start+longString <= len(from) {
+			moveLong(to[at:at+longString], from[start:start+longString])
+		} else {
+			copy(to[at:end], from[start:])
+		}
+		at = int(end)
+	}
+}
+
+const shortString, longString = 16, 32
+
+// moveLong copies longString bytes in two halves, since the compiler makes a call for any more at once.
+func moveLong(to, from []byte) {
+	source, target := (*[longString]byte)(from), (*[longString]byte)(to)
+	first, second := [shortString]byte(source[:]), [shortString]byte(source[shortString:])
+	*(*[shortString]byte)(target[:]), *(*[shortString]byte)(target[shortString:]) = first, second
+}
 
 // move copies n bytes, and may spoil some after them, to spare short strings a call.
 func move(to, from []byte, n int) {

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 )
@@ -17,8 +18,9 @@ type pattern [][]byte
 func findPattern(l *Lane, longest int) pattern {
 	seen := make([][256]bool, longest)
 	for row := range l.Ends {
-		for i, b := range l.At(row) {
-			seen[i][b] = true
+		s := l.At(row)
+		for i, seen := 0, seen[:len(s)]; i < len(s); i++ {
+			seen[i][s[i]] = true
 		}
 	}
 	p := make(pattern, longest)
@@ -104,17 +106,26 @@ func (m *model) putPattern(l *Lane, lengths []int64) {
 			}
 			unit *= uint64(len(digits))
 		}
-		numbers := make([]int64, m.rows)
-		for row := range numbers {
-			s, number := l.At(row), uint64(topBit)
-			for i, b := range s[min(lo, len(s)):min(hi, len(s))] {
-				number += worth[i][b]
-			}
-			numbers[row] = int64(number)
-		}
-		m.putInts(numbers)
+		m.putInts(l.numbers(m.rows, lo, worth))
 		lo = hi
 	}
+}
+
+// numbers adds up what the bytes of each string are worth, from a position on.
+func (l *Lane) numbers(rows, from int, worth [][256]uint64) []int64 {
+	numbers, start, data := make([]int64, rows), 0, l.Data
+	for row, end := range l.Ends[:rows] {
+		s, number := data[min(start+from, int(end)):min(start+from+len(worth), int(end))], uint64(topBit)
+		w := worth[:len(s)]
+		for ; len(s) >= 4 && len(w) >= 4; s, w = s[4:], w[4:] {
+			number += w[0][s[0]] + w[1][s[1]] + w[2][s[2]] + w[3][s[3]]
+		}
+		for i, b := range s {
+			number += w[i][b]
+		}
+		numbers[row], start = int64(number), int(end)
+	}
+	return numbers
 }
 
 func (m *model) getPattern(l *Lane) {
@@ -127,41 +138,78 @@ func (m *model) getPattern(l *Lane) {
 	if m.in.bad {
 		return
 	}
-	l.Data = slices.Grow(l.Data, size)[:size]
-	lo, rest := 0, make([]uint64, 256)
+	lo, fields := 0, []field{}
 	for _, hi := range p.fields() {
-		numbers := m.getAll()
-		// A few rows at a time, so that they stay in the cache from digit to digit.
-		for from := 0; from < m.rows; from += 256 {
-			rest = rest[:min(256, m.rows-from)]
-			for i := range rest {
-				rest[i] = uint64(numbers[from+i]) - topBit
+		fields, lo = append(fields, field{m.getAll(), p.groups(lo, hi, min(m.rows/4, mostSpellings))}), hi
+	}
+	l.Data = slices.Grow(l.Data, size+longString)[:size]
+	// A few rows at a time are spelled in full, so that they stay in the cache from group to group.
+	var rest [256]uint64
+	var starts [len(rest)]uint32
+	stride := groupBytes + len(p)
+	spelled := make([]byte, min(len(rest), m.rows)*stride+longString)
+	for i := range starts {
+		starts[i] = uint32(i*stride + groupBytes)
+	}
+	for from := 0; from < m.rows; from += len(rest) {
+		n := min(len(rest), m.rows-from)
+		for _, f := range slices.Backward(fields) {
+			for i, number := range f.numbers[from : from+n] {
+				rest[i] = uint64(number) - topBit
 			}
-			for at := hi - 1; at >= lo; at-- {
-				l.setDigits(from, uint32(at), p[at], rest)
+			for _, g := range f.groups {
+				g.spell(spelled, stride, rest[:n])
 			}
 		}
-		lo = hi
+		moveAll(l.Data[:size+longString], spelled, starts[:n], l.Ends[from:from+n], int(l.Start(from)))
 	}
 }
 
-// setDigits takes the last digit off each number, for one position of the rows from a row on.
-func (l *Lane) setDigits(from int, at uint32, digits []byte, numbers []uint64) {
-	radix, start, data := uint64(len(digits)), l.Start(from), l.Data
+// A field is each row's number for some positions of a pattern.
+type field struct {
+	numbers []int64
+	groups  []group // the last first
+}
+
+// A group is a few positions that are read as one digit, to spare divisions.
+type group struct {
+	end int
+	// spellings has the bytes of each value, as the last ones of a little-endian word.
+	spellings []uint32
+}
+
+// mostSpellings keeps a group's table in the processor's nearest cache.
+const groupBytes, mostSpellings = 4, 4096
+
+// groups cuts positions into groups of at most so many values, unless one position has more. It gives the last first.
+func (p pattern) groups(lo, hi, most int) (groups []group) {
+	for hi > lo {
+		g := group{hi, []uint32{0}}
+		for ; hi > max(lo, g.end-groupBytes) && (hi == g.end || len(g.spellings)*len(p[hi-1]) <= most); hi-- {
+			longer := make([]uint32, 0, len(g.spellings)*len(p[hi-1]))
+			for _, b := range p[hi-1] {
+				for _, rest := range g.spellings {
+					longer = append(longer, rest|uint32(b)<<(24-8*(g.end-hi)))
+				}
+			}
+			g.spellings = longer
+		}
+		groups = append(groups, g)
+	}
+	return groups
+}
+
+// spell takes the group's digit off each number, and writes it in strings that are a stride apart and begin
+// groupBytes in. It may spoil the bytes before the group.
+func (g group) spell(to []byte, stride int, numbers []uint64) {
+	radix, at := uint64(len(g.spellings)), g.end
 	shift := uint(bits.TrailingZeros64(radix)) & 63
-	for i, end := range l.Ends[from : from+len(numbers)] {
-		number, rest := numbers[i], uint64(0)
-		switch radix {
-		case 1 << shift:
-			rest = number >> shift
-		case 10:
-			rest = number / 10
-		default:
+	for i, number := range numbers {
+		rest := number >> shift
+		if radix != 1<<shift {
 			rest = number / radix
 		}
-		if start+at < end {
-			data[start+at] = digits[number-rest*radix]
-		}
-		numbers[i], start = rest, end
+		binary.LittleEndian.PutUint32(to[at:at+groupBytes], g.spellings[number-rest*radix])
+		numbers[i], at = rest, at+stride
 	}
 }

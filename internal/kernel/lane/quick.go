@@ -112,26 +112,20 @@ func (q *quick) appendInts(out []byte, ints []int64) []byte {
 }
 
 func pack(out []byte, ints []int64, least int64, step uint64, width uint) []byte {
-	at, size := len(out), (int(width)*len(ints)+7)/8
+	at, size, by := len(out), (int(width)*len(ints)+7)/8, newDivisor(step)
 	room := slices.Grow(out, size+8)[:at+size+8]
-	if width == 64 {
-		for i, value := range ints {
-			binary.LittleEndian.PutUint64(room[at+8*i:], uint64(value-least)/step)
-		}
-		return room[:at+size]
-	}
 	var pending uint64
 	var held uint
 	for _, value := range ints {
-		number := uint64(value - least)
-		if step > 1 {
-			number /= step
+		number := uint64(by.quotient(value - least))
+		pending |= number << (held & 63)
+		if held += width; held >= 64 { // in a short cycle, so the branch is predicted
+			binary.LittleEndian.PutUint64(room[at:], pending)
+			at, held = at+8, held-64
+			pending = number >> 1 >> ((width - held - 1) & 63)
 		}
-		pending |= number << (held & 7)
-		held = held&7 + width
-		binary.LittleEndian.PutUint64(room[at:], pending)
-		at, pending = at+int(held/8), pending>>(held&mostPacked)
 	}
+	binary.LittleEndian.PutUint64(room[at:], pending)
 	return room[:len(out)+size]
 }
 
@@ -171,7 +165,7 @@ func (s packedSeries) unpack(all []int64) []int64 {
 		// The last words reach beyond the data, and the mask leaves that out.
 		data, mask, at := slices.Grow(s.data, 8)[:len(s.data)+8], uint64(1)<<s.width-1, uint(0)
 		for i := range ints {
-			ints[i] = s.least + s.step*int64(binary.LittleEndian.Uint64(data[at/8:])>>(at%8)&mask)
+			ints[i] = s.least + s.step*int64(binary.LittleEndian.Uint64(data[at/8:at/8+8])>>(at%8)&mask)
 			at += s.width
 		}
 	}
@@ -334,7 +328,7 @@ func (l *Lane) setLengths(c *cursor, lengths []int64) int {
 	return int(sum)
 }
 
-func bounds(ints []int64) (lo, hi int64) {
+func bounds[T int64 | uint64](ints []T) (lo, hi T) {
 	if len(ints) == 0 {
 		return 0, 0
 	}

@@ -17,26 +17,27 @@ type scale struct {
 }
 
 func commonStep(residues []int64, pivot int64) int64 {
-	var step uint64
+	step, by := uint64(0), divisor{inverse: 1} // which divides only zero
 	for _, r := range residues {
 		distance := uint64(max(r-pivot, pivot-r))
+		if by.divides(distance) {
+			continue
+		}
 		for step != 0 {
 			distance, step = step, distance%step
 		}
-		step = distance
-		if step == 1 {
+		if step = distance; step == 1 {
 			break
 		}
+		by = newDivisor(step)
 	}
 	return max(int64(step), 1)
 }
 
 func (s scale) apply(numbers []uint64, residues []int64) {
+	by, numbers := newDivisor(uint64(s.step)), numbers[:len(residues)]
 	for i, r := range residues {
-		if r -= s.pivot; s.step > 1 {
-			r /= s.step
-		}
-		if s.folded {
+		if r = by.quotient(r - s.pivot); s.folded {
 			r = r<<1 ^ r>>63
 		}
 		numbers[i] = uint64(r)
@@ -59,7 +60,7 @@ func roughBits(numbers []uint64) float64 {
 	size, extra := mass(len(numbers)), 0
 	for _, u := range numbers {
 		class := bits.Len64(u)
-		counts[class*4+int(u<<(65-class)>>62)]++
+		counts[class*4+int(afterFirstBit(u, class)>>62)]++
 		extra += max(class-3, 0)
 	}
 	for _, count := range counts {
@@ -134,9 +135,8 @@ func (t *tight) putResidues(residues []int64) {
 	t.out = t.appendNumbers(binary.AppendVarint(binary.AppendVarint(t.out, s.pivot), step), numbers)
 }
 
-func (t *tight) getResidues(n int) []int64 {
-	residues := make([]int64, n)
-	if n > 0 {
+func (t *tight) getResidues(residues []int64) []int64 {
+	if n := len(residues); n > 0 {
 		pivot, step := t.in.varint(), t.in.varint()
 		numbers := t.room(n)
 		t.readNumbers(t.in, numbers)

@@ -29,12 +29,15 @@ type Sorter struct {
 	// tightly. Otherwise they keep their order.
 	BreakTies bool
 
-	items, spare []item
-	order        []int32
-	buckets      []int32 // a stack, with those of each pass under way
-	tied         []bool
-	keys         *Lane
-	ties         []*Lane
+	items, spare      []item
+	words, spareWords []uint64
+	padded            []byte
+	counts            *[2][1 << digitBits]uint32
+	order             []int32
+	buckets           []int32 // a stack, with those of each pass under way
+	tied              []bool
+	keys              *Lane
+	ties              []*Lane
 }
 
 // Sorted is rows of a block in the order of their keys.
@@ -55,20 +58,20 @@ func (s Sorted) Split(n int) (first, rest Sorted) {
 
 // Sort gives an order that is good until the next call.
 func (s *Sorter) Sort(b *Block) Sorted {
-	resize(&s.spare, b.Rows)
-	for i := range resize(&s.items, b.Rows) {
-		s.items[i] = item{row: int32(i)}
-	}
 	s.keys, s.ties = &b.Lanes[len(b.Lanes)-1], s.ties[:0]
 	for i := range b.Lanes[:len(b.Lanes)-1] {
 		if l := &b.Lanes[i]; s.BreakTies && len(l.Ints)+len(l.Ends) > 0 {
 			s.ties = append(s.ties, l)
 		}
 	}
-	s.byKey(s.items, s.shared(s.items, 0))
 	order, tied := resize(&s.order, b.Rows), resize(&s.tied, b.Rows)
-	for i, it := range s.items {
-		order[i], tied[i] = it.row, it.tied
+	if keys, size := s.evenKeys(); size > 0 {
+		s.byWords(keys, size)
+	} else {
+		for i := range order {
+			order[i] = int32(i)
+		}
+		s.refine(order, tied, false)
 	}
 	return Sorted{b, order, tied}
 }

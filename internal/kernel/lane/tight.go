@@ -13,10 +13,13 @@ import (
 // A tight is the state of coding or decoding one block.
 type tight struct {
 	entropyCoder
-	out     []byte
-	in      *cursor
-	numbers []uint64
-	dense   bool // text may be coded slowly
+	out      []byte
+	in       *cursor
+	numbers  []uint64
+	residues []int64
+	everyRow []int32 // 0, 1, 2 and so on
+	parted   [2][]int32
+	dense    bool // text may be coded slowly
 }
 
 var tights = sync.Pool{New: func() any { return new(tight) }}

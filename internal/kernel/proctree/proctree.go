@@ -7,7 +7,6 @@ package proctree
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,6 +24,7 @@ func stop(pid int, includes func(child int) bool) {
 	if syscall.Kill(pid, syscall.SIGSTOP) != nil {
 		return
 	}
+	stopThreads(pid)
 	for _, child := range Children(pid) {
 		if includes(child) {
 			stop(child, func(int) bool { return true })
@@ -32,10 +32,10 @@ func stop(pid int, includes func(child int) bool) {
 	}
 }
 
-// isBorn reports whether a command has confined itself, after which its first process becomes a shell, and stays one (package confine).
+// isBorn reports whether a command has confined itself, after which its first process becomes bash, and stays one (package confine).
 func isBorn(pid int) bool {
 	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
-	return string(name) == "sh\n"
+	return string(name) == "bash\n"
 }
 
 // Continue undoes Stop. Parents go last, for the same reason that they were first.
@@ -85,13 +85,7 @@ func Memory(pid int) (sum int64) {
 	// Any thread gives the whole process's, except one that has ended, as the first may have.
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	for i := 0; i < len(threads) && sum == 0; i++ {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/status", pid, threads[i].Name()))
-		for line := range strings.Lines(string(status)) {
-			if name, _, _ := strings.Cut(line, ":"); name == "RssAnon" || name == "RssShmem" || name == "VmPTE" {
-				kib, _ := strconv.ParseInt(strings.Fields(line)[1], 10, 64)
-				sum += kib << 10
-			}
-		}
+		sum = memoryIn(fmt.Sprintf("/proc/%d/task/%s/status", pid, threads[i].Name()))
 	}
 	for _, child := range Children(pid) {
 		sum += Memory(child)
@@ -99,11 +93,25 @@ func Memory(pid int) (sum int64) {
 	return sum
 }
 
+// OwnMemory is Memory, at a small part of its cost, for a process that has no descendants and keeps its first thread.
+func OwnMemory(pid int) int64 { return memoryIn(fmt.Sprintf("/proc/%d/status", pid)) }
+
+func memoryIn(statusFile string) (sum int64) {
+	status, _ := os.ReadFile(statusFile)
+	for line := range strings.Lines(string(status)) {
+		if name, _, _ := strings.Cut(line, ":"); name == "RssAnon" || name == "RssShmem" || name == "VmPTE" {
+			kib, _ := strconv.ParseInt(strings.Fields(line)[1], 10, 64)
+			sum += kib << 10
+		}
+	}
+	return sum
+}
+
 // Children lists the processes that any thread of a process has started.
 func Children(pid int) (pids []int) {
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, list := range lists {
-		text, _ := os.ReadFile(list)
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", pid, thread.Name()))
 		for word := range strings.FieldsSeq(string(text)) {
 			if child, err := strconv.Atoi(word); err == nil {
 				pids = append(pids, child)

@@ -12,8 +12,8 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
-	"braid/internal/piece"
 )
 
 // aftermath checks the promises that are about what lasts.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
-	"braid/internal/piece"
 )
 
 // The analysts' outputs are replaced within seconds. The archive's are made before the faults and

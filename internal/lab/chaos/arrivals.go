@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/oracle"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // The table arrivals changes all through a run: batches are loaded as

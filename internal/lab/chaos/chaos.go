@@ -20,11 +20,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/freight"
 	"braid/internal/lab/scenario"
-	"braid/internal/origin"
-	"braid/internal/piece"
+	"braid/internal/source/origin"
 )
 
 // Options say what to run.

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/oracle"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // The table diary gains one day after another, and its retention policy drops the old ones. Three sites write each

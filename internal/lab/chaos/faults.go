@@ -13,11 +13,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"braid/internal/crash"
+	"braid/internal/base/crash"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // A fault's strike starts it, holds it and ends it. It returns what it saw

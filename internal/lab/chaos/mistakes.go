@@ -8,8 +8,8 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
-	"braid/internal/piece"
 )
 
 // mistakeStream is the random stream of the bad jobs. It is apart from those of

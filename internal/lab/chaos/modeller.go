@@ -91,7 +91,7 @@ func (m *modeller) runTo(ctx context.Context, want api.State, sql string) (*api.
 	return job, nil
 }
 
-// readAtWipedSite reports whether a job failed as docs/analysts.md says that it will, if the site at which it
+// readAtWipedSite reports whether a job failed as docs/jobs.md says that it will, if the site at which it
 // reads a part of an output is lost. Only the sites without input are ever wiped whole.
 func (m *modeller) readAtWipedSite(job *api.Job) bool {
 	return job.State == api.State_FAILED && slices.ContainsFunc(m.sites[len(m.holders):], func(site scenario.Site) bool {

@@ -24,12 +24,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/client"
-	"braid/internal/crash"
+	"braid/internal/base/crash"
+	"braid/internal/base/piece"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/node"
-	"braid/internal/origin"
-	"braid/internal/piece"
+	"braid/internal/source/origin"
 )
 
 // firstPort leaves room for a site's nodes below the ephemeral ports.
@@ -50,6 +50,8 @@ type Config struct {
 	Programs bool
 	// Attach says what each site may attach.
 	Attach map[piece.Site]origin.Config
+	// Adopt, if set, may change the nodes' folders before they first start.
+	Adopt func(node.Prepared) error
 	// MemoryDisks gives each node a file system of its own, which Fill needs. It takes root.
 	MemoryDisks bool
 }
@@ -112,6 +114,9 @@ func (c *Cluster) prepare() (err error) {
 		return err
 	}
 	errs := []error{os.Mkdir(c.CrashDir(), 0o700)}
+	if c.Adopt != nil {
+		errs = append(errs, c.Adopt(c.prepared))
+	}
 	for _, member := range members {
 		n := &Node{Name: member.Node, Addr: member.Addr, cluster: c, slots: member.Slots, Data: c.prepared.Data(member.Node)}
 		c.nodes = append(c.nodes, n)

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/client"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
 	"braid/internal/lab/scenario"
-	"braid/internal/period"
-	"braid/internal/piece"
 )
 
 // Command prepares `braid ARGS...` with the client pointed at the site. Start

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // memoryDiskBytes is an upper limit; memory is taken only as files are written.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // Inject starts a checked event now, whatever its times say, and returns what

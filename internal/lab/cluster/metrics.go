@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"braid/client"
-	"braid/internal/pki"
+	"braid/internal/base/pki"
 )
 
 // A Scraper reads one node's metrics, as Prometheus would.

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"braid/internal/driver"
-	"braid/internal/piece"
-	"braid/internal/site"
+	"braid/internal/base/piece"
+	"braid/internal/run/driver"
+	"braid/internal/run/site"
 )
 
 // restartPause is how long a node that died by itself stays down.
@@ -142,6 +142,7 @@ func (n *Node) end() {
 	if n.process == nil {
 		return
 	}
+	n.pastCPU += descendantsCPU(n.process.Process.Pid)
 	n.signal(syscall.SIGKILL)
 	<-n.process.ended
 	// The children are not ours to wait for, and nobody may ever reap them.

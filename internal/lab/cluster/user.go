@@ -12,8 +12,8 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 const (

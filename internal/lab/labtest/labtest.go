@@ -12,6 +12,7 @@
 package labtest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +25,12 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/network"
 	"braid/internal/lab/oracle"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
+	"braid/internal/ledger/kv"
 )
 
 // Patience is the longest that any one step may take. It is set for a machine
@@ -89,7 +91,7 @@ func StartWith(t testing.TB, config cluster.Config) *Cluster {
 	c := &Cluster{t: t}
 	logs, err := os.MkdirTemp(t.ArtifactDir(), "logs-")
 	c.Must(err)
-	config.Program, config.Logs, config.Env = Program(t), logs, slices.Concat(Env, config.Env)
+	config.Program, config.Logs, config.Env = cmp.Or(config.Program, Program(t)), logs, slices.Concat(Env, config.Env)
 	c.Cluster, err = cluster.Start(t.Context(), config)
 	if errors.Is(err, network.ErrNotPermitted) {
 		t.Skip(err)
@@ -252,6 +254,22 @@ func (c *Cluster) Fault(text string) (undo func()) {
 		c.t.Helper()
 		c.Must(end())
 	}
+}
+
+// Rounds lists the rounds of consensus that a site's first node begins during a step. The cluster needs BRAID_LOG=debug.
+func (c *Cluster) Rounds(site piece.Site, step func()) (rounds []string) {
+	log := c.Nodes(string(site))[0].Log()
+	before, err := os.ReadFile(log)
+	c.Must(err)
+	step()
+	after, err := os.ReadFile(log)
+	c.Must(err)
+	for line := range strings.Lines(string(after[len(before):])) {
+		if _, round, found := strings.Cut(line, kv.RoundMessage); found {
+			rounds = append(rounds, round)
+		}
+	}
+	return rounds
 }
 
 // Eventually waits until check returns nil, or fails the test with its last error.

@@ -11,12 +11,15 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"braid/internal/lab/tier"
 )
 
 // Program returns the braid binary, built from this tree, with the race
-// detector if the test has it.
+// detector if the test has it. A test that runs it is slow.
 func Program(t testing.TB) string {
 	t.Helper()
+	tier.Slow(t)
 	program, err := build()
 	if err != nil {
 		t.Fatal(err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// delayLineEnv holds the one-way delays, by the sites' indexes.
+	// delayLineEnv holds the routes, by the sites' indexes.
 	delayLineEnv = "BRAID_DELAY_LINE"
 	// urgentNice weighs the delay line against a node as 87 to 1.
 	urgentNice = -20
@@ -36,8 +37,8 @@ const (
 // The delay line is this same program, started again: a process of its own can
 // outrank the nodes for CPU, and shares no garbage collector with the lab.
 func init() {
-	if delays := os.Getenv(delayLineEnv); delays != "" {
-		if err := runDelayLine(delays); err != nil {
+	if routes := os.Getenv(delayLineEnv); routes != "" {
+		if err := runDelayLine(routes); err != nil {
 			fmt.Fprintln(os.Stderr, "delay line:", err)
 			os.Exit(1)
 		}
@@ -45,15 +46,21 @@ func init() {
 	}
 }
 
+// A route is what the delay line does to one link's packets.
+type route struct {
+	Delay time.Duration
+	Loss  float64 // the chance that a packet is dropped
+}
+
 // A delayLine is the child that carries packets between the routers. A byte on
-// its standard input lifts the delays, and the end of that input ends it.
+// its standard input lifts the delays and losses, and the end of that input ends it.
 type delayLine struct {
 	cmd   *exec.Cmd
 	input io.WriteCloser
 }
 
-func startDelayLine(sites []*site, delays [][]time.Duration) (*delayLine, error) {
-	text, err := json.Marshal(delays)
+func startDelayLine(sites []*site, routes [][]route) (*delayLine, error) {
+	text, err := json.Marshal(routes)
 	if err != nil {
 		return nil, err
 	}
@@ -102,17 +109,17 @@ func (d *delayLine) stop() {
 }
 
 func runDelayLine(text string) error {
-	var delays [][]time.Duration
-	if err := json.Unmarshal([]byte(text), &delays); err != nil {
+	var routes [][]route
+	if err := json.Unmarshal([]byte(text), &routes); err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(len(delays) + 1) // no sender ever waits for another's turn
+	runtime.GOMAXPROCS(len(routes) + 1) // no sender ever waits for another's turn
 	var lifted atomic.Bool
-	for from := range delays {
+	for from := range routes {
 		if err := unix.SetNonblock(firstTUN+from, true); err != nil {
 			return err
 		}
-		go (&sender{tun: firstTUN + from, delays: delays[from], lifted: &lifted, wires: make([]wire, len(delays))}).run()
+		go (&sender{tun: firstTUN + from, routes: routes[from], lifted: &lifted, wires: make([]wire, len(routes))}).run()
 	}
 	if n, _ := os.Stdin.Read(make([]byte, 1)); n > 0 {
 		lifted.Store(true)
@@ -124,7 +131,7 @@ func runDelayLine(text string) error {
 // A sender carries all the packets that leave one site, and shares nothing with the others.
 type sender struct {
 	tun    int
-	delays []time.Duration
+	routes []route
 	lifted *atomic.Bool
 	wires  []wire
 	packet [virtioHeader + 1<<16]byte
@@ -168,7 +175,10 @@ func (s *sender) receive() (more bool) {
 		if isIPv4 := s.packet[virtioHeader]>>4 == 4; !isIPv4 || size <= siteOffset || to >= len(s.wires) {
 			continue
 		}
-		s.wires[to].packets = append(s.wires[to].packets, flying{time.Now().Add(s.delays[to]), size})
+		if rand.Float64() < s.routes[to].Loss && !s.lifted.Load() {
+			continue
+		}
+		s.wires[to].packets = append(s.wires[to].packets, flying{time.Now().Add(s.routes[to].Delay), size})
 		s.wires[to].bytes.Write(s.packet[:size])
 	}
 	return true

@@ -23,8 +23,8 @@ import (
 	"sync"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // ErrNotPermitted means that this user or this kernel cannot shape traffic.
@@ -67,11 +67,11 @@ func Start(sites []scenario.Site, links []scenario.Link) (*Network, error) {
 
 func (n *Network) build(sites []scenario.Site, links []scenario.Link) (err error) {
 	ordered := make([]*site, len(sites))
-	delays := make([][]time.Duration, len(sites))
+	routes := make([][]route, len(sites))
 	for i, spec := range sites {
 		ordered[i] = &site{index: i, uplinkMbps: spec.UplinkMbps, others: len(sites) - 1}
 		n.sites[spec.Name] = ordered[i]
-		delays[i] = make([]time.Duration, len(sites))
+		routes[i] = make([]route, len(sites))
 		if err := ordered[i].build(); err != nil {
 			return fmt.Errorf("build site %s: %w", spec.Name, err)
 		}
@@ -79,7 +79,12 @@ func (n *Network) build(sites []scenario.Site, links []scenario.Link) (err error
 	for _, spec := range links {
 		for _, link := range []Link{{spec.Between[0], spec.Between[1]}, {spec.Between[1], spec.Between[0]}} {
 			from, to := n.sites[link.From], n.sites[link.To]
-			delays[from.index][to.index] = time.Duration(spec.RTTms / 2 * float64(time.Millisecond))
+			routes[from.index][to.index] = route{time.Duration(spec.RTTms / 2 * float64(time.Millisecond)), spec.LossPercent / 100}
+			if spec.LossPercent > 0 {
+				if err := from.inside.within(sendSinglePackets); err != nil {
+					return fmt.Errorf("turn off segmentation offload at %s: %w", link.From, err)
+				}
+			}
 			if err := n.SetRate(link, spec.Mbps); err != nil {
 				return err
 			}
@@ -90,7 +95,7 @@ func (n *Network) build(sites []scenario.Site, links []scenario.Link) (err error
 			return fmt.Errorf("sort packets by link: %w", err)
 		}
 	}
-	n.line, err = startDelayLine(ordered, delays)
+	n.line, err = startDelayLine(ordered, routes)
 	return err
 }
 

@@ -5,11 +5,15 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"braid/internal/base/piece"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
+	"braid/internal/lab/tier"
 )
 
 // These tests assert only what a slow machine cannot break: that nothing is
@@ -83,6 +87,7 @@ func TestLinksAreLimitedAndCountedByDirection(t *testing.T) {
 }
 
 func TestLinksShareAnUplinkEachWay(t *testing.T) {
+	tier.Slow(t)
 	n := start(t, 8, 1000, 2)
 	for _, links := range [][]Link{{{"a", "b"}, {"a", "c"}}, {{"b", "a"}, {"c", "a"}}} {
 		if took := carry(t, n, 5e5, links...); took < 900*time.Millisecond {
@@ -95,6 +100,25 @@ func TestPacketsAreDelayed(t *testing.T) {
 	n := start(t, 0, 1000, 200)
 	if took := carry(t, n, 1, Link{"b", "c"}); took < 300*time.Millisecond {
 		t.Errorf("a handshake and one byte took %v, at 200 ms a round trip", took)
+	}
+}
+
+func TestALossyRouteDropsItsShareOfPackets(t *testing.T) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK, 0)
+	must(t, err)
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	s := &sender{tun: ends[0], routes: []route{{}, {Loss: 0.25}}, lifted: new(atomic.Bool), wires: make([]wire, 2)}
+	packet := make([]byte, siteOffset+2)
+	for i := range 8000 {
+		packet[virtioHeader], packet[siteOffset] = 4<<4, byte(i%2)
+		_, err := unix.Write(ends[1], packet)
+		must(t, err)
+		s.receive()
+	}
+	// The limits are eleven standard deviations from the mean.
+	if clean, lossy := len(s.wires[0].packets), len(s.wires[1].packets); clean != 4000 || lossy < 2700 || lossy > 3300 {
+		t.Errorf("of 4000 packets, %d passed a clean route, and %d one that loses a quarter", clean, lossy)
 	}
 }
 

@@ -79,6 +79,15 @@ func (s *site) buildRouter() (err error) {
 	)
 }
 
+// sendSinglePackets is for a site with a lossy link, where one drop would otherwise lose up to 64 KiB.
+func sendSinglePackets() error {
+	device, err := netlink.LinkByName("eth0")
+	if err != nil {
+		return err
+	}
+	return netlink.LinkSetGSOMaxSegs(device, 1)
+}
+
 // bringUp starts a device, and gives it the address if that is valid.
 func bringUp(name string, addr netip.Addr) (netlink.Link, error) {
 	device, err := netlink.LinkByName(name)

@@ -15,7 +15,7 @@ import (
 
 	"braid/api"
 	"braid/client"
-	"braid/internal/load"
+	"braid/internal/run/load"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
-	"braid/internal/piece"
 )
 
 const lookEvery = 20 * time.Millisecond

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
 )
 
 // A night's 60 TB of logs are so many rows, and so many bytes once they are Parquet.

@@ -23,9 +23,9 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/scenario"
-	"braid/internal/piece"
 )
 
 // Options say how old and how large the cluster is.
@@ -251,13 +251,10 @@ func (r *run) idle(ctx context.Context) (idle Idle, err error) {
 	if err != nil {
 		return idle, err
 	}
-	before, err := r.Usage()
-	if err != nil {
-		return idle, err
-	}
+	before := r.Usage()
 	began := time.Now()
 	cluster.Sleep(ctx, r.Watch)
-	after, err := r.Usage()
+	after := r.Usage()
 	for _, n := range listed.Nodes {
 		name := piece.Node(n.Name)
 		into := &idle.BusiestPlain
@@ -270,7 +267,7 @@ func (r *run) idle(ctx context.Context) (idle Idle, err error) {
 		}
 		*into = max(*into, float64(after[name].CPU-before[name].CPU)/float64(time.Since(began)))
 	}
-	return idle, err
+	return idle, nil
 }
 
 func (r *run) allNights(ctx context.Context) error {

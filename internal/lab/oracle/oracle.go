@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/lab/scenario"
-	"braid/internal/sqltext"
 )
 
 // Floats may differ by these shares of the value and of the column's largest value.

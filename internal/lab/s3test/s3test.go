@@ -28,7 +28,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"braid/internal/lab/labtest"
-	"braid/internal/origin"
+	"braid/internal/source/origin"
 )
 
 // Bucket is the server's one bucket.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A Kind is what an event does. Its value is the event's key in YAML.

@@ -18,7 +18,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A Scenario is one night.
@@ -52,6 +52,8 @@ type Link struct {
 	Between [2]piece.Site `yaml:"between,flow"`
 	Mbps    float64       `yaml:"mbps"`
 	RTTms   float64       `yaml:"rtt_ms"`
+	// LossPercent of the packets are dropped at random, in each direction.
+	LossPercent float64 `yaml:"loss_percent,omitempty"`
 }
 
 // FullMesh links every pair of the sites alike.
@@ -290,6 +292,9 @@ func (s *Scenario) checkLinks() error {
 		a, b := link.Between[0], link.Between[1]
 		if !s.HasSite(a) || !s.HasSite(b) || a == b || link.Mbps < 0 || link.RTTms < 0 {
 			return fmt.Errorf("the link %v must join two listed sites, with no negative number", link.Between)
+		}
+		if !(link.LossPercent >= 0 && link.LossPercent <= 100) {
+			return fmt.Errorf("the link %v must have a loss_percent from 0 to 100", link.Between)
 		}
 		linked[link.Between], linked[[2]piece.Site{b, a}] = true, true
 	}

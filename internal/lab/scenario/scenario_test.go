@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 func folder(t *testing.T, files map[string]string) string {

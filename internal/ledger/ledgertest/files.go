@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // Disks stand in for the nodes of all sites. A mirrored file goes to one site that no test names.

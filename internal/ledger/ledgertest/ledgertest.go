@@ -3,17 +3,23 @@ package ledgertest
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/ledger"
-	"braid/internal/pki"
 )
 
 // Open gives a node its handle on the member, in a cluster of so many sites.
@@ -24,8 +30,38 @@ func Open(member *clientv3.Client, self *pki.Identity, files ledger.Files, sites
 // Client starts an etcd member that opens no socket. It ends with the test.
 func Client(t testing.TB) *clientv3.Client {
 	t.Helper()
+	return start(t, t.TempDir())
+}
+
+// Backup saves a member's records. Each call of restore starts a new member from them, as package voter would.
+func Backup(t testing.TB, member *clientv3.Client) (restore func() *clientv3.Client) {
+	t.Helper()
+	stream, err := member.Snapshot(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	saved := filepath.Join(t.TempDir(), "backup")
+	data, err := io.ReadAll(stream)
+	if err := errors.Join(err, os.WriteFile(saved, data, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return func() *clientv3.Client {
+		dir, cfg := filepath.Join(t.TempDir(), "restored"), embed.NewConfig()
+		if err := snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
+			SnapshotPath: saved, OutputDataDir: dir, Name: cfg.Name, PeerURLs: []string{embed.DefaultInitialAdvertisePeerURLs},
+			InitialCluster: cfg.InitialCluster, RevisionBump: ledger.RevisionJump, MarkCompacted: true,
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return start(t, dir)
+	}
+}
+
+func start(t testing.TB, dir string) *clientv3.Client {
+	t.Helper()
 	cfg := embed.NewConfig()
-	cfg.Dir = t.TempDir()
+	cfg.Dir = dir
 	cfg.ListenPeerUrls, cfg.ListenClientUrls = []url.URL{}, []url.URL{}
 	cfg.TickMs, cfg.ElectionMs = 10, 100
 	cfg.MaxTxnOps = 1 << 16 // as in package voter
@@ -48,7 +84,8 @@ func Client(t testing.TB) *clientv3.Client {
 type one struct{ client *clientv3.Client }
 
 func (o one) Pick(context.Context) (*clientv3.Client, error) { return o.client, nil }
-func (one) Restored() time.Time                              { return time.Time{} }
+func (one) GraceLeft() time.Duration                         { return 0 }
+func (one) OriginID() piece.ID                               { return piece.ID{} }
 func (one) Urge()                                            {}
 func (one) Lopsided() bool                                   { return false }
 func (one) AwaitSecondSite(context.Context, int64) error     { return nil }

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"braid/internal/base/ctxtime"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
@@ -30,10 +32,15 @@ func (t *tenure) readAlone(ctx context.Context) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		if sleep(ctx, aloneAfter); ctx.Err() != nil {
+		if ctxtime.Sleep(ctx, aloneAfter); ctx.Err() != nil {
 			return
 		}
-		if err := t.runAlone(ctx); ctx.Err() == nil {
+		err := t.runAlone(ctx)
+		for errors.Is(err, errOutgrown) && ctx.Err() == nil {
+			ctxtime.Sleep(ctx, markEvery)
+			err = t.runAlone(ctx)
+		}
+		if ctx.Err() == nil {
 			t.log.Warn("ledger: this node's copy cannot be read until most voters are back", "err", err)
 		}
 	}()
@@ -43,21 +50,30 @@ func (t *tenure) readAlone(ctx context.Context) (stop func()) {
 	}
 }
 
-func (t *tenure) runAlone(ctx context.Context) error {
+func (t *tenure) runAlone(ctx context.Context) (err error) {
 	sockets := filepath.Join(t.config.Dir, socketDir)
 	proxy, err := startProxy(t.mesh, t.seat, sockets, &t.copied)
 	if err != nil {
 		return err
 	}
 	defer proxy.close()
-	roll, _ := t.known()
-	orders := t.orders(roll)
+	memberList, _ := t.known()
+	orders := t.orders(memberList)
 	orders.Alone = true
 	child, err := startProcess(orders, sockets, t.log)
 	if err != nil {
 		return err
 	}
 	defer child.stop()
+	watching, endWatch := context.WithCancel(ctx)
+	memory := make(chan error, 1)
+	go func() { memory <- t.memory.watch(watching, child) }()
+	defer func() {
+		endWatch()
+		if stopped := <-memory; !errors.Is(stopped, watching.Err()) {
+			err = stopped
+		}
+	}()
 	if _, err := child.call(ctx, "Report", struct{}{}); err != nil {
 		return err
 	}

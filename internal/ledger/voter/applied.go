@@ -25,7 +25,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/kv"
 )
 
 func keepNotingApplied(s *etcdserver.EtcdServer, path string) {
@@ -56,14 +56,14 @@ func writeApplied(path string, index uint64) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(ledger.Stored(appliedFile, fmt.Appendf(nil, "%020d ", index)))
+	_, err = file.WriteString(kv.Stored(appliedFile, fmt.Appendf(nil, "%020d ", index)))
 	return errors.Join(err, file.Close())
 }
 
 // readApplied gives 0 for a file that is absent or damaged.
 func readApplied(path string) (index uint64) {
 	text, _ := os.ReadFile(path)
-	if _, err := fmt.Sscanf(string(text), "%d ", &index); err != nil || !ledger.Intact([]byte(appliedFile), text) {
+	if _, err := fmt.Sscanf(string(text), "%d ", &index); err != nil || !kv.Intact([]byte(appliedFile), text) {
 		return 0
 	}
 	return index

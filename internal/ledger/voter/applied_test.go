@@ -17,8 +17,9 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
-	"braid/internal/ledger"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
+	"braid/internal/ledger/kv"
 )
 
 // changeDatabase changes a stopped member's database behind etcd's back.
@@ -33,12 +34,13 @@ func (c *cluster) changeDatabase(node piece.Node, change func(backend.BatchTx)) 
 
 // awaitNote waits until a member has noted all that it has applied so far.
 func (c *cluster) awaitNote(node piece.Node) {
-	applied := must(c.voters[node].runningChild().call(c.ctx, "Report", struct{}{})).Roll.Index
+	applied := must(c.voters[node].runningChild().call(c.ctx, "Report", struct{}{})).MemberList.Index
 	c.until("the member notes what it has applied", func() bool { return readApplied(filepath.Join(c.data(node), appliedFile)) >= applied })
 }
 
 // A follower applies an entry that others have committed while it is still saving it, and may be killed in between.
 func TestAMemberWhoseDatabaseIsAheadOfItsLogKeepsItsVote(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	leader, others := c.roles()
@@ -75,6 +77,7 @@ func TestADatabaseMayBeOlderThanASnapshotInTheLog(t *testing.T) {
 }
 
 func TestAMemberWhoseLogHasLostItsEndDoesNotVote(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	leader, others := c.roles()
@@ -101,6 +104,7 @@ func TestAMemberWhoseLogHasLostItsEndDoesNotVote(t *testing.T) {
 
 // Etcd would apply the later entries a second time.
 func TestADatabaseThatMisstatesItsPlaceInTheLogCostsTheSeat(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	for range 3 {
@@ -122,6 +126,7 @@ func TestADatabaseThatMisstatesItsPlaceInTheLogCostsTheSeat(t *testing.T) {
 }
 
 func TestAMemberThatDiffersFromTheOthersCostsTheSeat(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	c.write("a/0", "note")
@@ -134,10 +139,10 @@ func TestAMemberThatDiffersFromTheOthersCostsTheSeat(t *testing.T) {
 	// The record passes its checksum, and no earlier scrub has seen it.
 	c.changeDatabase("a/0", func(tx backend.BatchTx) {
 		places, entries := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
-		var kv mvccpb.KeyValue
-		c.check(proto.Unmarshal(entries[0], &kv))
-		kv.Value = []byte(ledger.Stored(string(kv.Key), []byte("something else")))
-		tx.UnsafePut(schema.Key, bytes.Clone(places[0]), must(proto.Marshal(&kv)))
+		var pair mvccpb.KeyValue
+		c.check(proto.Unmarshal(entries[0], &pair))
+		pair.Value = []byte(kv.Stored(string(pair.Key), []byte("something else")))
+		tx.UnsafePut(schema.Key, bytes.Clone(places[0]), must(proto.Marshal(&pair)))
 	})
 	if err := os.Remove(filepath.Join(c.data("a/0"), digestFile)); !errors.Is(err, os.ErrNotExist) {
 		c.check(err)

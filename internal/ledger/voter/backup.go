@@ -27,12 +27,21 @@ import (
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/protobuf/proto"
 
+	"braid/internal/base/codec"
+	"braid/internal/base/crash"
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/piece"
+	"braid/internal/ledger/kv"
 )
 
-// A backup is this line, then etcd's snapshot, compressed. That ends in its SHA-256.
-const backupHeader = "braid ledger backup 1\n"
+// A backup is a line with its disk format, then etcd's snapshot, compressed. That ends in its SHA-256.
+const backupTitle = "braid ledger backup %d\n"
+
+var backupHeader = fmt.Sprintf(backupTitle, codec.DiskFormat)
+
+// unversioned is what the line says in a backup of any disk format up to 4.
+const unversioned = 1
 
 // Backup writes a copy of the ledger that has every write that ended before the call. The member that it comes from checks
 // every record, and ends if one is corrupt. The error is then ErrUnavailable, and another try will be at another member.
@@ -65,7 +74,7 @@ func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for ; ctx.Err() == nil; sleep(ctx, hurry) {
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, hurry) {
 		v.finder.Urge()
 		node := v.finder.using()
 		if node == "" {
@@ -122,11 +131,11 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 	}
 	_, last, _ := readSeat(dir, self) // there may be none
 	after := max(last.Era, readEra(memoDir))
-	roll := Roll{Origin: Origin{max(uint64(time.Now().Unix()/60), after+1), after, self, former}, Members: []Member{member}}
-	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, roll)); err != nil {
+	memberList := MemberList{Origin: Origin{max(uint64(time.Now().Unix()/60), after+1), after, self, former}, Members: []Member{member}}
+	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, memberList)); err != nil {
 		return err
 	}
-	if err := keepReplaced(dir, roll.Era, backup == nil); err != nil {
+	if err := keepReplaced(dir, memberList.Era, backup == nil); err != nil {
 		return fmt.Errorf("keep this node's copy of the ledger, which needs room in %s: %w; nothing was changed", filepath.Dir(dir), err)
 	}
 	return takePlace(restored, dir)
@@ -138,10 +147,17 @@ func soundCopy(dir string, backup io.Reader, work string) (database string, err 
 	if backup != nil {
 		unpacked := filepath.Join(work, "backup")
 		defer os.Remove(unpacked)
-		if err := unpack(backup, unpacked); err != nil {
+		format, err := unpack(backup, unpacked)
+		if err != nil {
 			return "", fmt.Errorf("read the backup: %w", err)
 		}
-		if err := rebuild(unpacked, database, digest{}); err != nil {
+		if format == unversioned {
+			err = upgradeBackup(unpacked)
+		}
+		if err == nil {
+			err = rebuild(unpacked, database, digest{})
+		}
+		if err != nil {
 			return "", fmt.Errorf("the backup is corrupt or of another release, or the disk has no room for it (%w), and nothing was changed: use another, or --own-copy at a node that was a member", err)
 		}
 		return database, nil
@@ -162,8 +178,13 @@ func rebuild(from, to string, earlier digest) error {
 	if err := scrubFile(from, earlier); err != nil {
 		return err
 	}
+	return copyDatabase(from, to)
+}
+
+// copyDatabase does not sync the copy.
+func copyDatabase(from, to string) error {
 	return viewDatabase(from, func(tx *bbolt.Tx) error {
-		rebuilt, err := bbolt.Open(to, 0o600, &bbolt.Options{NoSync: true}) // etcd copies it
+		rebuilt, err := bbolt.Open(to, 0o600, &bbolt.Options{NoSync: true})
 		if err != nil {
 			return err
 		}
@@ -202,9 +223,9 @@ func recordsIn(path string) Records {
 	return func(each func(key, value []byte)) error {
 		return viewDatabase(path, func(tx *bbolt.Tx) error {
 			return tx.Bucket(schema.Key.Name()).ForEach(func(_, entry []byte) error {
-				var kv mvccpb.KeyValue
-				if proto.Unmarshal(entry, &kv) == nil && ledger.Intact(kv.Key, kv.Value) {
-					each(kv.Key, kv.Value)
+				var pair mvccpb.KeyValue
+				if proto.Unmarshal(entry, &pair) == nil && kv.Intact(pair.Key, pair.Value) {
+					each(pair.Key, pair.Value)
 				}
 				return nil
 			})
@@ -244,6 +265,7 @@ func takePlace(restored, dir string) error {
 	if err := os.Rename(dir, old); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("set the ledger's folder aside, which cannot be done if it is a mount point: %w", err)
 	}
+	crash.SetAside.Reach()
 	if err := os.Rename(restored, dir); err != nil {
 		return errors.Join(err, os.Rename(old, dir))
 	}
@@ -253,7 +275,7 @@ func takePlace(restored, dir string) error {
 	return os.RemoveAll(old)
 }
 
-func newSeat() Seat { return Seat(rand.Uint64() | 1) }
+func newSeat() MemberID { return MemberID(rand.Uint64() | 1) }
 
 func syncTree(root string) error {
 	return filepath.WalkDir(root, func(path string, _ os.DirEntry, err error) error {
@@ -264,25 +286,29 @@ func syncTree(root string) error {
 	})
 }
 
-func unpack(backup io.Reader, path string) error {
+func unpack(backup io.Reader, path string) (format int, err error) {
 	packed := bufio.NewReader(backup)
-	if line, _ := packed.ReadSlice('\n'); string(line) != backupHeader {
-		return fmt.Errorf("it does not begin with %q: name a file that this release's `braid backup` wrote", backupHeader)
+	line, _ := packed.ReadSlice('\n')
+	if _, err := fmt.Sscanf(string(line), backupTitle, &format); err != nil || format < unversioned {
+		return 0, fmt.Errorf("it does not begin as %q does: name a file that `braid backup` wrote", backupHeader)
+	}
+	if err := codec.CheckVersion("it", format, codec.DiskFormat); err != nil {
+		return 0, err
 	}
 	unpacker, err := zstd.NewReader(packed)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer unpacker.Close()
 	file, err := os.Create(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	size, err := io.Copy(file, unpacker)
 	if err == nil {
 		err = checkHash(file, size)
 	}
-	return errors.Join(err, file.Close())
+	return format, errors.Join(err, file.Close())
 }
 
 // checkHash checks that a snapshot ends in the SHA-256 of the rest.

@@ -16,8 +16,9 @@ import (
 	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
 )
 
 func TestARestoreThatFailsOrIsCutShortLeavesTheLedgersLastCopy(t *testing.T) {
@@ -55,7 +56,7 @@ func backupOf(database []byte) io.Reader {
 func TestARestoreRefusesACorruptCopyAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "a/0")
-	c.check(c.shelf("a/0").Put(c.ctx, "note", "precious"))
+	c.check(c.collection("a/0").Put(c.ctx, "note", "precious"))
 	path, dir := c.awaitDatabase("a/0"), c.data("a/0")
 	c.kill("a/0")
 	sound, page := must(os.ReadFile(path)), os.Getpagesize()
@@ -81,9 +82,10 @@ func TestARestoreRefusesACorruptCopyAndChangesNothing(t *testing.T) {
 }
 
 func TestARestoreGoesOnWithoutARottenValueThatHasBeenReplaced(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0")
-	c.check(c.shelf("a/0").Put(c.ctx, "note", "outdated"))
+	c.check(c.collection("a/0").Put(c.ctx, "note", "outdated"))
 	c.write("a/0", "note")
 	c.awaitDatabase("a/0")
 	c.kill("a/0")
@@ -149,7 +151,7 @@ func TestARestoreRefusesABackupThatLacksItsOwnHash(t *testing.T) {
 func TestARestoreRefusesADatabaseWhosePagesLeadInACircle(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "a/0")
-	c.check(c.shelf("a/0").Put(c.ctx, "note", "precious"))
+	c.check(c.collection("a/0").Put(c.ctx, "note", "precious"))
 	path := c.awaitDatabase("a/0")
 	c.kill("a/0")
 	database := must(bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true}))

@@ -27,7 +27,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -53,11 +53,11 @@ const (
 
 // childOrders is what a child is told at its start.
 type childOrders struct {
-	Dir       string
-	Self      Member
-	Roll      Roll
-	Heartbeat time.Duration
-	Alone     bool // see alone.go
+	Dir        string
+	Self       Member
+	MemberList MemberList
+	Heartbeat  time.Duration
+	Alone      bool // see alone.go
 }
 
 // RunChildIfAsked must come first in main and in TestMain. In a process that a
@@ -79,7 +79,7 @@ func runChild(text string) error {
 		return err
 	}
 	digestPath := filepath.Join(filepath.Dir(orders.Dir), digestFile)
-	control := &Control{origin: orders.Roll.Origin, started: make(chan struct{}), digestPath: digestPath, failed: make(chan error, 2)}
+	control := &Control{origin: orders.MemberList.Origin, started: make(chan struct{}), digestPath: digestPath, failed: make(chan error, 2)}
 	calls := rpc.NewServer()
 	if err := calls.Register(control); err != nil {
 		return err
@@ -91,7 +91,7 @@ func runChild(text string) error {
 	}
 	go calls.ServeConn(pipes{orphanReader{os.NewFile(uintptr(syscall.Stdin), "the pipe from the node")}, os.Stdout})
 
-	wal.SegmentSizeBytes = 8 << 20 // etcd would set aside twice 64 MB
+	wal.SegmentSizeBytes = logSegmentBytes
 	appliedPath := filepath.Join(filepath.Dir(orders.Dir), appliedFile)
 	if !orders.Alone { // which neither votes nor confirms
 		if err := checkApplied(orders.Dir, appliedPath); err != nil {
@@ -150,11 +150,11 @@ func (o childOrders) config() *embed.Config {
 	cfg.ListenClientUrls = []url.URL{}
 	cfg.AdvertiseClientUrls = []url.URL{{Scheme: "unix", Host: clientSocket}}
 	var peers []string
-	for _, m := range o.Roll.Members {
+	for _, m := range o.MemberList.Members {
 		peers = append(peers, m.name()+"="+m.Seat.url())
 	}
 	cfg.InitialCluster = strings.Join(peers, ",")
-	if o.Roll.Index > 0 {
+	if o.MemberList.Index > 0 {
 		cfg.ClusterState = embed.ClusterStateFlagExisting
 	}
 	cfg.TickMs = uint(o.Heartbeat.Milliseconds())
@@ -231,7 +231,7 @@ type Control struct {
 
 // A Report is what a child knows.
 type Report struct {
-	Roll        Roll
+	MemberList  MemberList
 	Ready       bool
 	Led, Leader bool
 	// Revision is the latest that it has applied.
@@ -261,7 +261,7 @@ func (c *Control) Report(_ struct{}, r *Report) error {
 		member.Learner = m.IsLearner
 		members = append(members, member)
 	}
-	r.Roll = newRoll(c.origin, index, members)
+	r.MemberList = newMemberList(c.origin, index, members)
 	return nil
 }
 
@@ -295,9 +295,9 @@ func (c *Control) Digests(_ struct{}, r *Report) error {
 	return nil
 }
 
-// differs leaves out the revision and the roll's index, which every write raises.
+// differs leaves out the revision and the member list's index, which every write raises.
 func (r Report) differs(o Report) bool {
-	return r.Ready != o.Ready || r.Led != o.Led || r.Leader != o.Leader || !slices.Equal(r.Roll.Members, o.Roll.Members)
+	return r.Ready != o.Ready || r.Led != o.Led || r.Leader != o.Leader || !slices.Equal(r.MemberList.Members, o.MemberList.Members)
 }
 
 // Change makes one change of membership.
@@ -329,7 +329,7 @@ func (c *Control) Change(step Step, r *Report) (err error) {
 	committed := c.server.CommittedIndex()
 	err = c.Report(struct{}{}, r)
 	// Etcd answers just before it counts the change as applied.
-	for r.Roll.Index < committed && err == nil && ctx.Err() == nil {
+	for r.MemberList.Index < committed && err == nil && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 		err = c.Report(struct{}{}, r)
 	}

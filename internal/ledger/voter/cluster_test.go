@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
 )
 
 func TestMain(m *testing.M) {
@@ -26,11 +28,13 @@ const patience = 3 * time.Minute
 
 type cluster struct {
 	*meshtest.Cluster
-	t      *testing.T
-	ctx    context.Context
-	dir    string
-	memo   bool
-	voters map[piece.Node]*Voter
+	t              *testing.T
+	ctx            context.Context
+	dir            string
+	memo           bool
+	memoryHalvings int
+	voters         map[piece.Node]*Voter
+	meshChanges    []func(*mesh.Config)
 }
 
 // newCluster founds a ledger, and starts no node.
@@ -68,12 +72,12 @@ func (c *cluster) data(node piece.Node) string { return filepath.Join(c.dir, str
 
 func (c *cluster) start(nodes ...piece.Node) {
 	for _, node := range nodes {
-		config := Config{Dir: c.data(node), Heartbeat: 100 * time.Millisecond}
+		config := Config{Dir: c.data(node), Heartbeat: 100 * time.Millisecond, memoryHalvings: c.memoryHalvings}
 		config.Log = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node)
 		if c.memo {
 			config.MemoDir = filepath.Dir(config.Dir)
 		}
-		v, err := Start(c.Restart(node), config)
+		v, err := Start(c.Restart(node, c.meshChanges...), config)
 		c.check(err)
 		c.voters[node] = v
 	}
@@ -93,7 +97,7 @@ func (c *cluster) kill(nodes ...piece.Node) {
 func (c *cluster) until(what string, holds func() bool) {
 	c.t.Helper()
 	for !holds() {
-		if sleep(c.ctx, 50*time.Millisecond); c.ctx.Err() != nil {
+		if ctxtime.Sleep(c.ctx, 50*time.Millisecond); c.ctx.Err() != nil {
 			c.t.Fatalf("it never came true that %s", what)
 		}
 	}
@@ -119,11 +123,11 @@ func (c *cluster) settle(from piece.Node, voters int) (standings []Standing) {
 }
 
 func (c *cluster) status(node piece.Node) answer {
-	roll, tenure := c.voters[node].known()
+	memberList, tenure := c.voters[node].known()
 	if tenure == nil {
 		return answer{Phase: Vacant}
 	}
-	return tenure.hear(greeting{}, roll)
+	return tenure.hear(greeting{}, memberList)
 }
 
 // roles returns the leader, and the other running nodes by name.
@@ -147,18 +151,18 @@ func (c *cluster) roles() (leader piece.Node, others []piece.Node) {
 	return leader, others
 }
 
-func (c *cluster) shelf(node piece.Node) ledger.Shelf[string] {
-	return ledger.NewShelf[string](c.voters[node].Ledger(), "note")
+func (c *cluster) collection(node piece.Node) ledger.Collection[string] {
+	return ledger.NewCollection[string](c.voters[node].Ledger(), "note")
 }
 
 func (c *cluster) write(node piece.Node, key string) {
 	c.t.Helper()
-	c.check(c.shelf(node).Put(c.ctx, key, "written"))
+	c.check(c.collection(node).Put(c.ctx, key, "written"))
 }
 
 func (c *cluster) read(node piece.Node, key string) {
 	c.t.Helper()
-	_, err := c.shelf(node).Get(c.ctx, key)
+	_, err := c.collection(node).Get(c.ctx, key)
 	c.check(err)
 }
 

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"path/filepath"
 
+	"braid/internal/base/ctxtime"
 	"braid/internal/mesh"
 )
 
@@ -43,7 +44,7 @@ func wantedDigests(compacted, latest int64) digests {
 }
 
 // giveDigests answers only for the seat that is asked for, which also tells the ledgers of two restores apart.
-func (v *Voter) giveDigests(ctx context.Context, seat *Seat) (*digests, error) {
+func (v *Voter) giveDigests(ctx context.Context, seat *MemberID) (*digests, error) {
 	child := v.runningChild()
 	if _, t := v.known(); child == nil || t.seat != *seat {
 		return &digests{}, nil
@@ -55,24 +56,24 @@ func (v *Voter) giveDigests(ctx context.Context, seat *Seat) (*digests, error) {
 // keepComparing returns errDiffers if this member is outvoted.
 func (t *tenure) keepComparing(ctx context.Context, child *process) error {
 	for rest := electionBeats * t.config.Heartbeat; ; rest = compareBeats * t.config.Heartbeat {
-		sleep(ctx, rest)
+		ctxtime.Sleep(ctx, rest)
 		own, err := child.call(ctx, "Digests", struct{}{})
 		if err != nil {
 			return err
 		}
-		roll, _ := t.known()
+		memberList, _ := t.known()
 		var others []digests
-		for _, m := range roll.voters() {
+		for _, m := range memberList.voters() {
 			if m.Seat == t.seat {
 				continue
 			}
 			asking, cancel := context.WithTimeout(ctx, greetTimeout)
-			theirs, err := mesh.Call[Seat, digests](asking, t.mesh, m.Node, digestsMethod, &m.Seat)
+			theirs, err := mesh.Call[MemberID, digests](asking, t.mesh, m.Node, digestsMethod, &m.Seat)
 			if cancel(); err == nil {
 				others = append(others, *theirs)
 			}
 		}
-		if revision, found := outvoted(own.Digests, others, len(roll.voters())); found {
+		if revision, found := outvoted(own.Digests, others, len(memberList.voters())); found {
 			return fmt.Errorf("%w, at revision %d", errDiffers, revision)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"braid/internal/durable"
-	"braid/internal/piece"
+	"braid/internal/base/durable"
+	"braid/internal/base/piece"
 )
 
 // In the ledger's folder:
@@ -31,16 +31,20 @@ const (
 // MemoFile, in the folder that outlives the data, repeats the node's own mark.
 const MemoFile = "ledger-mark"
 
+// diskVersion is that of a member's whole folder, with its marks and digests.
 const diskVersion = 1
+
+// logSegmentBytes is the size of each file of etcd's log. Etcd would set aside twice 64 MB.
+const logSegmentBytes = 8 << 20
 
 var errVersion = errors.New("was written by another release of braid: run that release, or empty the folder if other voters are up")
 
 // seated is the content of the seat file.
 type seated struct {
-	Version int
+	Version int `json:"Version"`
 	// Seat is 0 in a founder's file until its first start.
-	Seat Seat
-	Roll Roll
+	Seat       MemberID   `json:"Seat"`
+	MemberList MemberList `json:"Roll"`
 }
 
 // Found lets the node that owns the folder start a new ledger with the other
@@ -49,10 +53,10 @@ func Found(dir string, founders []piece.Node) error {
 	if _, err := os.Stat(filepath.Join(dir, seatFile)); err == nil {
 		return fmt.Errorf("found a ledger in %s: there is one already", dir)
 	}
-	return writeSeat(dir, 0, foundingRoll(founders))
+	return writeSeat(dir, 0, foundingMemberList(founders))
 }
 
-func readSeat(dir string, self piece.Node) (Seat, Roll, error) {
+func readSeat(dir string, self piece.Node) (MemberID, MemberList, error) {
 	path := filepath.Join(dir, seatFile)
 	var s seated
 	text, err := os.ReadFile(path)
@@ -60,21 +64,21 @@ func readSeat(dir string, self piece.Node) (Seat, Roll, error) {
 		err = json.Unmarshal(text, &s)
 	}
 	if err == nil && s.Version != diskVersion {
-		err = errVersion
+		err = fmt.Errorf("it is in format %d, and %w", s.Version, errVersion)
 	}
 	if err != nil {
-		return 0, Roll{}, fmt.Errorf("%s: %w", path, err)
+		return 0, MemberList{}, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, m := range s.Roll.Members {
+	for _, m := range s.MemberList.Members {
 		if m.Node == self && (s.Seat == 0 || s.Seat == m.Seat) {
-			return m.Seat, s.Roll, nil
+			return m.Seat, s.MemberList, nil
 		}
 	}
-	return 0, s.Roll, nil
+	return 0, s.MemberList, nil
 }
 
-func writeSeat(dir string, seat Seat, roll Roll) error {
-	text, err := json.Marshal(seated{diskVersion, seat, roll})
+func writeSeat(dir string, seat MemberID, memberList MemberList) error {
+	text, err := json.Marshal(seated{diskVersion, seat, memberList})
 	if err == nil {
 		err = durable.MakeFolder(dir, 0o700)
 	}
@@ -128,14 +132,14 @@ func vacate(dir string) error {
 }
 
 // writeNewSeat records a seat whose member begins from nothing.
-func writeNewSeat(dir string, seat Seat, roll Roll) error {
+func writeNewSeat(dir string, seat MemberID, memberList MemberList) error {
 	if err := durable.MakeFolder(dir, 0o700); err != nil {
 		return err
 	}
 	if err := replace(filepath.Join(dir, learningFile), nil); err != nil {
 		return err
 	}
-	return writeSeat(dir, seat, roll)
+	return writeSeat(dir, seat, memberList)
 }
 
 func removeForGood(path string) error {
@@ -160,7 +164,7 @@ func exists(path string) bool {
 // marks hold the highest count known of each seat. A running member raises its
 // own on its disk first, and only then tells others. So a disk with a lower
 // count than anyone remembers is an old copy.
-type marks map[Seat]uint64
+type marks map[MemberID]uint64
 
 const (
 	// The file is one sector, which a disk writes whole or not at all.
@@ -185,7 +189,7 @@ func decodeMarks(b []byte) marks {
 		return m
 	}
 	for b = b[4:]; len(b) >= markSize && binary.BigEndian.Uint64(b) != 0; b = b[markSize:] {
-		m[Seat(binary.BigEndian.Uint64(b))] = binary.BigEndian.Uint64(b[8:])
+		m[MemberID(binary.BigEndian.Uint64(b))] = binary.BigEndian.Uint64(b[8:])
 	}
 	return m
 }

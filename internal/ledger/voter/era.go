@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"braid/internal/base/piece"
 )
 
 // eraFile lies beside MemoFile, so that it outlives the node's data.
@@ -25,7 +27,7 @@ func readEra(memoDir string) uint64 {
 		return 0
 	}
 	text, _ := os.ReadFile(filepath.Join(memoDir, eraFile))
-	era, err := strconv.ParseUint(string(text), 10, 28) // see Roll.edition
+	era, err := strconv.ParseUint(string(text), 10, 28) // see MemberList.edition
 	if err != nil {
 		return 0
 	}
@@ -40,19 +42,16 @@ func (v *Voter) rememberEra(era uint64) {
 	}
 }
 
-// Restored goes by the clock of the node that made the last restore, or by this one's when it learned of it, whichever is nearer to now.
-// So either clock may be wrong. A node learns of a restore before it uses a member of the restored ledger.
-func (v *Voter) Restored() time.Time {
-	roll, _ := v.known()
-	made := time.Unix(int64(roll.Era)*60, 0)
-	if roll.Era == 0 || readEra(v.config.MemoDir) != roll.Era {
-		return made
-	}
-	memo, err := os.Stat(filepath.Join(v.config.MemoDir, eraFile))
-	if err != nil || time.Since(made).Abs() < time.Since(memo.ModTime()).Abs() {
-		return made
-	}
-	return memo.ModTime()
+// GraceLeft relies on this: a node learns of a restore before it uses a member of the restored ledger.
+func (v *Voter) GraceLeft() time.Duration {
+	memberList, _ := v.known()
+	return v.grace.left(memberList.Origin)
+}
+
+// OriginID is of the newest ledger that this node knows of, and so is never older than a read that came before it.
+func (v *Voter) OriginID() piece.ID {
+	memberList, _ := v.known()
+	return piece.Name(memberList.Era, memberList.After, memberList.RestoredAt)
 }
 
 // checkRival refuses a ledger that would replace one which was restored at this node, and which it did not know of.

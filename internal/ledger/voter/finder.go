@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -146,11 +146,11 @@ func (f *finder) circleOf(node piece.Node) int {
 // searches other sites, and the rest try what it has found: else each election
 // would have every node shake hands with every site.
 func (f *finder) look(abroad bool) (node piece.Node, well bool) {
-	roll, _ := f.known()
+	memberList, _ := f.known()
 	lead, _ := f.mesh.Lead(f.mesh.Self().Site())
 	var alone piece.Node
 	var circles [circleCount][]piece.Node
-	for _, n := range append(roll.nodes(), f.informants()...) {
+	for _, n := range append(memberList.nodes(), f.informants()...) {
 		if i := f.circleOf(n); i < restAbroad || lead == f.mesh.Self() {
 			circles[i] = append(circles[i], n)
 		}
@@ -164,7 +164,7 @@ func (f *finder) look(abroad bool) (node piece.Node, well bool) {
 		ctx, cancel := context.WithTimeout(f.ctx, timeout)
 		answers := f.greet(ctx, circles[i], greeting{}, good)
 		time.AfterFunc(timeout, cancel)
-		if now, _ := f.known(); now.edition() > roll.edition() {
+		if now, _ := f.known(); now.edition() > memberList.edition() {
 			return f.look(abroad)
 		}
 		if found := answers[lead].Uses; found != "" && lead != f.mesh.Self() {
@@ -185,7 +185,7 @@ func (f *finder) look(abroad bool) (node piece.Node, well bool) {
 	return cmp.Or(node, alone), false
 }
 
-// informants are nodes that are likely to know the roll.
+// informants are nodes that are likely to know the member list.
 func (v *Voter) informants() []piece.Node {
 	nodes := v.tipped()
 	for _, site := range v.mesh.Sites() {
@@ -196,6 +196,17 @@ func (v *Voter) informants() []piece.Node {
 	return nodes
 }
 
+func (f *finder) dial(ctx context.Context, node piece.Node) (net.Conn, error) {
+	if node.Site() == f.mesh.Self().Site() {
+		return f.mesh.Dial(ctx, node, clientService)
+	}
+	conn, err := f.mesh.Dial(ctx, node, farClientService)
+	if err != nil {
+		return nil, err
+	}
+	return squeeze(conn), nil
+}
+
 func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints:          []string{"ledger:0"},
@@ -204,7 +215,7 @@ func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
 		// A hidden repeat of a write would hide that its first outcome is unknown.
 		MaxUnaryRetries: 1,
 		DialOptions: []grpc.DialOption{
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return f.mesh.Dial(ctx, node, clientService) }),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return f.dial(ctx, node) }),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: hurry, Multiplier: 2, MaxDelay: 5 * hurry},
 				MinConnectTimeout: dialTimeout,

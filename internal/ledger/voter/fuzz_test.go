@@ -6,14 +6,16 @@ import (
 	"path/filepath"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/garble"
+	"braid/internal/lab/tier"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
 )
 
 // FuzzBackup restores damaged backups. One that is refused must change nothing.
 func FuzzBackup(f *testing.F) {
+	tier.Slow(f)
 	check := func(err error) {
 		if err != nil {
 			f.Fatal(err)
@@ -39,34 +41,34 @@ func FuzzBackup(f *testing.F) {
 	})
 }
 
-// FuzzRolls takes a roll from the seat file or from another node's answer.
+// FuzzRolls takes a member list from the seat file or from another node's answer.
 func FuzzRolls(f *testing.F) {
-	roll, dir := foundingRoll([]piece.Node{"a/0", "b/0", "c/0"}), f.TempDir()
+	memberList, dir := foundingMemberList([]piece.Node{"a/0", "b/0", "c/0"}), f.TempDir()
 	path := filepath.Join(dir, seatFile)
-	_ = writeSeat(dir, roll.Members[0].Seat, roll)
+	_ = writeSeat(dir, memberList.Members[0].Seat, memberList)
 	file, err := os.ReadFile(path)
 	if err != nil {
 		f.Fatal(err)
 	}
-	said, _ := mesh.Codec{}.Marshal(answer{Seat: 1, Phase: Serving, Roll: &roll})
+	said, _ := mesh.Codec{}.Marshal(answer{Seat: 1, Phase: Serving, MemberList: &memberList})
 	f.Add(file, said, uint64(0))
 	f.Fuzz(func(t *testing.T, file, said []byte, draw uint64) {
 		if err := os.WriteFile(path, file, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		seat, roll, _ := readSeat(dir, "a/0")
-		if seat != 0 && !roll.has(seat) {
-			t.Errorf("seat %v is not in %v", seat, roll)
+		seat, memberList, _ := readSeat(dir, "a/0")
+		if seat != 0 && !memberList.has(seat) {
+			t.Errorf("seat %v is not in %v", seat, memberList)
 		}
 		var a answer
-		if (mesh.Codec{}).Unmarshal(said, &a) == nil && a.Roll != nil {
-			roll = *a.Roll
+		if (mesh.Codec{}).Unmarshal(said, &a) == nil && a.MemberList != nil {
+			memberList = *a.MemberList
 		}
 		garble.Fields(&a.Phase, draw)
-		garble.Fields(&roll, draw)
-		for _, m := range roll.Members {
+		garble.Fields(&memberList, draw)
+		for _, m := range memberList.Members {
 			_ = a.phaseOf(m.Seat).String()
-			childOrders{Self: m, Roll: roll}.config()
+			childOrders{Self: m, MemberList: memberList}.config()
 		}
 	})
 }

@@ -13,8 +13,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 	"braid/internal/mesh"
-	"braid/internal/piece"
 )
 
 // These are on the names of files beside the ledger's folder.
@@ -28,8 +29,8 @@ func databaseIn(dir string) string { return filepath.Join(dir, etcdDir, "member"
 
 // giveUpSeat empties the ledger's folder.
 func (v *Voter) giveUpSeat() error {
-	roll, _ := v.known()
-	if err := v.keepOverruled(roll.Era); err != nil {
+	memberList, _ := v.known()
+	if err := v.keepOverruled(memberList.Era); err != nil {
 		return err
 	}
 	if err := keepLastCopy(v.config.Dir); err != nil && !v.superseded() {
@@ -52,7 +53,7 @@ func (v *Voter) keepOverruled(era uint64) error {
 	if err := unlessAbsent(linkOrCopy(database, kept)); err != nil {
 		return fmt.Errorf("keep the ledger's database from before the restore, which needs room in %s: %w", filepath.Dir(dir), err)
 	}
-	v.config.Log.Warn("ledger: a restore has replaced this node's copy, which may be newer; delete it once you know that nothing is missing (see docs/ledger.md)", "copy", kept)
+	v.config.Log.Warn("ledger: a restore has replaced this node's copy, which may be newer; delete it once you know that nothing is missing (see docs/backup.md)", "copy", kept)
 	return syncPath(filepath.Dir(dir))
 }
 
@@ -106,7 +107,7 @@ func linkOrCopy(from, to string) error {
 // expireLastCopy deletes the old database once it is superseded. Writes are then confirmed without this node,
 // which may never get a seat again, so a restore from that file would undo them and replace the newer copies.
 func (v *Voter) expireLastCopy() {
-	for path := v.config.Dir + lastCopySuffix; v.ctx.Err() == nil; sleep(v.ctx, lookEvery) {
+	for path := v.config.Dir + lastCopySuffix; v.ctx.Err() == nil; ctxtime.Sleep(v.ctx, lookEvery) {
 		before, err := os.Stat(path)
 		if err != nil {
 			return
@@ -137,13 +138,13 @@ func (v *Voter) superseded() bool {
 	if err != nil {
 		return false
 	}
-	roll, _ := v.known()
-	answers := make(chan piece.Site, len(roll.Members)) // "" for a member that does not count
-	for _, m := range roll.Members {
+	memberList, _ := v.known()
+	answers := make(chan piece.Site, len(memberList.Members)) // "" for a member that does not count
+	for _, m := range memberList.Members {
 		go func() {
 			var site piece.Site
 			stays := v.mesh.Standing(m.Node) == mesh.Serving || m.Learner && v.mayWitness(m.Node)
-			if stays && v.hasReached(ctx, m.Node, milestone{roll.Era, latest.Header.Revision}) {
+			if stays && v.hasReached(ctx, m.Node, milestone{memberList.Era, latest.Header.Revision}) {
 				site = m.Node.Site()
 			}
 			answers <- site
@@ -151,7 +152,7 @@ func (v *Voter) superseded() bool {
 	}
 	wanted := min(2, len(v.sitesThatAre(mesh.Serving))+len(v.sitesThatAre(mesh.Draining)))
 	sites := map[piece.Site]bool{}
-	for range roll.Members {
+	for range memberList.Members {
 		if site := <-answers; site != "" {
 			if sites[site] = true; len(sites) >= wanted {
 				return true

@@ -8,11 +8,13 @@ import (
 	"syscall"
 	"testing"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 func TestANodeKeepsItsCopyThoughItsSiteHasAnotherNode(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "b/1", "c/0")
 	c.write("a/0", "acknowledged")
@@ -68,7 +70,7 @@ func TestAMemberThatNeverCaughtUpIsNotRestoredFrom(t *testing.T) {
 	c := startCluster(t, "a/0")
 	database := must(os.ReadFile(c.awaitDatabase("a/0")))
 	dir := c.data("b/0")
-	c.check(writeNewSeat(dir, 1, Roll{Members: []Member{{Seat: 1, Node: "b/0", Learner: true}}}))
+	c.check(writeNewSeat(dir, 1, MemberList{Members: []Member{{Seat: 1, Node: "b/0", Learner: true}}}))
 	c.check(os.MkdirAll(filepath.Dir(databaseIn(dir)), 0o700))
 	c.check(os.WriteFile(databaseIn(dir), database, 0o600))
 	if Restore(dir, "", "b/0", nil) == nil {
@@ -95,9 +97,10 @@ func (c *cluster) rot(node piece.Node, text string) {
 }
 
 func TestNoBackupIsMadeOfACorruptMember(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
-	c.check(c.shelf("a/0").Put(c.ctx, "note", "precious"))
+	c.check(c.collection("a/0").Put(c.ctx, "note", "precious"))
 	c.awaitDatabase("a/0")
 	c.rot("a/0", "precious")
 	var backup bytes.Buffer
@@ -116,6 +119,7 @@ func TestNoBackupIsMadeOfACorruptMember(t *testing.T) {
 }
 
 func TestALastCopyIsKeptOfALedgerOnAnotherFileSystem(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0")
 	c.write("a/0", "acknowledged")
@@ -152,6 +156,7 @@ func folderOnAnotherFileSystem(t *testing.T, than string) string {
 }
 
 func TestANewerCopyOutlivesARestoreFromAnOldOne(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	nodes := []piece.Node{"a/0", "b/0", "c/0"}
 	c := startCluster(t, nodes...)
@@ -180,6 +185,7 @@ func TestANewerCopyOutlivesARestoreFromAnOldOne(t *testing.T) {
 }
 
 func TestTheNodeThatRestoresAnOldBackupKeepsItsNewerCopy(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0")
 	c.write("a/0", "early")

@@ -10,18 +10,21 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
+
+	"braid/internal/base/running"
 )
 
 // A process is the parent's handle on a child. Etcd panics in goroutines of its
 // own, for instance on a damaged log, and must not take the node with it.
 type process struct {
+	pid   int
 	calls *rpc.Client
 	stop  func()
 	ended chan struct{}
 }
 
 func startProcess(orders childOrders, workDir string, log *slog.Logger) (*process, error) {
-	self, err := os.Executable()
+	self, err := running.Program()
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +33,7 @@ func startProcess(orders childOrders, workDir string, log *slog.Logger) (*proces
 		return nil, err
 	}
 	cmd := exec.Command(self)
-	cmd.Args = append(cmd.Args, "ledger-member") // for ps
+	cmd.Args = []string{os.Args[0], "ledger-member"} // for ps
 	cmd.Dir, cmd.Env = workDir, append(os.Environ(), childEnv+"="+string(text))
 	in, errIn := cmd.StdinPipe()
 	out, errOut := cmd.StdoutPipe()
@@ -43,7 +46,7 @@ func startProcess(orders childOrders, workDir string, log *slog.Logger) (*proces
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("start the ledger's process: %w", err)
 	}
-	p := &process{calls: rpc.NewClient(pipes{out, in}), ended: make(chan struct{})}
+	p := &process{pid: cmd.Process.Pid, calls: rpc.NewClient(pipes{out, in}), ended: make(chan struct{})}
 	p.stop = func() {
 		_ = cmd.Process.Kill() // it may have ended already
 		<-p.ended

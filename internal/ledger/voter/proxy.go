@@ -25,6 +25,8 @@ import (
 const (
 	peerService   = "ledger.peer"
 	clientService = "ledger.client"
+	// farClientService is for the nodes of a site whose own member is away. They read whole tables over a link, so it is compressed.
+	farClientService = "ledger.far-client"
 
 	dialTimeout = 4 * time.Second
 	// Etcd redials ten times a second, which would fill a slow link with handshakes.
@@ -40,16 +42,16 @@ const (
 // dialer, so each other member has a socket here that leads to it.
 type proxy struct {
 	mesh *mesh.Mesh
-	self Seat
+	self MemberID
 	dir  *os.File
 	// byNumber is a short name for dir. It is made once, since connections are still being passed on when dir is closed.
-	byNumber string
-	inbound  *http.Server
-	clients  net.Listener
-	routes   map[Seat]io.Closer
+	byNumber            string
+	inbound             *http.Server
+	clients, farClients net.Listener
+	routes              map[MemberID]io.Closer
 }
 
-func startProxy(m *mesh.Mesh, self Seat, dir string, copied *atomic.Int64) (*proxy, error) {
+func startProxy(m *mesh.Mesh, self MemberID, dir string, copied *atomic.Int64) (*proxy, error) {
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, err
 	}
@@ -57,7 +59,8 @@ func startProxy(m *mesh.Mesh, self Seat, dir string, copied *atomic.Int64) (*pro
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{mesh: m, self: self, dir: d, byNumber: fmt.Sprint("/proc/self/fd/", d.Fd()), routes: map[Seat]io.Closer{}, clients: m.Listen(clientService)}
+	p := &proxy{mesh: m, self: self, dir: d, byNumber: fmt.Sprint("/proc/self/fd/", d.Fd()), routes: map[MemberID]io.Closer{}}
+	p.clients, p.farClients = m.Listen(clientService), squeezedListener{m.Listen(farClientService)}
 	toChild := forward(self, &http.Transport{
 		DisableKeepAlives: true, // etcd closes idle connections without warning
 		DialContext:       func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", p.path(peerSocket)) },
@@ -73,7 +76,8 @@ func startProxy(m *mesh.Mesh, self Seat, dir string, copied *atomic.Int64) (*pro
 		}
 		toChild.ServeHTTP(w, r)
 	})
-	go p.spliceClients()
+	go p.spliceClients(p.clients)
+	go p.spliceClients(p.farClients)
 	return p, nil
 }
 
@@ -115,7 +119,7 @@ func serve(listener net.Listener, protocols *http.Protocols, handle http.Handler
 	return server
 }
 
-func forward(to Seat, via http.RoundTripper) *httputil.ReverseProxy {
+func forward(to MemberID, via http.RoundTripper) *httputil.ReverseProxy {
 	return &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", to.socket(), to.socket()
@@ -128,15 +132,15 @@ func forward(to Seat, via http.RoundTripper) *httputil.ReverseProxy {
 	}
 }
 
-// route keeps one socket for each other member of the roll.
-func (p *proxy) route(roll Roll) error {
+// route keeps one socket for each other member of the member list.
+func (p *proxy) route(memberList MemberList) error {
 	for seat, route := range p.routes {
-		if !roll.has(seat) {
+		if !memberList.has(seat) {
 			delete(p.routes, seat)
 			_ = route.Close() // the member is gone
 		}
 	}
-	for _, m := range roll.Members {
+	for _, m := range memberList.Members {
 		if m.Seat == p.self || p.routes[m.Seat] != nil {
 			continue
 		}
@@ -144,7 +148,7 @@ func (p *proxy) route(roll Roll) error {
 		if err != nil {
 			return err
 		}
-		p.routes[m.Seat] = p.newRoute(m, listener, roll.Index == 0)
+		p.routes[m.Seat] = p.newRoute(m, listener, memberList.Index == 0)
 	}
 	return nil
 }
@@ -236,9 +240,9 @@ func (d *dialer) Close() error {
 }
 
 // spliceClients passes clients to the child. Its end breaks their connections.
-func (p *proxy) spliceClients() {
+func (p *proxy) spliceClients(from net.Listener) {
 	for {
-		client, err := p.clients.Accept()
+		client, err := from.Accept()
 		if err != nil {
 			return
 		}
@@ -258,6 +262,6 @@ func (p *proxy) spliceClients() {
 }
 
 func (p *proxy) close() {
-	_ = p.route(Roll{}) // only closes
-	_ = errors.Join(p.inbound.Close(), p.clients.Close(), p.dir.Close())
+	_ = p.route(MemberList{}) // only closes
+	_ = errors.Join(p.inbound.Close(), p.clients.Close(), p.farClients.Close(), p.dir.Close())
 }

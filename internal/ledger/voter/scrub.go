@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/kv"
 )
 
 const (
@@ -97,13 +98,13 @@ type digest struct {
 }
 
 func (d digest) encode() []byte {
-	return []byte(ledger.Stored(digestFile, fmt.Appendf(nil, "%d %d ", d.revision, d.sum)))
+	return []byte(kv.Stored(digestFile, fmt.Appendf(nil, "%d %d ", d.revision, d.sum)))
 }
 
 // readDigest gives zero, which any database matches, for a file that is absent or damaged.
 func readDigest(path string) (d digest) {
 	text, _ := os.ReadFile(path)
-	if _, err := fmt.Sscanf(string(text), "%d %d ", &d.revision, &d.sum); err != nil || !ledger.Intact([]byte(digestFile), text) {
+	if _, err := fmt.Sscanf(string(text), "%d %d ", &d.revision, &d.sum); err != nil || !kv.Intact([]byte(digestFile), text) {
 		return digest{}
 	}
 	return d
@@ -147,11 +148,11 @@ func (w *entryWalk) check(place, entry []byte) error {
 	if w.last = at; len(entry) == 0 && at.Main >= ledger.RevisionJump && at.Main <= w.compacted { // a restore leaves this to raise the revision
 		return nil
 	}
-	var kv mvccpb.KeyValue
-	if err := proto.Unmarshal(entry, &kv); err != nil {
+	var pair mvccpb.KeyValue
+	if err := proto.Unmarshal(entry, &pair); err != nil {
 		return err
 	}
-	key := string(kv.Key)
+	key := string(pair.Key)
 	old, existed := w.live[key]
 	w.sum -= old
 	delete(w.rotten, key)
@@ -161,12 +162,12 @@ func (w *entryWalk) check(place, entry []byte) error {
 		if w.live[key] = 0; at.Main > w.compacted && !existed {
 			return fmt.Errorf("it deletes %q, which was never written", key)
 		}
-	case !ledger.Intact(kv.Key, kv.Value):
-		if w.rotten == nil || !ledger.HasKey(kv.Key, kv.Value) {
+	case !kv.Intact(pair.Key, pair.Value):
+		if w.rotten == nil || !kv.HasKey(pair.Key, pair.Value) {
 			return fmt.Errorf("the record %q fails its checksum", key)
 		}
 		w.live[key], w.rotten[key] = 0, true
-	case kv.ModRevision != at.Main || kv.CreateRevision > at.Main:
+	case pair.ModRevision != at.Main || pair.CreateRevision > at.Main:
 		return fmt.Errorf("the record %q has the wrong revisions", key)
 	default:
 		hash := sha256.Sum256(entry)

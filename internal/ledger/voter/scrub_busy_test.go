@@ -16,7 +16,8 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zaptest/observer"
 
-	"braid/internal/ledger"
+	"braid/internal/lab/tier"
+	"braid/internal/ledger/kv"
 )
 
 // startOfThree starts one of three members. They keep so little of their log that one which was down needs a snapshot.
@@ -39,7 +40,7 @@ func startOfThree(dir, host string, n int, log *zap.Logger) *embed.Etcd {
 func (d database) churn(ctx context.Context) {
 	for ctx.Err() == nil {
 		key := fmt.Sprint(rand.N(100))
-		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(ledger.Stored(key, make([]byte, 1+rand.N(3000))))}}}
+		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(kv.Stored(key, make([]byte, 1+rand.N(3000))))}}}
 		deleteAfter := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key + "!"), RangeEnd: []byte(key + "6")}}}
 		once, cancel := context.WithTimeout(ctx, time.Second)
 		switch n := rand.N(100); {
@@ -88,6 +89,7 @@ func keepBusy(t *testing.T, etcd *embed.Etcd, sums *sync.Map) (stop func()) {
 }
 
 func TestAScrubPassesMembersThatRestartAndAreGivenSnapshotsUnderLoad(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	dir, host := t.TempDir(), fmt.Sprintf("127.254.%d.%d", rand.N(256), 1+rand.N(254))
 	core, logs := observer.New(zap.InfoLevel)

@@ -18,7 +18,7 @@ import (
 	"go.uber.org/zap"
 	"pgregory.net/rapid"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/kv"
 )
 
 // A database is one member without a network.
@@ -40,7 +40,7 @@ func openDatabase(t *testing.T) database {
 }
 
 func (d database) put(key string) (revision int64) {
-	return must(d.Put(context.Background(), &pb.PutRequest{Key: []byte(key), Value: []byte(ledger.Stored(key, []byte("value")))})).Header.Revision
+	return must(d.Put(context.Background(), &pb.PutRequest{Key: []byte(key), Value: []byte(kv.Stored(key, []byte("value")))})).Header.Revision
 }
 
 func (d database) scrub() error {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 const (
@@ -72,7 +72,7 @@ func rank(good bool) int {
 }
 
 // seating decides the next change, if one is due, and which sites should get
-// another member; adding one comes first. It never removes a dead voter before its successor
+// another member; adding one comes first, unless replacesVoter says otherwise. It never removes a dead voter before its successor
 // can vote, and takes a live one away while another member is in doubt only if its site has too many votes.
 func seating(sites []piece.Site, members []health) (step Step, short []piece.Site) {
 	staying := slices.DeleteFunc(slices.Clone(members), func(h health) bool {
@@ -127,8 +127,7 @@ func nextStep(members, kept, voters, needed []health) Step {
 	present := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Learner })
 	rebalances := func(h health) bool {
 		rest := votersAfter(Step{remove, h.Member}, present)
-		serving := slices.DeleteFunc(slices.Clone(rest), func(h health) bool { return h.Phase != Serving })
-		return balanced(voters) && !balanced(present) && excess(rest) < excess(present) && len(serving) > len(rest)/2
+		return balanced(voters) && !balanced(present) && excess(rest) < excess(present) && mostVotersServe(rest)
 	}
 	var steps []Step
 	offer := func(act act, among []health, due func(health) bool) {
@@ -146,10 +145,12 @@ func nextStep(members, kept, voters, needed []health) Step {
 	// One that is leaving goes first. It may be locked out at any moment, and must not be left with half of the votes.
 	leavingFirst := prefer(present, func(h health) []bool { return []bool{h.Leaving} })
 	offer(remove, leavingFirst, func(h health) bool { return !h.Leader && !slices.Contains(voters, h) && (calm || rebalances(h)) })
+	// A successor that is no longer needed goes at once, since its snapshot may fill its site's link for minutes.
+	complete := !slices.ContainsFunc(kept, func(h health) bool { return h.Phase != Serving })
 	offer(remove, members, func(h health) bool {
-		// A learner that is leaving may have its site's only copy, until its successor has caught up.
+		// A learner may have its site's only copy while the member that stays there is catching up, or has just fallen silent.
 		awaited := slices.ContainsFunc(kept, func(g health) bool { return g.Node.Site() == h.Node.Site() && !g.gone() && g.Phase != Serving })
-		surplus := !slices.Contains(kept, h) && (h.gone() || h.Leaving && !awaited || !h.Leaving && h.Phase == Serving)
+		surplus := !slices.Contains(kept, h) && (h.gone() || !awaited && (h.Leaving || h.Phase == Serving || complete))
 		return h.Learner && (surplus || h.Phase == Vacant || h.Phase == Unfit)
 	})
 	switch {
@@ -160,6 +161,19 @@ func nextStep(members, kept, voters, needed []health) Step {
 	}
 	harm := func(s Step) int { return max(-1, excess(votersAfter(s, present))) }
 	return slices.MinFunc(steps, func(a, b Step) int { return harm(a) - harm(b) })
+}
+
+// replacesVoter reports whether a step is one of the two that give the vote of a member that is gone to one that serves.
+func replacesVoter(step Step, members []health) bool {
+	return slices.ContainsFunc(members, func(h health) bool {
+		return !h.Learner && h.gone() && (step.Act == promote || step == Step{remove, h.Member})
+	})
+}
+
+func mostVotersServe(members []health) bool {
+	voters := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Learner })
+	half := len(voters) / 2
+	return len(slices.DeleteFunc(voters, func(h health) bool { return h.Phase != Serving })) > half
 }
 
 func votersAfter(step Step, voters []health) []health {

@@ -9,8 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"braid/internal/base/piece"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/piece"
 )
 
 // parse reads members such as "a/0* b/0 b/1? c/0-": * leads, ? is a learner, - is
@@ -18,7 +18,7 @@ import (
 func parse(text string) (sites []piece.Site, members []health) {
 	for i, word := range strings.Fields(text) {
 		is := func(mark string) bool { return strings.Contains(word, mark) }
-		h := health{Standing: Standing{Member{Seat(i + 1), piece.Node(word[:3]), is("?")}, Serving}, Leader: is("*"), Leaving: is(">")}
+		h := health{Standing: Standing{Member{MemberID(i + 1), piece.Node(word[:3]), is("?")}, Serving}, Leader: is("*"), Leaving: is(">")}
 		switch {
 		case is("-"):
 			h.Phase, h.For = Silent, deadAfter
@@ -43,6 +43,9 @@ func TestSeating(t *testing.T) {
 		"a/0* b/0 c/0 d/0 e/0- e/1?":  "remove e/0 []",
 		"a/0* b/0 c/0 d/0 e/1?":       "promote e/1 []",
 		"a/0* b/0 c/0 d/0 e/0 e/1?":   "remove e/1 []",
+		"a/0* b/0 c/0 d/0 e/0 e/1?~":  "remove e/1 []",
+		"a/0* b/0 c/0 d/0 e/0~ e/1?~": "[]",
+		"a/0* a/1 b/0 b/1- c/0 c/1?~": "[]",
 		"a/0* b/0 c/0 d/0 e/0- f/0?":  "[e]",
 		"a/0* b/0 c/0 d/0 e/0! f/0?":  "remove e/0 [e]",
 		"a/0* a/1? a/2?":              "promote a/1 [a]",
@@ -239,8 +242,8 @@ func TestALearnerIsGivenUpOnlyWhenItsCopyStalls(t *testing.T) {
 	learner := Member{Seat: 2, Node: "b/0", Learner: true}
 	s := &steward{tenure: &tenure{Voter: &Voter{mesh: nodes.Restart("a/0")}, seat: 1}}
 	for copied, stuck := range map[int64]bool{100: true, 101: false} {
-		s.since = map[Seat]phaseStart{learner.Seat: {Learning, time.Now().Add(-stuckAfter), 100}}
-		members := s.assess(Roll{Members: []Member{learner}}, map[Seat]answer{learner.Seat: {Seat: learner.Seat, Phase: Learning, Copied: copied}})
+		s.since = map[MemberID]phaseStart{learner.Seat: {Learning, time.Now().Add(-stuckAfter), 100}}
+		members := s.assess(MemberList{Members: []Member{learner}}, map[MemberID]answer{learner.Seat: {Seat: learner.Seat, Phase: Learning, Copied: copied}})
 		if members[0].gone() != stuck {
 			t.Errorf("at %d bytes after 100, given up is %v", copied, !stuck)
 		}

@@ -10,14 +10,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 	"braid/internal/mesh"
-	"braid/internal/piece"
 )
 
 const reachMethod = "ledger.reach"
 
 // majority names the site that has more than half of the votes, if one has.
-func (r Roll) majority() (piece.Site, bool) {
+func (r MemberList) majority() (piece.Site, bool) {
 	voters, votes := r.voters(), map[piece.Site]int{}
 	for _, m := range voters {
 		if votes[m.Node.Site()]++; votes[m.Node.Site()] > len(voters)/2 {
@@ -29,8 +30,8 @@ func (r Roll) majority() (piece.Site, bool) {
 
 // Lopsided counts a site that is being drained, which keeps a learner until it is removed; see witness.go.
 func (v *Voter) Lopsided() bool {
-	roll, _ := v.known()
-	major, found := roll.majority()
+	memberList, _ := v.known()
+	major, found := memberList.majority()
 	return found && slices.ContainsFunc(v.mesh.Sites(), func(site piece.Site) bool {
 		return site != major && v.mesh.SiteStanding(site) != mesh.Removed
 	})
@@ -46,17 +47,17 @@ var errReached = errors.New("a second site has the revision")
 
 // AwaitSecondSite asks the members outside the site that has most votes, whether or not they vote.
 func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
-	for ; v.Lopsided(); sleep(ctx, hurry) {
+	for ; v.Lopsided(); ctxtime.Sleep(ctx, hurry) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		roll, _ := v.known()
-		major, _ := roll.majority()
+		memberList, _ := v.known()
+		major, _ := memberList.majority()
 		round, cancel := context.WithTimeout(ctx, 2*greetTimeout)
 		asking, round := errgroup.WithContext(round)
-		for _, node := range slices.DeleteFunc(roll.nodes(), func(n piece.Node) bool { return n.Site() == major }) {
+		for _, node := range slices.DeleteFunc(memberList.nodes(), func(n piece.Node) bool { return n.Site() == major }) {
 			asking.Go(func() error {
-				if v.hasReached(round, node, milestone{roll.Era, revision}) {
+				if v.hasReached(round, node, milestone{memberList.Era, revision}) {
 					return errReached // which ends the other calls
 				}
 				return nil
@@ -83,7 +84,7 @@ func (v *Voter) reach(ctx context.Context, m *milestone) (*bool, error) {
 		return new(false), nil
 	}
 	report, err := child.call(ctx, "Reach", m.Revision)
-	return new(err == nil && report.Roll.Era == m.Era && report.Revision >= m.Revision), nil
+	return new(err == nil && report.MemberList.Era == m.Era && report.Revision >= m.Revision), nil
 }
 
 // runningChild gives nil unless this node's member runs.

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/lab/tier"
 	"braid/internal/mesh"
 )
 
 func TestAWriteWaitsForTheSiteThatHasFewVotes(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "a/1", "b/0")
 	book := c.voters["a/0"].Ledger()

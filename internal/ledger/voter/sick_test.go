@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 )
 
 // hangMarks makes a member's next mark wait for its disk, as a pipe does for its reader.
@@ -30,10 +31,10 @@ func (c *cluster) hangMarks(node piece.Node) {
 // urgeLeader reports whether a node's member leads, and if not has the one that does hand over to it.
 func (c *cluster) urgeLeader(node piece.Node) (leads bool) {
 	leader, _ := c.roles()
-	roll, t := c.voters[leader].known()
+	memberList, t := c.voters[leader].known()
 	var child *process
 	t.set(func() { child = t.child })
-	for _, m := range roll.voters() {
+	for _, m := range memberList.voters() {
 		if m.Node == node && leader != node && child != nil {
 			_, _ = child.call(c.ctx, "Change", Step{handOver, m}) // an election may have come between
 		}
@@ -42,6 +43,7 @@ func (c *cluster) urgeLeader(node piece.Node) (leads bool) {
 }
 
 func TestAMemberWhoseDiskHangsIsReplacedEvenIfItLeads(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, leads := range map[string]bool{"a follower": false, "the leader": true} {
 		t.Run(name, func(t *testing.T) {
@@ -70,6 +72,7 @@ func TestAMemberWhoseDiskHangsIsReplacedEvenIfItLeads(t *testing.T) {
 }
 
 func TestASiteUsesAnothersMemberWhileItsOwnHasASlowDisk(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	c.write("a/0", "before")

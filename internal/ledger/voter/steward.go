@@ -5,19 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/mesh"
-	"braid/internal/piece"
 )
 
 // A node that could not hold a seat is not asked again for so long.
 const inviteAgainAfter = 10 * time.Second
 
-// A steward does what seating says, for as long as its member leads.
+// A steward keeps track of the members, and does what seating says while its own member leads.
 type steward struct {
 	*tenure
 	child   *process
-	since   map[Seat]phaseStart
+	since   map[MemberID]phaseStart
 	invited map[piece.Node]time.Time
+	acting  bool // its member led after the last round
 }
 
 type phaseStart struct {
@@ -30,46 +31,102 @@ func newSteward(t *tenure, child *process) *steward {
 	return &steward{tenure: t, child: child, invited: map[piece.Node]time.Time{}}
 }
 
-// act makes at most one change, and reports whether another may soon be due.
-func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) {
+// attend takes in a round of greetings, and reports whether a change may soon be due.
+func (s *steward) attend(ctx context.Context, memberList MemberList, answers map[MemberID]answer) (busy bool) {
+	acted := s.acting
+	if s.set(func() { s.acting = s.leader }); !acted || !s.acting {
+		s.doubtPast(s.assess(memberList, answers))
+	}
+	return s.acting && s.act(ctx, answers)
+}
+
+// doubtPast limits what a new leader takes from its time as a follower, in which it may itself have been cut off. It may
+// replace a silent member from that member's own site at once, if most voters serve without it. All longer waits begin anew.
+func (s *steward) doubtPast(members []health) {
+	earliest := time.Now().Add(-deadAfter)
+	if s.acting && !mostVotersServe(members) {
+		earliest = time.Now()
+	}
+	for seat, start := range s.since {
+		if start.at.Before(earliest) {
+			s.since[seat] = phaseStart{start.phase, earliest, start.copied}
+		}
+	}
+}
+
+// act makes the next change, and reports whether another may soon be due.
+func (s *steward) act(ctx context.Context, answers map[MemberID]answer) (busy bool) {
 	report, err := s.child.call(ctx, "Report", struct{}{})
 	if err != nil || !report.Leader {
 		return false
 	}
-	members := s.assess(report.Roll, answers)
-	step, short := seatingWithWitness(s.sitesThatAre(mesh.Serving), s.witnessSites(), members)
+	members := s.assess(report.MemberList, answers)
+	if heir, found := s.soundHeir(report.MemberList, answers); found {
+		s.change(ctx, Step{handOver, heir})
+		return true
+	}
+	step, short := s.plan(members)
+	// The quorum may not last, and a new learner adds nothing to it for many seconds. See journal/short-quorum.md.
+	if replacesVoter(step, members) {
+		if s.replaceVoter(ctx, step, answers) {
+			return true
+		}
+		step, busy = Step{}, true // a learner that etcd will not promote must not keep other sites from getting one
+	}
 	for _, site := range short {
 		if node, ok := s.candidate(ctx, site, members); ok {
 			step = Step{add, Member{Seat: newSeat(), Node: node, Learner: true}}
 			break
 		}
 	}
-	if heir, found := s.soundHeir(report.Roll, answers); found {
-		step = Step{handOver, heir}
-	}
 	if step.Act == 0 {
-		return slices.ContainsFunc(members, func(h health) bool { return h.Phase == Learning && h.For < deadAfter })
+		return busy || slices.ContainsFunc(members, func(h health) bool { return h.Phase == Learning && h.For < deadAfter })
 	}
-	if report, err = s.child.call(ctx, "Change", step); err == nil {
-		s.learn(report.Roll)
+	s.change(ctx, step)
+	return true
+}
+
+func (s *steward) plan(members []health) (Step, []piece.Site) {
+	return seatingWithWitness(s.sitesThatAre(mesh.Serving), s.witnessSites(), members)
+}
+
+// replaceVoter takes both steps of a replacement without a round of greetings between them, since the first alone gains nothing.
+// The second is safe on old answers if the voters are even: the quorum does not grow with one more.
+func (s *steward) replaceVoter(ctx context.Context, first Step, answers map[MemberID]answer) (done bool) {
+	memberList, done := s.change(ctx, first)
+	if !done || len(memberList.voters())%2 == 1 {
+		return done
+	}
+	members := s.assess(memberList, answers)
+	if second, _ := s.plan(members); second.Act == promote || replacesVoter(second, members) {
+		_, done = s.change(ctx, second)
+	}
+	return done
+}
+
+// change takes one step, and gives the member list after it.
+func (s *steward) change(ctx context.Context, step Step) (_ MemberList, done bool) {
+	report, err := s.child.call(ctx, "Change", step)
+	if err == nil {
+		s.learn(report.MemberList)
 	}
 	if err == nil && step.Act == add {
 		s.invited[step.Member.Node] = time.Now()
 		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
-		_, err = mesh.Call[invitation, struct{}](ctx, s.mesh, step.Member.Node, joinMethod, &invitation{step.Member.Seat, report.Roll})
+		_, err = mesh.Call[invitation, struct{}](ctx, s.mesh, step.Member.Node, joinMethod, &invitation{step.Member.Seat, report.MemberList})
 	}
 	s.log.Info("ledger: change of members", "act", step.Act.String(), "member", step.Member.name(), "err", err)
-	return true
+	return report.MemberList, err == nil
 }
 
 // soundHeir finds a voter to lead in this member's place, if this one's disk is slow or hangs. Every write
 // waits for the leader, and a steward never takes its own seat away.
-func (s *steward) soundHeir(roll Roll, answers map[Seat]answer) (Member, bool) {
-	if own := s.hear(greeting{}, roll); own.Phase != Unfit && !own.Slow {
+func (s *steward) soundHeir(memberList MemberList, answers map[MemberID]answer) (Member, bool) {
+	if own := s.hear(greeting{}, memberList); own.Phase != Unfit && !own.Slow {
 		return Member{}, false
 	}
-	for _, m := range roll.voters() {
+	for _, m := range memberList.voters() {
 		if a := answers[m.Seat]; m.Seat != s.seat && a.Seat == m.Seat && good(a) && !s.leaving(m.Node) {
 			return m, true
 		}
@@ -77,9 +134,9 @@ func (s *steward) soundHeir(roll Roll, answers map[Seat]answer) (Member, bool) {
 	return Member{}, false
 }
 
-func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) {
-	since := map[Seat]phaseStart{}
-	for _, m := range roll.Members {
+func (s *steward) assess(memberList MemberList, answers map[MemberID]answer) (members []health) {
+	since := map[MemberID]phaseStart{}
+	for _, m := range memberList.Members {
 		phase := answers[m.Seat].phaseOf(m.Seat)
 		if m.Seat == s.seat {
 			phase = Serving

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"braid/internal/base/ctxtime"
+
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sync/errgroup"
 )
@@ -46,11 +48,14 @@ var (
 // A tenure is a node's holding of one seat.
 type tenure struct {
 	*Voter
-	seat Seat
+	seat MemberID
 	log  *slog.Logger
 	end  func()
 	// copied is what answer.Copied tells. A copy that fails and begins again is no progress until it has got further.
 	copied atomic.Int64
+	memory memoryLimit
+	// elected wakes the steward when the member begins to lead.
+	elected chan struct{}
 
 	state  sync.Mutex
 	phase  Phase
@@ -67,10 +72,11 @@ type tenure struct {
 }
 
 // sit begins a tenure. A seat that was just made has no past to check.
-func (v *Voter) sit(seat Seat, invited bool) {
+func (v *Voter) sit(seat MemberID, invited bool) {
 	ctx, cancel := context.WithCancel(v.ctx)
 	ended := make(chan struct{})
-	t := &tenure{Voter: v, seat: seat, log: v.config.Log.With("seat", seat.String()), phase: Checking}
+	t := &tenure{Voter: v, seat: seat, log: v.config.Log.With("seat", seat.String()), phase: Checking, elected: make(chan struct{}, 1)}
+	t.memory = memoryLimit{database: databaseIn(v.config.Dir), doublings: -v.config.memoryHalvings}
 	t.marks = readMarks(filepath.Join(v.config.Dir, marksFile))
 	t.end = func() {
 		cancel()
@@ -101,10 +107,10 @@ func (t *tenure) mark() (mark uint64) {
 }
 
 // hear notes another voter's mark, and answers its greeting.
-func (t *tenure) hear(g greeting, roll Roll) answer {
+func (t *tenure) hear(g greeting, memberList MemberList) answer {
 	t.state.Lock()
 	defer t.state.Unlock()
-	if g.Seat != t.seat && slices.Contains(roll.voters(), Member{Seat: g.Seat, Node: g.from}) {
+	if g.Seat != t.seat && slices.Contains(memberList.voters(), Member{Seat: g.Seat, Node: g.from}) {
 		t.marks[g.Seat] = max(t.marks[g.Seat], g.Mark)
 	}
 	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat], Alone: t.alone}
@@ -129,11 +135,11 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 		if err == nil {
 			err = t.run(ctx)
 		}
-		if time.Since(began) > shortRun {
+		if time.Since(began) > shortRun || errors.Is(err, errOutgrown) {
 			crashes = 0
 		}
 		crashes++
-		lost := errors.Is(err, errOld) || errors.Is(err, errDiffers) || errors.Is(err, errRemoved)
+		lost := errors.Is(err, errOld) || errors.Is(err, errDiffers) || errors.Is(err, errDamaged) || errors.Is(err, errRemoved)
 		t.set(func() { t.phase, t.leader, t.unfit = Checking, false, lost || crashes >= maxCrashes })
 		switch {
 		case ctx.Err() != nil:
@@ -146,7 +152,7 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 			return
 		default:
 			t.log.Warn("ledger: this node's member stopped, and will start again", "err", err)
-			sleep(ctx, min(time.Duration(crashes)*markEvery, 5*time.Second))
+			ctxtime.Sleep(ctx, min(time.Duration(crashes)*markEvery, 5*time.Second))
 		}
 	}
 }
@@ -168,9 +174,9 @@ func (t *tenure) check(ctx context.Context) error {
 	if mark > 0 { // or else it has never run, and has nothing to read
 		defer t.readAlone(ctx)()
 	}
-	for ; ctx.Err() == nil; sleep(ctx, 2*hurry) {
-		roll, answers := t.round(ctx)
-		if clear, err := judge(t.seat, mark, roll, answers); clear || err != nil {
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, 2*hurry) {
+		memberList, answers := t.round(ctx)
+		if clear, err := judge(t.seat, mark, memberList, answers); clear || err != nil {
 			return err
 		}
 	}
@@ -178,12 +184,12 @@ func (t *tenure) check(ctx context.Context) error {
 }
 
 // judge decides whether a disk with the mark may take up its seat.
-func judge(seat Seat, mark uint64, roll Roll, answers map[Seat]answer) (clear bool, err error) {
-	if !roll.has(seat) {
+func judge(seat MemberID, mark uint64, memberList MemberList, answers map[MemberID]answer) (clear bool, err error) {
+	if !memberList.has(seat) {
 		return false, errRemoved
 	}
 	witnesses := 0
-	for _, m := range roll.voters() {
+	for _, m := range memberList.voters() {
 		a := answers[m.Seat]
 		if m.Seat != seat && a.Seat != m.Seat {
 			continue
@@ -192,29 +198,29 @@ func judge(seat Seat, mark uint64, roll Roll, answers map[Seat]answer) (clear bo
 			return false, fmt.Errorf("%w: it has mark %d, and %s has seen %d", errOld, mark, m.Node, a.Mark)
 		}
 	}
-	return witnesses > len(roll.voters())/2, nil
+	return witnesses > len(memberList.voters())/2, nil
 }
 
 // round greets the other members, and the site's lead, whom other nodes ask for them.
-func (t *tenure) round(ctx context.Context) (Roll, map[Seat]answer) {
+func (t *tenure) round(ctx context.Context) (MemberList, map[MemberID]answer) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	roll, _ := t.known()
-	nodes := append(roll.nodes(), t.tipped()...)
+	memberList, _ := t.known()
+	nodes := append(memberList.nodes(), t.tipped()...)
 	if lead, ok := t.mesh.Lead(t.mesh.Self().Site()); ok {
 		nodes = append(nodes, lead)
 	}
 	byNode := t.greet(ctx, nodes, greeting{Seat: t.seat, Mark: t.mark()}, nil)
-	answers := map[Seat]answer{}
-	for _, m := range roll.Members {
+	answers := map[MemberID]answer{}
+	for _, m := range memberList.Members {
 		answers[m.Seat] = byNode[m.Node]
 	}
-	roll, _ = t.known()
-	return roll, answers
+	memberList, _ = t.known()
+	return memberList, answers
 }
 
-func (t *tenure) orders(roll Roll) childOrders {
-	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), Self: Member{Seat: t.seat, Node: t.mesh.Self()}, Roll: roll, Heartbeat: t.config.Heartbeat}
+func (t *tenure) orders(memberList MemberList) childOrders {
+	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), Self: Member{Seat: t.seat, Node: t.mesh.Self()}, MemberList: memberList, Heartbeat: t.config.Heartbeat}
 }
 
 // run runs etcd until something goes wrong.
@@ -225,11 +231,11 @@ func (t *tenure) run(ctx context.Context) error {
 		return err
 	}
 	defer proxy.close()
-	roll, _ := t.known()
-	if err := proxy.route(roll); err != nil {
+	memberList, _ := t.known()
+	if err := proxy.route(memberList); err != nil {
 		return err
 	}
-	child, err := startProcess(t.orders(roll), sockets, t.log)
+	child, err := startProcess(t.orders(memberList), sockets, t.log)
 	if err != nil {
 		return err
 	}
@@ -241,8 +247,12 @@ func (t *tenure) run(ctx context.Context) error {
 	group.Go(func() error { return t.keepMarks(ctx, child) })
 	group.Go(func() error { return t.keepInTouch(ctx, child) })
 	group.Go(func() error { return t.keepComparing(ctx, child) })
+	var memory error // the other tasks end first, when the child is stopped
+	group.Go(func() error { memory = t.memory.watch(ctx, child); return memory })
 	if err = group.Wait(); errors.Is(err, errDiffers) {
 		return errors.Join(err, t.forgetMark())
+	} else if errors.Is(memory, errOutgrown) || errors.Is(memory, errDamaged) {
+		return memory
 	}
 	// The seat may be ending, and only the database is kept then, not the log.
 	ctx, cancel := context.WithTimeout(t.ctx, greetTimeout)
@@ -251,9 +261,9 @@ func (t *tenure) run(ctx context.Context) error {
 	return err
 }
 
-// follow keeps the phase, the roll and the routes up to date with the child.
+// follow keeps the phase, the member list and the routes up to date with the child.
 func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error {
-	var saved Roll
+	var saved MemberList
 	var report Report
 	told := time.Now()
 	for reported := child.begin("Report", struct{}{}); ; {
@@ -269,18 +279,18 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 			}
 			reported, fresh = child.begin("Await", report), true
 		}
-		if roll, _ := t.known(); fresh && report.Ready && !slices.Equal(report.Roll.Members, roll.Members) {
-			t.learn(report.Roll)
+		if memberList, _ := t.known(); fresh && report.Ready && !slices.Equal(report.MemberList.Members, memberList.Members) {
+			t.learn(report.MemberList)
 		}
-		roll, _ := t.known()
-		if !roll.has(t.seat) {
+		memberList, _ := t.known()
+		if !memberList.has(t.seat) {
 			return errRemoved
 		}
-		if roll.edition() != saved.edition() {
-			if err := errors.Join(proxy.route(roll), writeSeat(t.config.Dir, t.seat, roll)); err != nil {
+		if memberList.edition() != saved.edition() {
+			if err := errors.Join(proxy.route(memberList), writeSeat(t.config.Dir, t.seat, memberList)); err != nil {
 				return err
 			}
-			saved = roll
+			saved = memberList
 		}
 		if !fresh {
 			continue
@@ -292,9 +302,12 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 		}
 		if !report.Ready && time.Since(told) >= tellEvery {
 			told = time.Now()
-			t.log.Info("ledger: this node's member is catching up", "applied", report.Roll.Index, "of", roll.Index, "snapshot_bytes", t.copied.Load(), "has_leader", report.Led)
+			t.log.Info("ledger: this node's member is catching up", "applied", report.MemberList.Index, "of", memberList.Index, "snapshot_bytes", t.copied.Load(), "has_leader", report.Led)
 		}
 		t.set(func() {
+			if !t.leader && report.Ready && report.Leader && len(t.elected) == 0 { // nothing else sends on it
+				t.elected <- struct{}{}
+			}
 			if t.leader = report.Ready && report.Leader; report.Ready {
 				t.phase, t.unfit = Serving, false
 			}
@@ -312,11 +325,11 @@ func (t *tenure) keepMarks(ctx context.Context, child *process) error {
 	if _, err := child.call(ctx, "Report", struct{}{}); err != nil {
 		return err
 	}
-	for ; ctx.Err() == nil; sleep(ctx, markEvery) {
-		roll, _ := t.known()
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, markEvery) {
+		memberList, _ := t.known()
 		var next marks
 		t.set(func() {
-			maps.DeleteFunc(t.marks, func(seat Seat, _ uint64) bool { return !roll.has(seat) })
+			maps.DeleteFunc(t.marks, func(seat MemberID, _ uint64) bool { return !memberList.has(seat) })
 			next, t.marking = maps.Clone(t.marks), time.Now()
 		})
 		next[t.seat]++
@@ -341,22 +354,17 @@ func (t *tenure) noteMark(took time.Duration) {
 	}
 }
 
-// keepInTouch spreads the member's mark. At the leader it runs the steward too.
+// keepInTouch spreads the member's mark, and runs the steward.
 func (t *tenure) keepInTouch(ctx context.Context, child *process) error {
-	var s *steward
-	for ctx.Err() == nil {
-		began := time.Now()
-		_, answers := t.round(ctx)
-		var leader bool
-		if t.set(func() { leader = t.leader }); !leader {
-			s = nil
-		} else if s == nil {
-			s = newSteward(t, child)
+	for s := newSteward(t, child); ctx.Err() == nil; {
+		next := time.Now().Add(greetEvery)
+		if memberList, answers := t.round(ctx); s.attend(ctx, memberList, answers) {
+			next = time.Now().Add(3 * hurry)
 		}
-		if s != nil && s.act(ctx, answers) {
-			sleep(ctx, 3*hurry)
-		} else {
-			sleep(ctx, greetEvery-time.Since(began))
+		select {
+		case <-ctx.Done():
+		case <-t.elected:
+		case <-time.After(time.Until(next)):
 		}
 	}
 	return ctx.Err()

@@ -25,9 +25,9 @@ import (
 	"sync"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
-	"braid/internal/piece"
 )
 
 const (
@@ -46,6 +46,8 @@ type Config struct {
 	Files ledger.Files
 	// Heartbeat is for tests. An election takes ten to twenty.
 	Heartbeat time.Duration
+	// memoryHalvings is for tests too. It lowers the first limit on a member's memory.
+	memoryHalvings int
 }
 
 // A Voter is one node's part in the ledger, whether or not it holds a seat.
@@ -54,19 +56,20 @@ type Voter struct {
 	mesh   *mesh.Mesh
 	ledger *ledger.Ledger
 	finder *finder
+	grace  grace
 	ctx    context.Context
 	cancel func()
 	tasks  sync.WaitGroup
-	// learned tells the tenure of a newer roll.
+	// learned tells the tenure of a newer member list.
 	learned chan struct{}
 	failed  chan error
 
 	seating sync.Mutex // held while one tenure gives way to the next
 
-	mu     sync.Mutex
-	roll   Roll
-	tip    greeting // from a member that knows a newer roll
-	tenure *tenure
+	mu         sync.Mutex
+	memberList MemberList
+	tip        greeting // from a member that knows a newer member list
+	tenure     *tenure
 }
 
 // Start takes up the node's seat, if it has one. It does not wait for the ledger.
@@ -80,23 +83,26 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	if config.Heartbeat == 0 {
 		config.Heartbeat = heartbeat
 	}
-	seat, roll, err := readSeat(config.Dir, m.Self())
+	seat, memberList, err := readSeat(config.Dir, m.Self())
 	if errors.Is(err, errVersion) {
 		return nil, err
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		config.Log.Warn("ledger: giving up this node's seat", "err", err)
 	}
-	v := &Voter{config: config, mesh: m, roll: roll, learned: make(chan struct{}, 1), failed: make(chan error, 1)}
+	v := &Voter{config: config, mesh: m, memberList: memberList, grace: grace{memoDir: config.MemoDir}, learned: make(chan struct{}, 1), failed: make(chan error, 1)}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
-	m.AddSitesOf(roll.nodesEver())
-	v.rememberEra(roll.Era)
+	m.AddSitesOf(memberList.nodesEver())
+	v.rememberEra(memberList.Era)
 	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
 	if seat != 0 {
 		v.sit(seat, false)
 	}
 	v.spawn(v.expireLastCopy)
+	v.spawn(func() {
+		v.grace.keep(v.ctx, func() Origin { memberList, _ := v.known(); return memberList.Origin }, config.Log)
+	})
 	mesh.Serve(m, greetMethod, v.answer)
 	mesh.Serve(m, joinMethod, v.join)
 	mesh.Serve(m, reachMethod, v.reach)
@@ -127,22 +133,22 @@ func (v *Voter) spawn(task func()) (started bool) {
 	return v.ctx.Err() == nil
 }
 
-func (v *Voter) known() (Roll, *tenure) {
+func (v *Voter) known() (MemberList, *tenure) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.roll, v.tenure
+	return v.memberList, v.tenure
 }
 
-func (v *Voter) learn(roll Roll) {
-	if v.checkRival(roll.Origin) != nil {
+func (v *Voter) learn(memberList MemberList) {
+	if v.checkRival(memberList.Origin) != nil {
 		return
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if roll.edition() > v.roll.edition() {
+	if memberList.edition() > v.memberList.edition() {
 		// A node that was down when a site joined must not take its own for the only one.
-		v.mesh.AddSitesOf(roll.nodesEver())
-		v.roll = roll
+		v.mesh.AddSitesOf(memberList.nodesEver())
+		v.memberList = memberList
 		select {
 		case v.learned <- struct{}{}:
 		default:
@@ -169,18 +175,18 @@ func (p Phase) String() string {
 
 // A greeting asks how a node is. From a member, it also gives its mark.
 type greeting struct {
-	Seat    Seat   `cbor:",omitempty"`
-	Mark    uint64 `cbor:",omitempty"`
-	Edition uint64 `cbor:",omitempty"` // of the caller's roll
+	Seat    MemberID `cbor:",omitempty"`
+	Mark    uint64   `cbor:",omitempty"`
+	Edition uint64   `cbor:",omitempty"` // of the caller's member list
 	from    piece.Node
 }
 
 type answer struct {
-	Seat  Seat   `cbor:",omitempty"`
-	Phase Phase  `cbor:",omitempty"`
-	Led   bool   `cbor:",omitempty"` // it has had a leader lately
-	Mark  uint64 `cbor:",omitempty"` // the highest that it has heard from the caller
-	Roll  *Roll  `cbor:",omitempty"` // if newer than the caller's
+	Seat       MemberID    `cbor:",omitempty"`
+	Phase      Phase       `cbor:",omitempty"`
+	Led        bool        `cbor:",omitempty"` // it has had a leader lately
+	Mark       uint64      `cbor:",omitempty"` // the highest that it has heard from the caller
+	MemberList *MemberList `cbor:",omitempty"` // if newer than the caller's
 	// Copied is the most bytes of any one snapshot that it has received, while it catches up.
 	Copied int64 `cbor:",omitempty"`
 	// Alone says that it is still Checking, but serves reads that may be behind.
@@ -192,7 +198,7 @@ type answer struct {
 }
 
 // phaseOf is the phase of a seat, by the answer of its node.
-func (a answer) phaseOf(seat Seat) Phase {
+func (a answer) phaseOf(seat MemberID) Phase {
 	if a.Phase < Silent || a.Phase > Serving || a.Phase != Silent && a.Seat != seat {
 		return Vacant
 	}
@@ -202,17 +208,17 @@ func (a answer) phaseOf(seat Seat) Phase {
 func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
 	g.from = mesh.Caller(ctx)
 	v.mu.Lock()
-	roll, tenure := v.roll, v.tenure
-	if g.Edition > roll.edition() && g.Edition >= v.tip.Edition {
+	memberList, tenure := v.memberList, v.tenure
+	if g.Edition > memberList.edition() && g.Edition >= v.tip.Edition {
 		v.tip = *g
 	}
 	v.mu.Unlock()
 	a := answer{Phase: Vacant}
 	if tenure != nil {
-		a = tenure.hear(*g, roll)
+		a = tenure.hear(*g, memberList)
 	}
-	if roll.edition() > g.Edition {
-		a.Roll = &roll
+	if memberList.edition() > g.Edition {
+		a.MemberList = &memberList
 	}
 	if lead, _ := v.mesh.Lead(g.from.Site()); lead == v.mesh.Self() {
 		a.Uses = v.finder.using()
@@ -220,11 +226,11 @@ func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
 	return &a, nil
 }
 
-// tipped names a node that knows a newer roll, if one has called.
+// tipped names a node that knows a newer member list, if one has called.
 func (v *Voter) tipped() []piece.Node {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.tip.Edition > v.roll.edition() {
+	if v.tip.Edition > v.memberList.edition() {
 		return []piece.Node{v.tip.from}
 	}
 	return nil
@@ -236,8 +242,8 @@ func (v *Voter) greet(ctx context.Context, nodes []piece.Node, g greeting, enoug
 		node piece.Node
 		answer
 	}
-	roll, _ := v.known()
-	g.Edition = roll.edition()
+	memberList, _ := v.known()
+	g.Edition = memberList.edition()
 	answers, results := map[piece.Node]answer{}, make(chan result, len(nodes))
 	for _, node := range nodes {
 		if _, twice := answers[node]; twice {
@@ -254,8 +260,8 @@ func (v *Voter) greet(ctx context.Context, nodes []piece.Node, g greeting, enoug
 	}
 	for range len(answers) {
 		r := <-results
-		if answers[r.node] = r.answer; r.Roll != nil {
-			v.learn(*r.Roll)
+		if answers[r.node] = r.answer; r.MemberList != nil {
+			v.learn(*r.MemberList)
 		}
 		if enough != nil && enough(r.answer) {
 			break
@@ -264,7 +270,7 @@ func (v *Voter) greet(ctx context.Context, nodes []piece.Node, g greeting, enoug
 	return answers
 }
 
-func (r Roll) nodes() (nodes []piece.Node) {
+func (r MemberList) nodes() (nodes []piece.Node) {
 	for _, m := range r.Members {
 		nodes = append(nodes, m.Node)
 	}
@@ -272,7 +278,7 @@ func (r Roll) nodes() (nodes []piece.Node) {
 }
 
 // nodesEver also has the members from before a restore.
-func (r Roll) nodesEver() []piece.Node {
+func (r MemberList) nodesEver() []piece.Node {
 	nodes := r.nodes()
 	for node := range strings.FieldsSeq(r.Former) {
 		nodes = append(nodes, piece.Node(node))
@@ -293,12 +299,12 @@ func (v *Voter) Standings(ctx context.Context) []Standing {
 	defer cancel()
 	asked, _ := v.known()
 	answers := v.greet(ctx, append(asked.nodes(), v.informants()...), greeting{}, nil)
-	roll, _ := v.known()
-	if !slices.Equal(roll.Members, asked.Members) {
-		answers = v.greet(ctx, roll.nodes(), greeting{}, nil)
+	memberList, _ := v.known()
+	if !slices.Equal(memberList.Members, asked.Members) {
+		answers = v.greet(ctx, memberList.nodes(), greeting{}, nil)
 	}
-	standings := make([]Standing, len(roll.Members))
-	for i, m := range roll.Members {
+	standings := make([]Standing, len(memberList.Members))
+	for i, m := range memberList.Members {
 		standings[i] = Standing{m, answers[m.Node].phaseOf(m.Seat)}
 	}
 	return standings
@@ -314,45 +320,38 @@ func (v *Voter) NeedsVoteOf(ctx context.Context, node piece.Node) bool {
 	return len(others) <= len(voters)/2
 }
 
-// An invitation is sent once, just after its seat was added to the roll.
+// An invitation is sent once, just after its seat was added to the member list.
 type invitation struct {
-	Seat Seat
-	Roll Roll
+	Seat       MemberID
+	MemberList MemberList
 }
 
 func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 	v.seating.Lock()
 	defer v.seating.Unlock()
-	if err := v.checkRival(in.Roll.Origin); err != nil {
+	if err := v.checkRival(in.MemberList.Origin); err != nil {
 		return nil, err
 	}
-	roll, old := v.known()
-	if v.ctx.Err() != nil || !in.Roll.has(in.Seat) || roll.edition() > in.Roll.edition() && !roll.has(in.Seat) {
+	memberList, old := v.known()
+	if v.ctx.Err() != nil || !in.MemberList.has(in.Seat) || memberList.edition() > in.MemberList.edition() && !memberList.has(in.Seat) {
 		return nil, fmt.Errorf("the invitation to seat %v is out of date", in.Seat)
 	}
 	if old != nil {
-		if old.seat == in.Seat || old.fit() && in.Roll.has(old.seat) {
+		if old.seat == in.Seat || old.fit() && in.MemberList.has(old.seat) {
 			return nil, fmt.Errorf("%s holds seat %v already", v.mesh.Self(), old.seat)
 		}
 		old.end()
 	}
-	if err := v.keepOverruled(in.Roll.Era); err != nil { // the invitation may be the first that it hears of a restore
+	if err := v.keepOverruled(in.MemberList.Era); err != nil { // the invitation may be the first that it hears of a restore
 		return nil, err
 	}
 	if err := v.giveUpSeat(); err != nil {
 		return nil, err
 	}
-	if err := writeNewSeat(v.config.Dir, in.Seat, in.Roll); err != nil {
+	if err := writeNewSeat(v.config.Dir, in.Seat, in.MemberList); err != nil {
 		return nil, err
 	}
-	v.learn(in.Roll)
+	v.learn(in.MemberList)
 	v.sit(in.Seat, true)
 	return &struct{}{}, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

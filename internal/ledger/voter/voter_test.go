@@ -14,8 +14,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
 
 // loseAWrite plays the story in which etcd loses an acknowledged write: one voter
@@ -38,6 +39,7 @@ func loseAWrite(c *cluster, spoil func(old piece.Node, rewind func())) (leader, 
 }
 
 func TestWithoutMarksAnOldDiskLosesAWrite(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	_, _, lagging := loseAWrite(c, func(old piece.Node, rewind func()) {
@@ -46,12 +48,13 @@ func TestWithoutMarksAnOldDiskLosesAWrite(t *testing.T) {
 		rewind()
 		c.check(writeMarks(path, current, true))
 	})
-	if _, err := c.shelf(lagging).Get(c.ctx, "acknowledged"); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := c.collection(lagging).Get(c.ctx, "acknowledged"); !errors.Is(err, ledger.ErrNotFound) {
 		t.Fatalf("got %v: this story no longer shows the fault that marks prevent", err)
 	}
 }
 
 func TestASpoiltDiskWaitsForTheLeader(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(c *cluster, old piece.Node, rewind func()){
 		"old":   func(_ *cluster, _ piece.Node, rewind func()) { rewind() },
@@ -76,6 +79,7 @@ func TestASpoiltDiskWaitsForTheLeader(t *testing.T) {
 }
 
 func TestTheMemoTellsAnOldDiskThatNoVoterCould(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCluster(t, "a/0")
 	c.memo = true
@@ -107,6 +111,7 @@ func TestPowerLossWithOneSiteStayingDown(t *testing.T) {
 }
 
 func TestADeadVoterIsReplacedFromItsSite(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "a/1", "b/0", "c/0")
 	c.write("a/1", "before")
@@ -126,6 +131,7 @@ func TestADeadVoterIsReplacedFromItsSite(t *testing.T) {
 }
 
 func TestSitesThatJoinGetVoters(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	nodes := []piece.Node{"a/0", "b/0", "c/0", "d/0"}
 	c := newCluster(t, nodes...)
@@ -147,12 +153,13 @@ func TestSitesThatJoinGetVoters(t *testing.T) {
 }
 
 func TestACutLinkIsGoneRound(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	leader, others := c.roles()
 	c.Cut(leader.Site(), others[0].Site())
 	c.write(leader, "far")
-	local := ledger.NewShelf[string](c.voters[others[0]].Ledger().Local(), "note")
+	local := ledger.NewCollection[string](c.voters[others[0]].Ledger().Local(), "note")
 	c.until("the voter behind the cut has the write", func() bool {
 		all, err := local.All(c.ctx)
 		return err == nil && len(all) == 1
@@ -160,6 +167,7 @@ func TestACutLinkIsGoneRound(t *testing.T) {
 }
 
 func TestACorruptRecordCostsTheSeat(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	c.write("a/0", "note")
@@ -176,6 +184,7 @@ func TestACorruptRecordCostsTheSeat(t *testing.T) {
 }
 
 func TestARottenKeyCostsTheSeat(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	// In the database, a tag and the revisions follow a record's key. Nothing follows that of a deletion.
 	for name, rot := range map[string]struct{ key, then string }{
@@ -187,7 +196,7 @@ func TestARottenKeyCostsTheSeat(t *testing.T) {
 			c := startCluster(t, "a/0", "b/0", "c/0")
 			c.write("a/0", "kept")
 			c.write("a/0", "gone")
-			c.check(c.shelf("a/0").Delete(c.ctx, "gone"))
+			c.check(c.collection("a/0").Delete(c.ctx, "gone"))
 			_, held := c.voters["a/0"].known()
 			path := c.awaitDatabase("a/0")
 			c.kill("a/0")
@@ -207,6 +216,7 @@ func TestARottenKeyCostsTheSeat(t *testing.T) {
 }
 
 func TestABackupOutlivesTheQuorum(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	nodes := []piece.Node{"a/0", "b/0", "c/0"}
 	c := startCluster(t, nodes...)
@@ -225,13 +235,14 @@ func TestABackupOutlivesTheQuorum(t *testing.T) {
 	c.settle("a/0", 3)
 	c.kill("a/0")
 	c.read("c/0", "saved")
-	if _, err := c.shelf("c/0").Get(c.ctx, "forgotten"); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := c.collection("c/0").Get(c.ctx, "forgotten"); !errors.Is(err, ledger.ErrNotFound) {
 		t.Fatalf("the voter of the old ledger still has its records: %v", err)
 	}
 }
 
 // A release that left the quota to etcd may have made the backup while it was full.
 func TestTheAlarmOfAFullDatabaseIsCleared(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0")
 	client, err := c.voters["a/0"].current(c.ctx)
@@ -268,10 +279,11 @@ func TestTheLastCopyCanGoOnAlone(t *testing.T) {
 }
 
 func TestAFollowedShelfComesBackWithTheSitesMember(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "a/1", "a/2", "b/0", "c/0")
 	var notes atomic.Int64
-	go c.shelf("a/2").Follow(c.ctx, func(all map[string]string) { notes.Store(int64(len(all))) })
+	go c.collection("a/2").Follow(c.ctx, func(all map[string]string) { notes.Store(int64(len(all))) })
 	c.write("b/0", "before")
 	c.until("the follower has one note", func() bool { return notes.Load() == 1 })
 	c.kill("a/0")
@@ -280,6 +292,7 @@ func TestAFollowedShelfComesBackWithTheSitesMember(t *testing.T) {
 }
 
 func TestThreeSitesOutliveTwoDisks(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "a/1", "b/0", "b/1", "c/0")
 	c.write("c/0", "before")
@@ -292,6 +305,7 @@ func TestThreeSitesOutliveTwoDisks(t *testing.T) {
 }
 
 func TestAMemberThatRestartsAloneServesOnlyLocalReads(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	c.write("a/0", "before")
@@ -300,11 +314,11 @@ func TestAMemberThatRestartsAloneServesOnlyLocalReads(t *testing.T) {
 	c.until("the member has a mark", func() bool { return held.mark() > 0 })
 	c.kill("a/0", "b/0", "c/0")
 	c.start("a/0")
-	_, err := ledger.NewShelf[string](c.voters["a/0"].Ledger().Local(), "note").Get(c.ctx, "before")
+	_, err := ledger.NewCollection[string](c.voters["a/0"].Ledger().Local(), "note").Get(c.ctx, "before")
 	c.check(err)
 	brief, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
-	if _, err := c.shelf("a/0").Get(brief, "before"); !errors.Is(err, ledger.ErrUnavailable) {
+	if _, err := c.collection("a/0").Get(brief, "before"); !errors.Is(err, ledger.ErrUnavailable) {
 		t.Fatalf("a read that must be current gave %v", err)
 	}
 	c.start("b/0")
@@ -314,12 +328,13 @@ func TestAMemberThatRestartsAloneServesOnlyLocalReads(t *testing.T) {
 // restoreAhead restores a node's own copy as a machine would whose clock is a day ahead.
 func (c *cluster) restoreAhead(node piece.Node) {
 	c.check(Restore(c.data(node), "", node, nil))
-	seat, roll, err := readSeat(c.data(node), node)
-	roll.Era += 24 * 60
-	c.check(errors.Join(err, writeSeat(c.data(node), seat, roll)))
+	seat, memberList, err := readSeat(c.data(node), node)
+	memberList.Era += 24 * 60
+	c.check(errors.Join(err, writeSeat(c.data(node), seat, memberList)))
 }
 
 func TestTheLatestRestoreCountsWhateverTheClocksSay(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCluster(t, "a/0", "b/0")
 	c.memo = true
@@ -346,28 +361,29 @@ func TestTheLatestRestoreCountsWhateverTheClocksSay(t *testing.T) {
 	c.check(Restore(c.data("b/0"), memo, "b/0", &backup))
 	c.start("b/0", "a/0")
 	c.until("the first restore has given way", func() bool {
-		roll, _ := c.voters["a/0"].known()
-		return roll.RestoredAt == "b/0"
+		memberList, _ := c.voters["a/0"].known()
+		return memberList.RestoredAt == "b/0"
 	})
-	if _, err := c.shelf("b/0").Get(c.ctx, "only in the first"); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := c.collection("b/0").Get(c.ctx, "only in the first"); !errors.Is(err, ledger.ErrNotFound) {
 		t.Fatalf("the second restore was thrown away: %v", err)
 	}
 }
 
 func TestOfTwoRestoresInOneMinuteNeitherIsThrownAway(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCluster(t, "a/0", "b/0")
 	c.start("a/0")
 	var backup bytes.Buffer
 	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
 	c.kill("a/0")
-	nodes, seats := []piece.Node{"a/0", "b/0"}, map[piece.Node]Seat{}
+	nodes, seats := []piece.Node{"a/0", "b/0"}, map[piece.Node]MemberID{}
 	for _, node := range nodes {
 		c.check(os.MkdirAll(filepath.Dir(c.data(node)), 0o700))
 		c.check(Restore(c.data(node), "", node, bytes.NewReader(backup.Bytes())))
-		seat, roll, err := readSeat(c.data(node), node)
-		seats[node], roll.Era = seat, 1000
-		c.check(errors.Join(err, writeSeat(c.data(node), seat, roll)))
+		seat, memberList, err := readSeat(c.data(node), node)
+		seats[node], memberList.Era = seat, 1000
+		c.check(errors.Join(err, writeSeat(c.data(node), seat, memberList)))
 	}
 	c.start(nodes...)
 	c.until("a node stops for the operator", func() bool {

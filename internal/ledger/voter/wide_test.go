@@ -18,12 +18,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // wide is seven voters, 200 ms apart.
@@ -189,7 +189,7 @@ func BenchmarkWipedVoter(b *testing.B) {
 		filling.Go(func() error {
 			value := make([]byte, size/records)
 			crand.Read(value)
-			return ledger.NewShelf[[]byte](leader.Ledger(), "filler").Put(b.Context(), fmt.Sprint(i), value)
+			return ledger.NewCollection[[]byte](leader.Ledger(), "filler").Put(b.Context(), fmt.Sprint(i), value)
 		})
 	}
 	must(0, filling.Wait())
@@ -200,10 +200,10 @@ func BenchmarkWipedVoter(b *testing.B) {
 				must(0, w.network.SetRate(network.Link{From: other, To: site}, mbps))
 			}
 		}
-		roll, _ := leader.known()
+		memberList, _ := leader.known()
 		seconds, _ := w.busiest(func() {
 			w.wipe[follower]()
-			for !slices.ContainsFunc(leader.Standings(b.Context()), func(s Standing) bool { return !roll.has(s.Seat) && !s.Learner && s.Phase == Serving }) {
+			for !slices.ContainsFunc(leader.Standings(b.Context()), func(s Standing) bool { return !memberList.has(s.Seat) && !s.Learner && s.Phase == Serving }) {
 				time.Sleep(time.Second)
 			}
 		})

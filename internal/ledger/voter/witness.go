@@ -8,8 +8,8 @@ package voter
 import (
 	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/mesh"
-	"braid/internal/piece"
 )
 
 func (v *Voter) sitesThatAre(standing mesh.Standing) []piece.Site {

@@ -8,8 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/mesh"
-	"braid/internal/piece"
 )
 
 // Site a stays, and site b is being drained.
@@ -41,11 +42,12 @@ func TestADrainingSiteLosesNoCopyBeforeItsWitnessServes(t *testing.T) {
 
 func (c *cluster) drain(site piece.Site) {
 	for _, v := range c.voters {
-		v.mesh.Enact(mesh.Decree{Name: string(site), Standing: mesh.Draining, Count: 1})
+		v.mesh.Enact(mesh.StatusChange{Name: string(site), Standing: mesh.Draining, Count: 1})
 	}
 }
 
 func TestADrainingSitesOnlyNodeCanRestoreTheLedgerBetweenItsSeats(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "a/1", "b/0")
 	c.write("a/0", "acknowledged")
@@ -76,8 +78,8 @@ func TestAMemberConfirmsNoWriteThatARestoreThereWouldMiss(t *testing.T) {
 	c := startCluster(t, "a/0", "a/1", "b/0")
 	c.write("a/0", "note")
 	c.awaitDatabase("b/0")
-	roll, _ := c.voters["b/0"].known()
-	confirms := func() bool { return *must(c.voters["b/0"].reach(c.ctx, &milestone{roll.Era, 2})) }
+	memberList, _ := c.voters["b/0"].known()
+	confirms := func() bool { return *must(c.voters["b/0"].reach(c.ctx, &milestone{memberList.Era, 2})) }
 	c.until("it confirms the write", confirms)
 	if c.check(os.WriteFile(c.data("b/0")+lastCopySuffix, nil, 0o600)); confirms() {
 		t.Error("it confirms a write while an older database is kept for a restore")
@@ -85,6 +87,7 @@ func TestAMemberConfirmsNoWriteThatARestoreThereWouldMiss(t *testing.T) {
 }
 
 func TestANodeKeepsNoAgeingCopyOnceAnotherSiteHasTheWitness(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	c.write("a/0", "note")
@@ -105,6 +108,7 @@ func TestANodeKeepsNoAgeingCopyOnceAnotherSiteHasTheWitness(t *testing.T) {
 
 // With the third site goes the vote of the second, which then needs a new seat as a learner.
 func TestTheSecondSiteCanRestoreTheLedgerWhileAThirdLeaves(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, standing := range []mesh.Standing{mesh.Draining, mesh.Removed} {
 		c := startCluster(t, "a/0", "b/0", "c/0")
@@ -117,7 +121,7 @@ func TestTheSecondSiteCanRestoreTheLedgerWhileAThirdLeaves(t *testing.T) {
 			c.voters[node].seating.Lock() // which keeps it from taking a new seat
 		}
 		for _, v := range c.voters {
-			v.mesh.Enact(mesh.Decree{Name: "b", Standing: standing, Count: 1})
+			v.mesh.Enact(mesh.StatusChange{Name: "b", Standing: standing, Count: 1})
 		}
 		var second piece.Node
 		c.until("one of the sites that stay has given up its seat", func() bool {

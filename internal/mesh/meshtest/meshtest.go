@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/mesh"
-	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // patience is how long a condition may take on a loaded machine.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"syscall"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A network joins nodes by real TCP connections, each through a proxy that can

@@ -36,6 +36,8 @@ type binder struct {
 	reads  map[string]int // how often each table's name appears
 	shared []*rel.Shared
 	steps  int
+	// sortKeys has the collation's key for each column that stands for a collated key of GROUP BY.
+	sortKeys map[*rel.Column]*rel.Expr
 }
 
 // A relation is a node with the names by which SQL may reach its columns.
@@ -67,7 +69,7 @@ func unnamed(columns []*rel.Column) []field {
 }
 
 func newBinder(t *rel.Typist, tree syntax.Node, tables []*rel.Table) *binder {
-	b := &binder{Typist: t, tables: tables, reads: map[string]int{}}
+	b := &binder{Typist: t, tables: tables, reads: map[string]int{}, sortKeys: map[*rel.Column]*rel.Expr{}}
 	tree.Walk(func(n syntax.Node) bool {
 		b.reads[syntax.Fold(n.Text("table_name"))]++
 		return true
@@ -134,7 +136,7 @@ func (b *binder) query(n syntax.Node, ctes *cte) relation {
 		return r
 	}
 	r, err := attempt(func() relation {
-		if Collates(n) {
+		if collatesBeyondTerms(n) {
 			giveUp("a collation")
 		}
 		switch n.Text("type") {
@@ -149,14 +151,6 @@ func (b *binder) query(n syntax.Node, ctes *cte) relation {
 		return b.opaque(n, ctes, err.Error())
 	}
 	return r
-}
-
-// Collates reports whether a collation may be at work. A column's collation is
-// not part of its type's name, so it would be lost between stages.
-func Collates(n syntax.Node) bool {
-	return n.Any(func(m syntax.Node) bool {
-		return m.Text("class") == "COLLATE" || syntax.Fold(m.Text("alias")) == "collation"
-	})
 }
 
 // renamed gives a relation a table's name, and its first columns new names.

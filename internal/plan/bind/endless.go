@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // limitedRecursion binds a query whose LIMIT may be what ends a recursive entry, and reports false for any

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 var comparisons = map[string]string{
@@ -20,11 +20,17 @@ var comparisons = map[string]string{
 }
 
 func (k *block) expr(n syntax.Node) *rel.Expr {
+	if key := k.repeatedKey(n); key != nil {
+		return key
+	}
 	switch n.Text("class") {
 	case "COLUMN_REF":
 		e := k.column(n.Texts("column_names"))
-		if k.inHaving && k.groupsByAll() { // DuckDB adds each column that HAVING reads to the keys
-			k.groups = append(k.groups, rel.Refs(rel.Among(k.node.Out, rel.Uses(e)))...)
+		if e.Any(k.isCollated) {
+			giveUp("a collation")
+		}
+		if k.inHaving && groupsByAll(k.tree) {
+			k.groupAlsoBy(e)
 		}
 		return e
 	case "CONSTANT":
@@ -175,8 +181,8 @@ func (k *block) spelled(path []string) string {
 func (k *block) havingColumn(f field) *rel.Expr {
 	column, alias := rel.Ref(f.column), k.alias(f.name)
 	switch {
-	case alias != nil && k.groupsByAll():
-	case alias == nil, slices.ContainsFunc(k.groups, column.Equal) && !k.hasTwoNames(f.column):
+	case alias != nil && groupsByAll(k.tree):
+	case alias == nil, slices.ContainsFunc(k.groups, column.Equal) && !hasTwoNames(k.fields, f.column):
 		return column
 	case slices.Contains(rel.Uses(k.groups...), f.column):
 		giveUp("an unclear name in HAVING, %s", f.name)
@@ -185,8 +191,8 @@ func (k *block) havingColumn(f field) *rel.Expr {
 }
 
 // hasTwoNames reports whether a column is two to DuckDB, which may group by only one of them.
-func (k *block) hasTwoNames(c *rel.Column) bool {
-	same := rel.Keep(k.fields, func(f field) bool { return f.column == c && !f.hidden })
+func hasTwoNames(fields []field, c *rel.Column) bool {
+	same := rel.Keep(fields, func(f field) bool { return f.column == c && !f.hidden })
 	return len(same) > 1
 }
 

@@ -2,6 +2,7 @@ package bind
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,15 +13,15 @@ import (
 
 // readGroups reads GROUP BY, and returns its sets as places in k.groups.
 func (k *block) readGroups() (sets [][]int) {
-	if k.groupsByAll() {
+	if groupsByAll(k.tree) {
 		k.groupByAll()
 		return nil
 	}
 	for _, n := range k.tree.Children("group_expressions") {
 		if place, ok := integer(n); ok {
-			k.groups = append(k.groups, k.itemAt(place))
+			k.groups = append(k.groups, k.sortKey(k.itemAt(place)))
 		} else {
-			k.groups = append(k.groups, k.expr(n))
+			k.groups = append(k.groups, k.sortKey(collatedKeys{k}.groupTerm(n)))
 		}
 	}
 	for _, set := range k.tree.List("group_sets") {
@@ -34,11 +35,15 @@ func (k *block) readGroups() (sets [][]int) {
 	return sets
 }
 
-func (k *block) groupsByAll() bool { return k.tree.Text("aggregate_handling") == "FORCE_AGGREGATES" }
+func groupsByAll(query syntax.Node) bool {
+	return query.Text("aggregate_handling") == "FORCE_AGGREGATES"
+}
 
 func (k *block) groupByAll() {
 	for _, it := range k.items {
 		switch {
+		case k.isCollated(it.expr):
+			k.groups = append(k.groups, k.sortKey(it.expr))
 		case !it.expr.IsConstant() && it.expr.Within(k.node.Out):
 			k.groups = append(k.groups, it.expr)
 		case slices.ContainsFunc(k.aggregates, func(a *rel.Aggregate) bool { return slices.Contains(rel.Uses(it.expr), a.Out) }):
@@ -49,6 +54,49 @@ func (k *block) groupByAll() {
 	if len(k.groups)+len(k.aggregates) == 0 {
 		giveUp("GROUP BY ALL of constants")
 	}
+}
+
+// repeatedKey finds the key of a GROUP BY ALL that a part of HAVING spells in the very same way, if no alias hides a name in it.
+func (k *block) repeatedKey(n syntax.Node) *rel.Expr {
+	if !k.inHaving || !groupsByAll(k.tree) || len(k.params) > 0 {
+		return nil
+	}
+	isAlias := func(name string) bool { return k.alias(name) != nil }
+	for _, it := range k.items {
+		if it.tree != nil && slices.Contains(k.groups, it.expr) && spelledAlike(it.tree, n) &&
+			!n.Any(func(m syntax.Node) bool { return slices.ContainsFunc(m.Texts("column_names"), isAlias) }) {
+			return it.expr
+		}
+	}
+	return nil
+}
+
+// spelledAlike compares two expressions but for their aliases and their places in the query.
+func spelledAlike(a, b syntax.Node) bool {
+	bare := func(n syntax.Node) syntax.Node {
+		n = n.Clone()
+		delete(n, "alias")
+		n.Walk(func(m syntax.Node) bool {
+			delete(m, "query_location")
+			delete(m, "query_location_length")
+			return true
+		})
+		return n
+	}
+	return a.Text("class") == b.Text("class") && reflect.DeepEqual(bare(a), bare(b))
+}
+
+// groupAlsoBy takes what any other name in HAVING stands for. DuckDB adds such a column to the keys, unless it
+// stands in an expression that it takes for a key's. Only DuckDB can say which further spellings it takes so.
+func (k *block) groupAlsoBy(e *rel.Expr) {
+	if slices.ContainsFunc(k.groups, e.Equal) {
+		return
+	}
+	columns := rel.Among(k.node.Out, rel.Uses(e))
+	if len(rel.Among(rel.Uses(k.groups...), columns)) > 0 {
+		giveUp("GROUP BY ALL with a HAVING that reads a key's column in another way")
+	}
+	k.groups = append(k.groups, rel.Refs(columns)...)
 }
 
 // aggregate reads a call of an aggregate function.
@@ -204,8 +252,12 @@ func (k *block) groupingSets(sets [][]int) {
 		giveUp("a constant or a subquery in grouping sets")
 	}
 	computed := rel.Keep(k.groups, func(e *rel.Expr) bool { return e.Column == nil })
-	if slices.ContainsFunc(rel.Uses(computed...), k.hasTwoNames) {
+	if slices.ContainsFunc(rel.Uses(computed...), func(c *rel.Column) bool { return hasTwoNames(k.fields, c) }) {
 		giveUp("a column under two names in grouping sets")
+	}
+	// A subquery reads the outer row by its columns, so it would compute such a key anew where a set has made the column NULL.
+	if len(sets) > 1 && len(k.postponed) > 0 && len(rel.Among(rel.Uses(computed...), n.Keys)) > 0 {
+		giveUp("a subquery beside grouping sets with one key that is computed from another")
 	}
 	if len(sets) > 1 && slices.ContainsFunc(k.fields, func(f field) bool {
 		return f.merge().coalesced && slices.Contains(n.Keys, f.column) && len(rel.Without(f.using.sources, n.Keys)) == 0

@@ -38,6 +38,7 @@ type item struct {
 	name    string
 	aliased bool
 	expr    *rel.Expr
+	tree    syntax.Node // nil if a star gave it
 }
 
 // newBlock binds a SELECT as far as its WHERE.
@@ -66,7 +67,7 @@ func (k *block) selectItem(n syntax.Node) {
 		k.star(n)
 		return
 	}
-	it := item{name: n.Text("alias"), aliased: n.Text("alias") != "", expr: k.expr(n)}
+	it := item{name: n.Text("alias"), aliased: n.Text("alias") != "", expr: collatedKeys{k}.term(n), tree: n}
 	if it.expr.Length() > maxItemLength {
 		giveUp("aliases that expand to very long SQL")
 	}
@@ -201,6 +202,7 @@ func (k *block) finish() relation {
 		qualify = []*rel.Expr{k.expr(clause)}
 	}
 	m := k.readModifiers()
+	collatedKeys{k}.sortByCollations(sets, m)
 	if len(k.groups)+len(k.aggregates)+len(having)+len(sets) > 0 {
 		k.group(sets)
 	}

@@ -169,7 +169,8 @@ func expressionShapes() map[string]object {
 		},
 		"FUNCTION": {
 			"type": oneOf("FUNCTION"), "function_name": text, "qualified_name": qualifiedName, "schema": text, "catalog": text,
-			"arguments": arguments, "filter": optional(expression), "order_bys": modifier, "distinct": flag, "is_operator": flag, "export_state": unset,
+			"arguments": arguments, "filter": optional(expression), "order_bys": modifier, "distinct": flag, "is_operator": flag,
+			"export_state": unset, "is_legacy_function_call": unset,
 		},
 		"WINDOW": {
 			"type": oneOf(strings.Fields(`WINDOW_AGGREGATE WINDOW_ROW_NUMBER WINDOW_RANK WINDOW_RANK_DENSE WINDOW_PERCENT_RANK WINDOW_CUME_DIST
@@ -177,7 +178,7 @@ func expressionShapes() map[string]object {
 			"function_name": text, "qualified_name": qualifiedName, "schema": unset, "catalog": unset,
 			"arguments": arguments, "arg_orders": orderTerms, "filter_expr": optional(expression), "distinct": flag,
 			"ignore_nulls": flag, "has_ignore_nulls": flag, // the second only says that the default may have been spelled out
-			"partitions": expressions, "orders": orderTerms, "offset_expr": unset, "default_expr": unset,
+			"partitions": expressions, "orders": orderTerms, "offset_expr": unset, "default_expr": unset, "is_legacy_function_call": unset,
 			"start": edge, "end": edge, "start_expr": optional(expression), "end_expr": optional(expression),
 			"exclude_clause": oneOf(slices.Collect(maps.Keys(exclusions))...),
 		},

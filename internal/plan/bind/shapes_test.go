@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
-	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )

@@ -186,7 +186,16 @@ func (k *block) simple() modifiers {
 		m.offset > 0 || m.limit == 0 {
 		giveUp("a correlated subquery with GROUP BY, OFFSET or a window")
 	}
+	needNoSubquery(k, rel.Terms(m.order))
 	return m
+}
+
+// needNoSubquery gives up if expressions that may go unread have a subquery. That would never be bound,
+// yet an aggregate of the block's columns within it gives the block exactly one row.
+func needNoSubquery(k *block, unread []*rel.Expr) {
+	if slices.ContainsFunc(unread, k.waits) {
+		giveUp("a subquery in the ORDER BY of a correlated one, or in the select list of a correlated EXISTS")
+	}
 }
 
 // rows binds the subquery of EXISTS or ANY.
@@ -204,6 +213,8 @@ func (k *block) rows(n syntax.Node) inner {
 		if !slices.ContainsFunc(s.values, func(e *rel.Expr) bool { return !e.Within(sub.node.Out) }) {
 			s.values = rel.Refs(sub.compute(s.values...))
 		}
+	} else {
+		needNoSubquery(sub, sub.itemExprs())
 	}
 	s.node = sub.node
 	return s

@@ -18,6 +18,7 @@ type window struct {
 	frame     *rel.Expr
 	framed    bool           // the function reads its frame, which an ORDER BY would change
 	byPlace   bool           // see goesByPlace
+	reach     *rel.Reach     // or nil
 	total     *rel.Aggregate // the same call, if its window is all rows
 }
 
@@ -44,6 +45,9 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 	}
 	w.partition, w.order = rel.Each(n.Children("partitions"), k.expr), k.order(n.Children("orders"))
 	w.framed = rel.Aggregators[name] || len(n.List("arg_orders")) > 0
+	if form == rel.Holes(len(args), ", ") {
+		w.reach = reachOf(n, name, args, w.frame)
+	}
 	w.byPlace = goesByPlace(n, name, w.frame)
 	if rel.Aggregators[name] && !rel.Orderly[name] && total.Call().Equal(w.call) && len(w.partition)+len(w.order) == 0 && w.frame == defaultFrame {
 		w.total = total
@@ -168,7 +172,7 @@ func (k *block) placeWindows() {
 		key := keys[rest[0]]
 		same, rest = rel.Part(rest, func(w *window) bool { return len(keys[w]) == len(key) && len(rel.Without(keys[w], key)) == 0 })
 		k.node = newWindow(k.node, key, outs(same)...)
-		k.node.OwnOrder = rel.All(same, hasOwnOrder)
+		k.node.OwnOrder, k.node.Reaches = rel.All(same, hasOwnOrder), reachesOf(same)
 	}
 	if order != nil && len(k.windows) > 0 && !slices.ContainsFunc(k.windows, sorts) {
 		k.node = k.asTheyCome(k.node)

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // A cte is one WITH entry, linked to those that it can see.

@@ -24,7 +24,7 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/ddl"
+	"braid/internal/base/ddl"
 	"braid/internal/plan/syntax"
 )
 

@@ -7,11 +7,12 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/ddl"
+	"braid/internal/base/ddl"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
+	"braid/internal/lab/tier"
 	"braid/internal/plan/expand"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // base comes before each case.
@@ -112,6 +113,7 @@ var cases = map[string]string{
 }
 
 func TestAnswersAreDuckDBs(t *testing.T) {
+	tier.Slow(t)
 	for name, script := range cases {
 		t.Run(name, func(t *testing.T) {
 			w := &world{t: t, real: open(t), flat: open(t), defined: map[ddl.Key]ddl.Definition{}}
@@ -227,6 +229,7 @@ func answer(db *duck.DB, sql string) (string, error) {
 }
 
 func TestDefinitionsThatDoubleAreRefused(t *testing.T) {
+	tier.Slow(t)
 	w := &world{t: t, flat: open(t), defined: map[ddl.Key]ddl.Definition{}}
 	for i := range 40 {
 		d := ddl.Definition{Kind: ddl.View, Schema: ddl.Public, Name: fmt.Sprint("v", i), Query: fmt.Sprintf("FROM v%d UNION FROM v%[1]d", i+1)}

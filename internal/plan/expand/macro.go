@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/ddl"
+	"braid/internal/base/ddl"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // macro finds the macro that a call means, and its arguments. In x.f(y), x is a schema if it has such a

@@ -19,11 +19,11 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/period"
-	"braid/internal/piece"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // A Filter is some conditions that one reading of a table must all meet.
@@ -97,9 +97,8 @@ type fact struct {
 	column piece.Column
 	// values has the one value or, under Iceberg's hidden partitioning, the start, the middle and the end of a range.
 	values []string
-	// length is that of the range, up to two days, and seconds is all of it.
-	length  time.Duration
-	seconds int
+	// length is that of the range, up to two days.
+	length time.Duration
 }
 
 // factsOf reads a partition's name. A NULL gives no fact, which errs towards reading it.
@@ -124,7 +123,7 @@ func factsOf(partition string, columns map[string]piece.Column) (facts []fact) {
 			if p, dated := period.Parse(term); dated {
 				length := p.End.Sub(p.Start)
 				values := []string{p.Start.Format(layout), p.Start.Add(length / 2).Format(layout), p.End.Add(-time.Microsecond).Format(layout)}
-				facts = append(facts, fact{source, values, min(length, 2*day), int(length.Seconds())})
+				facts = append(facts, fact{source, values, min(length, 2*day)})
 			}
 		}
 	}
@@ -133,14 +132,13 @@ func factsOf(partition string, columns map[string]piece.Column) (facts []fact) {
 
 // A batch is the partitions whose names give the same columns.
 type batch struct {
-	facts   map[string]fact // of the first, by rowColumn
-	places  []int
-	rows    [][]string
-	seconds []int // of each row's longest range
+	facts  map[string]fact // of the first, by rowColumn
+	places []int
+	rows   [][]string
 	// selected makes columns of a row's values.
 	selected, names []string
-	// opaque has the conditions on a range that had to count as true.
-	opaque []opaqueCond
+	// undecided says that a condition on a range had to count as true.
+	undecided bool
 }
 
 func (b *batch) add(place int, facts []fact) {
@@ -158,7 +156,7 @@ func (b *batch) add(place int, facts []fact) {
 			b.facts[name] = f
 		}
 	}
-	b.places, b.rows, b.seconds = append(b.places, place), append(b.rows, row), append(b.seconds, secondsOf(facts))
+	b.places, b.rows = append(b.places, place), append(b.rows, row)
 }
 
 // read gives NULL for a value that does not fit its column, or that the column would round. A failed load may have such a value.
@@ -184,7 +182,7 @@ func sample(column string, i int) string {
 
 // Passing keeps the partitions that the filter is not seen to rule out. A name may give only some of the table's partition columns.
 func (f Filter) Passing(ask syntax.Ask, columns []piece.Column, partitions []string) []string {
-	passed, _ := f.try(ask, columns, partitions, nil)
+	passed, _ := f.try(ask, columns, partitions, false)
 	return passed
 }
 
@@ -196,10 +194,10 @@ func columnsByName(columns []piece.Column) map[string]piece.Column {
 	return byName
 }
 
-// try also gives the opaque conditions on a range, for the batch that has most. If it is to scan those, its answer proves nothing; see Naming.
-func (f Filter) try(ask syntax.Ask, columns []piece.Column, partitions []string, scan *scan) (passed []string, opaque []opaqueCond) {
+// try also reports whether a condition on a range was undecided. If it is probing those, a partition that fails may yet be read; see Asking.
+func (f Filter) try(ask syntax.Ask, columns []piece.Column, partitions []string, probing bool) (passed []string, undecided bool) {
 	if len(f.conds) == 0 {
-		return slices.Clone(partitions), nil
+		return slices.Clone(partitions), false
 	}
 	byName, batches := columnsByName(columns), map[string]*batch{}
 	for place, partition := range partitions {
@@ -212,19 +210,17 @@ func (f Filter) try(ask syntax.Ask, columns []piece.Column, partitions []string,
 	}
 	ruledOut := map[int]bool{}
 	for _, shape := range slices.Sorted(maps.Keys(batches)) {
-		for _, place := range (trial{ask, f, batches[shape], scan}).ruledOut() {
+		for _, place := range (trial{ask, f, batches[shape], probing}).ruledOut() {
 			ruledOut[place] = true
 		}
-		if met := batches[shape].opaque; len(met) > len(opaque) {
-			opaque = met
-		}
+		undecided = undecided || batches[shape].undecided
 	}
 	for place, partition := range partitions {
 		if !ruledOut[place] {
 			passed = append(passed, partition)
 		}
 	}
-	return passed, opaque
+	return passed, undecided
 }
 
 // A trial tries a filter on a batch.
@@ -232,7 +228,7 @@ type trial struct {
 	ask syntax.Ask
 	Filter
 	*batch
-	*scan // nil unless it is to scan
+	probing bool
 }
 
 // ruledOut gives the places of the partitions that fail the filter. If DuckDB cannot evaluate all of
@@ -241,7 +237,6 @@ func (t trial) ruledOut() (places []int) {
 	all := allOf(t.conds...)
 	rows, err := t.evaluate(t.mayHold(all, func(string) bool { return true }))
 	if err != nil {
-		t.opaque = nil // they are met again
 		rows, err = t.evaluate(t.mayHold(all, func(test string) bool { _, err := t.evaluate(test); return err == nil }))
 	}
 	for _, row := range rows {
@@ -259,22 +254,17 @@ func (t trial) evaluate(test string) ([][]string, error) {
 		return nil, nil
 	}
 	unfit := rel.Keep(t.names, func(name string) bool { return strings.Contains(test, name) })
-	return t.askOver(test, scanStep, "", fmt.Sprintf("GROUP BY %s HAVING NOT bool_or(%s)", sqltext.Name(rowPrefix), strings.Join(append(unfit, "("+test+")"), " IS NULL OR ")))
-}
-
-// askOver selects each row's number and any further items, from all that a test reads. Clauses follow the FROM.
-func (t trial) askOver(test string, step int, items, clauses string) ([][]string, error) {
 	from := fmt.Sprintf(`(SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]')) WITH ORDINALITY partitions(facts, place))`,
 		strings.Join(append([]string{"place AS " + sqltext.Name(rowPrefix)}, t.selected...), ", "))
-	instants, constants := t.instantsFor(test, step), t.constantsOf(test)
-	if instants != "" && constants != "" { // one limit for them all, since their rows multiply
-		constants = fmt.Sprintf("(FROM %s LIMIT %d)", constants, mostScannedRows)
-	}
-	if constants != "" {
+	if constants := t.constantsOf(test); constants != "" {
 		from += ", " + constants
 	}
+	if strings.Contains(test, probeShare) {
+		from += ", " + probeShares
+	}
 	rows, _ := json.Marshal(rel.Each(t.rows, func(row []string) []string { return append(row, "") })) // strings cannot fail
-	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR%s FROM %s %s", sqltext.Name(rowPrefix), items, from+instants, clauses), string(rows))
+	passes := strings.Join(append(unfit, "("+test+")"), " IS NULL OR ")
+	return t.ask(fmt.Sprintf("SELECT %s::VARCHAR FROM %s GROUP BY %[1]s HAVING NOT bool_or(%[3]s)", sqltext.Name(rowPrefix), from, passes), string(rows))
 }
 
 // constantsOf lists, as a FROM does, the constants that some SQL reads.

@@ -15,10 +15,10 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 var (
@@ -363,4 +363,12 @@ func withDaysBetween(values []string) []string {
 		}
 	}
 	return all
+}
+
+func setOf(names []string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
 }

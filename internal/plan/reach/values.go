@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/syntax"
 )
 
@@ -32,6 +32,8 @@ type State struct {
 	Merge *Expr
 	// Fold names Merge, if that is of a simple kind.
 	Fold piece.Fold
+	// OfRow, if it is set, gives without aggregating what Def would for a single row, once it is cast to the column's type.
+	OfRow *Expr
 }
 
 // folds are the merges that a task can do on sorted rows, without DuckDB. A count's coalesce
@@ -85,6 +87,9 @@ var (
 
 	// selfMerging aggregates of one argument merge by being applied again.
 	selfMerging = syntax.Set("sum min max bool_and bool_or bit_and bit_or bit_xor any_value product")
+
+	// digested are the types whose approx_quantile travels as DuckDB's t-digest.
+	digested = syntax.Set("SMALLINT INTEGER BIGINT DOUBLE")
 )
 
 const (
@@ -92,6 +97,8 @@ const (
 	covariance = "STRUCT(count UBIGINT, meanx DOUBLE, meany DOUBLE, co_moment DOUBLE)"
 	slope      = "STRUCT(cov_pop " + covariance + ", var_pop " + spread + ")"
 	correlated = "STRUCT(cov_pop " + covariance + ", dev_pop_x " + spread + ", dev_pop_y " + spread + ")"
+	digest     = "STRUCT(count UBIGINT, min DOUBLE, max DOUBLE, centroids STRUCT(mean DOUBLE, weight DOUBLE)[])"
+	kahan      = "STRUCT(value DOUBLE, err DOUBLE)"
 	moments    = "STRUCT(n UBIGINT, mean DOUBLE, m2 DOUBLE, m3 DOUBLE"
 )
 
@@ -100,6 +107,7 @@ const (
 var exported = map[string]string{
 	"stddev": spread, "stddev_samp": spread, "stddev_pop": spread, "sem": spread,
 	"variance": spread, "var_samp": spread, "var_pop": spread,
+	"fsum": kahan, "kahan_sum": kahan, "sumkahan": kahan, "favg": "STRUCT(count UBIGINT, value DOUBLE, err DOUBLE)",
 	"covar_pop": covariance, "covar_samp": covariance, "corr": correlated,
 	"skewness": moments + ")", "kurtosis": moments + ", m4 DOUBLE)", "kurtosis_pop": moments + ", m4 DOUBLE)",
 	"regr_slope":     slope,
@@ -124,16 +132,26 @@ func (t *Typist) Decompose(a *Aggregate) {
 		a.Final = Cast(d.count(name, a.Args...), a.Out.Type)
 	case name == "count_if", name == "countif":
 		a.Final = d.state(d.call(name, a.Args...), "sum(?)")
+		d.ofRow(Cast(a.Args[0], "BOOLEAN"), "NULL")
 	case one && selfMerging[name]:
 		a.Final = d.state(d.call(name, a.Args...), name+"(?)")
+		d.ofRow(a.Args[0], "NULL")
 	case one && (name == "first" || name == "last" || name == "arbitrary"):
-		a.Final = SQL("(?).v", d.state(d.call("any_value", SQL("{v: ?}", a.Args...)), "any_value(?)"))
+		row := SQL("{v: ?}", a.Args...)
+		a.Final = SQL("(?).v", d.state(d.call("any_value", row), "any_value(?)"))
+		d.ofRow(row, "NULL")
 	case len(a.Args) == 2 && extremes[name] != "":
 		d.extreme(extremes[name])
+	case len(a.Args) == 3 && extremes[name] != "":
+		d.best(strings.TrimPrefix(extremes[name], "arg_"))
+	case len(a.Args) == 2 && (name == "min" || name == "max"):
+		d.best(name)
 	case name == "avg", name == "mean":
 		d.average()
 	case name == "approx_count_distinct":
 		d.export("STRUCT(precision UTINYINT, registers UTINYINT[])", "'BIGINT'")
+	case name == "approx_quantile" && len(a.Args) == 2 && a.Args[1].Op == Literal && digested[a.Out.Type]:
+		d.export(digest, "'"+a.Out.Type+"', 'FLOAT'", SQL("NULL"), Cast(a.Args[1], "FLOAT"))
 	case exported[name] != "":
 		d.export(exported[name], strings.Join(slices.Repeat([]string{"'DOUBLE'"}, len(a.Args)), ", "))
 	}
@@ -151,12 +169,26 @@ func (d decomposer) call(function string, args ...*Expr) *Expr {
 // state adds a state, and returns a reference to it.
 func (d decomposer) state(partial *Expr, merge string) *Expr {
 	c := d.Column(d.Function, partial)
-	d.States = append(d.States, State{c, SQL(merge, slices.Repeat([]*Expr{Ref(c)}, strings.Count(merge, "?"))...), folds[merge]})
+	d.States = append(d.States, State{c, SQL(merge, slices.Repeat([]*Expr{Ref(c)}, strings.Count(merge, "?"))...), folds[merge], nil})
 	return Ref(c)
 }
 
+// ofRow says that a single row's last state is the value, if the row passes the filter and none of the operands is NULL.
+func (d decomposer) ofRow(value *Expr, otherwise string, operands ...*Expr) {
+	conds := Each(operands, func(e *Expr) *Expr { return Postfix(e, IsNotNull) })
+	if d.Filter != nil {
+		conds = append(conds, d.Filter)
+	}
+	if len(conds) > 0 {
+		value = SQL("CASE WHEN ? THEN ? ELSE "+otherwise+" END", And(conds...), value)
+	}
+	d.States[len(d.States)-1].OfRow = value
+}
+
 func (d decomposer) count(function string, args ...*Expr) *Expr {
-	return d.state(Cast(d.call(function, args...), "BIGINT"), mergeCounts)
+	count := d.state(Cast(d.call(function, args...), "BIGINT"), mergeCounts)
+	d.ofRow(SQL("1"), "0", args...)
+	return count
 }
 
 var extremes = map[string]string{
@@ -169,6 +201,34 @@ func (d decomposer) extreme(function string) {
 	value, by := d.Args[0], d.Args[1]
 	row := SQL("CASE WHEN ? IS NOT NULL THEN {v: ?, k: ?} END", value, value, by)
 	d.Final = SQL("(?).v", d.state(d.call(function, row, by), function+"(?, (?).k)"))
+	d.ofRow(row, "NULL", by)
+}
+
+// best keeps the n best rows of max(k, n) or arg_max(v, k, n), or of their twins with min. The state has a list of keys
+// and a list of values, both best first. One list of structs would lose the sign of a zero.
+func (d decomposer) best(function string) {
+	value, by, n := d.Args[0], d.Args[len(d.Args)-2], d.Args[len(d.Args)-1]
+	if value.Column == nil || by.Column == nil || !n.IsConstant() || !IsPlain(by.Column.Type) && !IsFloat(by.Column.Type) {
+		return
+	}
+	own, counts := d.call(d.Function, d.Args...), Postfix(value, IsNotNull)
+	if d.Filter != nil {
+		counts = And(counts, d.Filter)
+	}
+	c := d.Column(d.Function, SQL("{k: ?}", own))
+	all := func(field string) *Expr {
+		return SQL("flatten(list_transform(list(?) FILTER (WHERE (?).k IS NOT NULL), lambda part: part."+field+"))", Ref(c), Ref(c))
+	}
+	direction := map[string]string{"min": "ASC", "max": "DESC"}[function]
+	places := SQL("list_grade_up(?, '"+direction+"')[:TRY_CAST(? AS BIGINT)]", all("k"), n)
+	keys := Call("list_select", all("k"), places)
+	state := State{Column: c, Merge: SQL("{k: ?}", keys)}
+	d.Final = SQL("(?).k", Ref(c))
+	if len(d.Args) == 3 {
+		c.Def = SQL("{k: ?, v: ?}", filtered(Call(function, by, n), counts), own)
+		state.Merge, d.Final = SQL("{k: ?, v: ?}", keys, Call("list_select", all("v"), places)), SQL("(?).v", Ref(c))
+	}
+	d.States = []State{state}
 }
 
 // firstInOrder keeps the one row that first(x ORDER BY ...) or last would pick.
@@ -187,6 +247,14 @@ func (d decomposer) firstInOrder() {
 	d.Final = SQL("(?).v", d.state(row.Call(), merge))
 }
 
+const ticks = "STRUCT(count UBIGINT, value HUGEINT)"
+
+// timeAverages gives the layout of DuckDB's own state for an average of each type of time.
+var timeAverages = map[string]string{
+	"INTERVAL": "STRUCT(count BIGINT, value INTERVAL)",
+	"DATE":     ticks, "TIME": ticks, "TIMESTAMP": ticks, "TIMESTAMP WITH TIME ZONE": ticks,
+}
+
 // average sends a sum and a count. DuckDB divides exact sums in more precision
 // than a DOUBLE has, so the last step rebuilds its state and lets it do that.
 func (d decomposer) average() {
@@ -194,10 +262,15 @@ func (d decomposer) average() {
 		return
 	}
 	typ := d.Args[0].Column.Type
+	if layout := timeAverages[typ]; layout != "" {
+		d.export(layout, "'"+d.Out.Type+"'") // DuckDB averages dates as timestamps
+	}
 	if !IsFloat(typ) && !IsInteger(typ) && !IsDecimal(typ) {
 		return
 	}
-	sum, count := d.state(d.call("sum", d.Args...), "sum(?)"), d.count("count", d.Args...)
+	sum := d.state(d.call("sum", d.Args...), "sum(?)")
+	d.ofRow(d.Args[0], "NULL")
+	count := d.count("count", d.Args...)
 	switch {
 	case IsFloat(typ):
 		d.Final = Infix("/", sum, count)
@@ -212,8 +285,12 @@ func (d decomposer) average() {
 	d.Final = SQL("finalize(to_aggregate_state({count: CAST(? AS UBIGINT), value: ?}, 'avg', ['"+typ+"']))", count, sum)
 }
 
-func (d decomposer) export(layout, signature string) {
-	restore := fmt.Sprintf("to_aggregate_state(?, '%s', [%s])", d.Function, signature)
+func (d decomposer) export(layout, signature string, constants ...*Expr) {
+	bound := ""
+	if len(constants) > 0 {
+		bound = ", [" + List(constants) + "]"
+	}
+	restore := fmt.Sprintf("to_aggregate_state(?, '%s', [%s]%s)", d.Function, signature, bound)
 	partial := Cast(SQL("? EXPORT_STATE", d.call(d.Function, d.Args...)), layout)
 	d.Final = SQL("finalize("+restore+")", d.state(partial, "CAST(combine_aggr("+restore+") AS "+layout+")"))
 }

@@ -45,3 +45,7 @@ func TypeWidth(typ string) float64 {
 	}
 	return 12 + 4*float64(strings.Count(typ, ","))
 }
+
+// leastRowWidth is the fewest bytes that a row is guessed to take. A column that counts upwards takes almost none in its splits,
+// but far more once its rows are filtered or sorted by another key, and every row must be sorted too (journal/kernel-cpu.md).
+const leastRowWidth = 1

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 // An Expr is an immutable scalar expression. The planner understands a few

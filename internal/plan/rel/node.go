@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 )
 
 // An Op is what a node does to its inputs' rows.
@@ -90,6 +90,26 @@ type WindowSpec struct {
 	OwnOrder bool
 	// MaxRank, if it is positive, is the rank beyond which no row is of use.
 	MaxRank int64
+	// Reaches has those of the computed columns whose functions have an ORDER BY and a simple frame.
+	Reaches map[*Column]Reach
+}
+
+// A Reach says which rows a window function reads: so many Before and After a row, or, if it is Running, all up to the row or its last peer.
+type Reach struct {
+	Before, After int64
+	Running       bool
+	Tiles         int64 // of ntile
+	// Order is as it was bound. Read it with OrderOf.
+	Order []Order
+}
+
+// OrderOf gives the ORDER BY of the function's present definition, in which terms may have been rewritten.
+func (r Reach) OrderOf(def *Expr) []Order {
+	order, terms := slices.Clone(r.Order), def.Args[1].Args
+	for i := range order {
+		order[i].Expr = terms[len(terms)-len(order)+i]
+	}
+	return order
 }
 
 // A SortSpec is an ORDER BY, an OFFSET and a LIMIT.

@@ -114,6 +114,10 @@ func Selectivity(conds []*Expr) Size {
 	spans := map[*Column][2]float64{}
 	for _, cond := range slices.Concat(Each(conds, (*Expr).Bounds)...) {
 		c, op, constant := cond.Comparison()
+		// A job is planned from the loads that it reads. If those have one day, then day = '2027-01-04' keeps all their rows.
+		if c != nil && c.Distinct == 1 && c.TableRows > 1 && c.Def == nil {
+			continue
+		}
 		at, known := number(constant)
 		if c == nil || !known || c.Min >= c.Max || op == "=" || op == "<>" {
 			share = share.Times(selectivity(cond))
@@ -230,5 +234,5 @@ func Width(columns []*Column) float64 {
 	for _, c := range columns {
 		width += c.Width
 	}
-	return width
+	return max(width, leastRowWidth)
 }

@@ -6,7 +6,7 @@
 //
 // To add one, declare a Rule beside the code that applies it, call Trace.Add where that code
 // commits to the change, and put it in its package's list. The tests of package plan then
-// fail until the rule has a near miss in rules_test.go and a line in docs/sql.md.
+// fail until the rule has a near miss in rules_test.go and a line in docs/planner.md.
 //
 // The examples use these tables. Each site holds the orders of one region.
 //
@@ -18,12 +18,12 @@ package rule
 import (
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A Rule is one way in which the planner improves a query.
 type Rule struct {
-	// Name is how `braid explain` and docs/sql.md call it.
+	// Name is how `braid explain` and docs/planner.md call it.
 	Name string
 	// Why says what the rule gains, and why the answer stays the same.
 	Why string

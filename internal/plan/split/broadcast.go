@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -41,9 +41,9 @@ func (s *splitter) collect(f *flow, what string, key []*rel.Column, distinct boo
 	switch {
 	case fresh && distinct && len(f.columns) > 0:
 		rows, combine := s.aggregatePartially(*f, f.columns, nil)
-		g.parts = alike(s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), ""), key)
+		g.parts = alike(s.Residency, s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), ""), key)
 	case fresh:
-		g.parts = alike(s.exchange(*f, "gather "+what, rel.Merge(key), combiner{}), key)
+		g.parts = alike(s.Residency, s.exchange(*f, "gather "+what, rel.Merge(key), combiner{}), key)
 	}
 	rows := g.parts.size.Rows
 	g.parts, g.bytes = s.close(g.parts), rows*rel.Width(f.columns)
@@ -70,11 +70,11 @@ func (s *splitter) collect(f *flow, what string, key []*rel.Column, distinct boo
 
 // alike makes the same rows the same file, whichever query gathers them and in
 // whatever order their pieces come. A site that has that file is not sent it again.
-func alike(f flow, key []*rel.Column) flow {
+func alike(r Residency, f flow, key []*rel.Column) flow {
 	stored := slices.Clone(f.columns)
 	for i, c := range f.columns {
 		if c.Label != "" { // its name is the query's own
-			stored[i] = &rel.Column{Name: fmt.Sprint("copied", i), Type: c.Type, Loose: c.Loose}
+			stored[i] = r.derive(&rel.Column{Name: fmt.Sprint("copied", i), Type: c.Type, Loose: c.Loose}, c)
 		}
 	}
 	if order := rel.Merge(key, rel.Keep(f.columns, func(c *rel.Column) bool { return rel.IsPlain(c.Type) })); len(order) > 0 {
@@ -130,7 +130,7 @@ func (s *splitter) meet(f flow, g broadcast, m meeting, applied *rule.Trace) (fl
 	if !g.large {
 		return m.inEachTask(f, g.whole), true
 	}
-	site, each := s.site(), &rel.Column{Name: "for_share", Type: home[0].Type}
+	site, each := s.site(), s.derive(&rel.Column{Name: "for_share", Type: home[0].Type})
 	tagged := slices.Concat(f.columns, []*rel.Column{site})
 	f = s.stored(f).query(tagged, computing(tagged, []*rel.Column{site}), "")
 	tagged = slices.Concat(g.parts.columns, []*rel.Column{each})
@@ -152,7 +152,8 @@ func (s *splitter) meet(f flow, g broadcast, m meeting, applied *rule.Trace) (fl
 // are no more numbers than the sites reckoned with. Another stage may number them
 // otherwise, so it is drawn once for each row.
 func (s *splitter) site() *rel.Column {
-	return &rel.Column{Name: home[0].Name, Type: home[0].Type, Def: rel.SQL(fmt.Sprint("? % ", s.sites), home[0].Def), Shape: home[0].Shape}
+	number := rel.SQL(fmt.Sprint("? % ", s.sites), home[0].Def)
+	return s.derive(&rel.Column{Name: home[0].Name, Type: home[0].Type, Def: number, Shape: home[0].Shape})
 }
 
 // source names a flow's rows for people.

@@ -35,6 +35,9 @@ const (
 const (
 	// manyKeys are enough distinct keys to cut into even groups.
 	manyKeys = 1000
+	// leastUngroupedKeys are the fewest for which a map may leave its grouping to the sorter. A hash table of fewer
+	// stays in the processor's cache (journal/kernel-cpu.md).
+	leastUngroupedKeys = 100_000
 	// fewGroups of an aggregation cannot be shared out evenly among the sites.
 	fewGroups = 64
 	// reshuffleShare of a side on one hot key is worth one more shuffle of all its rows. The cluster's
@@ -63,6 +66,9 @@ const (
 	// maxFilterBytes is what a node can keep in its page cache, once for all its slots. A filter of more
 	// than 480 million keys gets coarser to fit, and one of over 2 billion is partitioned (journal/cliffs.md).
 	maxFilterBytes = 1 << 30
+	// A filter's key is hashed, shuffled and added for about the processor time that rowsPerFilterKey rows take to be
+	// shuffled and joined. Wide rows count as one for each bytesPerRow (journal/kernel-cpu.md).
+	rowsPerFilterKey, bytesPerRow = 2, 16
 	// maxPassing is the greatest share of rows that a filter may be expected to pass. Counts
 	// of distinct values are too rough to believe in a smaller gain.
 	maxPassing = 0.6
@@ -91,4 +97,14 @@ const (
 	maxTerms = 8
 	// maxListed constants of an IN are compared with statistics. A longer list would triple the size of a stage.
 	maxListed = 200
+)
+
+// These cut a window into ranges.
+const (
+	// largePartitionRows take one task about as long as the two or three more stages do.
+	largePartitionRows = 4e6
+	// spanRows is far less than a task can hold, so that groups can be made even from ranges that are not.
+	spanRows               = 250e3
+	fewestSpans, mostSpans = 16, 1 << 14
+	samplesPerSpan         = 8
 )

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 )
 
@@ -47,5 +47,5 @@ func (s *splitter) demands(stages []closed) (all []piece.Demand) {
 }
 
 func (c closed) staysHome() bool {
-	return len(c.sides) > 0 && rel.All(c.sides, func(s side) bool { return len(s.key) > 0 && s.key[0].Local })
+	return len(c.sides) > 0 && !c.Hashed && rel.All(c.sides, func(s side) bool { return len(s.key) > 0 && s.key[0].Local })
 }

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
-	"braid/internal/sqltext"
 )
 
 // A draft is a stage that can still take on more work. Its key may be
@@ -21,6 +21,7 @@ type draft struct {
 	steps   []string
 	warning string
 	filter  *piece.Filter // if its output is one
+	ordered bool          // its groups must follow an ORDER BY
 }
 
 // A term is one column of a draft's key.
@@ -64,6 +65,15 @@ func (d *draft) bytes() (bytes float64) {
 		}
 	}
 	return bytes
+}
+
+func (d *draft) rows() (rows float64) {
+	if d != nil {
+		for _, side := range d.sides {
+			rows += side.bytes / rel.Width(side.columns)
+		}
+	}
+	return rows
 }
 
 // exchange begins a stage that brings rows with equal keys together. Combine,
@@ -115,6 +125,9 @@ func merge(flows ...flow) (merged flow, rows []string) {
 
 // together brings all rows of the flows to one reducer.
 func (s *splitter) together(step string, flows ...flow) (merged flow, rows []string) {
+	if s.clash(flows...) {
+		flows = rel.Each(flows, s.close)
+	}
 	merged, rows = merge(rel.Each(flows, func(f flow) flow {
 		if f, ok := s.regrouped(s.settled(f), nil); ok {
 			return f
@@ -203,8 +216,8 @@ func (s *splitter) rekey(f flow, columns []*rel.Column) (flow, bool) {
 }
 
 // detourBytes is stageBytes for the rules that spare the processors nothing, and so must
-// gain on the links all the time that their stages take. A semi-join filter needs no such
-// test: the rows that it drops are not sorted and coded either.
+// gain on the links all the time that their stages take. A semi-join filter may pay
+// without that, since the rows that it drops are not sorted and coded either.
 func (s *splitter) detourBytes() float64 { return max(stageBytes, stageSeconds*float64(s.Rate)) }
 
 // fits reports whether a flow's stage is small enough for one reducer.
@@ -260,13 +273,17 @@ func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	c := closed{sides: d.sides, output: f.likelyBytes(), warning: d.warning}
 	c.Stage = piece.Stage{Reduce: sqltext.Query(b.rows), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0, Filter: d.filter, TimeZone: s.TimeZone}
 	read := 1.0
-	for i, side := range d.sides {
+	for _, side := range d.sides {
 		c.Sides, read = append(c.Sides, d.finish(side)), read+side.likely
+	}
+	s.confine(&c, d, f.columns, s.closed)
+	for i, side := range d.sides {
 		c.Reduce = strings.ReplaceAll(c.Reduce, side.view, fmt.Sprint("side", i))
 	}
 	c.ID = piece.Name(c.Stage) // before the guesses, which change while the stage does not
 	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(c.output/read, maxYield)
-	c.Extremes = extremes(d.sides)
+	c.SideBytes = rel.Each(d.sides, func(s side) int64 { return int64(min(s.likely, rel.Unknown)) })
+	c.Extremes, c.Ungrouped = extremes(d.sides), ungroupedMaps(d.sides)
 	s.closed = append(s.closed, c)
 	return c.ID
 }

@@ -3,7 +3,7 @@ package split
 import (
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 	"braid/internal/plan/syntax"

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 )
 
@@ -29,6 +29,8 @@ type branch struct {
 	wholes []piece.ID
 	// asStored says that the rows are the parts of the stage from, with no SQL to be run on them.
 	asStored bool
+	// ungrouped, if it is set, is another way to get the rows.
+	ungrouped ungrouped
 }
 
 func (f flow) isInline() bool {
@@ -40,16 +42,18 @@ func (f flow) isTogether() bool { return f.isInline() || f.draft != nil && len(f
 
 func (f flow) bytes() float64 { return f.size.Rows * rel.Width(f.columns) }
 
-// likelyBytes lies between the guess and the hope, as the truth mostly does.
-func (f flow) likelyBytes() float64 {
-	return math.Sqrt(f.size.Rows*max(f.size.Low, f.size.Rows/maxHope)) * rel.Width(f.columns)
+// likelyRows lies between the guess and the hope, as the truth mostly does.
+func (f flow) likelyRows() float64 {
+	return math.Sqrt(f.size.Rows * max(f.size.Low, f.size.Rows/maxHope))
 }
+
+func (f flow) likelyBytes() float64 { return f.likelyRows() * rel.Width(f.columns) }
 
 // then runs more SQL on every branch.
 func (f flow) then(columns []*rel.Column, sql func(rows string) string) flow {
 	f.columns, f.branches = columns, slices.Clone(f.branches)
 	for i, b := range f.branches {
-		f.branches[i].rows, f.branches[i].asStored = "("+sql(b.rows)+")", false
+		f.branches[i].rows, f.branches[i].asStored, f.branches[i].ungrouped = "("+sql(b.rows)+")", false, ungrouped{}
 	}
 	return f
 }

@@ -97,7 +97,7 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 		}
 		large = s.hasKey(direct, hot)
 	}
-	all = bundles(n, true)
+	all = bundles(n, s.mayBroadcast(bracketed(n)...))
 	if len(all) > 1 || !all[0].distinct {
 		f = s.close(f)
 	}
@@ -236,8 +236,9 @@ func merging(keys []*rel.Column, states []rel.State) string {
 // gives a stored flow, and what combines its rows further.
 func (s *splitter) aggregatePartially(f flow, keys []*rel.Column, states []rel.State) (flow, combiner) {
 	columns := slices.Concat(keys, stateColumns(states))
-	f = f.query(columns, computing(columns, stateColumns(states)), groupBy(keys, nil))
-	return s.mergePartially(f, keys, states)
+	grouped := f.query(columns, computing(columns, stateColumns(states)), groupBy(keys, nil))
+	offerUngrouped(grouped, f, keys, states)
+	return s.mergePartially(grouped, keys, states)
 }
 
 // mergePartially is aggregatePartially for rows that hold states already.

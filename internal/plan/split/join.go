@@ -106,6 +106,9 @@ func (s *splitter) join(n, above *rel.Node) flow {
 		right = s.sort(&rel.Node{Op: rel.Sort, SortSpec: &rel.SortSpec{Limit: 1}}, right)
 		right.size = rel.Exactly(1)
 	}
+	if s.clash(left, right) {
+		left, right = s.close(left), s.close(right)
+	}
 	j := join{Node: n, in: [2]flow{s.settled(left), s.settled(right)}, above: above}
 	return s.chooseJoin(j)
 }
@@ -151,7 +154,9 @@ func (j join) sized(f flow) flow {
 func (s *splitter) broadcastOrShuffle(j join) (flow, bool) {
 	var copies [2]broadcast
 	// A join without a key has no other way to be split, so the job cannot forgo that one.
-	copiable := rel.Keep(j.bySize(), func(i int) bool { return j.canBroadcast(i) && (len(j.Pairs) == 0 || s.allows(broadcastJoin)) })
+	copiable := rel.Keep(j.bySize(), func(i int) bool {
+		return j.canBroadcast(i) && (len(j.Pairs) == 0 || s.allows(broadcastJoin) && s.mayBroadcast(j.in[i].columns...))
+	})
 	for _, i := range copiable {
 		copies[i] = s.collect(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.ignoresDuplicates(i))
 	}
@@ -160,6 +165,9 @@ func (s *splitter) broadcastOrShuffle(j join) (flow, bool) {
 		if j.Kind == rel.Scalar || s.wholeCost(copies[i]) < cost {
 			s.applied.Add(j.applied...)
 			s.applied.Add(broadcastJoin)
+			if f := j.in[1-i]; f.draft == nil && !f.isInline() && !s.mayBroadcast(j.in[i].columns...) {
+				j.in[1-i] = s.atHome(f).pick(f.columns) // so the join runs in reducers, which can be placed in the region
+			}
 			return j.sized(j.beside(i, copies[i].whole)), true
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -38,6 +38,9 @@ func (s *splitter) materializeLate(j join) (flow, bool) {
 		return flow{}, false
 	}
 	first := j.giving(rel.Merge(narrow, rel.Among(j.Out, j.in[1-x].columns)))
+	if !s.mayBroadcast(first.Out...) { // the wide columns would be shuffled after all
+		return flow{}, false
+	}
 	first.in[x] = j.in[x].pick(narrow)
 	trial := s.trial(first)
 	seen := s.Observed[trial.branches[0].from]
@@ -75,7 +78,7 @@ func (s *splitter) fetch(j join, x int, narrow []*rel.Column, found flow) flow {
 	for _, c := range narrow {
 		match := *c
 		match.Name += "_match"
-		renamed[slices.Index(found.columns, c)] = &match
+		renamed[slices.Index(found.columns, c)] = s.derive(&match, c)
 		again.Pairs = append(again.Pairs, rel.Pair{Left: c, Right: &match, Nulls: true})
 		again.Conds = append(again.Conds, rel.Infix(rel.Same, rel.Ref(c), rel.Ref(&match)))
 	}

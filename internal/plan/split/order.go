@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -15,7 +15,9 @@ func (s *splitter) window(n *rel.Node, f flow) flow {
 		step = "compute windows"
 	}
 	f, ok := s.regroup(f, n.Keys)
-	if !ok {
+	if w, cut := ranged(s, n, f); cut && !ok {
+		return w.compute(s, f, step)
+	} else if !ok {
 		f = s.partition(n, f, step)
 	}
 	return f.doing(step).query(n.Out, computing(n.Out, n.Computed()), keepingZeros(n))
@@ -122,6 +124,7 @@ func (s *splitter) ordered(f flow, step string, order []rel.Order) flow {
 		f = s.exchange(f, step, columns, combiner{})
 	}
 	return f.edit(func(d *draft) {
+		d.ordered = true
 		for i := range d.key {
 			d.key[i].descending, d.key[i].nullsFirst = order[i].Descending, order[i].NullsFirst
 		}

@@ -3,11 +3,11 @@ package split
 import (
 	"strconv"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 	"braid/internal/plan/syntax"
-	"braid/internal/sqltext"
 )
 
 var splitPruning = &rule.Rule{
@@ -26,18 +26,42 @@ func Keep(scan *rel.Node) string {
 	return ""
 }
 
-// terms picks the conditions that admit one unbroken range of a column. All of a
-// split's rows meet such a one if its least and its greatest do.
+// terms picks the conditions that statistics can show all of a split's rows to meet.
 func terms(conds []*rel.Expr) (picked []piece.Term) {
+	var lesser []piece.Term
 	for _, cond := range conds {
 		used := rel.Uses(cond)
-		if len(used) != 1 || !rel.IsPlain(used[0].Type) || cond.Raises() || cond.Op == rel.InOp || overlaps(cond) == nil {
+		if len(used) == 0 || cond.Raises() || !rel.All(used, func(c *rel.Column) bool { return rel.IsPlain(c.Type) }) {
 			continue
 		}
-		always := rel.SQL("(? AND try(? AND ?))", bound("full", used[0]), at("min", cond), at("max", cond))
-		picked = append(picked, piece.Term{SQL: cond.String(), Always: always.String()})
+		if isRange(cond) { // all rows meet it if the least and the greatest do
+			always := rel.SQL("(? AND try(? AND ?))", bound("full", used[0]), at("min", cond), at("max", cond))
+			picked = append(picked, piece.Term{SQL: cond.String(), Always: always.String()})
+		} else if cond.Length() <= maxTermLength { // any condition can be tried on columns that have one value, as a partition's do
+			single := rel.Each(used, func(c *rel.Column) *rel.Expr {
+				return rel.And(bound("single", c), rel.Postfix(bound("min", c), rel.IsNotNull))
+			})
+			always := rel.SQL("(? AND try(? IS TRUE))", rel.And(single...), at("min", cond))
+			lesser = append(lesser, piece.Term{SQL: cond.String(), Always: always.String(), Single: true})
+		}
 	}
+	picked = append(picked, lesser...)
 	return picked[:min(len(picked), maxTerms)]
+}
+
+// maxTermLength, in bytes of SQL, admits a list of ninety dates. A stage has each term twice more.
+const maxTermLength = 3000
+
+// isRange reports whether a condition admits one unbroken range of a column.
+func isRange(cond *rel.Expr) bool {
+	// A later TIMESTAMP never has an earlier date. A later instant may, where clocks go back over midnight.
+	bare := cond.Replace(func(e *rel.Expr) *rel.Expr {
+		if e.Op == rel.CastOp && e.Args[0].Column != nil && e.Args[0].Column.Type == "TIMESTAMP" && e.Equal(rel.Cast(e.Args[0], "DATE")) {
+			return e.Args[0]
+		}
+		return nil
+	})
+	return bare.Op != rel.InOp && overlaps(bare) != nil
 }
 
 // at tries a condition on a statistic of each of its columns.

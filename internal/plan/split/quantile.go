@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -30,6 +30,17 @@ func fraction(a *rel.Aggregate) (float64, bool) {
 	}
 	place, err := strconv.ParseFloat(a.Args[len(a.Args)-1].Value, 64)
 	return place, err == nil && place >= 0
+}
+
+// bracketed lists the columns whose values the brackets of a Group's quantiles would hold.
+func bracketed(n *rel.Node) []*rel.Column {
+	columns := slices.Clone(n.Keys)
+	for _, a := range n.Aggregates {
+		if _, ok := fraction(a); ok {
+			columns = append(columns, a.Args[0].Column)
+		}
+	}
+	return columns
 }
 
 // The brackets. Each tile of a batch has a least value, a greatest and a count.
@@ -73,7 +84,7 @@ func (s *splitter) clamp(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle 
 			return rel.SQL("r." + c.Name)
 		}), rows, brackets.rows, sameKeys(n.Keys))
 	})
-	weight := &rel.Column{Name: "weight", Type: "BIGINT", Def: rel.Call("count_star")}
+	weight := s.derive(&rel.Column{Name: "weight", Type: "BIGINT", Def: rel.Call("count_star")})
 	b.flow, b.combine = s.aggregatePartially(f, columns, []rel.State{{Column: weight, Merge: rel.SQL("CAST(sum(weight) AS BIGINT)"), Fold: piece.Sum}})
 	return b
 }
@@ -97,9 +108,11 @@ func (s *splitter) brackets(keys []*rel.Column, a *rel.Aggregate, places []float
 		prefix += key.Name + ", "
 	}
 	pair := func(suffix string) []*rel.Column {
-		return []*rel.Column{{Name: "low" + suffix, Type: value.Type}, {Name: "high" + suffix, Type: value.Type}}
+		return rel.Each([]string{"low", "high"}, func(end string) *rel.Column {
+			return s.derive(&rel.Column{Name: end + suffix, Type: value.Type}, value)
+		})
 	}
-	f = f.then(slices.Concat(keys, pair(""), []*rel.Column{{Name: "weight", Type: "BIGINT"}}), func(rows string) string {
+	f = f.then(slices.Concat(keys, pair(""), []*rel.Column{s.derive(&rel.Column{Name: "weight", Type: "BIGINT"})}), func(rows string) string {
 		return fmt.Sprintf(tileSQL, prefix, value, tiles, partition, rows)
 	})
 	f.size = f.size.AtMost(fewGroups * tiles * float64(s.sites))

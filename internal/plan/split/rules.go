@@ -22,7 +22,7 @@ var Rules = []*rule.Rule{
 	// Aggregation: see group.
 	partialAggregation, topKThreshold, havingThreshold, groupingSetsRollup, twoLevelDistinct, quantileBracketing, quantileBySorting,
 	// Windows and sorts.
-	rankLimitPushdown, limitPushdown,
+	windowByRanges, rankLimitPushdown, limitPushdown,
 }
 
 // allows reports whether the job lets a rule be applied.

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
-	"braid/internal/sqltext"
 )
 
 var semiJoinFilter = &rule.Rule{
@@ -45,11 +45,12 @@ func (s *splitter) filterBySemiJoin(j join, below bool) (filtered join, cost flo
 	for _, y := range j.bySize() {
 		x := 1 - y
 		f, pairs, bytes := j.in[x], rel.Keep(j.Pairs, hashesAlike), j.in[x].bytes()
+		rows := f.size.Rows
 		if below {
 			pairs = rel.Keep(pairs, func(p rel.Pair) bool { return f.termOf(keys([]rel.Pair{p}, x)[0]) >= 0 })
-			bytes = f.draft.bytes()
+			bytes, rows = f.draft.bytes(), f.draft.rows()
 		}
-		if !s.allows(which) || !j.dropsUnmatched(x) || len(pairs) == 0 || !below && kept[x] {
+		if !s.allows(which) || !j.dropsUnmatched(x) || len(pairs) == 0 || !below && kept[x] || !s.mayBroadcast(keys(pairs, y)...) {
 			continue
 		}
 		v := s.newKeyFilter(j, y, pairs, bytes)
@@ -59,7 +60,7 @@ func (s *splitter) filterBySemiJoin(j join, below bool) (filtered join, cost flo
 		if kept[y] { // its rows are together already, and would have to be exchanged again
 			without -= own
 		}
-		if with >= without || passes >= maxPassing {
+		if with >= without || passes >= maxPassing || s.moved(bytes) < s.detourBytes() && !v.sparesProcessors(bytes, rows, passes) {
 			continue
 		}
 		applied := j.applied
@@ -73,6 +74,12 @@ func (s *splitter) filterBySemiJoin(j join, below bool) (filtered join, cost flo
 	return j, s.shuffleCost(j)
 }
 
+// sparesProcessors reports whether filtering an input saves more processor time than it takes. That is all
+// that a filter can gain if the links would soon have carried the input anyway.
+func (v keyFilter) sparesProcessors(bytes, rows, passes float64) bool {
+	return v.keys*rowsPerFilterKey < (1-passes)*max(rows, bytes/bytesPerRow)
+}
+
 func hashesAlike(p rel.Pair) bool { return rel.HashesAlike(p.Left.Type) }
 
 // A keyFilter holds hash(key) % Hashes of one input's rows. It is a Bloom filter, unless it is
@@ -81,6 +88,7 @@ type keyFilter struct {
 	broadcast
 	piece.Filter
 	passes rel.Size // the share of rows
+	keys   float64  // likely
 }
 
 func (v keyFilter) hash(key []*rel.Column) *rel.Expr {
@@ -95,7 +103,7 @@ func (s *splitter) newKeyFilter(j join, input int, pairs []rel.Pair, bytes float
 	oneIn := min(max(s.moved(bytes)*math.Ln2/s.broadcastCost(max(count.Rows, 1)/8), coarsestFilter), finestFilter)
 	v.Hashes = piece.FilterHashes << int(math.Round(math.Log2(min(max(count.Rows, manyKeys)*oneIn, 1<<60))))
 	v.MostBytes = maxFilterBytes
-	hash := &rel.Column{Name: "sieve", Type: "BIGINT", Def: v.hash(key)}
+	hash := s.derive(&rel.Column{Name: "sieve", Type: "BIGINT", Def: v.hash(key)}, key...)
 	hash.Distinct, hash.Width = count.Rows, (math.Log2(oneIn*piece.FilterHashes)+2)/8
 	hashes := f.query([]*rel.Column{hash}, computing([]*rel.Column{hash}, []*rel.Column{hash}), "")
 	hashes.size = count
@@ -106,6 +114,7 @@ func (s *splitter) newKeyFilter(j join, input int, pairs []rel.Pair, bytes float
 		v.broadcast = s.collect(&hashes, what, hashes.columns, true)
 		v.large, wrongly = true, hashes.size.Rows/float64(v.Hashes)
 	}
+	v.keys = min(hashes.size.Rows, f.likelyRows())
 	possible := max(1, values(key), values(keys(pairs, 1-input)))
 	v.passes = hashes.size.Times(rel.Exactly(1 / possible)).Plus(rel.Exactly(wrongly)).AtMost(1)
 	return v
@@ -164,9 +173,9 @@ func (s *splitter) through(v keyFilter, f flow, key []*rel.Column, below bool, a
 func (s *splitter) passing(v keyFilter, f flow, key []*rel.Column, applied *rule.Trace) (flow, bool) {
 	out, hash := f.columns, v.hash(key)
 	if !v.large {
-		return f.needing(v.whole.wholes).where(rel.Call(piece.InFilter, rel.SQL(sqltext.Quote(v.whole.rows)), hash)), true
+		return f.needing(v.whole.wholes).whereKey(rel.Call(piece.InFilter, rel.SQL(sqltext.Quote(v.whole.rows)), hash)), true
 	}
-	hashed := &rel.Column{Name: "mesh", Type: "BIGINT", Def: hash}
+	hashed := s.derive(&rel.Column{Name: "mesh", Type: "BIGINT", Def: hash}, key...)
 	key = []*rel.Column{hashed}
 	f = f.query(slices.Concat(out, key), computing(slices.Concat(out, key), key), "")
 	f, ok := s.meet(f, v.broadcast, meeting{"sift", key, v.parts.columns, out,

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -63,7 +63,8 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 	}
 	for x := range in {
 		hot := s.hotKeys(in[x])
-		if j.cold || len(hot.keys) == 0 || kept[x] || kept[1-x] || !j.canBroadcast(1-x) && !j.canRecall(1-x) {
+		if j.cold || len(hot.keys) == 0 || kept[x] || kept[1-x] || !j.canBroadcast(1-x) && !j.canRecall(1-x) ||
+			!s.mayBroadcast(j.in[1-x].columns...) {
 			continue
 		}
 		cold, warm := j, j

@@ -19,10 +19,10 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
-	"braid/internal/sqltext"
 )
 
 // A Job is what stages are made from.
@@ -38,6 +38,7 @@ type Job struct {
 	KeySQL func(piece.Side) string
 	// Folds reports whether tasks combine a side by its Folds, which depends on its types.
 	Folds func(piece.Side) bool
+	Residency
 }
 
 type splitter struct {
@@ -76,6 +77,7 @@ func Stages(job Job) Plan {
 		maps.Copy(holders, rows)
 	}
 	s.sites = max(2, len(holders))
+	s.Residency.begin(job)
 	for {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
 		s.closed, s.shared, s.applied = nil, map[*rel.Shared]flow{}, nil
@@ -187,6 +189,7 @@ func (s *splitter) scan(n *rel.Node) flow {
 	if len(n.Out) == 0 {
 		source.Columns, renames = n.Table.Columns[:1], []string{list(nil)}
 	}
+	source.Restricted = s.restricts(source)
 	f := flow{branches: []branch{{scan: source, rows: "input"}}, size: n.Size}
 	return f.query(n.Out, strings.Join(renames, ", "), "")
 }
@@ -254,7 +257,7 @@ func (s *splitter) output(f flow) piece.ID {
 	for i, c := range s.Query.Columns {
 		names[i], columns[i].Loose = c.Name+" AS "+sqltext.Name(columns[i].Name), c.Loose
 	}
-	return s.closeAs(f.opened().query(f.columns, strings.Join(names, ", "), ""), columns)
+	return s.closeAs(f.opened().query(s.Query.Columns, strings.Join(names, ", "), ""), columns)
 }
 
 // atHome gives a stored flow a stage that need not move it.

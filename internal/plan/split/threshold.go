@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -47,6 +47,9 @@ func (s *splitter) candidates(n *rel.Node, b bundle) (flow, bool) {
 		return flow{}, false
 	}
 	states, total := statesOf(n.Aggregates), n.Threshold.Aggregate.States[0].Column
+	if !s.mayBroadcast(n.Keys...) || n.Threshold.Least == nil && !s.mayBroadcast(total) {
+		return flow{}, false
+	}
 	by := slices.Concat([]*rel.Column{s.site()}, n.Keys)
 	columns := slices.Concat(by, stateColumns(states))
 	totals := b.query(columns, computing(columns, by[:1]), "")
@@ -86,7 +89,7 @@ func (s *splitter) findThreshold(n *rel.Node, totals flow, total *rel.Column) br
 	best = s.exchange(best, step, nil, combiner{sql: "SELECT * FROM input" + first})
 	worst := s.top(totals.pick([]*rel.Column{total}), step, " ORDER BY "+total.Name, 1)
 	f, rows := merge(best, worst)
-	f = f.reading([]*rel.Column{{Name: "bar", Type: "DOUBLE"}}, fmt.Sprintf(
+	f = f.reading([]*rel.Column{s.derive(&rel.Column{Name: "bar", Type: "DOUBLE"}, total)}, fmt.Sprintf(
 		"(SELECT CAST(sum(%[1]s) AS DOUBLE) AS bar FROM %[2]s WHERE (SELECT min(%[1]s) FROM %[3]s) >= 0%[4]s ORDER BY bar DESC LIMIT 1 OFFSET %[5]d)",
 		total, rows[0], rows[1], groupBy(n.Keys, nil), n.Threshold.Top-1))
 	f.size = rel.Exactly(1)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/sqltext"
+	"braid/internal/base/sqltext"
 )
 
 // clocks gives, for each way to read the clock, what it means at the instant @.

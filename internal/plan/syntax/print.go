@@ -10,7 +10,7 @@ import (
 	"regexp"
 	"strings"
 
-	"braid/internal/sqltext"
+	"braid/internal/base/sqltext"
 )
 
 // Print turns a query node back into SQL. That SQL is one SELECT, and it reads no table

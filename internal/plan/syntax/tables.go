@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/ddl"
+	"braid/internal/base/ddl"
 )
 
 // FreeTables visits each reference to a table that the query does not define

@@ -14,7 +14,7 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/sqltext"
+	"braid/internal/base/sqltext"
 )
 
 // Ask runs a statement in an empty DuckDB, and gives its rows as text.

@@ -75,7 +75,7 @@ SELECT s.upper(), s[2:], s LIKE 'a%', s SIMILAR TO 'a.', trim(s, 'a'), position(
   [k]::BIGINT[1], {x: k}::STRUCT(x VARCHAR), MAP {'a': k}, to_json({a: k})->'a', ~k, k ** 2, d::TIMESTAMPTZ, s::BLOB FROM t1 WHERE s <> 'é';
 SELECT t1 FROM t1;
 SELECT min(COLUMNS('^[kj]$')) FROM t1 WHERE b;
-SELECT count(*) FROM t1 GROUP BY s COLLATE nocase; -- whole
+SELECT count(*) FROM t1 GROUP BY s COLLATE nocase;
 WITH c AS (SELECT s COLLATE nocase AS s FROM t1) SELECT count(DISTINCT s) FROM c; -- whole
 SELECT count(*) FROM (SELECT DISTINCT s::VARCHAR COLLATE nocase FROM t1); -- whole
 FROM (SELECT j, b, sum(m) AS m FROM t1 GROUP BY ALL) PIVOT (sum(m) FOR b IN (true, false)); -- whole
@@ -313,6 +313,10 @@ SELECT unnest([1, 2]) + 1, generate_subscripts([5, 6], 1), sum(k) FROM t1 GROUP 
 SELECT grouping(), b, j, count(*) FROM t1 GROUP BY CUBE (j, b) HAVING grouping() <> 1;
 SELECT id % 2, sum(k) FROM t1 GROUP BY ALL HAVING id % 2 > 0;
 SELECT id % 2 AS odd, sum(k) AS k FROM t1 GROUP BY ALL HAVING odd IN (SELECT j FROM t2) AND k > 0;
+SELECT id % 2, sum(k) FROM t1 GROUP BY ALL HAVING id % 2 > 0 AND j > 0;
+SELECT id % 2, sum(k) FROM t1 GROUP BY ALL HAVING t1.id % 2 > 0; -- whole
+SELECT id % 2, sum(k) FROM t1 GROUP BY ALL HAVING id > 3; -- whole
+SELECT id % 2, sum(k) AS id FROM t1 GROUP BY ALL HAVING id % 2 > 0; -- whole
 SELECT j, sum(k) FROM t1 GROUP BY ALL HAVING t1.b AND j > 0 AND max(id) > 3;
 -- The type of a name in a chain of joins USING it.
 SELECT DISTINCT k::VARCHAR FROM t1 JOIN (SELECT m AS k FROM t2) USING (k) FULL JOIN t3 USING (k);
@@ -350,3 +354,6 @@ SELECT id, f::VARCHAR, signbit(f) FROM (FROM t1 QUALIFY row_number() OVER (PARTI
 -- A subquery's order breaks the ties of DISTINCT ON's own.
 SELECT DISTINCT ON (j) j, id FROM (FROM t1 ORDER BY id DESC) ORDER BY j; -- ordered
 SELECT DISTINCT ON (j) j, id FROM (FROM t1 ORDER BY hash(id)) ORDER BY j DESC LIMIT 3; -- ordered
+-- A subquery repeats a key of grouping sets, in a set that lacks the key's column (M950).
+SELECT j, (SELECT count(*) FROM t2 WHERE t2.j + 1 = t1.j + 1) FROM t1 GROUP BY GROUPING SETS ((), (j + 1), (j + 1, j)); -- whole
+SELECT j + 1, count(*) FROM t1 GROUP BY GROUPING SETS ((j + 1), (j)) HAVING EXISTS (FROM t2 WHERE t2.j = t1.j + 1); -- whole

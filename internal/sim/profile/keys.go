@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // A key begins with its place, a number below 1<<32.

@@ -16,7 +16,7 @@ import (
 	"os"
 	"slices"
 
-	"braid/internal/piece"
+	"braid/internal/base/piece"
 )
 
 // splitRows is how many rows the benchmark puts in a file.

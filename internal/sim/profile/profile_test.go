@@ -4,9 +4,9 @@ import (
 	"math"
 	"testing"
 
-	"braid/internal/lead"
-	"braid/internal/piece"
-	"braid/internal/sample"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/sample"
 )
 
 // rollup has two sites. Each has every key in four of its forty batches, and half of its keys in common with the other.

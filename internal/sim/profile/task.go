@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"braid/internal/lead"
-	"braid/internal/piece"
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 )
 
 // A content is what is in a file. It is the file's hash.
@@ -69,9 +69,7 @@ func (p *Profile) Run(t *lead.Task, at piece.Site) []lead.Product {
 		}
 		product.File, product.Rows, product.Sum = source(id, share*st.Parts.Bytes), int64(share*st.Parts.Rows), piece.Fingerprint(id)
 	case lead.Pack:
-		for _, in := range t.Inputs {
-			product.Recipe = append(product.Recipe, in.File)
-		}
+		product.Recipe, product.Slices = t.RecipeOf(0), t.Sliced.Set()
 		part := float64(t.Inputs[0].File.Size)
 		size := max(st.Packs*part-st.Saves*(float64(t.Bytes())-part), part/20)
 		product.File, product.Rows, product.Sum = content{id: mix(gathered(t).id)}.file(size), t.Product.Rows, t.Product.Sum
@@ -95,12 +93,16 @@ func (st *Stage) mapped(t *lead.Task, site int) lead.Product {
 		Rows: int64(math.Ceil(share * f.Mapped.Rows)), Tight: int64(math.Ceil(share * f.Tight)),
 	}
 	if product.Rows > 0 {
-		// As many as kernel.Result says, less those that a lead would thin out at once.
-		marks := min(max(min(product.Tight>>14, 1024, int64(batch*(1<<19))), 32), product.Rows)
-		product.Sample = side.keys.sample(site, label.Batch, max(1, f.Pieces.Rows/float64(product.Rows)), int(marks))
+		// As many as kernel.Result says, less most of those that a lead would thin out or leave out of its site's sample.
+		oneIn := max(1, f.Pieces.Rows/float64(product.Rows))
+		marks := min(max(min(product.Tight>>14, 1024, int64(batch*(1<<19)), int64(usefulMarks(f)/oneIn)), 32), product.Rows)
+		product.Sample = side.keys.sample(site, label.Batch, oneIn, int(marks))
 	}
 	return product
 }
+
+// usefulMarks is twice the most keys that sample.Merge keeps of a flow.
+func usefulMarks(f Flow) float64 { return 2 * max(1536, f.Pieces.Bytes/(8<<20)) }
 
 // deal divides a task's rows at its bounds.
 func (st *Stage) deal(t *lead.Task, site int) []lead.Product {

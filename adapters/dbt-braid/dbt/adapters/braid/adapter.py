@@ -23,6 +23,9 @@ class BraidAdapter(SQLAdapter):
         has_offsets = any(value.utcoffset() is not None for value in agate_table.columns[col_idx].values_without_nulls())
         return "timestamp with time zone" if has_offsets else "timestamp without time zone"
 
+    def valid_incremental_strategies(self) -> list[str]:
+        return ["append", "delete+insert", "merge", "insert_overwrite", "microbatch"]
+
     @available
     def undo_on_failure(self, statements, caller):
         """Runs the body of a call block, and the statements if that fails. Jinja cannot catch an error."""
@@ -43,8 +46,16 @@ class BraidAdapter(SQLAdapter):
             logger.error(f"a failed model could not be put back ({error}); run it again, or undo it with: {'; '.join(map(str.strip, statements))}")
 
     @available
+    def typed_time(self, expression: object) -> str:
+        """dbt's macros take a quoted date or NULL for a time, and DuckDB's functions cannot tell which type those have."""
+        text = str(expression).strip()
+        if not UNTYPED.fullmatch(text):
+            return f"({text})"
+        return f"cast({text} as {'timestamptz' if any(AFTER_TIME.findall(text)) else 'timestamp'})"
+
+    @available
     def seed_query(self, seed, column_types):
-        """Gives a query for a seed's rows, since braid has no INSERT."""
+        """Gives a query for a seed's rows, so that one statement replaces them."""
         names = [self.quote(name.replace('"', '""')) for name in seed.column_names]
         types, values = zip(*(
             self._exact_column(name, column_types.get(name) or self.convert_type(seed, i), [row[i] for row in seed.rows])
@@ -65,9 +76,14 @@ EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.]
 # This finds the integers and decimals in a type as DuckDB spells it, and a decimal's places.
 ROUNDING = re.compile(r"\b(?:U?(?:TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|BIGNUM|DECIMAL\(\d+,(\d+)\))(?=[\[,)]|$)")
 ZONELESS = re.compile(r"\bTIME(?:STAMP)?(?:_\w+)?(?=[\[,)]|$)")
-# This finds a time with an offset other than zero.
-OFFSET = re.compile(r"\d:\d\d(?:\.\d+)? ?[+-][0:]*[1-9]")
+# This finds what follows each time of day, up to the end of its value in a list, a struct or a map.
+AFTER_TIME = re.compile(r"""\d:[\d:.]*\s*([^,=\]})'"]*)""")
+NO_SHIFT = re.compile(r"(?:Z|(?:Etc/)?(?:UTC|GMT)|[+-][0:]+)?\s*", re.IGNORECASE)
+# DuckDB and Postgres read abbreviations differently: BST is Bangladesh's in one and Britain's in the other, and UTC+2 has opposite signs.
+PLAIN_ZONE = re.compile(r"(?:Z|UTC|GMT|[+-][\d:]+|\w+/\S+)?\s*", re.IGNORECASE)
+UNTYPED = re.compile(r"'[^']*'|null", re.IGNORECASE)
 HEX_BYTES = re.compile(r"\\x(?:[0-9a-fA-F]{2})*")
+LONG_HEX = re.compile(r"\\x[0-9a-fA-F]{3}")
 
 
 def exact_column(column, type_, spelled, values):
@@ -76,8 +92,15 @@ def exact_column(column, type_, spelled, values):
     The cast would also drop a time's offset, and take only the first two digits of Postgres's \\x00ff for a byte."""
     if spelled == "BLOB":
         return type_, [re.sub("(..)", r"\\x\1", value[2:]) if HEX_BYTES.fullmatch(str(value)) else value for value in values]
-    if ZONELESS.search(spelled) and (shifted := next(filter(OFFSET.search, map(str, values)), None)):
-        raise DbtRuntimeError(f"{shifted} in the column {column} would lose its offset in its type, {type_}; remove the offset, or give the column a type with a time zone in column_types")
+    if re.search(r"\bBLOB\b", spelled) and (run := next(filter(LONG_HEX.search, map(str, values)), None)):
+        raise DbtRuntimeError(f"{run} in the column {column} would be misread by its type, {type_}; write \\x before each byte, as in \\x00\\xff")
+    if ZONELESS.search(spelled) and (shifted := with_other_zone(values, NO_SHIFT)):
+        raise DbtRuntimeError(
+            f"{shifted} in the column {column} would lose its offset, or whatever else follows its time, in its type, {type_}; "
+            "write the time alone, on a 24-hour clock, or give the column a type with a time zone in column_types"
+        )
+    if "WITH TIME ZONE" in spelled and (vague := with_other_zone(values, PLAIN_ZONE)):
+        raise DbtRuntimeError(f"{vague} in the column {column} has an ambiguous time zone; write an offset such as +01, or a name such as Europe/London")
     element, bracket, rest = spelled.partition("[")
     if element == "FLOAT" and re.fullmatch(r"float\b[^(]*", type_.lower().strip()):
         return "double" + bracket + rest, values
@@ -95,6 +118,11 @@ def exact_column(column, type_, spelled, values):
     if places(finest) > min(scales):
         raise DbtRuntimeError(f"{finest} in the column {column} would be rounded by its type, {type_}; correct the value, or give the column a wider type in column_types")
     return type_, values
+
+
+def with_other_zone(values: list[object], allowed: re.Pattern[str]) -> str | None:
+    """Finds a value in which a time is followed by anything else than is allowed. DuckDB's cast may drop or misread any word, even PM."""
+    return next((text for text in map(str, values) if not all(map(allowed.fullmatch, AFTER_TIME.findall(text)))), None)
 
 
 def places(number):

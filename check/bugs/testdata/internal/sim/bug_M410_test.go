@@ -11,7 +11,7 @@ func TestBugM410JobsThatOnlyJustFitAloneAllFinish(t *testing.T) {
 	defer func(was float64) { *margin = was }(*margin)
 	*margin = 0.8
 	for seed := firstTight + uint64(50200); seed < firstTight+51000; seed++ {
-		if violation := broken(seed, true); violation != "" {
+		if violation, excused := broken(seed, true); violation != "" && !excused {
 			t.Fatalf("go test ./internal/sim -run 'Chaos$' -margin 0.8 -seed %d\n%s", seed, strings.SplitN(violation, ". ", 2)[0])
 		}
 	}

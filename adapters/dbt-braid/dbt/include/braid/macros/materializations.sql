@@ -1,12 +1,16 @@
 {# A model is replaced by one statement, so its readers see the old rows or the new, and a failure leaves the old. #}
 
-{% macro braid_replace(kind, query) %}
-  {% for unsupported in ['grants', 'indexes', 'persist_docs'] if config.get(unsupported) %}
+{% macro braid_check_config() %}
+  {% for unsupported in ['indexes', 'persist_docs'] if config.get(unsupported) %}
     {{ exceptions.raise_compiler_error('braid has no ' ~ unsupported ~ '; remove that setting') }}
   {% endfor %}
   {% if config.get('contract') and config.get('contract').enforced %}
     {{ exceptions.raise_compiler_error('braid does not enforce contracts; use tests') }}
   {% endif %}
+{% endmacro %}
+
+{% macro braid_replace(kind, query) %}
+  {% do braid_check_config() %}
   {% set relation = this.incorporate(type=kind) %}
   {% do braid_recover(relation) %}
   {% set existing = load_cached_relation(this) %}
@@ -14,6 +18,7 @@
   {{ run_hooks(pre_hooks, inside_transaction=False) }}
   {{ run_hooks(pre_hooks, inside_transaction=True) }}
   {% do braid_drop_leftover(make_intermediate_relation(relation)) %}
+  {% do braid_revoke_others(relation) %}
   {% if existing is not none and existing.type != kind %}
     {% set undo = braid_change_kind(existing, relation, query) %}
   {% else %}
@@ -28,6 +33,7 @@
     {{ run_hooks(post_hooks, inside_transaction=False) }}
   {% endcall %}
   {% do braid_drop_leftover(make_backup_relation(relation, kind)) %}
+  {% do braid_grant(relation) %}
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
@@ -35,6 +41,7 @@
 {% macro braid_change_kind(existing, relation, query) %}
   {% set fresh = make_intermediate_relation(relation) %}
   {% set old = make_backup_relation(relation, existing.type) %}
+  {% do braid_revoke_others(fresh) %}
   {% call statement('main') -%}
     {{ braid_create(relation.type, fresh, query) }}
   {%- endcall %}
@@ -67,7 +74,8 @@
 {# Gives the statements that put a backup in its model's place. The first fails if another run has dropped the backup, so that the model stays. #}
 {% macro braid_put_back(old, relation) %}
   {% if old.is_table and relation.is_table %}
-    {{ return(['create or replace table ' ~ relation ~ ' as from ' ~ old, get_drop_sql(old)]) }}
+    {% set layout = braid_partitioned_by() if config.get('materialized') == 'incremental' else '' %}
+    {{ return(['create or replace table ' ~ relation ~ ' ' ~ layout ~ ' as from ' ~ old, get_drop_sql(old)]) }}
   {% endif %}
   {{ return(["select error('its backup is gone') where to_regclass('" ~ old ~ "') is null", get_drop_sql(relation), braid_rename(old, relation)]) }}
 {% endmacro %}
@@ -102,9 +110,21 @@
 
 {% macro braid_create(kind, relation, query) -%}
   {{ config.get('sql_header') or '' }}
-  create or replace {{ kind }} {{ relation }} as
+  create or replace {{ kind }} {{ relation }} {{ braid_partitioned_by() if kind == 'table' }} as
 {{ query }}
 {%- endmacro %}
+
+{% macro braid_partitioned_by() -%}
+  {% if braid_partition_columns() %}partitioned by ({{ braid_partition_columns() }}){% endif %}
+{%- endmacro %}
+
+{% macro braid_partition_columns() %}
+  {% set columns = config.get('partition_by') or [] %}
+  {% if columns is mapping %}
+    {{ exceptions.raise_compiler_error("partition_by takes a column or a list of columns, such as ['day']") }}
+  {% endif %}
+  {{ return(columns if columns is string else columns | join(', ')) }}
+{% endmacro %}
 
 {% materialization table, adapter='braid' %}
   {{ return(braid_replace('table', sql)) }}
@@ -129,16 +149,6 @@
 {% macro braid__create_view_as(relation, sql) -%}
   {{ braid_create('view', relation, sql) }}
 {%- endmacro %}
-
-{# These need INSERT, UPDATE or MERGE. #}
-
-{% materialization incremental, adapter='braid' %}
-  {{ exceptions.raise_compiler_error("braid cannot add rows to a model; use materialized='table'") }}
-{% endmaterialization %}
-
-{% materialization snapshot, adapter='braid' %}
-  {{ exceptions.raise_compiler_error("braid cannot update rows, and so has no snapshots; load each day as a partition with `braid load`") }}
-{% endmaterialization %}
 
 {% materialization materialized_view, adapter='braid' %}
   {{ exceptions.raise_compiler_error("braid has no materialized views; use materialized='table'") }}

@@ -1,0 +1,22 @@
+{# A table's columns are changed by writing it again. #}
+
+{% macro braid__alter_relation_add_remove_columns(relation, add_columns, remove_columns) %}
+  {% set query %}
+    select * {% if remove_columns %}exclude ({{ remove_columns | map(attribute='quoted') | join(', ') }}){% endif %}
+    {%- for column in add_columns or [] %}, cast(null as {{ column.dtype }}) as {{ column.quoted }}{% endfor %}
+    from {{ relation }}
+  {% endset %}
+  {% if add_columns or remove_columns %}
+    {% do run_query(braid_create('table', relation, query)) %}
+  {% endif %}
+{% endmacro %}
+
+{% macro braid__alter_column_type(relation, column_name, new_column_type) %}
+  {% set column = adapter.quote(column_name) %}
+  {% set query %}select * replace (cast({{ column }} as {{ new_column_type }}) as {{ column }}) from {{ relation }}{% endset %}
+  {% do run_query(braid_create('table', relation, query)) %}
+{% endmacro %}
+
+{% macro braid__create_columns(relation, columns) %}
+  {% do alter_relation_add_remove_columns(relation, columns, none) %}
+{% endmacro %}

@@ -1,0 +1,125 @@
+{# Each strategy is one statement, so a model's change takes effect whole or not at all.
+   Its source is the model's query itself. A temporary table would send the new rows twice. #}
+
+{% materialization incremental, adapter='braid' %}
+  {% set relation = this.incorporate(type='table') %}
+  {% set strategy = adapter.get_incremental_strategy_macro(context, config.get('incremental_strategy') or 'default') %}
+  {% do braid_recover(relation) %}
+  {% set existing = load_cached_relation(this) %}
+  {% if existing is none or existing.is_view or should_full_refresh() %}
+    {{ return(braid_replace('table', sql)) }}
+  {% endif %}
+
+  {% do braid_check_config() %}
+  {{ run_hooks(pre_hooks, inside_transaction=False) }}
+  {{ run_hooks(pre_hooks, inside_transaction=True) }}
+  {% do braid_revoke_others(relation) %}
+  {% set columns = braid_apply_schema_changes(relation, sql) or adapter.get_columns_in_relation(relation) %}
+  {% call statement('main') -%}
+    {{ config.get('sql_header') or '' }}
+    {{ strategy({
+      'target_relation': relation, 'temp_relation': '(\n' ~ sql ~ '\n)', 'unique_key': config.get('unique_key'), 'dest_columns': columns,
+      'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
+    }) }}
+  {%- endcall %}
+  {{ run_hooks(post_hooks, inside_transaction=True) }}
+  {{ run_hooks(post_hooks, inside_transaction=False) }}
+  {% do braid_grant(relation) %}
+  {{ return({'relations': [relation]}) }}
+{% endmaterialization %}
+
+{# Gives the query's columns, unless on_schema_change is ignore. A view shows them without running the query. #}
+{% macro braid_apply_schema_changes(relation, query) %}
+  {% set approach = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
+  {% if approach == 'ignore' %}
+    {{ return([]) }}
+  {% endif %}
+  {% set view = make_temp_relation(relation).incorporate(type='view') %}
+  {% do braid_drop_leftover(view) %}
+  {% do braid_revoke_others(view) %}
+  {% do run_query(braid_create('view', view, query)) %}
+  {% set columns = [] %}
+  {% call adapter.undo_on_failure([get_drop_sql(view)]) %}
+    {% do columns.extend(process_schema_changes(approach, view, relation)) %}
+  {% endcall %}
+  {% do run_query(get_drop_sql(view)) %}
+  {{ return(columns) }}
+{% endmacro %}
+
+{% macro braid__get_incremental_default_sql(args) %}
+  {{ return(get_incremental_merge_sql(args)) }}
+{% endmacro %}
+
+{% macro braid__get_incremental_append_sql(args) %}
+  insert into {{ args.target_relation }} {{ braid_new_rows(args) }}
+{% endmacro %}
+
+{% macro braid__get_incremental_insert_overwrite_sql(args) %}
+  {% set partition = braid_partition_columns() %}
+  insert overwrite {{ args.target_relation }} {% if partition %}partition ({{ partition }}){% endif %} {{ braid_new_rows(args) }}
+{% endmacro %}
+
+{% macro braid__get_incremental_merge_sql(args) %}
+  {% if not args.unique_key %}
+    {{ return(get_incremental_append_sql(args)) }}
+  {% endif %}
+  {% set updated = get_merge_update_columns(config.get('merge_update_columns'), config.get('merge_exclude_columns'), args.dest_columns) %}
+  merge into {{ args.target_relation }} as DBT_INTERNAL_DEST
+  using {{ args.temp_relation }} as DBT_INTERNAL_SOURCE
+  on {{ braid_keys_match(args) }}
+  when matched then update set {% for name in updated %}{{ name }} = DBT_INTERNAL_SOURCE.{{ name }}{{ ', ' if not loop.last }}{% endfor %}
+  when not matched then {{ braid_merge_insert(args) }}
+{% endmacro %}
+
+{# Each new row comes twice. One copy deletes the old rows of its key, and the other matches nothing, and so is inserted.
+   Its columns are renamed, since this strategy's predicates name the table's without an alias. #}
+{% macro braid__get_incremental_delete_insert_sql(args) %}
+  {% if not args.unique_key %}
+    {{ return(get_incremental_append_sql(args)) }}
+  {% endif %}
+  merge into {{ args.target_relation }} as DBT_INTERNAL_DEST
+  using (
+    select {% for key in braid_keys(args) %}{{ key }} as dbt_key_{{ loop.index }}, {% endfor %}
+      {% for column in args.dest_columns %}{{ column.quoted }} as dbt_value_{{ loop.index }}, {% endfor %}
+      unnest([true, false]) as dbt_deletes
+    from {{ args.temp_relation }}
+  ) as DBT_INTERNAL_SOURCE
+  on dbt_deletes
+    {% for key in braid_keys(args) %} and {{ equals('dbt_key_' ~ loop.index, key) }}{% endfor %}
+    {% for predicate in args.incremental_predicates %} and ({{ predicate }}){% endfor %}
+  when matched then delete
+  when not matched and not dbt_deletes then insert ({{ get_quoted_csv(args.dest_columns | map(attribute='name')) }})
+    values ({% for column in args.dest_columns %}dbt_value_{{ loop.index }}{{ ', ' if not loop.last }}{% endfor %})
+{% endmacro %}
+
+{# The batch's period is emptied even if it has no rows any more. Its edges are written as dbt writes them to filter the model's inputs. #}
+{% macro braid__get_incremental_microbatch_sql(args) %}
+  {% set time = 'DBT_INTERNAL_DEST.' ~ config.get('event_time') %}
+  merge into {{ args.target_relation }} as DBT_INTERNAL_DEST
+  using {{ args.temp_relation }} as DBT_INTERNAL_SOURCE
+  on false
+  when not matched by source and {{ time }} >= '{{ model.batch.event_time_start }}' and {{ time }} < '{{ model.batch.event_time_end }}'
+    {% for predicate in args.incremental_predicates %} and ({{ predicate }}){% endfor %}
+    then delete
+  when not matched then {{ braid_merge_insert(args) }}
+{% endmacro %}
+
+{% macro braid_new_rows(args) -%}
+  by name select {{ get_quoted_csv(args.dest_columns | map(attribute='name')) }} from {{ args.temp_relation }}
+{%- endmacro %}
+
+{% macro braid_keys(args) %}
+  {{ return([args.unique_key] if args.unique_key is string else args.unique_key) }}
+{% endmacro %}
+
+{% macro braid_keys_match(args) -%}
+  {% for key in braid_keys(args) -%}
+    {{ ' and ' if not loop.first }}{{ equals('DBT_INTERNAL_SOURCE.' ~ key, 'DBT_INTERNAL_DEST.' ~ key) }}
+  {%- endfor %}
+  {%- for predicate in args.incremental_predicates %} and ({{ predicate }}){% endfor %}
+{%- endmacro %}
+
+{% macro braid_merge_insert(args) -%}
+  insert ({{ get_quoted_csv(args.dest_columns | map(attribute='name')) }})
+  values ({% for column in args.dest_columns %}DBT_INTERNAL_SOURCE.{{ column.quoted }}{{ ', ' if not loop.last }}{% endfor %})
+{%- endmacro %}

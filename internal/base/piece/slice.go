@@ -1,0 +1,34 @@
+package piece
+
+// A Unit is one partition of one load, as it is read. Its rows never change, and load ids are never used again.
+type Unit struct {
+	Load      Owner  `cbor:"1,keyasint"`
+	Partition string `cbor:"2,keyasint,omitempty"`
+	// Hidden names the set of columns that were dropped after the load, and so read as NULL. It is zero if there are none.
+	Hidden ID `cbor:"3,keyasint,omitzero"`
+}
+
+// A Slice is one side of a stage over a fixed set of units, already exchanged and combined. It is the output of a hidden job.
+// A job that has pinned all of those units may read the slice's parts in their place.
+type Slice struct {
+	// Recipe names all that decides what the side makes of a unit.
+	Recipe ID `cbor:"1,keyasint"`
+	// Attempt is the one that published it, and holds its parts.
+	Attempt Owner  `cbor:"2,keyasint"`
+	Units   []Unit `cbor:"3,keyasint"`
+	// Rows and Bytes are those of its parts.
+	Rows  int64 `cbor:"4,keyasint"`
+	Bytes int64 `cbor:"5,keyasint"`
+}
+
+// Homes gives each range of keys the two sites that keep its rows in every slice of a series.
+// They are hints: a wrong home costs only bytes.
+type Homes struct {
+	Bounds Bounds `cbor:"1,keyasint,omitempty"`
+	// Sites has the sites of each of the bounds' ranges. It is empty until the homes have been chosen.
+	// A range in which no keys have been seen has none, and borrows a neighbour's.
+	Sites [][]Site `cbor:"2,keyasint,omitempty"`
+	// Rows is the size of the slice for which they were first chosen, and Among is how many sites there were to choose from.
+	Rows  int64 `cbor:"3,keyasint,omitempty"`
+	Among int   `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,99 @@
+package textfile
+
+// This file finds the rows of a JSON file. They are objects with any white space between them, or none, or else the
+// elements of arrays. JSON's grammar leaves no doubt where each begins.
+
+import (
+	"bytes"
+	"io"
+)
+
+// A jsonPlace is where the reader stands among the rows.
+type jsonPlace int
+
+const (
+	atStart jsonPlace = iota + 1
+	afterObject
+	afterOpening
+	afterElement
+	afterComma
+	afterArray
+)
+
+// jsonGrammar gives the place to which a mark leads, or zero if it may not come. A brace stands for its whole object.
+var jsonGrammar = [...][256]jsonPlace{
+	atStart:      {'{': afterObject, '[': afterOpening},
+	afterObject:  {'{': afterObject},
+	afterOpening: {'{': afterElement, ']': afterArray},
+	afterElement: {',': afterComma, ']': afterArray},
+	afterComma:   {'{': afterElement},
+	afterArray:   {'[': afterOpening},
+}
+
+// seekRow passes over all that comes before the next row's brace, and reports whether that brace begins a line.
+func (f *jsonFile) seekRow() (beginsLine bool, err error) {
+	for ; ; f.rest = f.rest[1:] {
+		if beginsLine = len(f.rest) == 0; beginsLine {
+			if f.rest, err = f.next(); err == io.EOF && afterOpening <= f.place && f.place < afterArray {
+				return false, f.errorAt(f.number, "the file ends before its array of rows does; load it once it is whole")
+			} else if err != nil {
+				return false, err
+			}
+		}
+		mark := f.rest[0]
+		if mark == ' ' || mark == '\t' || mark == '\r' || mark == '\n' {
+			continue
+		}
+		if f.place = jsonGrammar[f.place][mark]; f.place == 0 {
+			return false, f.errorAt(f.number, "%.20q is out of place; the rows must be JSON objects, one after another or in an array", bytes.TrimSpace(f.rest))
+		} else if mark == '{' {
+			return beginsLine, nil
+		}
+	}
+}
+
+// gather consumes the object that comes next. If that has no end, it gives what there is, so that the decoder can say what is wrong.
+func (f *jsonFile) gather() (object []byte, err error) {
+	var scanner ObjectScanner
+	for f.gathered = f.gathered[:0]; ; {
+		n, ended := scanner.Scan(f.rest)
+		if f.gathered, f.rest = append(f.gathered, f.rest[:n]...), f.rest[n:]; ended || len(f.gathered) > maxRowBytes {
+			return f.gathered, nil
+		}
+		if f.rest, err = f.next(); err == io.EOF {
+			return f.gathered, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// An ObjectScanner finds the end of a JSON object that comes in pieces. It checks nothing.
+type ObjectScanner struct {
+	depth             int
+	inString, escaped bool
+}
+
+// Scan gives how many of the bytes belong to the object, and whether they end it. The first piece must begin with its brace.
+func (s *ObjectScanner) Scan(b []byte) (n int, ended bool) {
+	for i := 0; i < len(b); i++ {
+		switch c := b[i]; {
+		case s.escaped:
+			s.escaped = false
+		case s.inString:
+			for i+1 < len(b) && !endsPlainString[b[i]] {
+				i++
+			}
+			s.inString, s.escaped = b[i] != '"', b[i] == '\\'
+		case c == '"':
+			s.inString = true
+		case c == '{':
+			s.depth++
+		case c == '}':
+			if s.depth--; s.depth == 0 {
+				return i + 1, true
+			}
+		}
+	}
+	return len(b), false
+}

@@ -1,0 +1,154 @@
+package homes
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/place"
+	"braid/internal/decide/sample"
+)
+
+// A Family is what a slice job knows of its series, and of the other side's if that is one of a join.
+type Family struct {
+	Homes piece.Homes
+	// Rows counts those of all its published slices.
+	Rows int64
+	// Input is the bytes of the series' table at each site. It stands for the sites that have no part in this slice.
+	Input map[piece.Site]int64
+}
+
+// A Slice is the input of a slice job, as its samples show it.
+type Slice struct {
+	// Attempt makes small families choose differently from one another.
+	Attempt piece.Owner
+	Samples []sample.Share
+	Sites   []int // of each sample
+	// Yield is the bytes of a second copy for each byte of the sites' pieces.
+	Yield float64
+	// Overlap and Rebate are as in a place.Problem.
+	Overlap []place.Presence
+	Rebate  float64
+}
+
+// Choose returns the family's homes with new ranges wherever much of the slice has none, and reports whether they have changed.
+// Homes last for many nights, so the network should have its typical rates, and no other work.
+//
+// The new ranges reach only from the first sampled key to the last, and the keys on either side stay without homes. So
+// keys that begin with a time get new ranges each day, and the ranges of earlier days stay as they are.
+func Choose(f Family, s Slice, net Network) (h piece.Homes, changed bool) {
+	var rows int64
+	for _, share := range s.Samples {
+		for _, side := range share {
+			rows += side.Rows
+		}
+	}
+	h, among, least := f.Homes, bits.OnesCount64(net.set(net.Names, net.canKeep)), int64(sample.Smallest)
+	if settled(h, 0) < 0 || rows > outgrownRows*max(h.Rows, f.Rows) || among >= outgrownSites*h.Among {
+		h, least = piece.Homes{Sites: make([][]piece.Site, 1), Rows: rows, Among: among}, 1
+	}
+	var newest piece.Key
+	for r, within := range slices.Backward(sample.Divide(s.Samples, h.Bounds)) {
+		if among == 0 || len(h.Sites[r]) > 0 || sample.Bytes(within) < max(least, sample.Bytes(s.Samples)/crowdedShare) {
+			continue
+		}
+		most := min(rangesPerSite*among, mostRanges-2)
+		keys, bounds := sample.Keys(within), sample.Cut(within, min(net.rangesFor(sample.Bytes(within)), most))
+		pairs := s.match(sample.Held(within, bounds), most, f.Input, net)
+		h, newest = divide(h, r, slices.Concat(keys[:1], bounds, piece.Bounds{beyond(keys)}), pairs), keys[0]
+	}
+	if newest == nil {
+		return f.Homes, false
+	}
+	return trim(h, newest), true
+}
+
+// rangesFor divides so many bytes more finely where links are slow. All of a range's second copies cross the one link between its homes,
+// so a few large ranges would keep their links busy long after the others.
+func (n Network) rangesFor(size int64) int {
+	var rates []float64
+	for _, link := range slices.Concat(n.Links...) {
+		if link.Rate > 0 {
+			rates = append(rates, link.Rate)
+		}
+	}
+	if slices.Sort(rates); len(rates) == 0 {
+		return sample.Groups(size)
+	}
+	return max(sample.Groups(size), int(float64(size)/max(rangeSeconds*rates[len(rates)/2], leastRange)))
+}
+
+// beyond is the least key above all of these, which are in order.
+func beyond(keys []piece.Key) piece.Key { return append(slices.Clone(keys[len(keys)-1]), 0) }
+
+// match has package place choose two sites for each of some ranges, given each share's bytes of them.
+//
+// A few ranges are matched as if there were enough of them to use every site, and each draws one of its answers. Otherwise
+// all small families would choose the same best pair.
+func (s Slice) match(held [][]int64, enough int, input map[piece.Site]int64, net Network) (pairs [][]piece.Site) {
+	p, copies := net.lastLoad(), max(1, enough/len(held))
+	p.Overlap, p.Rebate = s.Overlap, s.Rebate
+	for _, shares := range held {
+		p.Groups = append(p.Groups, slices.Repeat([]place.Group{s.group(shares, input, net)}, copies)...)
+	}
+	routes := place.Solve(p).Routes
+	for r := range held {
+		route := routes[r*copies+int(draw(s.Attempt, r)*float64(copies))%copies]
+		var pair []piece.Site
+		for _, site := range [...]int{route.Reducer, route.Copy} {
+			if site >= 0 {
+				pair = append(pair, net.Names[site])
+			}
+		}
+		pairs = append(pairs, pair)
+	}
+	return pairs
+}
+
+// group is one range as later slices are expected to have it. A site that has none of this slice will bring its share of the table.
+func (s Slice) group(shares []int64, input map[piece.Site]int64, net Network) place.Group {
+	g := place.Group{Held: make([]int64, len(net.Names)), Was: -1}
+	var size, from int64
+	for i, site := range s.Sites {
+		g.Held[site], size, from = shares[i], size+shares[i], from+input[net.Names[site]]
+	}
+	for site, name := range net.Names {
+		if !net.isUp(site) {
+			g.Held[site] = 0 // or no site could reduce it
+		} else if from > 0 && !slices.Contains(s.Sites, site) {
+			g.Held[site] = int64(float64(size) * float64(input[name]) / float64(from))
+		}
+		g.Out += int64(s.Yield * float64(g.Held[site]))
+	}
+	return g
+}
+
+// divide puts new ranges, which lie between the edges, inside range r. What is left of r on either side has no homes.
+func divide(h piece.Homes, r int, edges piece.Bounds, pairs [][]piece.Site) piece.Homes {
+	whole, sites := h.Bounds.Range(r), slices.Concat([][]piece.Site{nil}, pairs, [][]piece.Site{nil})
+	if bytes.Equal(edges[len(edges)-1], whole.Before) {
+		edges, sites = edges[:len(edges)-1], sites[:len(sites)-1]
+	}
+	if bytes.Equal(edges[0], whole.From) {
+		edges, sites = edges[1:], sites[1:]
+	}
+	h.Bounds, h.Sites = slices.Concat(h.Bounds[:r], edges, h.Bounds[r:]), slices.Concat(h.Sites[:r], sites, h.Sites[r+1:])
+	return h
+}
+
+// trim forgets ranges at the end that is further from the new ones, which begin at a key, until few enough are left.
+func trim(h piece.Homes, newest piece.Key) piece.Homes {
+	for len(h.Sites) > mostRanges {
+		before := h.Bounds.Group(newest)
+		after := len(h.Sites) - before - slices.IndexFunc(h.Sites[before:], func(sites []piece.Site) bool { return len(sites) == 0 })
+		if last := len(h.Bounds) - 1; before > after {
+			h.Bounds, h.Sites = h.Bounds[1:], h.Sites[1:]
+			h.Sites[0] = nil
+		} else {
+			h.Bounds, h.Sites = h.Bounds[:last], h.Sites[:last+1]
+			h.Sites[last] = nil
+		}
+	}
+	return h
+}

@@ -1,0 +1,22 @@
+package homes
+
+// These are all of the package's constants. Their source is journal/slices-homes.md, unless they were chosen by hand.
+const (
+	// A range of the first slice should keep a usual link busy for rangeSeconds, but has at least leastRange bytes. Source: by hand.
+	rangeSeconds, leastRange = 2, 128 << 10
+	// keptPerNew is the bytes that a job is expected to read from slices for each byte of its last load.
+	// It is what a rollup of 24 hourly loads was computed to have.
+	keptPerNew = 12
+	// A slice's keys get at most rangesPerSite ranges for each site. More would balance the links better, but each is
+	// a group in every later slice, however small.
+	rangesPerSite = 3
+	// mostRanges bounds a family's record in the ledger.
+	mostRanges = 64
+	// Keys that have no homes get their own once they have a crowdedShare-th of a slice's bytes. Source: by hand.
+	crowdedShare = 3
+	// All homes are chosen afresh for a slice with outgrownRows times the rows that they have, or among outgrownSites times the
+	// sites. The older slices must then move in each job that reads them, so this must be rare. Source: by hand.
+	outgrownRows, outgrownSites = 4, 2
+	// Beyond a sample's last key there may be as many bytes as unseenMarks marks stand for. More has a chance of 1 in 3,000.
+	unseenMarks = 8
+)

@@ -1,0 +1,107 @@
+package job
+
+import (
+	"maps"
+	"slices"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/job/route"
+	"braid/internal/decide/job/rules"
+	"braid/internal/decide/order"
+	"braid/internal/decide/sample"
+)
+
+// planning has the plan made again when a stage shows something that may change the planner's
+// mind. Every plan of a query gives a right answer, so this too costs only time if it is wrong.
+type planning struct {
+	observed map[piece.ID]piece.Observed // by stage
+	unsent   []order.Observation         // to the sites, which keep them for the next driver
+	due      bool                        // the plan has not seen all that is observed
+	asked    bool                        // a new one is being made
+	// glimpsed has the stages whose glimpses have been looked at, and foreseen those of which that is all the planner knows.
+	glimpsed, foreseen map[piece.ID]bool
+}
+
+func newPlanning() planning {
+	return planning{observed: map[piece.ID]piece.Observed{}, due: true, glimpsed: map[piece.ID]bool{}, foreseen: map[piece.ID]bool{}}
+}
+
+// isStale reports whether the plan may be about to change.
+func (p *planning) isStale() bool { return p.due || p.asked }
+
+// ask returns what a new plan should be made with, if one is due.
+func (p *planning) ask() map[piece.ID]piece.Observed {
+	if !p.due || p.asked {
+		return nil
+	}
+	p.due, p.asked = false, true
+	return maps.Clone(p.observed)
+}
+
+// look observes what there is to see of a stage, which may have others beside it in the plan.
+func (p *planning) look(st *rules.Stage, others bool) {
+	seen, known := p.observed[st.Spec().ID]
+	switch {
+	case st.IsFinal() && !st.IsOutput() && !seen.Reduced:
+		p.observeParts(st, seen)
+	case !st.IsFed() || !st.UnderWay() || st.IsCut() && st.Open() == 0:
+	case route.Unsampled(st) == 0 && (!known || p.foreseen[st.Spec().ID]):
+		p.observeSides(st, others)
+	case !known && !st.IsCut() && !st.Spec().Single && !p.glimpsed[st.Spec().ID]:
+		p.foreseeSkew(st)
+	}
+}
+
+func (p *planning) observeParts(st *rules.Stage, seen piece.Observed) {
+	seen.Reduced = true
+	for g := range st.Groups() {
+		part, _ := g.Part()
+		seen.Rows, seen.Bytes = seen.Rows+part.Rows, seen.Bytes+part.File.Size
+	}
+	p.observe(st, seen)
+}
+
+// observeSides goes by the stage's whole sample.
+func (p *planning) observeSides(st *rules.Stage, others bool) {
+	spec := st.Spec()
+	sides := sample.Observe(len(spec.Sides), route.Samples(st))
+	// A lone rollup leaves the planner no choice to think over, unless it took it for small.
+	if p.foreseen[spec.ID] || others || spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
+		delete(p.foreseen, spec.ID)
+		p.observe(st, piece.Observed{Sides: sides})
+	}
+}
+
+// foreseeSkew tells the planner of a hot key as soon as every open share has given a
+// glimpse, for the rest of the map would be wasted if the stage is then dropped. If
+// it is kept, the planner is told again when all is mapped.
+func (p *planning) foreseeSkew(st *rules.Stage) {
+	var samples []sample.Share
+	unsampled := route.Unsampled(st)
+	for i, sh := range st.Shares() {
+		if unsampled.Contains(piece.Share(i)) {
+			sh.Sample = sh.Glimpse
+		}
+		if samples = append(samples, sh.Sample); sh.Sample == nil {
+			return
+		}
+	}
+	p.glimpsed[st.Spec().ID] = true
+	if sides := sample.Observe(len(st.Spec().Sides), samples); slices.ContainsFunc(sides, piece.ObservedSide.Skewed) {
+		p.foreseen[st.Spec().ID] = true
+		p.observe(st, piece.Observed{Sides: sides})
+	}
+}
+
+func (p *planning) observe(st *rules.Stage, seen piece.Observed) {
+	p.observed[st.Spec().ID], p.due = seen, true
+	p.unsent = append(p.unsent, order.Observation{Stage: st.Spec().ID, Observed: seen})
+}
+
+// all lists every observation, for a site that may have none.
+func (p *planning) all() (all []order.Observation) {
+	for _, id := range slices.SortedFunc(maps.Keys(p.observed), func(a, b piece.ID) int { return slices.Compare(a[:], b[:]) }) {
+		all = append(all, order.Observation{Stage: id, Observed: p.observed[id]})
+	}
+	return all
+}

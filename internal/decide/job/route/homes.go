@@ -1,0 +1,179 @@
+package route
+
+import (
+	"cmp"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/homes"
+	"braid/internal/decide/place"
+	"braid/internal/decide/sample"
+)
+
+// This file applies package homes. A job that makes a slice reduces each group at one of its homes, and copies it to the other.
+// A job that reads slices reduces each group where they are read, and copies it to their twin: the other site that has them.
+//
+// Those are constraints and not prices, because the matching would send a whole part over any idle link to end this one job
+// a little sooner (journal/slices-homes.md). Each gives way when its site cannot serve. Pieces still take any route.
+
+// Homing is the router's notes on homes.
+type Homing struct {
+	*cluster
+	family   piece.Homes // of a job that makes a slice
+	unstored bool        // it has changed them, and NewHomes has not said so
+}
+
+// homed is a group's part of those notes.
+type homed struct {
+	from     piece.Key  // its first key, if the job makes a slice
+	kept     homes.Kept // if the job reads slices
+	released bool       // its reader's processors were too far behind, so any site may reduce it
+}
+
+func newHoming(c *cluster) Homing {
+	if c.config.Family == nil {
+		return Homing{cluster: c}
+	}
+	return Homing{cluster: c, family: c.config.Family.Homes}
+}
+
+// Readers proposes the site that reads each part of a stage's slices, as homes.Readers does.
+func (h *Homing) Readers(slices [][]piece.Part) [][]int {
+	return homes.Readers(slices, h.on(h.newNetwork(0)))
+}
+
+// NewHomes returns the homes of the job's family, once after each time that it has changed them. Otherwise it returns nil.
+func (h *Homing) NewHomes() *piece.Homes {
+	if !h.unstored {
+		return nil
+	}
+	h.unstored = false
+	return new(h.family)
+}
+
+func (h *Homing) on(n *network) homes.Network {
+	return homes.Network{Names: h.sites, Sites: n.sites, Links: n.links}
+}
+
+// typical is the network in the long run, with no other work on it.
+func (h *Homing) typical() homes.Network {
+	n := h.newNetwork(0)
+	for from, links := range n.links {
+		n.sites[from].Queue, n.sites[from].Backlog, n.sites[from].Toll = 0, 0, 0
+		for to, link := range links {
+			if link.Rate > 0 {
+				links[to] = place.Link{Rate: cmp.Or(h.config.Atlas.TypicalRate(h.sites[from], h.sites[to]), link.Rate), Delay: link.Delay, Shaky: link.Shaky}
+			}
+		}
+	}
+	return h.on(n)
+}
+
+// choose gives homes to the keys of a slice that have none.
+func (h *Homing) choose(st *stage, samples []sample.Share) {
+	if h.config.Family == nil {
+		return
+	}
+	sizes := newSizes(sample.Overlaps(st.Spec(), samples), st.Spec())
+	slice := homes.Slice{
+		Attempt: h.config.Attempt, Samples: samples,
+		Yield: packedShare * sizes.shrink(st.Whole()), Overlap: sizes.presences(st.Shares()), Rebate: rebateShare,
+	}
+	for _, sh := range st.Shares() {
+		slice.Sites = append(slice.Sites, sh.Site)
+	}
+	family := *h.config.Family
+	family.Homes = h.family
+	if chosen, changed := homes.Choose(family, slice, h.typical()); changed {
+		h.family, h.unstored = chosen, true
+	}
+}
+
+func (h *Homing) reads(st *stage) (reads []homes.Read) {
+	for _, slice := range st.Slices() {
+		for i, reader := range slice.Readers {
+			if reader >= 0 {
+				reads = append(reads, homes.Read{Part: slice.Parts[i], Reader: reader})
+			}
+		}
+	}
+	return reads
+}
+
+// keptBySite is the bytes of slices that each site reads for a stage.
+func (h *Homing) keptBySite(st *stage) []int64 {
+	sizes := make([]int64, len(h.sites))
+	for _, r := range h.reads(st) {
+		sizes[r.Reader] += r.Part.Size
+	}
+	return sizes
+}
+
+// edges returns the keys that must be among a stage's bounds.
+func (h *Homing) edges(st *stage, samples []sample.Share) piece.Bounds {
+	if h.config.Family != nil {
+		return homes.Edges(h.family, samples, h.on(h.network()))
+	}
+	return homes.ReadEdges(h.reads(st))
+}
+
+// begin makes notes on a stage's new groups.
+func (h *Homing) begin(st *stage) {
+	if h.config.Family != nil {
+		for i, from := range st.Bounds() {
+			st.groups[i+1].from = from
+		}
+	} else if reads := h.reads(st); len(reads) > 0 {
+		held := func(g, site int) int64 { return st.sizes.apart(st.groups[g], st.Own(site)) }
+		for g, kept := range homes.Survey(reads, st.Bounds(), h.sites, held) {
+			st.groups[g].kept = kept
+		}
+	}
+}
+
+// of returns a group's Reducers, Homes and Known, as package place takes them.
+func (h *Homing) of(st *stage, g *group) (reducers, both uint64, known float64) {
+	switch {
+	case h.byRoom || h.config.Rule != place.Priced:
+		return 0, 0, 0
+	case h.config.Family != nil:
+		both = homes.Of(h.family, g.from, h.on(h.network()))
+		return both, both, 0
+	case st.keptShare(g) < leastKept:
+		return 0, 0, 0
+	}
+	reader, twin := g.kept.Reader, g.kept.Twin
+	if !g.released {
+		reducers = 1 << reader
+	}
+	if known = st.known(g, reader, twin); known < leastKept || !h.twinPays(st, g, known) {
+		return reducers, 0, 0
+	}
+	return reducers, 1<<reader | 1<<twin, known
+}
+
+// twinPays reports whether a group's part would be packed for its twin, and would not reach it long after a whole copy could
+// have reached another site.
+func (h *Homing) twinPays(st *stage, g *group, known float64) bool {
+	var fastest float64
+	for _, link := range h.network().links[g.kept.Reader] {
+		fastest = max(fastest, link.Rate)
+	}
+	toTwin := h.network().hop(g.kept.Reader, g.kept.Twin, 0, st.sizes.part(g))
+	return h.packs(st, g, toTwin) && (1-known)*fastest <= twinPatience*toTwin.rate
+}
+
+// keptShare is the share of a group's pieces that its reader makes from slices.
+func (st *stage) keptShare(g *group) float64 {
+	if g.kept.Bytes == 0 {
+		return 0
+	}
+	return float64(min(g.kept.Bytes, st.sizes.apart(g, st.Own(g.kept.Reader)))) / float64(max(st.sizes.apart(g, st.Whole()), 1))
+}
+
+// known is the share of a group's part that is explained by slices which two sites both hold.
+func (st *stage) known(g *group, from, to int) float64 {
+	if g.kept.Twinned == 0 || uint64(1)<<from|1<<to != 1<<g.kept.Reader|1<<g.kept.Twin {
+		return 0
+	}
+	return min(mostKnown, st.keptShare(g)) * float64(g.kept.Twinned) / float64(g.kept.Bytes)
+}

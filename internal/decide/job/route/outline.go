@@ -1,0 +1,61 @@
+package route
+
+import (
+	"slices"
+
+	"braid/internal/decide/job/rules"
+	"braid/internal/decide/sample"
+)
+
+// This file chooses the groups whose pieces go by outlines (lead/outlines.go). That spares the links the minimums
+// and maximums that lose, and costs each hop two more crossings and four tasks.
+
+// worthAsking reports whether outlines would spare an exchange of so many seconds enough of its bytes, and more
+// time than they add to a group's way.
+func (r *Router) worthAsking(st *stage, sizes *sizes, seconds float64) bool {
+	if len(st.Spec().Extremes) == 0 || r.config.Unasked {
+		return false
+	}
+	// Of the sites that have a key, one wins.
+	losing, saving := 1-sizes.shrink(st.Whole()), 0.0
+	for _, x := range st.Spec().Extremes {
+		saving += x.Share * (losing - outlineBytes/x.Bytes)
+	}
+	return saving >= leastSaving && saving*seconds > outlineDelay.Seconds()
+}
+
+// willAsk is worthAsking for a stage that is not cut yet.
+func (r *Router) willAsk(st *stage, samples []sample.Share, seconds float64) bool {
+	if len(st.Spec().Extremes) == 0 { // as for most, so the overlaps are not worked out twice
+		return false
+	}
+	sizes := newSizes(sample.Overlaps(st.Spec(), samples), st.Spec())
+	return r.worthAsking(st, &sizes, seconds)
+}
+
+// outlinesPay is worthAsking for the rest of a stage. Outlines trade processor time for bytes, so they
+// wait while it is some site's slots, and not the links, that hold the stage back.
+func (r *Router) outlinesPay(st *stage) bool {
+	left := st.matching.left
+	busy := func(sh rules.Share) bool { return r.bulletin(sh.Site).Queue > left/idleShare }
+	return !st.HasFewGroups() && r.worthAsking(st, &st.sizes, left.Seconds()) && !slices.ContainsFunc(st.Shares(), busy)
+}
+
+// outlines reports whether a group that is being committed to these hops should go by outlines.
+func (r *Router) outlines(st *stage, g *group, hops []hop) bool {
+	fast := func(h hop) bool { return r.network().links[h.From][h.To].Plain }
+	return r.outlinesPay(st) && g.reducing() && st.sizes.apart(g, st.Whole()) > outlineAbove && !slices.ContainsFunc(hops, fast)
+}
+
+// markOutlines says of the hops that a route has yet to make whether they go by outlines. All do or none, since
+// each waits for the others. None does once a site has failed at it, or a verdict has no way back.
+func (n *network) markOutlines(g *group, hops []hop) {
+	for _, h := range hops {
+		_, senderFailed := g.Packed(h.From)
+		_, receiverFailed := g.Packed(h.To)
+		g.route.outlines = g.route.outlines && !senderFailed && !receiverFailed && n.links[h.To][h.From].Rate > 0 && !n.sites[h.From].Barred
+	}
+	for i := range hops {
+		hops[i].Ask = g.route.outlines
+	}
+}

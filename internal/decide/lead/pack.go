@@ -1,0 +1,169 @@
+package lead
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/order"
+)
+
+// A part's second site often sent some of the pieces that it was reduced from, or holds the slices that were read.
+// Packing leaves out what those say, and unpacking makes the very same file
+// again. It only saves bytes: if anything is amiss, the part goes as it is.
+
+// A PartSet has a bit for each part of the feed's slices that may have rows of one group, in the feed's order.
+// It crosses a link with the packed part, and the hashes of a month's slices could be longer than that.
+type PartSet []byte
+
+func (s PartSet) has(i int) bool { return i/8 < len(s) && s[i/8]>>(i%8)&1 != 0 }
+
+// Sliced says that the last inputs of a Pack or an Unpack are parts of slices.
+type Sliced struct {
+	Parts  PartSet
+	Counts []int       // by side
+	Keys   piece.Range // the group's
+}
+
+// Set is what the packed part is to name as its Slices.
+func (s *Sliced) Set() PartSet {
+	if s == nil {
+		return nil
+	}
+	return s.Parts
+}
+
+// against picks among the parts that a PartSet has bits for. It gives nil if it picks none.
+func (st *Stage) against(group int, picks func(bit int, part slicePart) bool) (_ *Sliced, files []piece.File) {
+	if st.sliced == nil {
+		return nil, nil
+	}
+	s, bit := Sliced{Counts: make([]int, len(st.sliced)), Keys: st.layout.Bounds.Range(group)}, 0
+	rest := slices.Clone(st.sliced)
+	for _, read := range st.feed.Slices {
+		side, parts := read.Side, rest[read.Side][:len(read.Readers)]
+		rest[side] = rest[side][len(parts):]
+		for _, part := range overlapping(parts, s.Keys) {
+			if bit%8 == 0 {
+				s.Parts = append(s.Parts, 0)
+			}
+			if part.Rows > 0 && picks(bit, part) {
+				s.Parts[bit/8] |= 1 << (bit % 8)
+				s.Counts[side], files = s.Counts[side]+1, append(files, part.File)
+			}
+			bit++
+		}
+	}
+	if files == nil {
+		return nil, nil
+	}
+	return &s, files
+}
+
+// overlapping finds those of one slice's parts that may have some of the keys.
+func overlapping(parts []slicePart, keys piece.Range) []slicePart {
+	parts = parts[sort.Search(len(parts), func(i int) bool { return !endsBy(parts[i].Range, keys.From) }):]
+	return parts[:sort.Search(len(parts), func(i int) bool { return endsBy(keys, parts[i].Range.From) })]
+}
+
+func endsBy(r piece.Range, key piece.Key) bool {
+	return len(r.Before) > 0 && bytes.Compare(r.Before, key) <= 0
+}
+
+func (p slicePart) isAt(sites []piece.Site) bool {
+	return !slices.ContainsFunc(sites, func(site piece.Site) bool { return !slices.Contains(p.Sites, site) })
+}
+
+// Apart divides a task's inputs, or their paths, into the parts of slices by side, and those before them.
+func Apart[T any](s *Sliced, inputs []T) (before []T, bySide [][]T) {
+	if s == nil {
+		return inputs, nil
+	}
+	bySide = make([][]T, len(s.Counts))
+	for side, n := range slices.Backward(s.Counts) {
+		at := len(inputs) - min(max(n, 0), len(inputs))
+		inputs, bySide[side] = inputs[:at], inputs[at:]
+	}
+	return inputs, bySide
+}
+
+// locateBases brings the site's parts of a last stage's slices into the catalog, even those that are read elsewhere.
+func (s *lookups) locateBases(a *Job, st *Stage) {
+	if !st.feed.Publish || st.sliced == nil {
+		return
+	}
+	var question uint64
+	for _, read := range st.feed.Slices {
+		question = max(question, s.pin(a.owner, read.Attempt))
+	}
+	s.await(lookup{question: question, then: func() {
+		st.located, a.dirty = true, true
+		clear(st.plans)
+	}})
+}
+
+func (st *Stage) goPlain(group int) {
+	st.plain[group], st.unreported[group] = true, true
+}
+
+func (p planner) planDelivery(steps order.Steps, part *Product, pieces []*Product) {
+	if steps.Pack {
+		part = p.packed(steps, part, pieces)
+	}
+	if part != nil {
+		for _, to := range steps.PartTo {
+			p.planSend(part, to, steps.Seq)
+		}
+	}
+}
+
+// packed returns the packed part, or wants it made.
+func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Product {
+	label, recipe := p.output(Packed, steps.Group, 0), []piece.File{part.File}
+	for _, cover := range steps.Bases {
+		label.Cover |= cover
+		if at := slices.IndexFunc(pieces, covering(cover)); at >= 0 {
+			recipe = append(recipe, pieces[at].File)
+		}
+	}
+	sliced, parts := p.stage.against(steps.Group, func(_ int, q slicePart) bool {
+		// The rows of one that went into a base would count twice.
+		return q.isAt(steps.PartTo) && p.catalog.files[q.Hash] != nil && !label.Cover.Contains(piece.Share(q.reader))
+	})
+	for _, packed := range p.held(Packed, steps.Group) {
+		_, unshared := p.stage.against(steps.Group, func(i int, q slicePart) bool { return packed.Slices.has(i) && !q.isAt(steps.PartTo) })
+		if packed.Label == label && packed.Recipe[0] == part.File && len(unshared) == 0 {
+			return packed
+		}
+	}
+	if !p.stage.plain[steps.Group] {
+		key := workKey{op: Pack, of: label.Of, index: label.Group, cover: label.Cover, run: label.Run, file: part.File.Hash}
+		p.want(key, append(recipe, parts...), func(t *Task) {
+			t.Product, t.Sliced, t.Outputs = part, sliced, []Label{label}
+		})
+	}
+	return nil
+}
+
+func (p planner) planUnpack(group int, parts []*Product) {
+	for _, packed := range p.held(Packed, group) {
+		sliced, others := p.stage.against(group, func(i int, _ slicePart) bool { return packed.Slices.has(i) })
+		part, bases := packed.Recipe[0], slices.Concat(packed.Recipe[1:], others)
+		switch {
+		case p.stage.plain[group], slices.ContainsFunc(parts, func(q *Product) bool { return q.File == part }):
+		case packed.Slices != nil && !p.stage.located:
+			if p.stage.lacks != nil { // the slices' records could not be read, so there is nothing to wait for
+				p.stage.goPlain(group)
+			}
+		case slices.ContainsFunc(bases, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }):
+			p.stage.goPlain(group)
+		default:
+			label := p.output(Part, group, 0)
+			key := workKey{op: Unpack, of: label.Of, index: group, run: label.Run, file: packed.File.Hash}
+			p.want(key, append([]piece.File{packed.File}, bases...), func(t *Task) {
+				t.Product, t.Sliced, t.Durable, t.Outputs = packed, sliced, true, []Label{label}
+			})
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
+	"braid/internal/decide/order"
+)
+
+// links looks after the site's outgoing links.
+type links struct {
+	*site
+	probeAt  time.Duration
+	effortAt time.Duration
+	// upset says that a busy link has fallen since the last probe. Its work needs another way, so the idle ones are looked at at once.
+	upset   bool
+	upsetAt time.Duration
+}
+
+func (k *links) measured(to piece.Site, was, now order.Link) {
+	k.upset = k.upset || now.Rate > 0 && 2*now.Rate < was.Rate && k.waitingFor(to) > now.Rate*upsetSeconds
+}
+
+// waitingFor is the bytes of the files that are to cross a link.
+func (k *links) waitingFor(to piece.Site) (bytes int64) {
+	for _, a := range k.jobs {
+		for w := range a.Sends().All() {
+			if w.To() == to {
+				bytes += w.Bytes()
+			}
+		}
+	}
+	return bytes
+}
+
+// gateways lists those that are connected.
+func (s *site) gateways() (nodes []*lead.Node) {
+	for name := range s.Gateways().All() {
+		if n := s.Node(name); n != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// chooseCarriers gives each link without a usable carrier to the gateway that
+// has the fewest. A site's nodes start one by one, so it also moves an idle link if that evens them out.
+func (k *links) chooseCarriers() {
+	usable := slices.DeleteFunc(k.gateways(), k.IsFull)
+	carries := func(n *lead.Node) (count int) {
+		for to := range k.Sites().All() {
+			if k.Carrier(to) == n {
+				count++
+			}
+		}
+		return count
+	}
+	var freest *lead.Node
+	for to := range k.Sites().All() {
+		if freest == nil && len(usable) > 0 {
+			freest = slices.MinFunc(usable, func(a, b *lead.Node) int { return carries(a) - carries(b) })
+		}
+		switch carrier := k.Carrier(to); {
+		case to == k.Site():
+		case !slices.Contains(usable, carrier), carries(carrier) > carries(freest)+1 && k.waitingFor(to) == 0:
+			k.propose.Carry(to, freest)
+			freest = nil
+		}
+	}
+}
+
+// probe keeps idle links measured while a large exchange is coming or under way.
+// Filling a fast link costs more bytes than a modest job sends, and all links that
+// would be done in a few seconds are as good as each other. So a probe stops there.
+func (k *links) probe() {
+	afresh := k.upset && k.now >= k.upsetAt+calmFor
+	if k.upset = false; k.now < k.probeAt && !afresh {
+		return
+	}
+	var expected int64
+	forHomes := false
+	for _, a := range k.jobs {
+		// A job may wait hours for a dark site. Once it has sent what it can, it has no use for the rates.
+		if a.Rank().Stalled && a.Sends().Len() == 0 {
+			continue
+		}
+		for st := range a.Stages().All() {
+			// Slices are made all day, and nobody waits for one. So they make do with old rates, once there are any to choose homes by.
+			if !st.Share().MakesSlice || k.hasUnmeasured() {
+				bytes := toExchange(st, k.Sites().Len())
+				expected, forHomes = expected+bytes, forHomes || bytes > 0 && st.Share().MakesSlice
+			}
+		}
+	}
+	if expected == 0 {
+		return
+	}
+	if k.probeAt = k.now + probeEvery; afresh {
+		k.upsetAt = k.now
+	}
+	enough := max(expected/fewSeconds*fewLinks/int64(max(k.Sites().Len()-1, fewLinks)), leastProbe)
+	budget := expected
+	if forHomes { // which serve many later jobs
+		budget = math.MaxInt64
+	}
+	k.propose.Probe(k.affordable(budget, enough), enough, k.medianRate(), afresh)
+}
+
+// affordable lists the links that can be probed up to a rate, with filler of so many bytes in all. Placement takes
+// the others for as fast as the median one, until traffic measures them. Each site begins with the one after itself, so that no site gets everyone's filler.
+func (k *links) affordable(budget, enough int64) (sites []piece.Site) {
+	all, known := slices.Collect(k.Sites().All()), k.Links()
+	self := slices.Index(all, k.Site())
+	for _, to := range slices.Concat(all[self+1:], all[:max(self, 0)]) {
+		rate := min(cmp.Or(known[to].Rate, enough), enough)
+		if cost := int64(probeSeconds * float64(rate)); cost <= budget && !known[to].Down {
+			sites, budget = append(sites, to), budget-cost
+		}
+	}
+	return sites
+}
+
+func (k *links) hasUnmeasured() bool {
+	for _, link := range k.Links() {
+		if link.Rate == 0 && !link.Down {
+			return true
+		}
+	}
+	return false
+}
+
+// rates lists those of the links that are up and measured, the slowest first.
+func (k *links) rates() (rates []int64) {
+	for _, link := range k.Links() {
+		if link.Rate > 0 && !link.Down {
+			rates = append(rates, link.Rate)
+		}
+	}
+	slices.Sort(rates)
+	return rates
+}
+
+// medianRate parts the site's faster links from the rest. Links that are nearly as fast count with them.
+func (k *links) medianRate() int64 {
+	rates := k.rates()
+	if len(rates) == 0 {
+		return 0
+	}
+	return int64(nearlyAsFast * float64(rates[len(rates)/2]))
+}
+
+// chooseEffort has large exchanges code their text densely while the site's cores would otherwise wait for its links.
+// Where no link could ever keep the cores waiting, it has all stages code quickly.
+func (k *links) chooseEffort() {
+	if k.now < k.effortAt {
+		return
+	}
+	k.effortAt = k.now + effortEvery
+	var rate, bytes int64
+	var load time.Duration
+	for _, r := range k.rates() {
+		rate += r
+	}
+	for _, a := range k.jobs {
+		load += a.Load()
+		for st := range a.Stages().All() {
+			bytes += toExchange(st, k.Sites().Len())
+		}
+	}
+	quick := paysToCodeQuickly(k.rates(), k.Sites().Len()-1, k.Slots())
+	dense := paysToCodeDensely(float64(bytes), float64(rate), load, k.Slots())
+	for _, a := range k.jobs {
+		for st := range a.Stages().All() {
+			coding := lead.Tight
+			if quick {
+				coding = lead.Quick
+			} else if dense && toExchange(st, k.Sites().Len()) > 0 {
+				coding = lead.Dense
+			}
+			k.propose.SetCoding(st, coding)
+		}
+	}
+}
+
+// paysToCodeQuickly says whether all of a site's links are measured, and the slowest alone could carry all that the slots can write.
+// One link's rate may be that of an uplink which all share, so their sum would prove nothing.
+func paysToCodeQuickly(rates []int64, links, slots int) bool {
+	return len(rates) == links && (links == 0 || slices.Min(rates) >= int64(max(slots, 1))*quickRate)
+}
+
+// paysToCodeDensely says whether the slots could do the work that waits for them, and code all the
+// bytes densely too, before links of this rate had sent those bytes.
+func paysToCodeDensely(bytes, rate float64, load time.Duration, slots int) bool {
+	return rate > 0 && load.Seconds()+bytes/denseRate < float64(slots)*bytes/rate
+}
+
+// toExchange is about the bytes that the site has to send for a large stage, and 0 for a small one.
+func toExchange(st *lead.Stage, sites int) int64 {
+	share := st.Share()
+	size := share.Input
+	if share.Mapped > 0 {
+		size = share.Output / int64(share.Mapped) * int64(share.Batches)
+	}
+	switch all, few, laidOut := st.Exchange(); {
+	case laidOut && !few && !st.IsResting():
+		return max(size, all/int64(max(sites, 1)), 1) // a site with little of its own may relay much
+	case !laidOut && share.Widest > probeAbove:
+		return max(size, 1)
+	}
+	return 0
+}

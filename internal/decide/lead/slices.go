@@ -1,0 +1,115 @@
+package lead
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/order"
+	"braid/internal/decide/slicing"
+)
+
+// This file is the part of a share that comes from slices. Their parts are mapped as splits are, by slicing.ReadSide.
+// The site never waits for one. It says which slices it lacks, and the driver feeds the stage again.
+
+// A slicePart is a part of one of a feed's slices.
+type slicePart struct {
+	piece.Part
+	owner  piece.Owner
+	reader int // a share
+}
+
+// reading is what a stage knows of its feed's slices.
+type reading struct {
+	// sliced has, by side, all their parts in the feed's order, wherever they are read. It is nil until they have been looked up.
+	sliced [][]slicePart
+	own    [][]piece.Split // by side, those that this site reads
+	// located says that the catalog has all of them that the site holds. Only the last stage needs that.
+	located bool
+	// reader is the feed's stage with sides that map those.
+	reader *piece.Stage
+	// lacks only grows, and is replaced when it does.
+	lacks *order.Lacks
+}
+
+// takeSlices takes the parts of each of the feed's slices.
+func (st *Stage) takeSlices(bySlice [][]piece.Part) error {
+	if len(bySlice) != len(st.feed.Slices) {
+		return fmt.Errorf("%d of %d slices were looked up", len(bySlice), len(st.feed.Slices))
+	}
+	if len(bySlice) == 0 {
+		return nil
+	}
+	spec := st.feed.Stage
+	sliced, own, reader := make([][]slicePart, len(spec.Sides)), make([][]piece.Split, len(spec.Sides)), *spec
+	for i, read := range st.feed.Slices {
+		if len(read.Readers) != len(bySlice[i]) {
+			return fmt.Errorf("slice %s has %d parts, and not %d", read.Attempt, len(bySlice[i]), len(read.Readers))
+		}
+		for p, part := range bySlice[i] {
+			sliced[read.Side] = append(sliced[read.Side], slicePart{part, read.Attempt, int(read.Readers[p])})
+			if int(read.Readers[p]) == st.share {
+				own[read.Side] = append(own[read.Side], piece.Split{File: part.File, Rows: part.Rows, Owner: read.Attempt})
+			}
+		}
+	}
+	reader.Sides = slices.Clone(spec.Sides)
+	for s, parts := range sliced {
+		if len(own[s]) == 0 {
+			continue
+		}
+		// A batch then has few keys, so each combine finds its band in few files.
+		from := map[piece.Hash]piece.Key{}
+		for _, part := range parts {
+			from[part.Hash] = part.Range.From
+		}
+		slices.SortStableFunc(own[s], func(a, b piece.Split) int { return bytes.Compare(from[a.Hash], from[b.Hash]) })
+		reader.Sides[s] = slicing.ReadSide(spec, s)
+	}
+	st.sliced, st.own, st.reader = sliced, own, &reader
+	return nil
+}
+
+func (st *Stage) batchSlices() {
+	for side, parts := range st.own {
+		var rows int64
+		for _, part := range parts {
+			rows += weight(part)
+		}
+		batchFor := st.batcher(side, rows)
+		for _, part := range parts {
+			b := batchFor(weight(part))
+			b.splits, b.slices, st.stored = append(b.splits, part.File), append(b.slices, part.Owner), st.stored+part.Size
+		}
+	}
+}
+
+// mapper is the stage by which a batch is mapped.
+func (st *Stage) mapper(b *batch) *piece.Stage {
+	if len(b.slices) > 0 {
+		return st.reader
+	}
+	return st.feed.Stage
+}
+
+// noteLostParts names every slice of which no connected node has a part that is read here, so that one new feed does for all.
+func (p planner) noteLostParts() {
+	var lost []piece.Owner
+	for _, part := range slices.Concat(p.stage.own...) {
+		if p.catalog.files[part.Hash] == nil {
+			lost = append(lost, part.Owner)
+		}
+	}
+	p.stage.lack(lost)
+}
+
+func (st *Stage) lack(owners []piece.Owner) {
+	var known []piece.Owner
+	if st.lacks != nil {
+		known = st.lacks.Parts
+	}
+	if all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, owners)))); len(all) > len(known) {
+		st.lacks = &order.Lacks{Parts: all}
+	}
+}

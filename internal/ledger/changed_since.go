@@ -1,0 +1,36 @@
+package ledger
+
+// This file says where a table has changed since a job read it. See also removal.go.
+
+import (
+	"context"
+	"slices"
+
+	"braid/internal/base/piece"
+)
+
+// AddedSince lists the load's partitions whose rows were not in a version of its table. Rows that were only moved or healed were.
+func (l Load) AddedSince(version int64) (partitions []string) {
+	for _, p := range l.Partitions {
+		if p.Rows > 0 && max(l.first(), p.Since) > version {
+			partitions = append(partitions, p.Name)
+		}
+	}
+	return partitions
+}
+
+// PartitionsWrittenSince gives a stand-in for each partition of a SQL table that a statement has changed since the job read it.
+// It says that any may have changed if the log no longer has all of those statements, as after a compaction.
+func PartitionsWrittenSince(ctx context.Context, l *Ledger, j Job, table JobID) (standIns []piece.Split, all bool, _ error) {
+	now, err := SegmentsOf(l).Latest(ctx, table)
+	version := j.versionRead(table)
+	if err != nil || now == nil || now.log.Changed <= version {
+		return nil, false, err
+	}
+	whole := slices.DeleteFunc(slices.Clone(now.log.commits), func(c commit) bool { return c.number <= version || c.Attempt == "" })
+	before, _ := now.log.at(version)
+	for _, name := range now.log.changedSince(version, before) {
+		standIns = append(standIns, partitionStandIn(now.PartitionBy, name))
+	}
+	return standIns, len(standIns) == 0 || int64(len(whole)) < now.Version-version, nil
+}

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/ledger/kv"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// A Collection holds another package's small records of one kind, such as users.
+type Collection[T any] struct {
+	ledger *Ledger
+	kind   string
+	prefix string
+}
+
+// NewCollection opens the collection of a kind. Its reads are local if the ledger's are.
+func NewCollection[T any](l *Ledger, kind string) Collection[T] {
+	return Collection[T]{l, kind, collectionPrefix + kind + "/"}
+}
+
+// Shelved reads a record as a backup stores it, if it is in the collection of a kind.
+func Shelved[T any](kind string, stored, value []byte) (key string, v T, found bool) {
+	key, found = strings.CutPrefix(string(stored), collectionPrefix+kind+"/")
+	return key, v, found && kv.Decode(value, &v) == nil
+}
+
+// Get reads a record, or gives ErrNotFound.
+func (s Collection[T]) Get(ctx context.Context, key string) (T, error) {
+	return view(ctx, s.ledger, func(t *txn) (v T, err error) {
+		found, err := t.Get(s.prefix+key, &v)
+		if err == nil && !found {
+			err = fmt.Errorf("%s %s: %w", s.kind, key, ErrNotFound)
+		}
+		return v, err
+	})
+}
+
+// All reads every record.
+func (s Collection[T]) All(ctx context.Context) (map[string]T, error) {
+	return view(ctx, s.ledger, s.all)
+}
+
+func (s Collection[T]) all(t *txn) (map[string]T, error) {
+	kvs, err := t.List(s.prefix)
+	if err != nil {
+		return nil, err
+	}
+	all := make(map[string]T, len(kvs))
+	for _, stored := range kvs {
+		var v T
+		if err := kv.Decode(stored.Value, &v); err != nil {
+			return nil, err
+		}
+		all[strings.TrimPrefix(string(stored.Key), s.prefix)] = v
+	}
+	return all, nil
+}
+
+// Update replaces a record by compare-and-swap. Nil stands for no record, both
+// ways. The change may run many times, and may then be given its own result.
+func (s Collection[T]) Update(ctx context.Context, key string, change func(old *T) (*T, error)) error {
+	return s.ledger.update(ctx, func(t *txn) error { return s.update(t, key, change) })
+}
+
+func (s Collection[T]) update(t *txn, key string, change func(old *T) (*T, error)) error {
+	old := new(T)
+	found, err := t.Get(s.prefix+key, old)
+	if err != nil {
+		return err
+	}
+	if !found {
+		old = nil
+	}
+	next, err := change(old)
+	if next != nil {
+		t.Put(s.prefix+key, next)
+	} else if found {
+		t.Delete(s.prefix + key)
+	}
+	return err
+}
+
+// PutIf sets a record if a check of all the records passes, and none has changed or been added since. The check may run many times.
+func (s Collection[T]) PutIf(ctx context.Context, key string, v T, check func(all map[string]T) error) error {
+	return s.ledger.update(ctx, func(t *txn) error {
+		all, err := s.all(t)
+		if err != nil {
+			return err
+		}
+		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(s.prefix), "<", t.Revision+1).WithPrefix())
+		t.Put(s.prefix+key, v)
+		return check(all)
+	})
+}
+
+// Put sets a record.
+func (s Collection[T]) Put(ctx context.Context, key string, v T) error {
+	return s.Update(ctx, key, func(*T) (*T, error) { return &v, nil })
+}
+
+// Delete removes a record, if it is there.
+func (s Collection[T]) Delete(ctx context.Context, key string) error {
+	return s.Update(ctx, key, func(*T) (*T, error) { return nil, nil })
+}
+
+// Follow calls back with all records, at once and after each change, until the
+// context ends. Every node may follow a collection, so that alone does not hurry one
+// to another site: while its own site's voter is down, it may lag by a minute.
+func (s Collection[T]) Follow(ctx context.Context, each func(map[string]T)) {
+	l := s.ledger.Local()
+	l.store.Idle = true
+	for ctx.Err() == nil {
+		var seen int64
+		all, err := view(ctx, l, func(t *txn) (map[string]T, error) {
+			all, err := s.all(t)
+			seen = t.Revision
+			return all, err
+		})
+		if err != nil {
+			ctxtime.Sleep(ctx, kv.RewatchPause)
+			continue
+		}
+		each(all)
+		l.store.Watch(ctx, s.prefix, seen, func(*clientv3.Event) bool { return true })
+	}
+}

@@ -1,0 +1,133 @@
+package ledger
+
+// This file lets a job be recorded before its SQL can be bound, which means finding the tables and columns that its names stand for.
+//
+// A folder's statements create and change the tables that its other jobs read. So those jobs are recorded with their SQL alone, and
+// wait. When its turn comes, a job's driver submits it again in its user's name, and that write replaces the record. The job
+// keeps its id and its attempt, so it can be waited for and cancelled throughout, and it happens once. See journal/nights-with-state.md.
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"braid/internal/base/piece"
+)
+
+// A Deferral says when a job's SQL is bound.
+type Deferral struct {
+	// After lists the jobs that must have finished. The job fails if one of them does.
+	After []JobID `cbor:"1,keyasint,omitempty"`
+	// Reads and Writes name tables and other definitions. The job does not overtake an earlier one that it conflicts with.
+	Reads  []string `cbor:"2,keyasint,omitempty"`
+	Writes []string `cbor:"3,keyasint,omitempty"`
+	// Inputs are those of Spec.Inputs that were fixed at submission.
+	Inputs map[string]JobID `cbor:"4,keyasint,omitempty"`
+	// Label is the client's own.
+	Label string `cbor:"7,keyasint,omitempty"`
+	// Bound says that the rest of the Spec has been filled in.
+	Bound bool `cbor:"5,keyasint,omitempty"`
+	// Changes is set with Bound, unless the job is a query or has nothing to do, as CREATE TABLE IF NOT EXISTS may.
+	Changes bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Needs lists the jobs that must have finished, with those whose outputs are read.
+func (d *Deferral) Needs() []JobID {
+	return slices.AppendSeq(slices.Clip(d.After), maps.Values(d.Inputs))
+}
+
+// IsUnbound reports whether it is not yet known what the job's SQL reads or does.
+func (s Spec) IsUnbound() bool { return s.Deferral != nil && !s.Deferral.Bound }
+
+// AsSubmitted undoes the binding of a deferred job, so that a retry goes by the tables as they then are. Any other job stays as it is.
+func (s Spec) AsSubmitted() Spec {
+	if s.Deferral == nil {
+		return s
+	}
+	d := *s.Deferral
+	d.Bound, d.Changes = false, false
+	return Spec{
+		RequestID: s.RequestID, User: s.User, Name: s.Name, SQL: s.SQL, Statement: s.Statement, Now: s.Now, TimeZone: s.TimeZone,
+		SearchPath: s.SearchPath, Priority: s.Priority, Deadline: s.Deadline, Placement: s.Placement, Limits: s.Limits,
+		AllowPartial: s.AllowPartial, Outstanding: s.Outstanding, Night: s.Night, AnyDates: s.AnyDates, Inputs: d.Inputs, Deferral: &d,
+	}
+}
+
+// ConflictsWith reports whether a deferred job must let an earlier one end first. Only one user's jobs conflict, since
+// the lists are the submitter's own word, and must not be a way to hold up other users.
+func (j Job) ConflictsWith(other Job) bool {
+	mine, theirs := j.Deferral, other.Deferral
+	return theirs != nil && other.User == j.User && other.Seq < j.Seq &&
+		(shareAny(mine.Writes, theirs.Writes) || shareAny(mine.Writes, theirs.Reads) || shareAny(mine.Reads, theirs.Writes))
+}
+
+// WasOvertakenBy reports whether a later deferred job has changed what this one reads, or what it writes unless it only adds to that.
+func (j Job) WasOvertakenBy(other Job, onlyAdds bool) bool {
+	mine, theirs := j.Deferral, other.Deferral
+	return theirs != nil && theirs.Changes && other.User == j.User && other.Seq > j.Seq && (other.State == Finished || !other.State.Ended()) &&
+		(shareAny(mine.Reads, theirs.Writes) || !onlyAdds && shareAny(mine.Writes, theirs.Writes))
+}
+
+// ReadsItsTarget is true of a MERGE, for example. The order of such statements' nights matters.
+func (d *Deferral) ReadsItsTarget() bool { return d != nil && shareAny(d.Reads, d.Writes) }
+
+// BuildsOnWrite reports whether another deferred job is such a statement of an earlier night, on the same table.
+func (j Job) BuildsOnWrite(other Job) bool {
+	return other.Deferral.ReadsItsTarget() && other.User == j.User && other.Seq < j.Seq && (j.Night == "" || other.Night != j.Night) &&
+		shareAny(j.Deferral.Writes, other.Deferral.Writes)
+}
+
+// CorrectDeferred gives a deferred job that has failed or was cancelled the SQL and the order of its request's repeat. It has had no
+// effect, and a new request id would run its folder's other statements twice. Any other job is returned as it is.
+// It also loses the lineage by which its error was withheld, so the given reason takes that error's place.
+func CorrectDeferred(ctx context.Context, l *Ledger, first Job, repeat Spec, reason string) (Job, error) {
+	if first.Deferral == nil || repeat.Deferral == nil || first.Name != repeat.Name || first.Night != repeat.Night ||
+		!first.State.Ended() || first.State == Finished {
+		return first, nil
+	}
+	return l.changeAttempt(ctx, first.Attempt, func(_ *txn, j Job) (Job, error) {
+		if j.Attempt != first.Attempt {
+			return j, nil
+		}
+		d := *repeat.Deferral
+		d.Inputs = maps.Collect(maps.All(j.Deferral.Inputs))
+		maps.Copy(d.Inputs, repeat.Inputs)
+		j.SQL, j.AnyDates, j.Deferral = repeat.SQL, repeat.AnyDates, &d
+		j.Spec, j.Pin, j.Partial, j.Reason = j.AsSubmitted(), nil, nil, reason
+		return j, nil
+	})
+}
+
+func shareAny(a, b []string) bool {
+	return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
+}
+
+// bindDeferred is Submit or Apply for a spec that Binds a deferred job. Finish is nil unless the job ends in this write.
+// It gives ErrFenced, or ErrChanged if a premise or a definition that was consulted has changed.
+func bindDeferred(ctx context.Context, l *Ledger, spec Spec, driver piece.Site, finish *Change) (Job, error) {
+	from := *spec.Binds
+	return l.changeAttempt(ctx, from.Attempt, func(t *txn, j Job) (Job, error) {
+		if err := j.drivenBy(from.Attempt, from.Epoch); err != nil || !j.IsUnbound() {
+			return j, err
+		}
+		if err := checkUses(t, spec.Consulted); err != nil {
+			return j, err
+		}
+		if err := checkPremises(t, spec.Premises); err != nil {
+			return j, err
+		}
+		guardPremises(t, spec.Premises)
+		deferral, outstanding := *j.Deferral, j.Outstanding
+		deferral.Bound, j.Spec = true, spec
+		deferral.Changes = spec.Creates != nil || spec.Writes != nil || finish != nil && finish.Put != nil
+		j.Deferral, j.Outstanding, j.Binds = &deferral, outstanding, nil
+		if finish != nil {
+			j.State, j.Ended, j.Output.Dropped, j.Unsettled = Finished, l.Now(), noOutput, t.voters.Lopsided()
+			return j, finish.write(t)
+		}
+		if t.expectReading(j); driver != j.Driver {
+			j.Driver, j.Epoch = driver, j.Epoch+1
+		}
+		return j, nil
+	})
+}

@@ -1,0 +1,204 @@
+// Package kv gives the ledger its transactions on etcd. It knows nothing of tables or jobs.
+//
+// A change is a function that reads and writes through a Txn, and is applied by compare-and-swap. It reads from the
+// nearest voter, which may be behind, and the swap proves that the read was current. So a change costs one round of
+// consensus. A refusal is always confirmed against the leader. The function may run many times, and must recognise its own effect.
+//
+// Every value has checksums of itself and of its key, and no write erases a field that a newer release has stored.
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
+)
+
+// Callers branch on these with errors.Is.
+var (
+	ErrUnavailable = errors.New("the ledger did not answer; most of its voters must be up and in reach")
+	ErrNotFound    = errors.New("not found")
+	ErrInvalid     = errors.New("refused")
+)
+
+const (
+	// A try that went to a dead leader is never answered, so it is given up
+	// early. Later tries wait longer, in case the links are only slow.
+	firstPatience = 2500 * time.Millisecond
+	lastPatience  = 20 * time.Second
+	urgeEvery     = 2 * time.Second
+
+	// RetryPause follows a request that got no answer, and RewatchPause a watch that broke.
+	RetryPause, RewatchPause = 100 * time.Millisecond, 300 * time.Millisecond
+	// RecordsPerRead keeps one answer to about a megabyte, which the slowest link carries well within a try.
+	RecordsPerRead = 256
+)
+
+// Voters finds a voter to talk to.
+type Voters interface {
+	// Pick returns a client of the best voter that is known.
+	Pick(ctx context.Context) (*clientv3.Client, error)
+	// Urge says that someone is waiting on the ledger just now, so that a voter
+	// at another site is better than none.
+	Urge()
+}
+
+// A Store is one node's handle on the records.
+type Store struct {
+	Voters Voters
+	// Node names the writer in a queue.
+	Node func() piece.Node
+	// Local reads come from the nearest voter alone. They are quick and need no quorum, but may be behind. ErrNotFound is still certain.
+	Local bool
+	// Floor is the oldest revision that a local read may give. A voter that is behind it asks the leader.
+	Floor int64
+	// Idle says that nobody waits for its reads.
+	Idle bool
+}
+
+// Pick returns a client of the best voter that is known.
+func (s Store) Pick(ctx context.Context) (*clientv3.Client, error) {
+	if !s.Idle {
+		s.Voters.Urge()
+	}
+	return s.Voters.Pick(ctx)
+}
+
+// Unanswered marks a failure to get an answer, which is worth another try.
+type Unanswered struct{ Err error }
+
+func (u Unanswered) Error() string { return u.Err.Error() }
+
+// Try runs op until a voter answers it. If the context ends first, the error is ErrUnavailable.
+func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Client) error) error {
+	for patience := firstPatience; ; {
+		client, err := s.Pick(ctx)
+		if err == nil {
+			once, cancel := context.WithTimeout(ctx, patience)
+			err = op(once, client)
+			if once.Err() != nil {
+				patience = min(patience*3/2, lastPatience)
+			}
+			cancel()
+			if !errors.As(err, new(Unanswered)) {
+				return err
+			}
+		}
+		slog.Debug("ledger: no answer", "err", err)
+		if ctxtime.Sleep(ctx, RetryPause); ctx.Err() != nil {
+			return fmt.Errorf("%w (%v): %w", ErrUnavailable, err, ctx.Err())
+		}
+	}
+}
+
+// View runs a read.
+func View[T any](ctx context.Context, s Store, read func(*Txn) (T, error)) (result T, err error) {
+	fresh, doubted := !s.Local, false
+	err = s.Try(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+		t := &Txn{Ctx: ctx, client: client, fresh: fresh, Doubted: doubted}
+		result, err = read(t)
+		doubted = true
+		if !fresh && (errors.Is(err, ErrNotFound) || t.Revision < s.Floor) {
+			fresh = true
+			result, err = read(&Txn{Ctx: ctx, client: client, fresh: fresh})
+		}
+		return err
+	})
+	return result, err
+}
+
+// Update runs a change until it applies, or until it declines on a current
+// read. The change must recognise its own effect, and then write nothing.
+func (s Store) Update(ctx context.Context, change func(*Txn) error) error {
+	var fresh, unsure bool
+	var place turn
+	for {
+		done, due := false, true
+		err := s.Try(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			t := &Txn{Ctx: ctx, client: client, fresh: fresh, Unsure: unsure}
+			err := change(t)
+			if err == nil && len(t.Writes) > 0 {
+				err = checkReplaced(t)
+			}
+			if errors.As(err, new(Unanswered)) {
+				return err
+			}
+			if err != nil || len(t.Writes) == 0 {
+				done, fresh = fresh, true
+				return err
+			}
+			if due, err = place.take(t, s.Node()); !due {
+				done = false
+				return err
+			}
+			resp, err := t.commit()
+			if err != nil {
+				unsure, done, place.queued = true, true, len(t.otherwise) > 0
+				return err
+			}
+			// The voter that refused the swap has applied what made it fail.
+			done, fresh, place.queued = resp.Succeeded, false, !resp.Succeeded && len(t.otherwise) > 0
+			if done && t.Applied != nil {
+				t.Applied(resp.Header.Revision)
+			}
+			return nil
+		})
+		if !due && err == nil {
+			fresh, err = false, place.await(ctx, s)
+		}
+		if done || errors.Is(err, ErrUnavailable) {
+			place.leave(ctx, s)
+			return err
+		}
+	}
+}
+
+// Create sends new records without reading first. It gives the revision at which they were written, or 0 if a guard failed.
+// The guards must show that no record is replaced.
+func (s Store) Create(ctx context.Context, write func(*Txn)) (revision int64, err error) {
+	err = s.Try(ctx, func(ctx context.Context, client *clientv3.Client) error {
+		t := &Txn{Ctx: ctx, client: client}
+		write(t)
+		resp, err := t.commit()
+		if err == nil && resp.Succeeded {
+			revision = resp.Header.Revision
+		}
+		return err
+	})
+	return revision, err
+}
+
+// Watch calls back for each change under a prefix after a revision. It returns
+// when the callback says that it is done, or when the watch breaks.
+func (s Store) Watch(ctx context.Context, prefix string, after int64, each func(*clientv3.Event) (done bool)) (done bool) {
+	client, err := s.Pick(ctx)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	changes := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1))
+	for {
+		select {
+		case <-time.After(urgeEvery):
+			if !s.Idle {
+				s.Voters.Urge()
+			}
+		case resp, open := <-changes:
+			if !open {
+				ctxtime.Sleep(ctx, RewatchPause)
+				return false
+			}
+			if slices.ContainsFunc(resp.Events, each) {
+				return true
+			}
+		}
+	}
+}

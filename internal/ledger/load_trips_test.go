@@ -1,0 +1,147 @@
+package ledger_test
+
+import (
+	"context"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+)
+
+// commitLast commits a load of one file as its command's last.
+func (c command) commitLast(begun ledger.Loading) error {
+	s := begun.Sources[0]
+	split := piece.Split{File: piece.File{Hash: hash(s.ID.String()), Size: 100}, Rows: 1, Partition: s.Partition}
+	listed := ok(c.Lists().Write(c.ctx, begun.ID, numbers, nil, []piece.Split{split}))
+	listed.EndsRun = true
+	return errOf(c.CommitListed(c.ctx, begun, listed))
+}
+
+func (c command) announceAndBegin(partition string) ledger.Loading {
+	c.tell(ledger.Searching, partition)
+	return c.begin(partition)
+}
+
+func TestACommandTakesFourRoundsOfConsensus(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	c, before := f.command(1), f.kv.rounds.Load()
+	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
+	f.same(len(ok(f.Local().Table(f.ctx, "t")).Loading), 0)
+	f.same(c.tell(ledger.Loaded, "day=2"), ledger.Balance{})
+	f.same(f.kv.rounds.Load()-before, int64(4))
+
+	for _, late := range []ledger.Stage{ledger.Searching, ledger.Found, ledger.GaveUp} {
+		c.tell(late, "day=3")
+	}
+	f.same(len(f.table().Loading)+len(f.owed("a")), 0)
+}
+
+func TestACommitWhoseAnswerIsLostEndsItsCommandOnce(t *testing.T) {
+	f := setUp(t)
+	c := f.command(1)
+	begun := c.announceAndBegin("day=2")
+	f.loseNextAnswer(func() {})
+	f.is(c.commitLast(begun), nil)
+	f.same([]int64{f.rows("t"), int64(len(f.table().Loading))}, []int64{1, 0})
+}
+
+// Only the notice of success says which folders were searched.
+func TestACommitLeavesItsCommandOpenIfThatHasSomethingToPay(t *testing.T) {
+	for name, expires := range map[string]bool{"a debt": true, "a command that was killed": false} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", file{"x", "day=1"})
+			if f.command(1).tell(ledger.Searching, "day=2"); expires {
+				f.expire()
+			}
+			c := f.command(1)
+			f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
+			c.tell(ledger.Loaded, "day=2")
+			f.same(len(f.table().Loading)+len(f.owed("a")), 0)
+		})
+	}
+}
+
+// A laggard answers local reads at an old revision, until it is asked for anything that goes by the leader.
+type laggard struct {
+	clientv3.KV
+	revision int64
+}
+
+type laggingTxn struct {
+	clientv3.Txn
+	*laggard
+}
+
+func (l *laggard) Txn(ctx context.Context) clientv3.Txn { return laggingTxn{l.KV.Txn(ctx), l} }
+
+func (t laggingTxn) If(cs ...clientv3.Cmp) clientv3.Txn {
+	t.revision = 0
+	return t.Txn.If(cs...)
+}
+
+func (t laggingTxn) Then(ops ...clientv3.Op) clientv3.Txn {
+	for i, op := range ops {
+		if !op.IsSerializable() {
+			t.revision = 0
+		} else if op.Rev() == 0 {
+			clientv3.WithRev(t.revision)(&ops[i])
+		}
+	}
+	return laggingTxn{t.Txn.Then(ops...), t.laggard}
+}
+
+func (t laggingTxn) Commit() (*clientv3.TxnResponse, error) {
+	resp, err := t.Txn.Commit()
+	if err == nil && t.revision != 0 {
+		resp.Header.Revision = t.revision
+	}
+	return resp, err
+}
+
+// fallBehind stops the fixture's voter at the present revision.
+func (f fixture) fallBehind() { f.kv.KV = &laggard{f.kv.KV, ok(f.Space(f.ctx)).Revision} }
+
+func TestAVoterThatIsBehindNeitherDoublesAFileNorPassesOverOne(t *testing.T) {
+	offer := func(c command) ledger.Loading {
+		return ok(c.BeginLoad(c.ctx, "t", "a/0", ledger.Offer{Run: c.notice.Run, Sources: []ledger.Source{c.source("day=2")}}))
+	}
+	for name, play := range map[string]func(late, other command){
+		"it lacks the announcement": func(late, other command) {
+			late.fallBehind()
+			other.succeed("day=2")
+			late.same(len(offer(late).Sources), 0)
+		},
+		"it lacks a load of the same file": func(late, other command) {
+			late.tell(ledger.Searching, "day=3")
+			late.fallBehind()
+			other.succeed("day=2")
+			late.is(late.commitLast(offer(late)), ledger.ErrChanged)
+		},
+		"it lacks a rival's commit": func(late, other command) {
+			rival, begun := other.announceAndBegin("day=2"), late.announceAndBegin("day=2")
+			late.fallBehind()
+			other.is(other.commitLast(rival), nil)
+			late.is(late.commitLast(begun), ledger.ErrChanged)
+		},
+		"it lacks a drop of the file": func(late, other command) {
+			other.succeed("day=2")
+			late.tell(ledger.Searching, "day=2")
+			late.fallBehind()
+			ok(other.DropAsOf(other.ctx, "t", ledger.Selection{Partition: "day=2"}, other.table().Version))
+			late.is(late.commitLast(offer(late)), nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", file{"x", "day=1"})
+			late, other := f.near().command(1), f.command(1)
+			late.bytes = other.bytes
+			play(late, other)
+			f.same(f.rows("t"), int64(2))
+		})
+	}
+}

@@ -1,0 +1,12 @@
+package ledger
+
+import (
+	"context"
+
+	"braid/internal/base/piece"
+)
+
+// CommitMove is CommitMoves for one load.
+func (l *Ledger) CommitMove(ctx context.Context, from Load, to piece.Owner) error {
+	return l.CommitMoves(ctx, []Handover{{from, to}})[0]
+}

@@ -1,0 +1,83 @@
+package ledger
+
+// This file tells package await what each site has done with a table, and notes the nights that sites owe as retention passes them.
+
+import (
+	"slices"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/await"
+)
+
+// mostSkipped bounds the nights that are kept for each site, since one that has been removed skips another every day.
+const mostSkipped = 250
+
+// skippedBy gives the table's Retention.Skipped for when its horizon has moved on. Call it before any rows expire by that move.
+func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
+	if table.Irregular {
+		return table.Retention.Skipped
+	}
+	dates, _ := await.NewDates(HistoriesOf(table), now, table.Date) // without a date it has no readings
+	skipped := dates.Skipped(table.Retention.Horizon, horizon, table.Retention.HasExpired)
+	for site, nights := range skipped {
+		skipped[site] = nights[max(0, len(nights)-mostSkipped):]
+	}
+	return skipped
+}
+
+// HistoriesOf gives what each site has done with a table. It takes every site for a member that is in reach.
+func HistoriesOf(table Table) []await.Site {
+	var sites []await.Site
+	at := func(name piece.Site) *await.Site {
+		i := slices.IndexFunc(sites, func(s await.Site) bool { return s.Name == name })
+		if i < 0 {
+			declared := slices.Contains(table.Sites, name)
+			i, sites = len(sites), append(sites, await.Site{Name: name, Declared: declared, Excused: !declared && len(table.Sites) > 0})
+		}
+		return &sites[i]
+	}
+	for _, name := range table.Sites {
+		at(name)
+	}
+	for _, load := range table.Loads {
+		site := at(load.Origin())
+		for _, p := range load.Partitions {
+			if p.Rows > 0 {
+				site.Loaded, site.Arrived = append(site.Loaded, p.Name), append(site.Arrived, arrivalOf(load))
+			} else { // an export that fails often leaves an empty file
+				site.Empty = append(site.Empty, p.Name)
+			}
+		}
+	}
+	for i, site := range sites {
+		for _, partition := range table.BetweenCorrections(site.Name) {
+			sites[i].Loaded, sites[i].Arrived = append(sites[i].Loaded, partition), append(sites[i].Arrived, time.Time{})
+		}
+	}
+	for name, partition := range table.LastDropped {
+		site := at(name)
+		site.Empty = append(site.Empty, partition)
+	}
+	for _, seal := range table.Seals {
+		site := at(seal.Site)
+		site.Sealed = append(site.Sealed, seal.Partition)
+	}
+	for name, partition := range table.Retention.Began {
+		if site := at(name); len(site.Loaded)+len(site.Empty) > 0 {
+			site.Empty = append(site.Empty, partition)
+		}
+	}
+	for name, periods := range table.Retention.Skipped {
+		at(name).Skipped = periods
+	}
+	return sites
+}
+
+// arrivalOf is when a load's partitions first had its rows, or zero if they may have had rows sooner.
+func arrivalOf(load Load) time.Time {
+	if load.Replacing || load.Healed || load.First != 0 || load.Attached != 0 {
+		return time.Time{}
+	}
+	return load.Committed
+}

@@ -1,0 +1,156 @@
+package ledger
+
+// This file describes what a statement does to a table that was made in SQL.
+
+import (
+	"cmp"
+	"slices"
+
+	"braid/internal/base/ddl"
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+)
+
+// A WriteMode says which rows of a table give way to a job's output.
+type WriteMode string
+
+const (
+	// Append takes no rows away.
+	Append WriteMode = "append"
+	// OverwriteGiven replaces each partition of which the output has a row.
+	OverwriteGiven WriteMode = "overwrite given"
+	// OverwriteNamed replaces the partitions that Write.Named selects, even if the output has no rows.
+	OverwriteNamed WriteMode = "overwrite named"
+	// Rewrite is for DELETE, UPDATE and MERGE. The output has two more columns, piece.MarkerColumn and piece.ChangedColumn.
+	Rewrite WriteMode = "rewrite"
+	// Compact replaces Write.Segments by their own rows. No user's statement ever fails because of it.
+	Compact WriteMode = "compact"
+)
+
+// A Write says how a job's output changes a table. The query must give the table's columns, with their names and types and in their order.
+//
+// What the statement has read of the table is found from its plan: every partition that a filter on one of its scans may pass.
+// The finished job's Output.Changed counts the rows for the statement's tag.
+type Write struct {
+	// Key is the table's name. The statement fails if that means another table, or none, by the time that it publishes.
+	Key ddl.Key `cbor:"1,keyasint"`
+	// Table is the table's Definition.Job, which is its identity.
+	Table JobID `cbor:"2,keyasint"`
+	// PartitionBy is the table's Definition.PartitionBy.
+	PartitionBy []string  `cbor:"3,keyasint,omitempty"`
+	Mode        WriteMode `cbor:"4,keyasint"`
+	// Named selects, for OverwriteNamed, the partitions whose names have all of these terms. So none selects the whole table.
+	// Each is a value of piece.PartitionTermSQL, computed in the statement's time zone.
+	Named []string `cbor:"5,keyasint,omitempty"`
+	// Segments are all that a compaction reads.
+	Segments []SegmentID `cbor:"6,keyasint,omitempty"`
+}
+
+// Write describes a statement on this table.
+func (d Definition) Write(mode WriteMode, named ...string) *Write {
+	return &Write{Key: d.Key(), Table: d.Job, PartitionBy: d.PartitionBy, Mode: mode, Named: named}
+}
+
+// TableKey names the table that the job creates or writes to, if any.
+func (s Spec) TableKey() (_ ddl.Key, ok bool) {
+	switch {
+	case s.Creates != nil:
+		return s.Creates.Found.Key, true
+	case s.Writes != nil:
+		return s.Writes.Key, true
+	}
+	return ddl.Key{}, false
+}
+
+// TableID gives the Definition.Job of the table that the job creates or writes to, or else nothing.
+func (j Job) TableID() JobID {
+	switch {
+	case j.Creates != nil:
+		return j.ID
+	case j.Writes != nil:
+		return j.Writes.Table
+	}
+	return ""
+}
+
+// PartitionBy names the columns by which the job's table is partitioned.
+func (s Spec) PartitionBy() []string {
+	switch {
+	case s.Creates != nil:
+		return s.Creates.PartitionBy
+	case s.Writes != nil:
+		return s.Writes.PartitionBy
+	}
+	return nil
+}
+
+// HasSegments reports whether the job must be published by Segments.Publish.
+func (s Spec) HasSegments() bool { return s.Writes != nil || len(s.PartitionBy()) > 0 }
+
+// Does reports whether the job writes to a table in this mode.
+func (s Spec) Does(mode WriteMode) bool { return s.Writes != nil && s.Writes.Mode == mode }
+
+// TableColumns leaves the two that only a rewrite has out of the columns of the job's output.
+func (s Spec) TableColumns(output []piece.Column) []piece.Column {
+	if s.Does(Rewrite) {
+		return output[:max(0, len(output)-2)]
+	}
+	return output
+}
+
+// Compaction describes a job that writes the rows of some of a table's segments again, in the order of their partitions.
+func (s *TableSnapshot) Compaction(d Definition, segments []SegmentID) Spec {
+	name := sqltext.Fold(d.Key().String())
+	spec := Spec{User: d.Owner, Statement: "COMPACT", SQL: "COMPACT " + name, Expanded: "FROM " + sqltext.Name(name)}
+	spec.Tables, spec.Inputs = []string{name}, map[string]JobID{name: s.Table}
+	before := " ORDER BY "
+	for _, c := range s.PartitionBy {
+		spec.Expanded, before = spec.Expanded+before+sqltext.Name(c.Name), ", "
+	}
+	spec.Writes, spec.Lineage = d.Write(Compact), new(s.log.Lineage)
+	spec.Writes.Segments, spec.Lineage.Basis = segments, basisOf([]Table{s.Outline(name)})
+	spec.Uses = []Use{d.Use(d.Key())}
+	spec.Consulted = spec.Uses
+	return spec
+}
+
+// Places finds those of some segments that this version has.
+func (s *TableSnapshot) Places(ids []SegmentID) []int { return placesOf(s.Segments, ids) }
+
+func placesOf(segments []LiveSegment, ids []SegmentID) (places []int) {
+	for _, id := range ids {
+		if i, found := slices.BinarySearchFunc(segments, id, func(s LiveSegment, id SegmentID) int {
+			return cmp.Or(cmp.Compare(s.ID.Commit, id.Commit), cmp.Compare(s.ID.Part, id.Part))
+		}); found {
+			places = append(places, i)
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
+}
+
+// A LiveOutput is the segments that a table still has of one job's output.
+type LiveOutput struct {
+	Segments []LiveSegment
+	// Written counts the rows that the job added to the table.
+	Written int64
+}
+
+// Outputs lists those that have any segment, the oldest first.
+func (s *TableSnapshot) Outputs() (outputs []LiveOutput) {
+	rest := s.Segments
+	for _, c := range s.log.commits {
+		n := 0
+		for n < len(rest) && rest[n].ID.Commit == c.number {
+			n++
+		}
+		output := LiveOutput{Segments: rest[:n]}
+		for _, segment := range c.Edit.Adds {
+			output.Written += LiveSegment{Segment: segment}.Rows()
+		}
+		if rest = rest[n:]; n > 0 {
+			outputs = append(outputs, output)
+		}
+	}
+	return outputs
+}

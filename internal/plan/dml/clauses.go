@@ -1,0 +1,194 @@
+package dml
+
+// This file finds what a statement's clauses do to each row.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/base/ddl"
+	"braid/internal/base/sqltext"
+	"braid/internal/plan/syntax"
+)
+
+// A branch is all of a statement's clauses for one kind of match.
+type branch struct {
+	// from and where give the rows that the clauses are tried on.
+	from, where string
+	actions     []action
+	// partitions is a filter that keeps every partition in which the branch may change a row.
+	partitions string
+	// reads lists the columns of the table that it may depend on.
+	reads []int
+	// isLocal says that it depends on nothing but the table's own row.
+	isLocal bool
+}
+
+// An action is a clause, with the values that it gives to columns.
+type action struct {
+	ddl.Clause
+	// number tells the outcomes of clauses apart. All that delete have the same.
+	number   int
+	assigned map[int]string
+}
+
+const deleted = 0
+
+// branchFor gives a branch without actions if the statement does nothing to such rows.
+func (t table) branchFor(ask syntax.Ask, probed Probed, when ddl.Match) (b branch, err error) {
+	source, expressions := probed.Columns[len(matches):], expressionsOf(probed.Tree, when)
+	if b.actions, err = t.actionsFor(when, source); err != nil {
+		return b, err
+	}
+	if when != ddl.OnlyInSource { // whose conditions are about the source's columns
+		if b.partitions, err = t.partitionsOf(ask, b.actions, expressions, source); err != nil {
+			return b, err
+		}
+	}
+	b.from, b.where = t.rowsFor(when)
+	b.isLocal = b.from == t.Statement.Target()
+	for _, e := range append(expressions, expressionsOf(probed.Tree, ddl.Matched)[0]) {
+		err, b.isLocal = cmp.Or(err, refuseStars(e)), b.isLocal && !e.Any(isSubquery)
+		b.reads = append(b.reads, slices.DeleteFunc(t.all(), func(i int) bool { return !t.mayRead(e, i) })...)
+	}
+	for _, name := range t.Using {
+		b.reads = append(b.reads, t.place(name))
+	}
+	return b, err
+}
+
+func (t table) rowsFor(when ddl.Match) (from, where string) {
+	kept, other := t.Statement.Target(), t.source()
+	switch when {
+	case ddl.Matched:
+		return t.pairs(), t.On
+	case ddl.OnlyInSource:
+		kept, other = other, kept
+	}
+	if sqltext.Fold(strings.Trim(sqltext.OneLine(t.On), "( )")) == "false" { // the usual way to delete and insert in one statement
+		return kept, ""
+	}
+	return kept + " ANTI JOIN " + other + t.joinCondition(), ""
+}
+
+func (t table) actionsFor(when ddl.Match, source []string) (actions []action, err error) {
+	for i, c := range t.Clauses {
+		if c.When != when {
+			continue
+		}
+		a, names, values := action{Clause: c, number: i + 1}, c.Into.Names, c.Values
+		if c.FromSource {
+			values = each(source, func(name string) string { return sqltext.Name(t.SourceAlias) + "." + sqltext.Name(name) })
+		}
+		if c.Into.ByName {
+			names = source
+		}
+		switch c.Then {
+		case ddl.Delete:
+			a.number = deleted
+		case ddl.Insert, ddl.Update:
+			if a.assigned, err = t.assign(names, values, t.all()); err != nil {
+				return nil, err
+			}
+		}
+		actions = append(actions, a)
+	}
+	for len(actions) > 0 && actions[len(actions)-1].Then == ddl.Nothing {
+		actions = actions[:len(actions)-1]
+	}
+	return actions, nil
+}
+
+// partitionsOf is given the expressions in the order in which the Probe lists them.
+func (t table) partitionsOf(ask syntax.Ask, actions []action, expressions []syntax.Node, source []string) (string, error) {
+	var filters []string
+	next := 1
+	for _, a := range actions {
+		filter, err := t.partitionFilter(ask, expressions[next], source)
+		if err != nil {
+			return "", err
+		}
+		if next += 1 + len(a.Values); a.Then != ddl.Nothing {
+			filters = append(filters, filter)
+		}
+	}
+	on, err := t.partitionFilter(ask, expressions[0], source)
+	return and(on, or(filters...)), err
+}
+
+// firstThatApplies is an expression for something of the first action whose condition holds. It is NULL if that does nothing.
+func (b branch) firstThatApplies(value func(action) string) string {
+	sql := "CASE"
+	for _, a := range b.actions {
+		if sql += " WHEN " + and(a.Condition); a.Then == ddl.Nothing {
+			sql += " THEN NULL"
+		} else {
+			sql += " THEN " + value(a)
+		}
+	}
+	return sql + " END"
+}
+
+// chosen is firstThatApplies for a query that needs no row to which none does. It gives that query's WHERE too.
+// A lone condition goes there, where the planner can make a join of it or skip rows by it.
+func (b branch) chosen(value func(action) string) (expression, where string) {
+	if len(b.actions) == 1 {
+		return value(b.actions[0]), and(b.where, b.actions[0].Condition)
+	}
+	return b.firstThatApplies(value), and(b.where)
+}
+
+// applies filters the rows of chosen by their clause's number. It also makes sure that an ERROR is computed.
+func (b branch) applies() string {
+	if len(b.actions) == 1 && b.actions[0].Then != ddl.Fail {
+		return "true"
+	}
+	return "clause IS NOT NULL"
+}
+
+func (a action) numberOrError() string {
+	if a.Then != ddl.Fail {
+		return fmt.Sprint(a.number)
+	}
+	message := sqltext.Quote("Merge error condition WHEN " + string(a.When))
+	for _, value := range a.Values {
+		message = fmt.Sprintf("concat(%s, ': ', CAST((%s) AS VARCHAR))", message, value)
+	}
+	return "CAST(error(" + message + ") AS INTEGER)"
+}
+
+// outcome gives a struct of an action's number and its values for some columns. As one value it needs each condition only once.
+func (t table) outcome(columns []int) func(action) string {
+	return func(a action) string {
+		fields := each(columns, func(i int) string { return fmt.Sprintf(", %s := %s", newValue(i), t.orNull(a.assigned, i)) })
+		return "struct_pack(clause := " + a.numberOrError() + strings.Join(fields, "") + ")"
+	}
+}
+
+func newValue(column int) string { return fmt.Sprint("new", column) }
+
+func fieldsOf(columns []int) []string { return append([]string{"clause"}, each(columns, newValue)...) }
+
+// outcomes is a query for the rows to which a branch does something: some old values, the action's number, and some new values.
+//
+// A lone action needs no struct. Its columns then keep their own lineage, so a residency rule for one does not spread to the others.
+func (t table) outcomes(b branch, old, columns []int) string {
+	computed, where := b.chosen(t.outcome(columns))
+	names, selected := own("outcome"), unpacked(columns)
+	if a := b.actions[0]; len(b.actions) == 1 {
+		values := each(columns, func(i int) string { return t.orNull(a.assigned, i) })
+		computed, names = strings.Join(append([]string{a.numberOrError()}, values...), ", "), strings.Join(fieldsOf(columns), ", ")
+		selected = names
+	}
+	return fmt.Sprintf("SELECT %s FROM %s WHERE %s", strings.Join(append(each(old, oldValue), selected), ", "),
+		t.withOld(old, computed, names, b.from, and(b.partitions, where)), b.applies())
+}
+
+// unpacked is a select list of an outcome's fields.
+func unpacked(columns []int) string {
+	return list(fieldsOf(columns), func(field string) string {
+		return fmt.Sprintf("struct_extract(%s, '%s') AS %[2]s", own("outcome"), field)
+	})
+}

@@ -1,0 +1,189 @@
+// Package attach keeps the ledger's list of an attached table's files in step
+// with the store or folder that has them.
+//
+// Nothing happens until someone asks. Then the site's lead lists the location,
+// has the site's nodes read each file that is new, and records the difference in
+// one write. A Parquet file becomes a split as it is, and stays where it lies.
+// A text file is converted to splits that the site holds as it would a load's.
+// Either way a version of a file is read for this once.
+//
+// Only a question and a one-line answer cross a link, besides the ledger's write.
+package attach
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/base/splitlist"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/source/origin"
+	"braid/internal/storage/store"
+)
+
+const (
+	listMethod = "attach.List"
+	readMethod = "attach.Read"
+	holdMethod = "attach.Hold"
+
+	// answerWithin is how long a question waits for its listing, before it is told how that is going.
+	answerWithin = time.Second
+	askLimit     = 10 * time.Second
+	forgetAfter  = 10 * time.Minute
+)
+
+// A Question asks a site to list a table's files afresh.
+type Question struct {
+	Table string
+	// New, if set, is attached with the first listing, unless it is already.
+	New *ledger.Attachment
+	// Append says that New's files hold new rows, even if the table has their bytes.
+	Append bool
+	// Ticket is from the last answer, if that was not final.
+	Ticket int64
+}
+
+// An Answer says how a listing is going, or how it went.
+type Answer struct {
+	// Ticket is set until there is a listing that began after the first question.
+	Ticket int64
+	// Why says what it is busy with or, without a ticket, why it failed.
+	Why string
+	// Refused marks a failure that is the files' own, so that waiting would not help.
+	Refused bool
+	// Since and Listings are the attachment's, as listed. They are 0 if there is none.
+	Since, Listings int64
+	Files           int
+	// Notes tell the user who attaches of new and missing columns.
+	Notes []string
+	// Archived names an object that could not be read, for some of the partitions that wait for one. The ledger has no such name.
+	Archived map[string]string
+}
+
+// Ask puts a question to a site's lead.
+func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, q Question) (Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	return mesh.CallLead[Question, Answer](ctx, m, site, listMethod, q)
+}
+
+// Config is what a node lends to its desk.
+type Config struct {
+	Mesh   *mesh.Mesh
+	Ledger *ledger.Ledger
+	Store  *store.Store
+	Pool   *kernel.Pool
+	Places *origin.Places
+}
+
+// A desk answers questions at one node. Two at once do no harm: the ledger's write decides.
+type desk struct {
+	Config
+	ctx  context.Context
+	site piece.Site
+
+	mu     sync.Mutex
+	queues map[piece.ID]*queue
+}
+
+// A queue has the askers of one question. All who come during a listing share the next.
+type queue struct {
+	// Tickets begin at random, so that one from another lead or process is not honoured.
+	first, issued, served int64
+	answer                Answer // for the tickets that are served
+	doing                 string
+	ended                 chan struct{}
+	askedAt               time.Time
+}
+
+// Serve offers a node's part in listings, until the context ends.
+func Serve(ctx context.Context, config Config) {
+	d := &desk{Config: config, ctx: ctx, site: config.Mesh.Self().Site(), queues: map[piece.ID]*queue{}}
+	mesh.Serve(d.Mesh, listMethod, d.answer)
+	mesh.Serve(d.Mesh, readMethod, d.read)
+	mesh.Serve(d.Mesh, holdMethod, d.hold)
+}
+
+var errOtherSite = errors.New("only a site's own nodes may have its files read")
+
+func (d *desk) answer(ctx context.Context, question *Question) (*Answer, error) {
+	if question.New != nil && mesh.Caller(ctx).Site() != d.site {
+		return nil, errOtherSite
+	}
+	q, ticket := d.join(*question)
+	for limit := time.After(answerWithin); ; {
+		d.mu.Lock()
+		now := *q
+		d.mu.Unlock()
+		if now.served >= ticket {
+			return &now.answer, nil
+		}
+		select {
+		case <-now.ended:
+		case <-limit:
+			if now.answer.Why != "" {
+				now.doing += " (its last try failed: " + now.answer.Why + ")"
+			}
+			return &Answer{Ticket: ticket, Why: now.doing}, nil
+		}
+	}
+}
+
+func (d *desk) join(question Question) (*queue, int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.queues, func(_ piece.ID, q *queue) bool { return q.served == q.issued && time.Since(q.askedAt) > forgetAfter })
+	key := piece.Name(strings.ToLower(question.Table), question.New, question.Append)
+	q := d.queues[key]
+	if q == nil {
+		first := rand.Int64N(1 << 62)
+		q = &queue{first: first, issued: first, served: first, ended: make(chan struct{})}
+		d.queues[key] = q
+	}
+	if q.askedAt = time.Now(); q.first < question.Ticket && question.Ticket <= q.issued {
+		return q, question.Ticket
+	}
+	if q.issued++; q.issued == q.served+1 {
+		go d.serve(q, question)
+	}
+	return q, q.issued
+}
+
+// serve lists until every ticket has had a listing that began after it was issued.
+func (d *desk) serve(q *queue, question Question) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for q.served < q.issued {
+		upTo := q.issued
+		q.doing = "reading the ledger"
+		d.mu.Unlock()
+		answer, err := d.list(d.ctx, question, func(doing string) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			q.doing = doing
+		})
+		if err != nil {
+			answer = d.failure(question, err)
+		}
+		d.mu.Lock()
+		close(q.ended)
+		q.served, q.answer, q.ended = upTo, answer, make(chan struct{})
+	}
+}
+
+// A refusal is a fault of the files or of the request.
+type refusal struct{ error }
+
+func isRefusal(err error) bool {
+	class := kernel.ClassOf(err)
+	return errors.As(err, new(refusal)) || errors.Is(err, origin.ErrRefused) || errors.Is(err, ledger.ErrInvalid) ||
+		errors.Is(err, ledger.ErrForged) || errors.Is(err, splitlist.ErrMalformed) ||
+		class == kernel.Input || class == kernel.Query || class == kernel.Memory
+}

@@ -1,0 +1,356 @@
+package attach
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/base/fileformat"
+	"braid/internal/base/piece"
+	"braid/internal/decide/intact"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/run/load"
+	"braid/internal/run/site"
+	"braid/internal/source/origin"
+	"braid/internal/storage/deal"
+	"braid/internal/storage/keep"
+	"braid/internal/storage/store"
+)
+
+const (
+	// hashesAtOnce keeps a question about files well within a message.
+	hashesAtOnce = 10_000
+	// topUpsAtOnce bounds the splits that pass through this node's disk together.
+	topUpsAtOnce = 4
+)
+
+// A lister makes one listing.
+type lister struct {
+	*desk
+	tell          func(doing string)
+	holders       map[piece.Hash][]piece.Node // of the converted splits, and of lists
+	notes         []string                    // for the user, about columns
+	partitionedBy []string
+	contents      map[piece.ID]ledger.Fingerprint // of the files that were read, by their sources' IDs
+	byUser        bool                            // and not for a job
+	archived      []file                          // that are new, or must be read again
+	ledger.Listing
+}
+
+func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer, error) {
+	table, err := d.Ledger.Table(ctx, q.Table) // before the files, so that a commit proves their order
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return Answer{}, err
+	}
+	at, attached := table.Attachment(d.site)
+	if attached {
+		if err := d.Ledger.CheckAttachment(q.Table, at); err != nil {
+			return Answer{}, err
+		}
+	}
+	switch {
+	case !attached && q.New == nil:
+		return Answer{}, nil
+	case !attached:
+		at = *q.New
+		if err := d.checkFormat(ctx, &at); err != nil {
+			return Answer{}, err
+		}
+	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types) || q.New.Text.String() != at.Text.String()):
+		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v and the flags [%s]; repeat those, or detach it first", table.Name, d.site, at.Location, at.Types, at.Text)}
+	}
+	l := &lister{desk: d, tell: tell, byUser: q.New != nil, contents: map[piece.ID]ledger.Fingerprint{}}
+	if at.Format != "" {
+		return l.listSnapshot(ctx, q, table, at)
+	}
+	return l.listFiles(ctx, q, table, at)
+}
+
+func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, at ledger.Attachment) (Answer, error) {
+	before, byUser := at, q.New != nil
+	at.Append, at.TrustTimes = at.Append || q.Append, at.TrustTimes || byUser && q.New.TrustTimes
+	found, err := l.survey(ctx, at)
+	if err != nil && byUser {
+		return Answer{}, refusal{err} // a job would wait, but this is most likely a wrong name
+	} else if errors.Is(err, origin.ErrNoFolder) {
+		return Answer{}, errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
+	} else if err != nil {
+		return Answer{}, err
+	}
+	if at.Since == 0 {
+		if err := l.refuseLoaded(ctx, table, found.files); err != nil {
+			return Answer{}, err
+		}
+	}
+	records, err := l.records(ctx, table)
+	if err != nil {
+		return Answer{}, err
+	}
+	last := found
+	if found.files, err = settle(at.Location, found.files, records, func() (_ []file, err error) {
+		found.markers = last.markers // of the listing that counts, which is the one before the last
+		last, err = l.survey(ctx, at)
+		return last.files, err
+	}); err != nil {
+		return Answer{}, err
+	}
+	// A share that is not mounted looks empty, and so does a folder that is about to be written anew. The site would then
+	// have no history, and nothing would show that it is late.
+	if len(found.files) == 0 && len(records)+len(at.Lacks()) > 0 && !byUser {
+		err := fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, table.Name)
+		return Answer{}, errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
+	}
+	audit, err := l.newAudit(ctx, at, records, found, byUser)
+	if err != nil {
+		return Answer{}, err
+	}
+	if err := l.findArchived(ctx, audit, records); err != nil {
+		return Answer{}, err
+	}
+	listed := audit.readable()
+	change, kept, unread := compare(listed, records, l.holders)
+	change.Attachment = at
+	// A user's listing is recorded even if nothing has changed, so that one which began before it is refused.
+	isNew := byUser || at.Since == 0 || at.Vacated || at.Append != before.Append
+	if l.Listing = change; isNew || len(l.Retired)+len(unread) > 0 || audit.judge(&l.Listing, nil) {
+		if err := l.addKeptSplits(ctx, records, kept); err != nil {
+			return Answer{}, err
+		}
+		l.Columns, l.Widenings, l.partitionedBy = table.Columns, table.Widenings, l.partitionColumns(table, listed)
+		at, err = l.record(ctx, q.Table, unread, func() error {
+			listed = l.leaveOutArchived(audit, listed)
+			audit.judge(&l.Listing, l.contents) // only now is it known what the new files hold
+			return l.refuseDoubles(listed, records)
+		})
+		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
+	}
+	if err == nil && len(l.notes) > 0 {
+		slog.Info("a listing changed or missed columns", "table", q.Table, "notes", l.notes)
+	}
+	answer := Answer{Since: at.Since, Listings: at.Listings, Files: len(listed), Archived: namesByPartition(l.archived)}
+	if byUser { // then the asker is at this site
+		answer.Notes = l.notes
+	}
+	return answer, err
+}
+
+// marker is the file with which Hadoop and Spark say that a folder is whole.
+const marker = "_SUCCESS"
+
+// A survey is one look at a location.
+type survey struct {
+	files   []file
+	markers intact.Markers
+}
+
+func (l *lister) survey(ctx context.Context, at ledger.Attachment) (s survey, err error) {
+	l.tell("listing " + at.Location)
+	before, err := l.Places.LookAbove(ctx, at.Location)
+	if err != nil {
+		return s, err
+	}
+	found, err := l.Places.List(ctx, at.Location, func(name string) bool {
+		return name != marker && (load.IsHidden(name) || at.Text.Excludes(name))
+	})
+	if err != nil {
+		return s, err
+	}
+	after, err := l.Places.LookAbove(ctx, at.Location) // a write may have begun or ended meanwhile
+	if err != nil {
+		return s, err
+	}
+	s.markers = intact.Markers{}
+	for folder, changed := range before { // the earlier time, since a marker does not vouch for files that were listed before it came
+		if _, stays := after[folder]; stays {
+			s.markers[intact.Key(folder+"/")] = changed
+		}
+	}
+	seen := map[piece.ID]bool{} // a store may list a file twice
+	for _, f := range found {
+		if folder, name := path.Split(f.Name); name == marker {
+			s.markers[intact.Key(folder)] = f.Changed
+		} else if load.IsHiddenFile(name) || load.IsFolderMarker(name, f.Size) {
+			continue
+		} else if err := fileformat.CheckName(f.Name, at.Text.Format); err != nil {
+			return s, refusal{err}
+		} else if id := sourceID(f.Name, f.Version); !seen[id] {
+			seen[id], s.files = true, append(s.files, file{File: f, Partition: partitionOf(at.Location, f.Name), place: intact.Key(f.Name)})
+		}
+	}
+	for i, f := range s.files {
+		s.files[i].markedIn = s.markers.Nearest(f.Name)
+	}
+	return s, checkTrust(at, s.files)
+}
+
+// refuseLoaded stops the attaching of a folder from which the site has loaded files. They would count twice.
+func (l *lister) refuseLoaded(ctx context.Context, table ledger.Table, listed []file) error {
+	sources := make([]ledger.Source, len(listed))
+	for i, f := range listed {
+		sources[i] = ledger.Source{Partition: f.Partition, Path: f.Name, Fingerprint: ledger.Fingerprint{Paths: []uint64{load.PathHash(f.Name)}}}
+	}
+	loaded, err := l.Ledger.LoadedFrom(ctx, table, l.site, sources)
+	if loaded != nil {
+		return refusal{fmt.Errorf("%s has loaded %s into table %s, and its rows would count twice; first drop that load, or all of the site's with `braid drop --table %[3]s --site %[1]s`", l.site, loaded.Path, table.Name)}
+	}
+	return err
+}
+
+// partitionColumns goes by the files as they are now, and not by the last listing, so that a location may be rearranged.
+func (l *lister) partitionColumns(table ledger.Table, listed []file) []string {
+	var names []string
+	for _, f := range listed {
+		names = append(names, f.Partition)
+	}
+	others := slices.DeleteFunc(slices.Clone(table.Loads), func(each ledger.Load) bool { return each.Site == l.site && each.Attached != 0 })
+	return ledger.PartitionedBy(others, names...)
+}
+
+// records reads the last listing, and finds who holds its converted splits and its lists.
+func (l *lister) records(ctx context.Context, table ledger.Table) (records []record, err error) {
+	stored := map[piece.Owner][]piece.Hash{}
+	for _, each := range table.Loads {
+		if each.Site != l.site || each.Attached == 0 {
+			continue
+		}
+		r := record{load: each}
+		if r.sources, err = l.Ledger.Sources(ctx, each); err == nil {
+			r.converted, r.lists, err = l.Ledger.Lists().Stored(ctx, each)
+		}
+		if r.unlisted = errors.Is(err, ledger.ErrListLost); err != nil && !r.unlisted {
+			return nil, err
+		}
+		for _, split := range r.converted {
+			stored[each.ID] = append(stored[each.ID], split.Hash)
+		}
+		for _, file := range r.lists {
+			stored[each.ID] = append(stored[each.ID], file.Hash)
+		}
+		records = append(records, r)
+	}
+	l.holders, err = site.LocateOwned(ctx, l.Mesh, l.site, stored)
+	return records, err
+}
+
+// addKeptSplits gives the listing the splits of the good files in retired partitions, with their statistics.
+func (l *lister) addKeptSplits(ctx context.Context, records []record, kept map[piece.Owner]map[piece.ID]bool) error {
+	for _, r := range records {
+		if len(kept[r.load.ID]) == 0 {
+			continue
+		}
+		retired := r.load.Only(func(p ledger.Partition) bool { return slices.Contains(l.Retired[r.load.ID], p.Name) })
+		splits, err := l.Ledger.Lists().WithStats(ctx, retired)
+		if err != nil {
+			return err
+		}
+		l.Splits = append(l.Splits, slices.DeleteFunc(splits, func(s piece.Split) bool { return !kept[r.load.ID][sourceOf(s)] })...)
+	}
+	return nil
+}
+
+// record reads the new files, has them checked, and writes the listing.
+// Until then, all that it has
+// stored is an open load's, and goes when that is given up.
+func (l *lister) record(ctx context.Context, table string, unread []file, check func() error) (at ledger.Attachment, err error) {
+	if l.Load, err = l.Ledger.BeginEmpty(ctx, table, l.Mesh.Self()); err != nil {
+		return at, err
+	}
+	renewing, stop := context.WithCancel(ctx)
+	defer stop()
+	go keep.Hold(renewing, l.Mesh, l.site, l.Load)
+	if err = l.carryOver(ctx); err == nil {
+		err = l.readAll(ctx, table, unread)
+	}
+	if l.Since != 0 && isRefusal(err) && strings.Contains(err.Error(), " --") {
+		err = fmt.Errorf("%w\nTo give a flag, first `braid detach %s --site %s`, and then attach it with that flag too", err, table, l.site)
+	}
+	if isRefusal(err) && strings.Contains(err.Error(), "does not fit TIMESTAMP: digits") {
+		err = fmt.Errorf("%w\nTo keep those digits, attach the files with TIMESTAMP_NS in that --type: to a new table, or to this one once it is detached at every site and has no loaded rows", err)
+	}
+	if err == nil {
+		err = check()
+	}
+	if err == nil && len(l.Columns) == 0 {
+		err = refusal{fmt.Errorf("there are no files with rows in %s, so the columns of table %s are unknown", l.Location, table)}
+	}
+	if err == nil {
+		l.tell("recording the listing of " + l.Location)
+		at, err = l.Ledger.CommitListing(ctx, l.Listing)
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(ctx, askLimit)
+		defer cancel()
+		_ = l.Ledger.AbandonLoad(ctx, l.Load) // or else it expires
+		return at, err
+	}
+	slog.Info("listed an attached table", "table", table, "location", l.Location, "read", len(unread))
+	return at, nil
+}
+
+// carryOver has the holders of converted splits keep them for the new load too. No byte moves unless a split
+// has too few. That cannot be left to repair, which spares a new load for some seconds: in a table that is
+// listed more often than that, a split would pass from load to load and never get a copy back.
+func (l *lister) carryOver(ctx context.Context) error {
+	if err := l.holdAgain(ctx); err != nil {
+		return err
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(topUpsAtOnce)
+	for _, split := range l.Splits {
+		if holders := l.holders[split.Hash]; len(holders) > 0 && len(holders) < deal.Copies {
+			all.Go(func() error {
+				return deal.TopUp(ctx, l.Mesh, l.Store, store.Hold{Owner: l.Load, File: split.File, Durable: true}, slices.Clone(holders))
+			})
+		}
+	}
+	return all.Wait()
+}
+
+func (l *lister) holdAgain(ctx context.Context) error {
+	holds := map[piece.Node][]store.Hold{}
+	for _, split := range l.Splits {
+		holders := l.holders[split.Hash]
+		for _, node := range holders[:min(deal.Copies, len(holders))] {
+			holds[node] = append(holds[node], store.Hold{Owner: l.Load, File: split.File, Durable: true})
+		}
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	for node, list := range holds {
+		all.Go(func() error {
+			for some := range slices.Chunk(list, hashesAtOnce) {
+				if _, err := call[[]store.Hold, struct{}](ctx, l.Mesh, node, holdMethod, some); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+func (d *desk) hold(ctx context.Context, holds *[]store.Hold) (*struct{}, error) {
+	if mesh.Caller(ctx).Site() != d.site {
+		return nil, errOtherSite
+	}
+	for _, hold := range *holds {
+		if found, err := d.Store.Link(hold); !found || err != nil {
+			return nil, errors.Join(fmt.Errorf("keep split %v: %w", hold.Hash, store.ErrMissing), err)
+		}
+	}
+	return &struct{}{}, nil
+}
+
+// call waits for as long as the node lives.
+func call[Q, A any](ctx context.Context, m *mesh.Mesh, node piece.Node, method string, question Q) (*A, error) {
+	ctx, cancel := m.WhileAlive(ctx, node)
+	defer cancel()
+	return mesh.Call[Q, A](ctx, m, node, method, &question)
+}

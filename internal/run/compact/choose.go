@@ -1,0 +1,135 @@
+package compact
+
+// This file decides which segments are worth writing again. Each rule bounds how often a row can be sent for it.
+
+import (
+	"slices"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+const (
+	// An output of smallBytes is as large as a usual split, so merging it would save little.
+	// Unless it shares a partition with several others, it is merged only below tinyBytes: a query of that partition would gain nothing.
+	smallBytes, tinyBytes = 8 << 20, 128 << 10
+	// Small outputs are merged once there are manySmall, of which none has more than one part in leastGrowth of their bytes.
+	manySmall, leastGrowth = 32, 8
+	// An output is written again once one in wastedOneIn of its rows has gone.
+	wastedOneIn = 3
+	// One of at most purgedBytes is written again for any row that has gone, but not before it is purgedAfter old.
+	purgedBytes, purgedAfter = 64 << 20, 7 * 24 * time.Hour
+	// One compaction takes about batchBytes, so that little is lost if it gives way. Its job's record names at most mostSegments.
+	batchBytes, mostSegments = 512 << 20, 4096
+)
+
+// An output is what a table still has of one job's.
+type output struct {
+	ledger.LiveOutput
+	age time.Duration
+	// doubted says that it may lack rows. It is merged with no other, which would pass the doubt on to their partitions.
+	doubted bool
+}
+
+func (o output) sum() (rows, bytes int64) {
+	for _, s := range o.Segments {
+		rows, bytes = rows+s.Rows(), bytes+s.Bytes()
+	}
+	return rows, bytes
+}
+
+func (o output) bytes() int64 {
+	_, bytes := o.sum()
+	return bytes
+}
+
+// isWasteful reports whether its files should be freed of the rows that have gone.
+func (o output) isWasteful() bool {
+	rows, bytes := o.sum()
+	gone := o.Written - rows
+	return gone > 0 && (gone*wastedOneIn >= o.Written || bytes <= purgedBytes && o.age >= purgedAfter)
+}
+
+// isScattered reports whether a query of one partition must read far more of its files than if they were sorted, as a compaction's are.
+func (o output) isScattered() bool {
+	places := 0
+	for _, s := range o.Segments {
+		places += len(s.Partitions)
+	}
+	return o.bytes() > smallBytes && places > 4*(len(o.Segments)+len(o.partitions()))
+}
+
+func (o output) partitions() map[string]bool {
+	names := map[string]bool{}
+	for _, s := range o.Segments {
+		for _, p := range s.Partitions {
+			names[p.Name] = true
+		}
+	}
+	return names
+}
+
+// choose gives the segments of a table's next compaction, if it needs one.
+func choose(outputs []output) []ledger.SegmentID {
+	if small := mergeable(outputs); len(small) > 0 {
+		return batchOf(batchBytes, small...)
+	}
+	for _, o := range outputs {
+		if o.isScattered() { // sorting a part of it would leave each partition in as many batches
+			return batchOf(o.bytes(), o)
+		} else if o.isWasteful() {
+			return batchOf(batchBytes, o)
+		}
+	}
+	return nil
+}
+
+func smallOnes(outputs []output) (small []output) {
+	sharers := map[string]int{}
+	for _, o := range outputs {
+		for name := range o.partitions() {
+			sharers[name]++
+		}
+	}
+	for _, o := range outputs {
+		limit := int64(tinyBytes)
+		for name := range o.partitions() {
+			if sharers[name] >= leastGrowth {
+				limit = smallBytes
+			}
+		}
+		if !o.doubted && o.bytes() < limit {
+			small = append(small, o)
+		}
+	}
+	return small
+}
+
+// mergeable gives as many of the smallest outputs as are worth merging, in the table's order.
+func mergeable(outputs []output) []output {
+	var sizes []int64
+	small := smallOnes(outputs)
+	for _, o := range small {
+		sizes = append(sizes, o.bytes())
+	}
+	slices.Sort(sizes)
+	sum, largest := int64(0), int64(-1)
+	for i, size := range sizes {
+		if sum += size; i+1 >= manySmall && size*leastGrowth <= sum {
+			largest = size
+		}
+	}
+	return slices.DeleteFunc(small, func(o output) bool { return o.bytes() > largest })
+}
+
+func batchOf(room int64, outputs ...output) (ids []ledger.SegmentID) {
+	for _, o := range outputs {
+		for _, s := range o.Segments {
+			if room < 0 || len(ids) == mostSegments {
+				return ids
+			}
+			ids, room = append(ids, s.ID), room-s.Bytes()
+		}
+	}
+	return ids
+}

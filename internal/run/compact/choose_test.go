@@ -1,0 +1,109 @@
+package compact
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+)
+
+// made is an output of so many files, in which a row is a byte. Each has the same partitions.
+func made(commit int64, files, partitions int, bytesEach int64) output {
+	o := output{LiveOutput: ledger.LiveOutput{Written: int64(files*partitions) * bytesEach}}
+	for part := range files {
+		s := ledger.Segment{FileRows: int64(partitions) * bytesEach, File: piece.File{Size: int64(partitions) * bytesEach}}
+		for p := range partitions {
+			s.Partitions = append(s.Partitions, ledger.PartitionRows{Name: fmt.Sprint(p), Rows: bytesEach})
+		}
+		o.Segments = append(o.Segments, ledger.LiveSegment{Segment: s, ID: ledger.SegmentID{Commit: commit, Part: part}})
+	}
+	return o
+}
+
+func TestWhichOutputsAreWrittenAgain(t *testing.T) {
+	having := func(o output, gone int64, age time.Duration) output {
+		o.Written, o.age = o.Written+gone, age
+		return o
+	}
+	for name, c := range map[string]struct {
+		output
+		segments int
+	}{
+		"one that is whole":                     {having(made(1, 4, 1, 1<<20), 0, purgedAfter), 0},
+		"a day of many has gone":                {having(made(1, 4, 1, 1<<20), 1<<10, time.Hour), 0},
+		"the same, a week after it was made":    {having(made(1, 4, 1, 1<<20), 1<<10, purgedAfter), 4},
+		"the same of a large one":               {having(made(1, 400, 1, 1<<20), 1<<10, purgedAfter), 0},
+		"a third has gone":                      {having(made(1, 4, 1, 1<<20), 2<<20, 0), 4},
+		"a third of a vast one, by batches":     {having(made(1, 100, 1, 200<<20), 10_000<<20, 0), 3},
+		"every file has every day, all at once": {made(1, 100, 365, 1<<20), 100},
+	} {
+		if got := len(choose([]output{c.output})); got != c.segments {
+			t.Errorf("%s: %d segments are chosen, not %d", name, got, c.segments)
+		}
+	}
+}
+
+func TestAnOutputThatMayLackRowsIsMergedWithNoOther(t *testing.T) {
+	var outputs []output
+	for commit := range int64(2 * manySmall) {
+		outputs = append(outputs, made(commit, 1, 1, 100))
+	}
+	outputs[5].doubted = true
+	if chosen := choose(outputs); len(chosen) != len(outputs)-1 || slices.Contains(chosen, ledger.SegmentID{Commit: 5}) {
+		t.Fatal(chosen)
+	}
+}
+
+func TestThousandsOfUnevenInsertsLeaveFewSmallOutputsAndAreSeldomWrittenAgain(t *testing.T) {
+	for _, usual := range []int64{1 << 10, 30 << 10, 1 << 20} {
+		dice := rand.New(rand.NewPCG(uint64(usual), 0))
+		var outputs []output
+		var added, rewritten int64
+		for day := range int64(3650) {
+			outputs = append(outputs, made(2*day, 1, 1, 1+int64(dice.ExpFloat64()*float64(usual))))
+			added += outputs[len(outputs)-1].Written
+			chosen, merged := choose(outputs), int64(0)
+			outputs = slices.DeleteFunc(outputs, func(o output) bool {
+				goes := slices.Contains(chosen, o.Segments[0].ID)
+				if goes {
+					merged += o.Written
+				}
+				return goes
+			})
+			if rewritten += merged; merged > 0 {
+				outputs = append(outputs, made(2*day+1, 1, 1, merged))
+			}
+		}
+		t.Logf("inserts of %d bytes: %d outputs, and each row was written again %.2f times", usual, len(outputs), float64(rewritten)/float64(added))
+		if int64(len(outputs)) > added/smallBytes+3*manySmall || rewritten > 3*added {
+			t.Fail()
+		}
+	}
+}
+
+func TestDaysThatEachHaveOneOutputAreMergedOnlyIfTiny(t *testing.T) {
+	for bytes, want := range map[int64]int{tinyBytes - 1: 400, tinyBytes: 0} {
+		var outputs []output
+		for day := range int64(400) {
+			outputs = append(outputs, made(day, 1, 1, bytes))
+			outputs[day].Segments[0].Partitions[0].Name = fmt.Sprint(day)
+		}
+		if got := len(choose(outputs)); got != want {
+			t.Errorf("%d days of %d bytes are merged", got, bytes)
+		}
+	}
+}
+
+func TestACompactionWaitsForARestAndLongerAfterItHasGivenWay(t *testing.T) {
+	var p progress
+	began := time.Now()
+	got := []time.Duration{p.waited(1, began), p.waited(1, began.Add(time.Minute)), p.waited(2, began.Add(mostWaits*time.Hour))}
+	p.failedLoads = 2
+	if got = append(got, p.waited(2, began.Add(mostWaits*time.Hour))); !slices.Equal(got, []time.Duration{0, time.Minute, time.Hour, time.Hour / 4}) {
+		t.Fatal(got)
+	}
+}

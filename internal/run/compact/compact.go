@@ -1,0 +1,173 @@
+// Package compact merges the small segments of SQL tables, and frees the files of rows that have been overwritten or deleted.
+//
+// A compaction is a job of the table's owner, at a priority that gets only what other jobs leave idle. It always yields: no statement
+// waits for it or fails because of it, and it is cancelled if one has replaced any of its rows (ledger/segment_publish.go).
+// One site's lead begins them. It remembers nothing that matters, and two at once only waste work. See journal/segments.md.
+package compact
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+	"braid/internal/run/driver"
+	"braid/internal/storage/keep"
+)
+
+const (
+	lookEvery, lookWithin = 5 * time.Second, time.Minute
+	// A table that has not changed is looked at again after this long, since its outputs age.
+	reviewAfter = time.Hour
+	// The wait doubles with each compaction in a row that has not finished, at most so many times.
+	mostDoublings = 10
+	// A table that never rests is compacted after so many times the wait.
+	mostWaits  = 30
+	background = -1
+)
+
+// A Compactor is a node's readiness to begin compactions.
+type Compactor struct {
+	book     *ledger.Ledger
+	site     piece.Site
+	inCharge func() bool
+}
+
+// New is told how to find out whether this site is the one that begins them.
+func New(book *ledger.Ledger, site piece.Site, inCharge func() bool) Compactor {
+	return Compactor{book, site, inCharge}
+}
+
+// progress is what a lead remembers of one table.
+type progress struct {
+	// tidyVersion needed no compaction at tidyAt.
+	tidyVersion int64
+	tidyAt      time.Time
+	// One has been due from dueSince on, and the table has had dueVersion from restsSince on.
+	dueVersion           int64
+	dueSince, restsSince time.Time
+	// job is the last compaction, until it is seen to have ended.
+	job         ledger.JobID
+	failedLoads int
+}
+
+// Run does a lead's duty until the context ends.
+func (c Compactor) Run(ctx context.Context) {
+	tables := map[ledger.JobID]*progress{}
+	for ctxtime.Sleep(ctx, lookEvery) {
+		if !c.inCharge() {
+			continue
+		}
+		looking, cancel := context.WithTimeout(ctx, lookWithin)
+		err := c.round(looking, tables, time.Now())
+		if cancel(); err != nil && ctx.Err() == nil {
+			slog.Info("compact tables; will try again", "err", err) // which costs only time, and so is no warning
+		}
+	}
+}
+
+func (c Compactor) round(ctx context.Context, tables map[ledger.JobID]*progress, now time.Time) error {
+	from := c.book.Local()
+	logged, err := ledger.SegmentsOf(from).Tables(ctx)
+	if err != nil || len(logged) == 0 {
+		return err
+	}
+	defined, err := from.Definitions().List(ctx)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(tables, func(id ledger.JobID, _ *progress) bool { _, isDefined := defined.Tables[id]; return !isDefined })
+	for _, d := range defined.All {
+		if _, hasLog := slices.BinarySearch(logged, d.Job); hasLog {
+			tables[d.Job] = cmp.Or(tables[d.Job], new(progress))
+			err = errors.Join(err, c.tend(ctx, d, tables[d.Job], now))
+		}
+	}
+	return err
+}
+
+// tend begins a compaction once the table has rested for as long as a replaced output is kept, so that a backfill is compacted once.
+func (c Compactor) tend(ctx context.Context, d ledger.Definition, p *progress, now time.Time) error {
+	from := c.book.Local()
+	if busy, err := p.follow(ctx, from); busy || err != nil {
+		return err
+	}
+	table, err := ledger.SegmentsOf(from).Latest(ctx, d.Job)
+	if err != nil || table == nil || table.Version == p.tidyVersion && now.Sub(p.tidyAt) < reviewAfter {
+		return err
+	}
+	outputs, err := outputsOf(ctx, from, table)
+	if err != nil {
+		return err
+	}
+	segments := choose(outputs)
+	if len(segments) == 0 {
+		*p = progress{tidyVersion: table.Version, tidyAt: now}
+		return nil
+	}
+	if policy, err := keep.ReadPolicy(ctx, from); err != nil || p.waited(table.Version, now) < policy.Replaced {
+		return err
+	}
+	p.job, err = c.begin(ctx, table.Compaction(d, segments))
+	return err
+}
+
+// waited notes that a version needs a compaction, and gives the time that counts towards the wait for it.
+func (p *progress) waited(version int64, now time.Time) time.Duration {
+	if p.dueSince = cmp.Or(p.dueSince, now); p.dueVersion != version {
+		p.dueVersion, p.restsSince = version, now
+	}
+	return max(now.Sub(p.restsSince), now.Sub(p.dueSince)/mostWaits) >> min(p.failedLoads, mostDoublings)
+}
+
+// follow reports whether the table's last compaction is still open.
+func (p *progress) follow(ctx context.Context, from *ledger.Ledger) (busy bool, _ error) {
+	if p.job == "" {
+		return false, nil
+	}
+	j, err := from.Job(ctx, p.job)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) || !j.State.Ended() {
+		return true, err
+	}
+	if *p = (progress{failedLoads: p.failedLoads + 1}); j.State == ledger.Finished {
+		p.failedLoads = 0
+	}
+	return false, nil
+}
+
+func outputsOf(ctx context.Context, from *ledger.Ledger, table *ledger.TableSnapshot) (outputs []output, _ error) {
+	kept, err := from.KeptJobs(ctx)
+	jobs := map[piece.Owner]*ledger.Job{}
+	for i := range kept {
+		jobs[kept[i].Attempt] = &kept[i]
+	}
+	for _, live := range table.Outputs() {
+		if j := jobs[live.Segments[0].Attempt]; j != nil {
+			outputs = append(outputs, output{live, from.Now().Sub(j.Ended), len(j.Partial)+len(driver.DoubtsOf(*j)) > 0})
+		}
+	}
+	return outputs, err
+}
+
+// begin submits a compaction, unless the table has one already that an earlier lead began.
+func (c Compactor) begin(ctx context.Context, spec ledger.Spec) (ledger.JobID, error) {
+	open, err := c.book.OpenJobs(ctx)
+	if err != nil {
+		return "", err
+	} else if i := slices.IndexFunc(open, func(j ledger.Job) bool { return j.Does(ledger.Compact) && j.TableID() == spec.Writes.Table }); i >= 0 {
+		return open[i].ID, nil
+	}
+	spec.RequestID, spec.Now, spec.Priority = "compact-"+rand.Text(), c.book.Now(), background
+	j, err := c.book.Submit(ctx, spec, c.site, nil, false)
+	if err == nil {
+		slog.Info("compacting a table", "table", spec.Writes.Key.String(), "segments", len(spec.Writes.Segments), "job", j.ID)
+	}
+	return j.ID, err
+}

@@ -1,0 +1,116 @@
+package driver
+
+// This file gives package slicer what it learns from.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/permit"
+	"braid/internal/decide/waves"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/plan"
+)
+
+// Finished describes a job that this office has published.
+type Finished struct {
+	Job ledger.Job
+	// Sent is what its sites said that they had put on the links.
+	Sent int64
+	// Took is the time since it was queued.
+	Took time.Duration
+	// Input is the stored bytes of a slice's units.
+	Input int64
+	// Query, with all that was observed, and Slices are set unless the job made a slice.
+	Query  plan.Query
+	Slices *SliceFinder
+}
+
+// finished gives the call to make once the job is published. It runs within use.
+func (a *attempt) finished() (tell func()) {
+	f := Finished{Job: a.record, Sent: a.driver.Traffic().Total(), Took: a.term.now() - a.queuedAt, Input: a.input, Query: a.query, Slices: a.slices}
+	f.Query.Observed, f.Query.Forgo = a.driver.Observed(), a.config.Forgone(a.term.atlas.Rules)
+	stages := a.stages
+	return func() {
+		matters := f.Job.IsSlice() || f.Slices != nil && f.Query.Program == nil && (f.Sent >= waves.LeastBytes || f.Slices.hasAnySeries(stages))
+		if matters && a.term.Finished != nil {
+			a.term.Finished(f)
+		}
+	}
+}
+
+// Waiting lists the jobs that this office drives, and that have no pin yet.
+func (o *Supervisor) Waiting() (jobs []ledger.Job) {
+	t := o.term.Load()
+	if t == nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, e := range t.cases {
+		if e.attempt != nil && e.record.State == ledger.Waiting {
+			jobs = append(jobs, e.record)
+		}
+	}
+	return jobs
+}
+
+// awaitBacklog lets the slicer hold a job back.
+func (a *attempt) awaitBacklog() {
+	var options job.Config
+	if a.term.AwaitBacklog == nil || options.Place(a.record.Placement) != nil || options.Unsliced {
+		return
+	}
+	a.term.AwaitBacklog(a.ctx, a.record, func() {
+		a.term.with(func() {
+			a.setWaiting(waitInQueue("the earlier dates of its window are being sliced, so that later runs need not send them"))
+		})
+	})
+}
+
+// HasSeries reports whether a side's recipe had a series when the job began.
+func (f *SliceFinder) HasSeries(stage *piece.Stage, side int) bool {
+	if len(f.series()) == 0 {
+		return false
+	}
+	recipe, _ := f.RecipeOf(stage, side)
+	return slices.ContainsFunc(f.series(), func(s ledger.Series) bool { return s.Recipe == recipe.ID })
+}
+
+func (f *SliceFinder) hasAnySeries(stages []piece.Stage) bool {
+	for i := range stages {
+		for side := range stages[i].Sides {
+			if f.HasSeries(&stages[i], side) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// PlanAhead gives what a job would be planned from if it pinned these tables. The finder is nil if the job reads no slices.
+func PlanAhead(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, rules permit.Rules, spec ledger.Spec, tables []ledger.Table) (*SliceFinder, plan.Query, error) {
+	config, query := job.Config{Holders: holdersOf(tables)}, Query(spec, tables)
+	if err := config.Place(spec.Placement); err != nil || config.Unsliced || spec.Program != (ledger.Blob{}) {
+		return nil, query, err
+	}
+	regions, err := ledger.ResidencyOf(book.Local()).OfInputs(ctx, tables)
+	if err != nil {
+		return nil, query, err
+	}
+	query.Forgo, query.Regions = config.Forgone(rules), regions
+	first, err := plan.Make(ctx, pool, query)
+	if err != nil {
+		return nil, query, err
+	}
+	narrowed, err := Narrow(ctx, pool, first.Stages, tables)
+	if err != nil {
+		return nil, query, err
+	}
+	query.Tables = Query(spec, narrowed).Tables
+	return FindSlices(ctx, book, pool, tables), query, nil
+}

@@ -1,0 +1,251 @@
+package driver
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+	"braid/internal/plan"
+	"braid/internal/source/origin"
+)
+
+// This file finds which sites are behind with a job's input. Package await makes
+// the decision that needs judgement; the rest is what the ledger says outright.
+
+// A lack is one way for a site to be behind, in the words that tell of it.
+type lack string
+
+const (
+	unloaded  lack = "has not loaded"
+	partly    lack = "has loaded only what the job's filter rules out in"
+	unreached lack = "is out of reach, and may have more to load of"
+	unsealed  lack = "has not sealed"
+	loading   lack = "is still loading"
+	// This is said of any load that failed, was refused or was killed.
+	abandoned  lack = "gave up a load of"
+	incomplete lack = "has lost rows or a _SUCCESS file in"
+	unlisted   lack = "cannot be asked to list its files"
+	// Rows that have expired are no site's fault, and will never come.
+	expired lack = "have expired"
+)
+
+// A delay is what one site lacks of one table.
+type delay struct {
+	table      string
+	site       piece.Site
+	lack       lack
+	partitions []string
+	// archived names an object for which an incomplete partition waits, if there is one.
+	archived string
+}
+
+// namedAtMost is how many delays, and partitions of each, a message spells out.
+const namedAtMost = 5
+
+func (d delay) String() string {
+	if d.lack == expired {
+		return fmt.Sprintf("the rows of table %s up to %s have expired, and the job's filter names some of their dates", d.table, d.partitions[0])
+	}
+	if d.archived != "" {
+		return fmt.Sprintf("site %s cannot read table %s: %s %v", d.site, d.table, d.archived, origin.ErrArchived)
+	}
+	if len(d.partitions) > 0 && d.partitions[0] == "" { // which stands for any partition
+		return fmt.Sprintf("site %s %s its files of table %s", d.site, d.lack, d.table)
+	}
+	what := strings.Join(d.partitions, ", ")
+	if len(d.partitions) > namedAtMost {
+		what = fmt.Sprintf("%s and %d more partitions", d.partitions[0], len(d.partitions)-1)
+	}
+	return fmt.Sprintf("site %s %s of table %s", d.site, strings.TrimSpace(string(d.lack)+" "+what), d.table)
+}
+
+// MissingInput says what a job's input lacks.
+type MissingInput struct {
+	// Warnings tell of missing data that the job does not wait for.
+	Warnings []string
+	// expired are those of the Warnings that tell of rows which a retention policy has dropped.
+	expired []string
+	delays  []delay
+	// open are the loads under way that add to partitions which the job may read.
+	open []ledger.AwaitedLoad
+	// advice has a further remedy for some tables and sites that have not loaded.
+	advice map[ledger.Shortfall]string
+	// retirement says how to stop waiting for some of those for good.
+	retirement map[ledger.Shortfall]string
+}
+
+// Why says which sites are behind. It is empty if none is.
+func (v MissingInput) Why() string {
+	var sentences []string
+	for _, d := range v.delays[:min(len(v.delays), namedAtMost)] {
+		sentences = append(sentences, d.String())
+	}
+	if more := len(v.delays) - namedAtMost; more > 0 {
+		sentences = append(sentences, fmt.Sprintf("and %d more are behind", more))
+	}
+	return strings.Join(sentences, "; ")
+}
+
+// Remedy says what would let the job go on, with what gives up no rows first. Some site must be behind.
+func (v MissingInput) Remedy(id ledger.JobID) string {
+	d := v.delays[0]
+	atSite := ""
+	switch d.lack {
+	case expired:
+		atSite = "raise the filter's lower bound; "
+	case unloaded, partly:
+		key := ledger.Shortfall{Table: d.table, Site: d.site}
+		atSite = fmt.Sprintf("the job starts once that is loaded; %sif site %s has nothing to load, run `braid seal %s %s` there; %s",
+			v.advice[key], d.site, d.table, shellWords(d.partitions), v.retirement[key])
+	case unsealed:
+		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
+	case incomplete:
+		atSite = fmt.Sprintf("let their writer finish, or bring those files back, or, if they are complete as they are, repeat `braid attach` at %s; ", d.site)
+		if d.archived != "" {
+			atSite = "restore it in the store, and the job goes on by itself; "
+		}
+	case abandoned:
+		atSite = v.advice[repaymentKey(d.table, d.site)]
+	}
+	return fmt.Sprintf("%sto go on without it, run `braid retry %s --allow-partial`", atSite, id)
+}
+
+// remediedAtOnce is how many partitions, or ranges of them, a remedy names: a quarter's days.
+const remediedAtOnce = 92
+
+// shellWords spells partitions for a command line. It names none if one of them stands for all.
+func shellWords(partitions []string) string {
+	if slices.Contains(partitions, "") {
+		return ""
+	}
+	var words []string
+	ranges := period.Ranges(partitions)
+	for _, p := range ranges[:min(len(ranges), remediedAtOnce)] {
+		if strings.Contains(p, " ") {
+			p = "'" + p + "'"
+		}
+		words = append(words, p)
+	}
+	return strings.Join(words, " ")
+}
+
+// askAbout adds one table's questions. Their answers go into the verdict.
+func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *ledger.Outline) {
+	table := outline.Table
+	if len(table.SealBy) > 0 {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: outline.Begun(), Naming: table.SealBy}, func(passed plan.PartitionAnswer) {
+			v.add(table, unsealed, missingSeals(table, passed))
+		})
+	}
+	in.askAboutFailedLoads(q, v, table)
+	var bounded lowerBounds
+	gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 })
+	passedOver := table.Retention.NeverLoaded()
+	if !table.Irregular || len(gone)+len(passedOver) > 0 {
+		in.askAboutDates(q, v, outline, &bounded)
+	}
+	if len(gone)+len(passedOver) > 0 {
+		question := plan.PartitionQuestion{Table: table.Name, StandIns: gone, Partitions: passedOver}
+		if table.Retention.SomeAreBack() {
+			question = plan.PartitionQuestion{Table: table.Name, Partitions: table.Retention.StillGone()}
+		}
+		q.ask(question, func(passed plan.PartitionAnswer) { v.noteExpired(q, table, passed, bounded) })
+	}
+	v.askAboutColumns(q, table)
+	v.askAboutAttached(q, table)
+}
+
+// askAboutColumns warns a job that reads a column in rows which have lost their values of it, or never had any.
+func (v *MissingInput) askAboutColumns(q *questionnaire, table ledger.Table) {
+	for _, gap := range table.ColumnGaps() {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("table %s: %s", table.Name, gap))
+	}
+	emptied := table.EmptiedIn()
+	for _, column := range slices.Sorted(maps.Keys(emptied)) {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: emptied[column], Column: column}, func(passed plan.PartitionAnswer) {
+			if len(passedByAny(passed)) > 0 {
+				v.Warnings = append(v.Warnings, fmt.Sprintf("column %s of table %s is NULL in rows that were loaded before it was dropped; "+
+					"`braid tables %[2]s` counts them, and `braid load --replace` reads their files again", column, table.Name))
+			}
+		})
+	}
+}
+
+// isHopeless reports whether the job lacks rows that no wait would bring.
+func (v MissingInput) isHopeless() bool {
+	return slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == expired })
+}
+
+// add keeps one reason for each site and table: one that no seal would get past, or else the first.
+// Nobody is late with what has expired, unless a load of it has failed since. Package await has seen to that for unloaded dates.
+func (v *MissingInput) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		d := delay{table: table.Name, site: site, lack: lack, partitions: bySite[site]}
+		if lack != abandoned && lack != unloaded {
+			d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired)
+		}
+		switch i := slices.IndexFunc(v.delays, func(known delay) bool { return known.table == table.Name && known.site == site }); {
+		case len(d.partitions) == 0:
+		case i < 0:
+			v.delays = append(v.delays, d)
+		case (lack == abandoned || lack == incomplete) && v.delays[i].lack != abandoned:
+			v.delays[i] = d
+		}
+	}
+}
+
+func (v *MissingInput) doubt(table ledger.Table, doubts []string) {
+	if len(doubts) > 0 {
+		v.Warnings = append(v.Warnings, doubtOf(table.Name, doubts[:min(len(doubts), namedAtMost)]))
+	}
+}
+
+// loadedAt is the site where a load was made. The heir of a retired site holds its
+// rows, but has not taken on its habit of loading.
+func loadedAt(load ledger.Load) piece.Site {
+	if load.Loader == "" {
+		return load.Site
+	}
+	return load.Loader.Site()
+}
+
+func passedByAny(passed plan.PartitionAnswer) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(passed...))))
+}
+
+func missingSeals(table ledger.Table, passed plan.PartitionAnswer) map[piece.Site][]string {
+	missing := map[piece.Site][]string{}
+	for _, seal := range table.Unsealed(passedByAny(passed)) {
+		missing[seal.Site] = append(missing[seal.Site], seal.Partition)
+	}
+	return missing
+}
+
+func partitionsOf(loads ...ledger.Load) (partitions []string) {
+	for _, load := range loads {
+		for _, p := range load.Partitions {
+			partitions = append(partitions, p.Name)
+		}
+	}
+	return partitions
+}
+
+// shortfalls gives what a job goes without if it runs now. A site that is behind
+// and dark is left out altogether, or the job would wait for its older rows.
+func (v MissingInput) shortfalls(reachable func(piece.Site) bool) (all []ledger.Shortfall) {
+	for _, d := range v.delays {
+		if slices.ContainsFunc(all, func(s ledger.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
+			continue
+		}
+		s := ledger.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: d.lack != expired && !reachable(d.site)}
+		if s.LeftOut {
+			s.Why += ", and was out of reach, so none of its rows were read"
+		}
+		all = append(all, s)
+	}
+	return all
+}

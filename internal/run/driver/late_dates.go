@@ -1,0 +1,213 @@
+package driver
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
+	"braid/internal/decide/await"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/plan"
+)
+
+// This file finds the dates that sites have yet to load, and those that have expired.
+
+// lowerBounds says which of a job's filters on a table have a lower bound on the date.
+type lowerBounds struct {
+	calendar *await.Calendar
+	byScan   []bool
+	// any also counts the filters that stay above the scans.
+	any bool
+}
+
+func lowerBoundsOf(calendar *await.Calendar, filters await.Filters) lowerBounds {
+	b := lowerBounds{calendar: calendar, any: slices.ContainsFunc(filters.Asked, calendar.HasLowerBound)}
+	for _, scan := range filters.Read {
+		b.byScan = append(b.byScan, calendar.HasLowerBound(scan))
+	}
+	return b
+}
+
+// askWhichAreNamed finds those of some bygone partitions that a filter with a lower bound passes, wherever in the query it stands.
+// Blank says that some filter passes no date at all, so that it may name a time between those that were tried.
+func (b lowerBounds) askWhichAreNamed(q *questionnaire, table string, partitions []string, judge func(named []string, blank bool)) {
+	if !b.any {
+		return
+	}
+	bygone := slices.Sorted(slices.Values(partitions))
+	q.ask(plan.PartitionQuestion{Table: table, Partitions: slices.Concat(bygone, b.calendar.Candidates()), Asked: true}, func(asked plan.PartitionAnswer) {
+		blank := slices.ContainsFunc(asked, func(passed []string) bool { return len(passed) == 0 })
+		named := passedByAny(slices.DeleteFunc(asked, func(passed []string) bool { return !b.calendar.HasLowerBound(passed) }))
+		judge(slices.DeleteFunc(named, func(name string) bool { _, found := slices.BinarySearch(bygone, name); return !found }), blank)
+	})
+}
+
+// askAboutDates finds the dates that sites owe. That holds under seals too, which alone know nothing of a date that no site has begun.
+func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *ledger.Outline, bounded *lowerBounds) {
+	calendar := in.calendarOf(outline)
+	if !calendar.Dated {
+		return
+	}
+	table, sites, dates := outline.Table, calendar.Sites, calendar.Dates
+	filters := await.Filters{Until: slices.MaxFunc([]time.Time{in.Now.Add(longestWait), in.Spec.Deadline}, time.Time.Compare)}
+	candidates, beyond := calendar.Candidates, calendar.Beyond
+	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(read plan.PartitionAnswer) { filters.Read = read })
+	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true, Beyond: beyond}, func(asked plan.PartitionAnswer) {
+		filters.Asked = asked
+		if *bounded = lowerBoundsOf(dates.First, filters); table.Irregular {
+			return
+		}
+		found := dates.Judge(filters, table.Retention.HasExpired)
+		for site, partitions := range found.Late {
+			advice := adviceOn(table, partitions, in.Now)
+			if columns := dates.Undeclared(); columns != nil {
+				advice = askForDate(table.Name, columns) + "; " + advice
+			}
+			key := ledger.Shortfall{Table: table.Name, Site: site}
+			v.advice[key], v.retirement[key] = advice, howToRetire(table, sites, site, partitions, in.Now)
+		}
+		if v.add(table, unloaded, found.Late); len(table.SealBy) == 0 {
+			v.add(table, partly, found.LateLabels)
+			v.noteUnreached(table, found.Unreached, in.Spec.AllowPartial)
+			v.doubt(table, found.Doubts)
+		}
+	})
+}
+
+// adviceOn gives the remedy for a site's lack where a seal is not the likely one.
+func adviceOn(table ledger.Table, partitions []string, now time.Time) string {
+	last, _ := period.Parse(partitions[len(partitions)-1])
+	switch source := hiddenSource(table, last.Name); {
+	case source != "" && last.End.After(now):
+		return fmt.Sprintf("the job's filter may reach %s, which is not over; if that is not meant, add an upper bound such as %s < current_date, "+
+			"since braid cannot tell which dates a pattern of %[2]s names; ", last.Name, source)
+	case len(partitions) > 1 && last.Start.After(now):
+		return fmt.Sprintf("the job's filter reaches %s, which has not begun in UTC, so end the filter sooner if that is not meant; ", last.Name)
+	}
+	return ""
+}
+
+// seemsStopped is how far behind a site must be before a message suggests that it has stopped for good. Some hours are only a late night.
+const seemsStopped = 5 * 24 * time.Hour
+
+// howToRetire gives the remedy for a site that may no longer load a table.
+func howToRetire(table ledger.Table, sites []await.Site, site piece.Site, partitions []string, now time.Time) string {
+	var others []string
+	for _, other := range sites {
+		if other.Name != site && !other.Excused {
+			others = append(others, string(other.Name))
+		}
+	}
+	first, _ := period.Parse(partitions[0])
+	last, _ := period.Parse(partitions[len(partitions)-1])
+	if last.Start.Sub(first.Start) < seemsStopped || last.Start.After(now) || len(others) == 0 || len(table.SealBy) > 0 {
+		return ""
+	}
+	slices.Sort(others)
+	return fmt.Sprintf("if site %s no longer loads the table, run `braid declare %s --sites %s`; ", site, table.Name, strings.Join(others, ","))
+}
+
+// hiddenSource gives ts for a partition such as Iceberg's ts_day=2027-01-04, which is a range of that column's values.
+func hiddenSource(table ledger.Table, partition string) string {
+	has := func(name string) bool {
+		return slices.ContainsFunc(table.Columns, func(c piece.Column) bool { return strings.EqualFold(c.Name, name) })
+	}
+	field, _, _ := strings.Cut(partition, "=")
+	if source := field[:max(0, strings.LastIndex(field, "_"))]; !has(field) && has(source) {
+		return source
+	}
+	return ""
+}
+
+func askForDate(table string, columns []string) string {
+	return fmt.Sprintf("table %s has the dates %s, and jobs wait for the values of each until `braid declare %[1]s --date COLUMN` "+
+		"names the one that comes with each night's load", table, strings.Join(columns, " and "))
+}
+
+// UndeclaredDate is a sentence that asks for a declaration, if the table has several dates and jobs wait by each.
+func UndeclaredDate(table ledger.Table, now time.Time) string {
+	if table.Irregular {
+		return ""
+	}
+	if columns := loadedDates(table, now).Undeclared(); columns != nil {
+		return askForDate(table.Name, columns)
+	}
+	return ""
+}
+
+// CheckDate fails if the table has partitions, and its declared date is in none of their dates.
+func CheckDate(table ledger.Table, now time.Time) error {
+	if table.Date == "" || len(table.Loads) == 0 || loadedDates(table, now).GoesBy(table.Date) {
+		return nil
+	}
+	example := slices.Max(append(partitionsOf(table.Loads...), ""))
+	return fmt.Errorf("table %s has partitions such as %q, in which no column %q holds a date", table.Name, example, table.Date)
+}
+
+func loadedDates(table ledger.Table, now time.Time) await.Dates {
+	bySite := map[piece.Site][]string{}
+	for _, load := range table.Loads {
+		bySite[loadedAt(load)] = append(bySite[loadedAt(load)], partitionsOf(load)...)
+	}
+	var sites []await.Site
+	for _, name := range slices.Sorted(maps.Keys(bySite)) {
+		sites = append(sites, await.Site{Name: name, Loaded: bySite[name]})
+	}
+	dates, _ := await.NewDates(sites, now, table.Date) // without a date it has no readings
+	return dates
+}
+
+// noteExpired warns a job whose filters do not rule out all that has expired. A scan without a lower bound asks for
+// the table as it stands. One with a bound among the expired dates asks for rows that are gone, so the job lacks input.
+func (v *MissingInput) noteExpired(q *questionnaire, table ledger.Table, passed plan.PartitionAnswer, bounded lowerBounds) {
+	if len(passedByAny(passed)) == 0 {
+		return
+	}
+	newest := table.Retention.Expired[len(table.Retention.Expired)-1].Partition
+	warning := fmt.Sprintf("some rows of table %s up to %s have expired and were not read, though the job's filters do not rule them out", table.Name, newest)
+	v.Warnings, v.expired = append(v.Warnings, warning), append(v.expired, warning)
+	suspect := false
+	for scan, names := range bounded.byScan {
+		suspect = suspect || names && len(passed[scan]) > 0
+	}
+	// Statistics cannot rule out make_date(year, month, day) = current_date, so it takes the dates themselves to fail a job.
+	bounded.askWhichAreNamed(q, table.Name, table.Retention.StillGone(), func(named []string, blank bool) {
+		if len(named) > 0 || blank && suspect {
+			v.delays = slices.Insert(v.delays, 0, delay{table: table.Name, lack: expired, partitions: []string{newest}})
+		}
+	})
+}
+
+// noteUnreached only warns a job that may be partial, which would otherwise go without all the rows that those sites have.
+func (v *MissingInput) noteUnreached(table ledger.Table, bySite map[piece.Site][]string, allowPartial bool) {
+	if !allowPartial {
+		v.add(table, unreached, bySite)
+		return
+	}
+	var doubts []string
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		doubts = append(doubts, fmt.Sprintf("site %s was out of reach, and has not sealed %s", site, bySite[site][0]))
+	}
+	v.doubt(table, doubts)
+}
+
+// calendarOf adds what the mesh knows to the sites' histories.
+func (in Inspection) calendarOf(outline *ledger.Outline) ledger.Calendar {
+	var gone, dark []piece.Site
+	for _, site := range outline.Partitions().Sites {
+		state := in.sites.state(site.Name)
+		// A drain says nothing of the rows that the site has yet to load, and may be undone.
+		if !state.member || state.standing == mesh.Removed {
+			gone = append(gone, site.Name)
+		}
+		if !state.reachable {
+			dark = append(dark, site.Name)
+		}
+	}
+	return outline.Calendar(in.Now, gone, dark)
+}

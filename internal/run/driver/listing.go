@@ -1,0 +1,132 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/run/attach"
+)
+
+// listings are what the attaching sites have told one waiting job.
+type listings map[listingKey]*listing
+
+type listingKey struct {
+	table string
+	since int64
+}
+
+type listing struct {
+	// seals are those that the site had made when it was first asked. A listing
+	// from before a seal may lack files that the seal vouches for.
+	seals  []ledger.Seal
+	ticket int64
+	// first and last are the counts of listings in the site's answers.
+	first, last int64
+	trouble     string
+	// failed says that the last listing which has ended did not succeed.
+	failed bool
+	// archived is from the last answer.
+	archived map[string]string
+}
+
+// vouches reports whether the files were as the ledger has them at some time since
+// the job first asked. The listing after an answer may have begun before it, at a
+// lead that was since replaced; the one after that cannot have.
+func (l *listing) vouches(at ledger.Attachment) bool {
+	return l.first > 0 && (at.Listings == l.last || at.Listings >= l.first+2)
+}
+
+// unlisted has each attaching site list its files, and says which have not yet.
+// It gives ErrChanged if the tables must be read again to show what they listed.
+func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []ledger.Table) (string, error) {
+	var asking errgroup.Group
+	var asked []*listing
+	for _, table := range tables {
+		for _, at := range table.Attachments {
+			key, seals := listingKey{table.Name, at.Since}, sealsOf(table, at.Site)
+			if all[key] == nil || !slices.Equal(all[key].seals, seals) {
+				all[key] = &listing{seals: seals}
+			}
+			if l := all[key]; !l.vouches(at) && !slices.Contains(asked, l) {
+				asked = append(asked, l)
+				asking.Go(func() error { return l.ask(ctx, m, table.Name, at) })
+			}
+		}
+	}
+	err := asking.Wait()
+	var missing []string
+	for _, l := range asked {
+		if l.trouble != "" {
+			missing = append(missing, l.trouble)
+		}
+	}
+	return strings.Join(missing, "; "), err
+}
+
+// remedy is empty unless a listing has failed. A job that has one waits only for so long.
+func (all listings) remedy() string {
+	for _, l := range all {
+		if l.failed {
+			return "mend that at its site, and the job goes on by itself; or, to do without those files, `braid detach` them"
+		}
+	}
+	return ""
+}
+
+// Relist has the sites that are in reach list a table's files, and returns when each has done so or has failed to.
+func Relist(ctx context.Context, m *mesh.Mesh, table ledger.Table) {
+	var all sync.WaitGroup
+	for _, at := range table.Attachments {
+		all.Go(func() {
+			for question := (attach.Question{Table: table.Name}); m.Reachable(at.Site); {
+				answer, err := attach.Ask(ctx, m, at.Site, question)
+				if question.Ticket = answer.Ticket; err != nil || answer.Ticket == 0 {
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+func sealsOf(table ledger.Table, site piece.Site) []ledger.Seal {
+	return slices.DeleteFunc(slices.Clone(table.Seals), func(s ledger.Seal) bool { return s.Site != site })
+}
+
+func (l *listing) ask(ctx context.Context, m *mesh.Mesh, table string, at ledger.Attachment) error {
+	answer, err := attach.Ask(ctx, m, at.Site, attach.Question{Table: table, Ticket: l.ticket})
+	if err != nil {
+		l.trouble, l.failed = fmt.Sprintf("site %s cannot be asked to list table %s: %v", at.Site, table, err), true
+		return nil
+	}
+	if answer.Ticket == 0 {
+		l.failed = answer.Why != ""
+	}
+	switch l.ticket, l.trouble = answer.Ticket, ""; {
+	case answer.Refused:
+		return refusal{errors.New(answer.Why)}
+	case answer.Ticket != 0:
+		l.trouble = fmt.Sprintf("site %s is %s, for table %s", at.Site, answer.Why, table)
+	case answer.Why != "":
+		l.trouble = fmt.Sprintf("site %s cannot list table %s: %s", at.Site, table, answer.Why)
+	case answer.Since != at.Since:
+		return ledger.ErrChanged
+	default:
+		if l.last, l.archived = answer.Listings, answer.Archived; l.first == 0 {
+			l.first = l.last
+		}
+		if !l.vouches(at) {
+			return ledger.ErrChanged
+		}
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package driver
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+)
+
+func TestEveryWaitForALateSiteEnds(t *testing.T) {
+	began := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+	late, queued := wait{why: "site c has not loaded", remedy: "seal it"}, wait{why: "job x has not finished", inTurn: true}
+	for _, c := range []struct {
+		wait            wait
+		deadline, after time.Duration
+		want            string
+	}{
+		{wait: late, after: 5 * time.Hour},
+		{wait: late, after: 7 * time.Hour, want: "it has waited 6h0m0s, the most without a --deadline, and still site c has not loaded\nseal it"},
+		{wait: late, deadline: 8 * time.Hour, after: 7 * time.Hour},
+		{wait: late, deadline: time.Hour, after: 2 * time.Hour, want: "the deadline passed while site c has not loaded\nseal it"},
+		{wait: queued, after: 7 * time.Hour},
+	} {
+		g := gate{attempt: new(attempt), lateAt: began}
+		if c.deadline > 0 {
+			g.record.Deadline = began.Add(c.deadline)
+		}
+		if err := g.giveUp(c.wait, began.Add(c.after)); (err == nil) != (c.want == "") || err != nil && !strings.HasPrefix(err.Error(), c.want) {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
+	const day = "day=2027-01-04"
+	load := func(files byte, partition string) []ledger.Load {
+		l := ledger.Load{ID: "another", Site: "c", Loader: "c/0", Partitions: []ledger.Partition{{Name: partition}}}
+		l.Files[0] = files
+		return []ledger.Load{l}
+	}
+	awaited := ledger.AwaitedLoad{Table: "t", Site: "c", ID: "awaited", Files: load(1, day)[0].Files, Partitions: []string{day}}
+	failed := []ledger.FailedLoad{{Site: "c", Partitions: []string{day + "/depot=7"}}}
+	reopened := ledger.Retention{Expired: []piece.Split{{Partition: day}}, Advanced: 7, Reopened: true}
+	for name, c := range map[string]struct {
+		table ledger.Table
+		want  lack
+	}{
+		"it is open":                    {ledger.Table{Loading: []ledger.Load{{ID: "awaited", Partitions: []ledger.Partition{{Name: day}}}}}, loading},
+		"it was killed, and forgone":    {ledger.Table{Loading: []ledger.Load{{ID: "awaited"}}}, ""},
+		"it has found nothing to read":  {ledger.Table{Loading: []ledger.Load{{ID: "awaited", Announces: true}}}, ""},
+		"it is committed":               {ledger.Table{Loads: []ledger.Load{{ID: "awaited"}}}, ""},
+		"its files are loading again":   {ledger.Table{Loading: load(1, day)}, loading},
+		"its files were loaded again":   {ledger.Table{Loads: load(1, day)}, ""},
+		"the site has other files":      {ledger.Table{Loads: load(2, "region=eu/"+day), FailedLoads: failed}, abandoned},
+		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03"), FailedLoads: failed}, abandoned},
+		"the site does without it":      {ledger.Table{Loads: load(2, day)}, ""},
+		"the day has expired since":     {ledger.Table{Retention: ledger.Retention{Expired: []piece.Split{{Partition: day}}}}, ""},
+		"it brings back an expired day": {ledger.Table{Loading: load(1, day), Retention: reopened}, loading},
+		"a second date may keep it":     {ledger.Table{Loading: load(1, day), Loads: load(2, day+"/billed=2027-03-01"), Retention: ledger.Retention{By: []string{"day"}, Expired: reopened.Expired}}, loading},
+		"it has failed to":              {ledger.Table{FailedLoads: []ledger.FailedLoad{{Site: "c", Since: 8, Partitions: failed[0].Partitions}}, Retention: reopened}, abandoned},
+		"it failed before that expired": {ledger.Table{FailedLoads: []ledger.FailedLoad{{Site: "c", Since: 7, Partitions: failed[0].Partitions}}, Retention: reopened}, ""},
+		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), FailedLoads: failed, Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},
+	} {
+		c.table.Name = "t"
+		var got lack
+		delays := func(s mesh.Standing) []delay {
+			v := MissingInput{open: openLoads(c.table, [][]string{{day}})}
+			standing := func(piece.Site) mesh.Standing { return s }
+			v.noteFailedLoads(c.table, c.table.OpenFailedLoads(), failed[0].Partitions, standing)
+			return v.withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}, standing).delays
+		}
+		if late := delays(mesh.Removed); len(late) > 0 {
+			t.Errorf("%s, and the site was removed: got %v", name, late)
+		}
+		for _, d := range delays(mesh.Serving) {
+			got = d.lack
+		}
+		if got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestADarkSiteThatHasNotSealedHoldsAJobOrIsNamedInItsWarning(t *testing.T) {
+	for _, allowPartial := range []bool{false, true} {
+		var v MissingInput
+		v.noteUnreached(ledger.Table{Name: "t"}, map[piece.Site][]string{"c": {"day=2027-01-04"}}, allowPartial)
+		warned := strings.Contains(strings.Join(v.Warnings, "\n"), "site c was out of reach, and has not sealed day=2027-01-04")
+		if warned != allowPartial || (len(v.delays) > 0) == allowPartial {
+			t.Errorf("with allowPartial=%t it waits for %v, and warns %q", allowPartial, v.delays, v.Warnings)
+		}
+	}
+}
+
+func TestADropWarnsForAsLongAsASiteCouldEndTheWarning(t *testing.T) {
+	days := []string{"day=2027-01-04"}
+	for _, c := range []struct {
+		heir    piece.Site
+		removed string
+		warns   bool
+	}{{"", "", true}, {"", "d", false}, {"b", "d", true}, {"b", "b", true}, {"b", "bd", false}} {
+		var v MissingInput
+		v.noteFailedLoads(ledger.Table{Name: "t"}, []ledger.FailedLoad{{Site: "d", Heir: c.heir, Dropped: true, Partitions: days}}, days, func(site piece.Site) mesh.Standing {
+			if strings.Contains(c.removed, string(site)) {
+				return mesh.Removed
+			}
+			return mesh.Serving
+		})
+		if (len(v.Warnings) > 0) != c.warns {
+			t.Errorf("%+v: got %v", c, v.Warnings)
+		}
+	}
+}
+
+// A killed loader's announcement may expire before its real load, and then leaves no failure.
+func TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan(t *testing.T) {
+	const day = "day=2027-01-04"
+	awaited := []ledger.AwaitedLoad{{Table: "t", Site: "c", ID: "announcement", Files: piece.Name("announcement"), Partitions: []string{day}}}
+	for name, c := range map[string]struct {
+		command   piece.Owner
+		committed ledger.Load
+		waits     bool
+	}{
+		"it is open":              {"announcement", ledger.Load{Site: "c"}, true},
+		"another site has a copy": {"announcement", ledger.Load{Site: "d", Files: piece.Name("files")}, true},
+		"a rerun has its files":   {"announcement", ledger.Load{Site: "c", Files: piece.Name("files")}, false},
+		"it is a later command's": {"later", ledger.Load{Site: "c"}, false},
+	} {
+		open := ledger.Load{ID: "real", Site: "c", Files: piece.Name("files"), Partitions: []ledger.Partition{{Name: day}}}
+		open.Announcement = c.command
+		table := ledger.Table{Name: "t", Loading: []ledger.Load{open}, Loads: []ledger.Load{c.committed}}
+		v := MissingInput{open: openLoads(table, [][]string{{day}})}.withLoads(awaited, []ledger.Table{table}, func(piece.Site) mesh.Standing { return mesh.Serving })
+		if (v.Why() != "") != c.waits {
+			t.Errorf("%s: the job waits for %q", name, v.Why())
+		}
+	}
+}

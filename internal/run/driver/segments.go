@@ -1,0 +1,218 @@
+package driver
+
+// This file chooses the segments of SQL tables that a job reads, and describes those that it writes.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/plan"
+	"braid/internal/run/site"
+)
+
+const (
+	censusesAtOnce = 32
+	// mostPlaces bounds the sum, over a statement's parts, of the partitions in each. Every node that reads the table keeps that list.
+	mostPlaces = 2_000_000
+	// mostDoubts keeps a query of ten years from repeating every night's warning.
+	mostDoubts = 8
+)
+
+// ChooseSegments gives each outline of a SQL table the segments in which the job's scans may find rows. It reads those at sites without
+// the flaws, which are given with the worst last. It also gives the warnings that the job takes over from those segments.
+func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool, spec ledger.Spec, tables []ledger.Table,
+	flaws ...func(piece.Site) bool) (_ []ledger.Table, warnings []string, _ error) {
+	var stages []piece.Stage
+	if spec.Program == (ledger.Blob{}) && slices.ContainsFunc(tables, func(t ledger.Table) bool { return t.Snapshot != nil && len(t.Snapshot.Segments) > 0 }) {
+		p, err := plan.Make(ctx, pool, Query(spec, tables))
+		if err != nil {
+			return nil, nil, err
+		}
+		stages = p.Stages
+	}
+	tables = slices.Clone(tables)
+	for i, table := range tables {
+		if table.Snapshot == nil {
+			continue
+		}
+		places, err := table.Snapshot.Passing(ctx, filtersOn(pool, stages, table.Name)...)
+		if err != nil {
+			return nil, nil, err
+		} else if spec.Does(ledger.Compact) {
+			places = table.Snapshot.Places(spec.Writes.Segments)
+		}
+		located, err := ledger.SegmentsOf(from).Locate(ctx, table.Snapshot, places)
+		if err != nil {
+			return nil, nil, err
+		}
+		tables[i], warnings = located.AsTable(table.Name, toAvoid(located.Sites(), flaws...)), append(warnings, DoubtsOf(located.Jobs...)...)
+	}
+	return tables, warnings, nil
+}
+
+// DoubtsOf lists the latest warnings of some jobs that they may lack rows.
+func DoubtsOf(jobs ...ledger.Job) (doubts []string) {
+	for _, j := range slices.Backward(jobs) {
+		for _, warning := range j.Warnings {
+			if len(doubts) < mostDoubts && doubtForm.MatchString(warning) && !slices.Contains(doubts, warning) {
+				doubts = append(doubts, warning)
+			}
+		}
+	}
+	return doubts
+}
+
+// filtersOn gives those of all scans of a table.
+func filtersOn(pool *kernel.Pool, stages []piece.Stage, table string) (filters []ledger.Filter) {
+	for _, stage := range stages {
+		for _, side := range stage.Sides {
+			if side.Scan != nil && sqltext.SameName(side.Scan.Table, table) {
+				filters = append(filters, plan.NewPruner(pool, side.Scan))
+			}
+		}
+	}
+	return filters
+}
+
+// written describes the attempt's output as segments. It gives a refusal if that can be none.
+func (a *attempt) written(m piece.Manifest) (ledger.Written, error) {
+	req, err := a.censusRequest(m.Columns)
+	if err != nil {
+		return ledger.Written{}, err
+	}
+	censuses := make([]piece.Census, len(m.Parts))
+	taking, ctx := errgroup.WithContext(a.ctx)
+	taking.SetLimit(censusesAtOnce)
+	for i, part := range m.Parts {
+		req := req
+		req.File = part.File
+		if known, found := a.censuses.Load(piece.Name(req)); found {
+			censuses[i] = known.(piece.Census)
+		} else if part.Rows > 0 {
+			taking.Go(func() (err error) {
+				if censuses[i], err = site.TakeCensus(ctx, a.term.Mesh, a.record.Attempt, part.Sites, req); err == nil {
+					a.censuses.Store(piece.Name(req), censuses[i])
+				}
+				return err
+			})
+		}
+	}
+	if err := taking.Wait(); errors.Is(err, site.ErrNoCensus) {
+		return ledger.Written{}, refusal{err}
+	} else if err != nil {
+		return ledger.Written{}, err
+	}
+	w, err := writtenBy(a.record.Spec, m.Parts, censuses)
+	w.Filters = a.ownFilters
+	return w, err
+}
+
+// censusRequest leaves out the columns whose values must stay at some sites, since the ledger is at all.
+func (a *attempt) censusRequest(output []piece.Column) (req kernel.CensusRequest, err error) {
+	book := a.term.Ledger.Local()
+	j, err := book.Job(a.ctx, a.record.ID) // its pin may have added to its lineage
+	if err == nil && (j.Attempt != a.record.Attempt || j.State == ledger.Waiting) {
+		book = a.term.Ledger
+		j, err = book.Job(a.ctx, a.record.ID)
+	}
+	if err != nil {
+		return req, err
+	}
+	rules, err := ledger.ResidencyOf(book).Rules(a.ctx)
+	if err != nil {
+		return req, err
+	}
+	columns, regions := j.TableColumns(output), rules.OfOutput(j)
+	if req.PartitionBy, err = piece.PartitionColumns(ledger.AsStored(columns), j.PartitionBy()); err != nil {
+		return req, refusal{err}
+	}
+	for _, c := range req.PartitionBy {
+		if region := regions.Of(c.Name); region.Restricts() {
+			return req, refusal{fmt.Errorf("column %s cannot name a partition, since every site sees those names, and %v", c.Name, region)}
+		}
+	}
+	req.Marked, req.Bounded = j.Does(ledger.Rewrite), slices.Clone(req.PartitionBy)
+	for _, c := range columns {
+		isListed := slices.ContainsFunc(req.PartitionBy, func(by piece.Column) bool { return by.Name == c.Name })
+		if !isListed && c.Collation == "" && !regions.Of(c.Name).Restricts() {
+			req.Bounded = append(req.Bounded, c)
+		}
+	}
+	return req, nil
+}
+
+var errManyPartitions = refusal{fmt.Errorf("a statement may write %d partitions, whose names have at most %d bytes each and %d together; "+
+	"partition the table by a column with fewer or shorter values", piece.MostPartitions, piece.MostPartitionBytes, piece.MostNameBytes)}
+
+// writtenBy works out a statement's edit from the census of each of its parts.
+func writtenBy(spec ledger.Spec, parts []piece.Part, censuses []piece.Census) (w ledger.Written, _ error) {
+	replaces, places, nameBytes := map[string]bool{}, 0, 0
+	for i, part := range parts {
+		segment, counted := ledger.Segment{Part: i, File: part.File, FileRows: part.Rows, Bounds: censuses[i].Bounds}, int64(0)
+		for _, p := range censuses[i].Partitions {
+			if _, seen := replaces[p.Name]; !seen {
+				nameBytes += len(p.Name)
+			}
+			replaces[p.Name] = replaces[p.Name] || p.Markers > 0 || spec.Does(ledger.OverwriteGiven)
+			if len(replaces) > piece.MostPartitions || len(p.Name) > piece.MostPartitionBytes || nameBytes > piece.MostNameBytes {
+				return w, errManyPartitions
+			}
+			if w.Changed, counted = w.Changed+p.Changed, counted+p.Rows+p.Markers; p.Rows > 0 {
+				segment.Partitions = append(segment.Partitions, ledger.PartitionRows{Name: p.Name, Rows: p.Rows})
+			}
+		}
+		if counted != part.Rows {
+			return w, refusal{fmt.Errorf("a bug in braid: part %d has %d rows, but its partitions have %d; the table is as it was", i, part.Rows, counted)}
+		}
+		if places += len(segment.Partitions); places > mostPlaces {
+			return w, refusal{errors.New("the statement has spread its partitions over too many files; add an ORDER BY of the partition's columns")}
+		}
+		if len(segment.Partitions) > 0 {
+			w.Adds = append(w.Adds, segment)
+		}
+	}
+	maps.DeleteFunc(replaces, func(_ string, replaced bool) bool { return !replaced })
+	if w.Replaces = slices.Sorted(maps.Keys(replaces)); spec.Does(ledger.OverwriteNamed) {
+		w.Replaces = []string{strings.Join(spec.Writes.Named, "/")}
+	} else if spec.Does(ledger.Compact) {
+		w.Absorbs, w.Changed = spec.Writes.Segments, 0
+	}
+	return w, nil
+}
+
+// ownFilters gives those of the job's scans of the table that it writes to.
+func (a *attempt) ownFilters(ctx context.Context) (filters []ledger.Filter, _ error) {
+	var query plan.Query
+	a.term.with(func() { query = a.query })
+	p, err := plan.Make(ctx, a.term.Pool, query)
+	for name, id := range a.record.Inputs {
+		if err == nil && id == a.record.TableID() {
+			filters = append(filters, filtersOn(a.term.Pool, p.Stages, name)...)
+		}
+	}
+	return filters, err
+}
+
+// writer gives the write that publishes a manifest. If a large output's census outlasts the sites' confirmation, the next try has it already.
+func (a *attempt) writer(m piece.Manifest, finalStatus []byte) (func(context.Context, []string) (ledger.Job, error), error) {
+	book, j := a.term.Ledger, a.record
+	if !j.HasSegments() {
+		return func(ctx context.Context, undelayed []string) (ledger.Job, error) {
+			return book.Publish(ctx, j.Attempt, j.Epoch, m, finalStatus, undelayed...)
+		}, nil
+	}
+	written, err := a.written(m)
+	return func(ctx context.Context, undelayed []string) (ledger.Job, error) {
+		return ledger.SegmentsOf(book).Publish(ctx, j, m, finalStatus, written, undelayed...)
+	}, err
+}

@@ -1,0 +1,40 @@
+package driver
+
+import (
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+func TestALateSiteMayLoadTheRestButNotForEver(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		loadsFor    int // seconds, with a load in each
+		sealed      bool
+		startsAfter time.Duration
+	}{
+		{"one load", 1, false, quietFor},
+		{"a loop of loads", 11, false, 10*time.Second + quietFor},
+		{"loads that never stop", 1000, false, longestSettling},
+		{"a seal", 1, true, 0},
+	} {
+		var s settling
+		s.note(MissingInput{delays: []delay{{table: "t", site: "c", lack: unloaded, partitions: []string{"day=2027-01-04"}}}})
+		table, began, waited := ledger.Table{Name: "t"}, time.Now(), time.Duration(0)
+		if c.sealed {
+			table.Seals = []ledger.Seal{{Site: "c", Partition: "day=2027-01-04"}}
+		}
+		for ; ; waited += time.Second {
+			if len(table.Loads) < c.loadsFor {
+				table.Loads = append(table.Loads, ledger.Load{Site: "c", Since: 1})
+			}
+			if s.why([]ledger.Table{table}, began.Add(waited)) == "" {
+				break
+			}
+		}
+		if waited != c.startsAfter {
+			t.Errorf("%s: the job starts after %v, want %v", c.name, waited, c.startsAfter)
+		}
+	}
+}

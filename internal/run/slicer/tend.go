@@ -1,0 +1,229 @@
+package slicer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/waves"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/run/driver"
+	"braid/internal/storage/keep"
+)
+
+const (
+	// A series is looked at so many times between two runs of its job, within these bounds on the pause.
+	looksEachRun          = 500
+	leastPause, idlePause = 250 * time.Millisecond, 3 * time.Second
+	// retryAfter is the wait after a series' slice has failed. It doubles with each failure that the ledger still has.
+	retryAfter = 5 * time.Second
+	// mostRunning slices bound the scratch space and the drivers that they take from real jobs.
+	mostRunning  = 48
+	writesAtOnce = 16
+)
+
+// A round is one look at all the series.
+type round struct {
+	*Slicer
+	book   ledger.Slices
+	now    time.Time
+	live   []piece.Site
+	tables *tables
+	slices map[piece.ID][]ledger.Slice // by recipe
+	// running counts slices by family.
+	running map[piece.ID]int
+	pause   time.Duration
+}
+
+// A chore is what one series needs.
+type chore struct {
+	ledger.Series
+	drop  []piece.Owner
+	begin []waves.Wave
+}
+
+// tend decides from the nearest voter alone, and then makes the writes side by side.
+func (s *Slicer) tend(ctx context.Context, policy keep.Policy) (time.Duration, error) {
+	began := time.Now()
+	r := round{Slicer: s, book: ledger.SlicesOf(s.Ledger.Local()), now: s.Ledger.Now(), live: s.liveSites(), tables: s.newTables(), pause: idlePause}
+	if len(r.live) < 2 || r.live[0] != s.Mesh.Self().Site() {
+		return idlePause, nil
+	}
+	all, err := r.book.AllSeries(ctx)
+	if err == nil && len(all) > 0 {
+		err = r.listSlices(ctx, all)
+	}
+	if err != nil {
+		return idlePause, err
+	}
+	var chores []*chore
+	for _, series := range all {
+		c, failed := r.decide(ctx, series)
+		if err = errors.Join(err, failed); len(c.drop)+len(c.begin) > 0 {
+			chores = append(chores, &c)
+		}
+	}
+	r.ration(ctx, chores, allowance(policy, all, r.now))
+	pause := max(r.pause, restFactor*min(time.Since(began), idlePause))
+	var writing errgroup.Group
+	writing.SetLimit(writesAtOnce)
+	for _, c := range chores {
+		writing.Go(func() error { return r.carryOut(ctx, c, policy.SliceBytesPerDay > 0) })
+	}
+	return pause, errors.Join(err, writing.Wait())
+}
+
+func (s *Slicer) liveSites() []piece.Site {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(s.Mesh.Sites())), func(site piece.Site) bool {
+		return s.Mesh.SiteStanding(site) != mesh.Serving || site != s.Mesh.Self().Site() && !s.Mesh.Reachable(site)
+	})
+}
+
+func (r *round) listSlices(ctx context.Context, all []ledger.Series) error {
+	list, err := r.book.All(ctx)
+	r.slices, r.running = map[piece.ID][]ledger.Slice{}, map[piece.ID]int{}
+	for _, slice := range list {
+		r.slices[slice.Recipe] = append(r.slices[slice.Recipe], slice)
+	}
+	for _, series := range all {
+		for _, slice := range r.slices[series.Recipe] {
+			if !slice.Job.State.Ended() {
+				r.running[series.Family]++
+			}
+		}
+	}
+	return err
+}
+
+func (r *round) decide(ctx context.Context, series ledger.Series) (c chore, _ error) {
+	h := historyOf(series)
+	if h.IsOver(r.now) {
+		return c, ledger.SlicesOf(r.Ledger).Remove(ctx, series.Recipe)
+	}
+	if left := func(d waves.Demand) bool { return d.Waiting && r.hasLeft(ctx, d.Job) }; slices.ContainsFunc(h.Demands, left) {
+		return c, r.change(ctx, series.Recipe, func(h waves.History) waves.History { return h.Without(left) })
+	}
+	if !h.IsActive(r.now) && len(r.slices[series.Recipe]) == 0 {
+		return c, nil
+	}
+	for _, d := range h.Demands {
+		r.pause = min(r.pause, max(leastPause, cmp.Or(time.Duration(d.Interval)*time.Second/looksEachRun, time.Second)))
+	}
+	table, err := r.tables.get(ctx, series.Table)
+	if errors.Is(err, ledger.ErrNotFound) || err == nil && driver.IsObsolete(series, table.Columns) {
+		slog.Info("a series is obsolete", "table", series.Table)
+		return c, ledger.SlicesOf(r.Ledger).Remove(ctx, series.Recipe)
+	} else if err != nil {
+		return c, err
+	}
+	have, attempts := liveOf(r.slices[series.Recipe])
+	wait, resting := retryAfter, series.Stopped != "" || series.Evicted.Site != ""
+	for _, slice := range r.slices[series.Recipe] {
+		if slice.Job.State == ledger.Failed {
+			wait, resting = min(2*wait, time.Hour), resting || r.now.Sub(slice.Job.Ended) < wait
+		}
+	}
+	decided := h.Plan(table.unitsBy(h.Clock), have, r.now)
+	for _, i := range decided.Drop {
+		c.drop = append(c.drop, attempts[i])
+	}
+	if c.Series = series; !resting {
+		c.begin = decided.Begin
+	}
+	return c, nil
+}
+
+// liveOf gives the slices that are published or running, and the attempt of each.
+func liveOf(list []ledger.Slice) (live []waves.Slice, attempts []piece.Owner) {
+	for _, slice := range list {
+		if slice.Live() {
+			live = append(live, waves.Slice{Units: slice.Units, Running: !slice.Published(), Sent: slice.Job.Output.Sent})
+			attempts = append(attempts, slice.Attempt)
+		}
+	}
+	return live, attempts
+}
+
+// hasLeft reports whether a job that was waiting will never be learned from. One that has just finished is about to be.
+func (r *round) hasLeft(ctx context.Context, id string) bool {
+	j, err := r.Ledger.Local().Job(ctx, ledger.JobID(id))
+	return errors.Is(err, ledger.ErrNotFound) || err == nil && j.State.Ended() && (j.State != ledger.Finished || r.now.Sub(j.Ended) > lookWithin)
+}
+
+// ration leaves out the waves that must wait for a place or for tomorrow's bytes. A family's first slice
+// chooses the homes for all, so it runs alone, and is the largest.
+func (r *round) ration(ctx context.Context, chores []*chore, bytes int64) {
+	places := mostRunning
+	for _, n := range r.running {
+		places -= n
+	}
+	first := func(c *chore) int64 {
+		if len(c.begin) == 0 {
+			return 0
+		}
+		return c.begin[0].Bytes
+	}
+	slices.SortStableFunc(chores, func(a, b *chore) int { return cmp.Compare(first(b), first(a)) })
+	for _, c := range chores {
+		homes, _ := r.book.Homes(ctx, c.Family) // without them, the family's slices only take turns
+		c.begin = slices.DeleteFunc(c.begin, func(w waves.Wave) bool {
+			if places <= 0 || w.Bytes > bytes || r.running[c.Family] > 0 && len(homes.Sites) == 0 {
+				return true
+			}
+			places, bytes = places-1, bytes-w.Bytes
+			r.running[c.Family]++
+			return false
+		})
+	}
+}
+
+func (r *round) carryOut(ctx context.Context, c *chore, capped bool) error {
+	book := ledger.SlicesOf(r.Ledger)
+	if err := book.Drop(ctx, c.drop...); err != nil {
+		return err
+	}
+	for _, wave := range c.begin {
+		if capped { // the guess is charged first, since a slice that fails has sent bytes too
+			if err := r.change(ctx, c.Recipe, func(h waves.History) waves.History { return h.Charged(wave.Bytes, r.now) }); err != nil {
+				return err
+			}
+		}
+		slice, err := book.Begin(ctx, c.Recipe, wave.Units, r.live[int(c.Recipe[0])%len(r.live)])
+		if errors.Is(err, ledger.ErrChanged) { // the nearest voter was behind
+			return nil
+		} else if err != nil {
+			return err
+		}
+		slog.Info("a slice begins", "job", slice.Job.ID, "table", c.Table, "units", len(wave.Units), "guessed", wave.Bytes)
+	}
+	return nil
+}
+
+func (s *Slicer) change(ctx context.Context, recipe piece.ID, change func(waves.History) waves.History) error {
+	_, err := ledger.SlicesOf(s.Ledger).Update(ctx, recipe, func(series *ledger.Series) { note(series, s.Ledger.Now(), change) })
+	return err
+}
+
+// allowance is the bytes that slices may still send today.
+func allowance(policy keep.Policy, all []ledger.Series, now time.Time) int64 {
+	left := cmp.Or(policy.SliceBytesPerDay, 1<<62)
+	for _, series := range all {
+		left -= historyOf(series).SpentOn(now)
+	}
+	return left
+}
+
+// settleCharge adds what a slice's job has sent beyond the guess that was charged for it.
+func (s *Slicer) settleCharge(ctx context.Context, policy keep.Policy, f driver.Finished) error {
+	if slog.Info("a slice is made", "job", f.Job.ID, "sent", f.Sent); policy.SliceBytesPerDay == 0 {
+		return nil
+	}
+	return s.change(ctx, f.Job.Slice, func(h waves.History) waves.History { return h.Charged(max(0, f.Sent-h.Guess(f.Input)), s.Ledger.Now()) })
+}

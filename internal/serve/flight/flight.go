@@ -1,0 +1,119 @@
+// Package flight serves Arrow Flight SQL on the node's port, so that ADBC's clients get large results with their true types.
+//
+// Like pgwire it is only a client of the public API. The caller's token goes with every call, so roles, limits and revocation are the API's.
+//
+// It keeps nothing between calls. A ticket is the SQL itself, and the
+// query runs when its rows are asked for. So no result outlives its reader, and any node can take any call. See journal/flight-sql.md.
+package flight
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime/debug"
+
+	"connectrpc.com/connect"
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/flight"
+	"github.com/apache/arrow-go/v18/arrow/flight/flightsql"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"braid/internal/kernel"
+	"braid/internal/mesh"
+	"braid/internal/serve/auth"
+)
+
+// maxRequest is more than the longest SQL that the API takes.
+const maxRequest = 1 << 20
+
+// Config is what a node lends to its Flight SQL clients.
+type Config struct {
+	Mesh *mesh.Mesh
+	Gate *auth.Gate
+	// Address is where this node serves the public API.
+	Address string
+	// Dir is for parts on their way to a client.
+	Dir string
+}
+
+type server struct {
+	flightsql.BaseServer
+	Config
+	// pool is not the node's, so that results never wait behind tasks.
+	pool *kernel.Pool
+}
+
+// Register serves clients from now on. Its result ends the kernel's processes.
+func Register(c Config) (closePool func()) {
+	s := &server{Config: c, pool: kernel.NewPool(kernel.Config{Slots: partsAtOnce, Memory: 2 << 30, Dir: c.Dir})}
+	s.Alloc = memory.DefaultAllocator
+	for id, value := range map[flightsql.SqlInfo]any{
+		flightsql.SqlInfoFlightSqlServerName:        "braid",
+		flightsql.SqlInfoFlightSqlServerSql:         true,
+		flightsql.SqlInfoFlightSqlServerTransaction: int32(flightsql.SqlTransactionNone),
+	} {
+		_ = s.RegisterSqlInfo(id, value) // it fails only for a value of another type
+	}
+	rpc := grpc.NewServer(grpc.MaxRecvMsgSize(maxRequest),
+		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (res any, err error) {
+			err = coded(func() (err error) { res, err = handle(ctx, req); return err })
+			return res, err
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			return coded(func() error { return handle(service, stream) })
+		}))
+	flight.RegisterFlightServiceServer(rpc, flightsql.NewFlightServer(s))
+	c.Mesh.HandlePublic(http.MethodPost+" /arrow.flight.protocol.FlightService/", c.Gate.Require(auth.Read, rpc))
+	return s.pool.Close
+}
+
+// coded gives a call's error its code. As in net/http, a panic ends only the call.
+func coded(call func() error) (err error) {
+	defer func() {
+		if bug := recover(); bug != nil {
+			slog.Error("serve a Flight SQL client", "panic", bug, "stack", string(debug.Stack()))
+			err = status.Error(codes.Internal, fmt.Sprint(bug))
+		}
+	}()
+	err = call()
+	if refusal, ok := errors.AsType[*connect.Error](err); ok { // its codes have gRPC's numbers
+		return status.Error(codes.Code(refusal.Code()), err.Error())
+	}
+	return err
+}
+
+func (s *server) GetFlightInfoStatement(_ context.Context, query flightsql.StatementQuery, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
+	return infoOf(query.GetQuery(), about)
+}
+
+// infoOf has no schema, so a client takes that from the rows.
+func infoOf(sql string, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
+	ticket, err := flightsql.CreateStatementQueryTicket([]byte(sql))
+	endpoint := &flight.FlightEndpoint{Ticket: &flight.Ticket{Ticket: ticket}}
+	return &flight.FlightInfo{FlightDescriptor: about, Endpoint: []*flight.FlightEndpoint{endpoint}, TotalRecords: -1, TotalBytes: -1}, err
+}
+
+func (s *server) DoGetStatement(ctx context.Context, ticket flightsql.StatementQueryTicket) (*arrow.Schema, <-chan flight.StreamChunk, error) {
+	a := &answer{schema: make(chan *arrow.Schema), chunks: make(chan flight.StreamChunk, 1)}
+	go func() {
+		defer close(a.chunks)
+		if err := coded(func() error { return s.answer(ctx, string(ticket.GetStatementHandle()), a) }); err != nil {
+			a.chunks <- flight.StreamChunk{Err: err} // the library drains the channel, and would take a closed one for the end of the rows
+		}
+	}()
+	select {
+	case schema := <-a.schema:
+		return schema, a.chunks, nil
+	case failed := <-a.chunks:
+		return nil, nil, failed.Err
+	}
+}
+
+func (s *server) DoPutCommandStatementUpdate(ctx context.Context, update flightsql.StatementUpdate) (int64, error) {
+	return s.update(ctx, update.GetQuery())
+}

@@ -1,0 +1,253 @@
+package pgwire
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"braid/internal/base/sqltext"
+	"braid/internal/serve/pgwire/catalog"
+	"braid/internal/serve/pgwire/value"
+)
+
+const (
+	// maxPrepared is twice the largest cache that a driver keeps by default, which is pgx's.
+	maxPrepared      = 1024
+	maxPreparedBytes = 16 << 20
+	// maxParameters is the protocol's.
+	maxParameters = 1<<16 - 1
+)
+
+// A statement is SQL that waits for its values.
+type statement struct {
+	sql string
+	// declared has the client's type for each parameter, or 0.
+	declared []uint32
+	// inferred has the types that the query needs, once it has been described.
+	inferred []uint32
+	// nanoseconds says which of those are times that are finer than Postgres's.
+	nanoseconds []bool
+	// columns are those that the client was first told.
+	columns []value.Column
+	// foretold says that the columns are from a description of the statement, and not from a run.
+	foretold bool
+}
+
+func (st *statement) size() int { return len(st.sql) + 4*len(st.declared) }
+
+func (s *session) parse(m *pgproto3.Parse) error {
+	statements, rest := sqltext.Split(m.Query)
+	if rest != "" || len(statements) == 0 {
+		statements = append(statements, rest)
+	}
+	if len(statements) > 1 {
+		return errorf(badSyntax, "a prepared statement must be one statement, and this is %d", len(statements))
+	}
+	st, bytes := &statement{sql: statements[0], declared: slices.Clone(m.ParameterOIDs)}, 0
+	for _, other := range s.statements {
+		bytes += other.size()
+	}
+	if m.Name != "" && (len(s.statements) >= maxPrepared || bytes > maxPreparedBytes) {
+		return errorf(overLimit, "a connection may prepare %d statements, of %d MiB in all; close some", maxPrepared, maxPreparedBytes>>20)
+	}
+	if err := s.account(); err != nil && m.Name != "" {
+		return err
+	}
+	_, err := sqltext.Bind(st.sql, func(name string) (string, error) {
+		n, err := strconv.Atoi(name)
+		if err != nil || n < 1 || n > maxParameters {
+			return "", errorf(badSyntax, "$%s is not a parameter; number them from $1", name)
+		}
+		st.declared = append(st.declared, make([]uint32, max(0, n-len(st.declared)))...)
+		return "", nil
+	})
+	if err != nil {
+		return err
+	}
+	for i, oid := range st.declared {
+		if oid == pgtype.UnknownOID {
+			st.declared[i] = 0
+		} else if oid != 0 && value.KindOf(oid).Element == nil {
+			return errorf(unsupported, "$%d has the type %d, which braid does not know; pass text, and cast it", i+1, oid)
+		}
+	}
+	s.statements[m.Name] = st
+	s.wire.send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+func (s *session) statement(name string) (*statement, error) {
+	if st := s.statements[name]; st != nil {
+		return st, nil
+	}
+	return nil, errorf(noStatement, "there is no prepared statement %q", name)
+}
+
+// kind is the type in which a parameter's value comes.
+func (st *statement) kind(i int) value.Kind {
+	if st.declared[i] == 0 && st.inferred != nil {
+		return value.KindOf(st.inferred[i])
+	}
+	return value.KindOf(st.declared[i])
+}
+
+// describeStatement gives a statement's parameters and columns without running it.
+func (s *session) describeStatement(ctx context.Context, name string) error {
+	st, err := s.statement(name)
+	if err != nil {
+		return err
+	}
+	c, err := parseCommand(st.sql)
+	if err != nil {
+		return err
+	}
+	columns, err := s.infer(ctx, st, c)
+	if c.inner != "" {
+		columns = planRows().columns
+	} else if err == nil && c.givesRows && c.query == "" { // as for SHOW and FETCH, which change nothing until their rows are taken
+		p := &portal{command: c}
+		defer p.close()
+		if err = s.open(ctx, p); err == nil {
+			columns = p.result.rows.columns
+		}
+	}
+	if err != nil {
+		return err
+	}
+	oids := make([]uint32, len(st.declared))
+	for i := range oids {
+		oids[i] = st.kind(i).OID()
+	}
+	if s.wire.send(&pgproto3.ParameterDescription{ParameterOIDs: oids}); c.givesRows {
+		st.columns, st.foretold = columns, true
+		s.wire.send(rowDescription(columns, nil))
+	} else {
+		s.wire.send(&pgproto3.NoData{})
+	}
+	return nil
+}
+
+// checkColumns makes sure that a client which reads a run's rows by the statement's columns misreads none.
+//
+// A name or a width may differ harmlessly, since that of an expression can have a parameter's value in it. A new
+// description has no values, so it tells the two apart: it agrees with the run on a column that a table gives.
+func (s *session) checkColumns(ctx context.Context, st *statement, run []value.Column) error {
+	if slices.Equal(st.columns, run) {
+		return nil
+	}
+	if !slices.EqualFunc(st.columns, run, func(a, b value.Column) bool { return a.Kind == b.Kind }) {
+		return errChangedColumns
+	}
+	c, err := parseCommand(st.sql)
+	if err != nil {
+		return err
+	}
+	now, err := s.infer(ctx, st, c)
+	if err != nil {
+		return err
+	}
+	if len(now) != len(run) || st.foretold && !slices.Equal(st.columns, now) {
+		return errChangedColumns
+	}
+	for i, told := range st.columns {
+		moved := slices.ContainsFunc(st.columns, func(other value.Column) bool { return other.Name == run[i].Name })
+		if told.Name != run[i].Name && (moved || now[i].Name == run[i].Name) || told.Modifier != run[i].Modifier && now[i] == run[i] {
+			return errChangedColumns
+		}
+	}
+	return nil
+}
+
+// infer settles the types of a statement's parameters, and gives the columns of the query in it, if it has one.
+func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.Column, error) {
+	query := cmp.Or(c.query, c.inner)
+	if query == "" {
+		st.inferred = slices.Repeat([]uint32{pgtype.TextOID}, len(st.declared))
+		return nil, nil
+	}
+	reads, err := s.inspect(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	q, err := s.localQuery(ctx, query, reads)
+	if err != nil {
+		return nil, err
+	}
+	d, err := catalog.Describe(ctx, s.pool, q, st.declared)
+	if reads.Source == catalog.Nothing && mayCallMacro(err) {
+		if q, err = s.localQuery(ctx, query, catalog.Reads{Source: catalog.Tables}); err == nil {
+			d, err = catalog.Describe(ctx, s.pool, q, st.declared)
+		}
+	}
+	if err == nil && st.inferred == nil { // the client may go on sending values of the types that it was first told
+		st.inferred, st.nanoseconds = d.Parameters, d.Nanoseconds
+	}
+	return value.Columns(d.Columns), err
+}
+
+func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
+	st, err := s.statement(m.PreparedStatement)
+	if err != nil {
+		return err
+	}
+	if len(m.Parameters) != len(st.declared) {
+		return errorf(protocolError, "the statement has %d parameters, and %d values were given", len(st.declared), len(m.Parameters))
+	}
+	for i, given := range m.Parameters {
+		if st.kind(i).Element == nil && given != nil && (isBinary(m.ParameterFormatCodes, i) || value.NeedsType(given)) {
+			c, err := parseCommand(st.sql)
+			if err == nil {
+				_, err = s.infer(ctx, st, c)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	sql, err := s.withValues(st, m)
+	if err != nil {
+		return err
+	}
+	p := &portal{statement: st, formats: slices.Clone(m.ResultFormatCodes)}
+	if p.command, err = parseCommand(sql); err != nil {
+		return err
+	}
+	if err := s.addPortal(m.DestinationPortal, p); err != nil {
+		return err
+	}
+	s.wire.send(&pgproto3.BindComplete{})
+	return nil
+}
+
+// withValues writes a statement's parameters into its SQL. There is a value for each.
+func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
+	total := 0
+	return sqltext.Bind(st.sql, func(name string) (literal string, err error) {
+		n, _ := strconv.Atoi(name) // parse has checked it
+		kind, given := st.kind(n-1), m.Parameters[n-1]
+		if n <= len(st.nanoseconds) && st.nanoseconds[n-1] && st.declared[n-1] == 0 {
+			kind = kind.Fine(given)
+		}
+		switch {
+		case given != nil:
+			if literal, err = s.decoder.Literal(kind, given, isBinary(m.ParameterFormatCodes, n-1)); err != nil {
+				return "", errorf(badData, "read $%d: %v", n, err)
+			}
+		case st.inferred != nil: // with the type that its columns were described by
+			literal = fmt.Sprint("NULL::", value.KindOf(st.inferred[n-1]).SQL())
+		case kind.IsText():
+			literal = "NULL"
+		default:
+			literal = "NULL::" + kind.SQL()
+		}
+		if total += len(literal); total > maxMessage {
+			return "", errorf(overLimit, "the values take over %d bytes as SQL; load long lists as a table", maxMessage)
+		}
+		return literal, nil
+	})
+}

@@ -1,0 +1,124 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+	"braid/internal/serve/auth"
+	"braid/internal/storage/outbox"
+)
+
+const (
+	// announcePatience is how long a notice waits for the ledger before the site keeps it. That loses nothing, so it can be short.
+	announcePatience = 3 * time.Second
+	// idPatience is all that a loader's first request waits for a voter, since its command cannot be recorded until it has an id.
+	idPatience = 300 * time.Millisecond
+)
+
+// AnnounceLoad records how far a loader's command has come. Neither a full ledger nor a drain refuses that: the
+// record is small, and those are just when a load fails and jobs must hear of it.
+func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
+	run, badRun := parseRun(req.Table, req.Command)
+	found, badFinding := parseAll(req.Found, parseFinding)
+	if err := cmp.Or(s.checkSite(req.Site), checkName("table", req.Table), badRun, badFinding); err != nil {
+		return nil, err
+	}
+	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
+		return nil, invalid("%d is no stage of a load", req.Stage)
+	}
+	if run.Announcement == "" {
+		briefly, cancel := context.WithTimeout(ctx, idPatience)
+		defer cancel()
+		return &api.Load{Id: string(s.Ledger.NewRun(briefly, req.Table)), Table: req.Table, Site: req.Site}, nil
+	}
+	if req.Stage == api.LoadStage_LOADED {
+		// Earlier commands' notices come first, so that the answer tells of them. If they are slow, they may hold jobs until the next command.
+		flushing, cancel := context.WithTimeout(ctx, announcePatience)
+		if errors.Is(outbox.Ask(flushing, s.Mesh, s.site, req.Table), outbox.ErrKept) {
+			_ = outbox.Flush(flushing, s.Mesh, s.site, req.Table)
+		}
+		cancel()
+	}
+	briefly, cancel := context.WithTimeout(ctx, announcePatience)
+	defer cancel()
+	user := auth.From(ctx)
+	pendingNotice := outbox.PendingNotice{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{
+		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: ledger.Stage(req.Stage), Found: found, Covered: req.Covered,
+	}}
+	left, err := s.recordNotice(briefly, pendingNotice)
+	if err != nil && !errors.As(err, new(outbox.Refusal)) {
+		left, err = ledger.Balance{}, s.Outbox.Keep(context.WithoutCancel(ctx), pendingNotice)
+	}
+	if refusal, refused := errors.AsType[outbox.Refusal](err); refused {
+		err = refusal.Err
+	}
+	if err == nil && req.Stage == api.LoadStage_GAVE_UP && s.Outbox.IsScarce(pendingNotice) {
+		err = connect.NewError(connect.CodeDataLoss, fmt.Errorf("this failure could not be recorded on enough of the site's nodes, so while %s "+
+			"is out of their reach it may hold no job and stop no seal; hold both back until this command has succeeded", s.Mesh.Self()))
+	}
+	notes := each(left.Owing, func(o ledger.Owing) string {
+		return fmt.Sprintf("jobs still wait for a failed load: %s; to do without that, run `%s`", o, ledger.ForgoCommand(req.Table, o.Loader, o.Partition))
+	})
+	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site, Notes: slices.Compact(notes), Again: string(left.Again)}, err
+}
+
+// recordNotice checks the table's name for the user who sent a notice, however long ago, since an announcement takes the name.
+//
+// A table's failures take little room, but there is no end of new tables. So a full ledger leaves a first load's notice
+// with its site, which keeps only so many, until there is room.
+func (s *Service) recordNotice(ctx context.Context, pendingNotice outbox.PendingNotice) (left ledger.Balance, _ error) {
+	if known, err := s.Ledger.Local().HasTable(ctx, pendingNotice.Table); err == nil && !known {
+		if err := s.checkLedgerQuota(ctx); err != nil {
+			return left, err
+		}
+	}
+	user := auth.User{Name: pendingNotice.User}
+	if pendingNotice.Administrator {
+		user.Roles = []auth.Role{auth.Administer}
+	}
+	err := s.checkTableName(auth.With(ctx, user), pendingNotice.Table)
+	if err == nil {
+		left, err = s.Ledger.Announce(ctx, pendingNotice.Notice)
+	}
+	if err != nil && connect.CodeOf(coded(err)) != connect.CodeUnavailable {
+		return left, outbox.Refusal{Err: err}
+	}
+	return left, err
+}
+
+func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
+	run := ledger.Run{Announcement: piece.Owner(command.GetId()), LoaderName: command.GetLoader(), Appends: command.GetAppends(), Replaces: command.GetReplaces()}
+	if run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
+		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table")
+	}
+	return run, ledger.CheckLoaderName(run.LoaderName)
+}
+
+// parseFinding accepts a partition without files or paths, as a loader of another release sends. Its failure then needs `braid forgo`.
+func parseFinding(f *api.FoundPartition) (ledger.Finding, error) {
+	found := ledger.Finding{Partition: f.Name, Folder: f.Folder}
+	for _, file := range f.Files {
+		parsed := ledger.FoundFile{Path: file.Path, Stamp: file.Stamp, Name: file.Name}
+		if len(file.Content) != 0 && len(file.Content) != len(parsed.Content) {
+			return found, invalid("a file's content must have %d bytes, or none", len(parsed.Content))
+		}
+		copy(parsed.Content[:], file.Content)
+		found.Listed = append(found.Listed, parsed)
+	}
+	for _, u := range f.Unsearched {
+		if len(u.Within) > ledger.MostWithin {
+			return found, invalid("a path that was not searched may have at most %d hashes", ledger.MostWithin)
+		}
+		found.Unsearched = append(found.Unsearched, ledger.Unsearched{Within: u.Within, Name: u.Name, Present: u.Present})
+	}
+	return found, checkPartition(f.Name)
+}

@@ -1,0 +1,33 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+	"braid/internal/run/driver"
+)
+
+// dateNotes asks for a declaration if a table has two dates, counting the files that a site is about to add.
+// It is only advice, so a ledger that cannot be read gives none.
+func dateNotes(ctx context.Context, l *ledger.Ledger, name string, site piece.Site, adding []ledger.Source) []string {
+	added := ledger.Load{Site: site, Partitions: each(adding, func(s ledger.Source) ledger.Partition { return ledger.Partition{Name: s.Partition} })}
+	if len(adding) > 0 && driver.UndeclaredDate(ledger.Table{Loads: []ledger.Load{added}}, time.Now()) == "" {
+		return nil // so a load with one date does not read the table
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	table, err := l.Table(ctx, name)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return nil
+	}
+	table.Name, table.Loads = cmp.Or(table.Name, name), append(slices.Clip(table.Loads), added)
+	if note := driver.UndeclaredDate(table, time.Now()); note != "" {
+		return []string{note}
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package service
+
+// This file submits a job in two steps, if its tables are still to be made or changed. See ledger/deferred.go.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/base/ddl"
+	"braid/internal/ledger"
+	"braid/internal/plan/syntax"
+	"braid/internal/serve/auth"
+)
+
+// maxDeferral bounds the bytes of a deferral's lists, which go into the job's record.
+const maxDeferral = 64 << 10
+
+func deferralOf(req *api.SubmitRequest) (*ledger.Deferral, error) {
+	given := req.Deferral
+	switch {
+	case given == nil:
+		return nil, nil
+	case req.Program != nil:
+		return nil, invalid("a program cannot be deferred")
+	case len(strings.Join(slices.Concat(given.After, given.Reads, given.Writes), ",")+given.Label) > maxDeferral:
+		return nil, invalid("the jobs and tables that a job comes after may take %d bytes to name; split the folder", maxDeferral)
+	case slices.ContainsFunc(given.After, func(id string) bool { return !isJobID(id) }):
+		return nil, invalid("the jobs that a job comes after must be given by their ids")
+	}
+	after := each(given.After, func(id string) ledger.JobID { return ledger.JobID(id) })
+	return &ledger.Deferral{After: after, Reads: given.Reads, Writes: given.Writes, Label: given.Label}, nil
+}
+
+// An unboundInput refuses a query that reads the output of a job which is not bound yet. A submission waits for that job instead.
+type unboundInput struct {
+	error
+	name string
+	job  ledger.JobID
+}
+
+func (u unboundInput) Unwrap() error { return u.error }
+
+func refuseUnbound(name string, j ledger.Job) error {
+	return unboundInput{refuse("%s is job %s, whose columns are not known until the jobs before it have finished", name, j.ID), name, j.ID}
+}
+
+// deferBehind makes a query wait for its unbound input.
+func (u unboundInput) deferBehind(spec ledger.Spec) ledger.Spec {
+	spec.Inputs, spec.Deferral = maps.Collect(maps.All(spec.Inputs)), &ledger.Deferral{After: []ledger.JobID{u.job}}
+	spec.Inputs[u.name] = u.job
+	return spec
+}
+
+// submitUnbound makes the checks that need none of the job's tables, and records it.
+func submitUnbound(ctx context.Context, s *Service, spec ledger.Spec, statement *ddl.Statement) (j ledger.Job, err error) {
+	if statement != nil {
+		if spec.Statement = statement.Tag(); spec.Name != "" {
+			return j, refuseNamed(spec.Statement)
+		}
+	}
+	for name, id := range spec.Inputs {
+		if id == "" {
+			return j, refuse("it reads %s, which was not submitted", name)
+		}
+	}
+	if _, _, err := allowedPriority(ctx, s.Ledger.Local(), spec.Priority); err != nil {
+		return j, err
+	}
+	if err := cmp.Or(s.checkLedgerQuota(ctx), s.checkLimits(ctx, spec.Limits), s.checkJobName(ctx, spec.Name)); err != nil {
+		return j, err
+	}
+	if err := cmp.Or(fixOwnOutput(ctx, s, &spec), claimWith(ctx, s, &spec, spec.Name)); err != nil {
+		return j, err
+	}
+	spec.Deferral.Inputs = spec.Inputs
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return s.Ledger.Submit(ctx, spec, s.driverSite(spec), nil, false)
+}
+
+// correctDeferred keeps a job's error only if its user may see that, since nothing of an unbound job is withheld from its user.
+func correctDeferred(ctx context.Context, l *ledger.Ledger, first ledger.Job, repeat ledger.Spec) (ledger.Job, error) {
+	reason := first.Reason
+	if first.Deferral != nil && reason != "" {
+		c := auth.ClearanceOf(ctx, l.Local())
+		c.Remember([]ledger.Job{first})
+		if err := c.Details(ctx, first.ID); isForbidden(err) {
+			reason = withheld
+		} else if err != nil {
+			return first, err
+		}
+	}
+	return ledger.CorrectDeferred(ctx, l, first, repeat, reason)
+}
+
+func refuseNamed(statement string) error {
+	return refuse("%s cannot be a named job, since it has no output; run it with `braid sql`, or submit a folder that has its file", statement)
+}
+
+// fixOwnOutput finds the last run of a job that reads its own name. Once the job is recorded, the name means the job itself.
+func fixOwnOutput(ctx context.Context, s *Service, spec *ledger.Spec) error {
+	own := syntax.Fold(spec.Name)
+	if own == "" || spec.Inputs[own] != "" {
+		return nil
+	}
+	read, err := s.TablesRead(ctx, &api.TablesReadRequest{Sql: spec.SQL, SearchPath: spec.SearchPath, Lenient: true})
+	if err != nil || !slices.Contains(read.Definitions, own) {
+		return err
+	}
+	_, newest, err := (&preparer{Service: s, from: s.Ledger}).resolve(ctx, own, "")
+	if err != nil {
+		return err
+	}
+	last, outstanding, err := lastRun(ctx, s.Ledger, *spec, newest)
+	spec.Inputs, spec.Outstanding = maps.Collect(maps.All(spec.Inputs)), outstanding
+	spec.Inputs[own] = last.ID
+	return err
+}
+
+// A Binder makes the second step of deferred jobs' submissions, for their drivers.
+type Binder struct{ service *Service }
+
+// Bind submits the job with the rights that its user has by then. It gives a *plan.Refusal if the job must fail.
+func (b Binder) Bind(ctx context.Context, j ledger.Job) (ledger.Job, error) {
+	users, err := b.service.Gate.Users(ctx)
+	if err != nil {
+		return j, err
+	}
+	i := slices.IndexFunc(users, func(u auth.User) bool { return u.Name == j.User && u.TokenHash != "" && u.May(auth.Submit) })
+	if i < 0 {
+		return j, refuse("user %s may no longer submit jobs", j.User)
+	}
+	spec := j.AsSubmitted()
+	spec.Binds = &j
+	if err = refuseOutOfOrder(ctx, b.service.Ledger, j); err == nil {
+		_, err = b.service.submit(auth.With(ctx, users[i]), spec, nil)
+	}
+	if err == nil { // the pin needs the revision of that write
+		return b.service.Ledger.Job(ctx, j.ID)
+	} else if !isFinal(err) || errors.Is(err, ledger.ErrChanged) || ctx.Err() != nil {
+		return j, err
+	}
+	if wire, ok := errors.AsType[*connect.Error](err); ok {
+		err = wire.Unwrap()
+	}
+	return j, refuse("%v", err)
+}
+
+// refuseOutOfOrder looks at the jobs that have ended. Those that are open keep their order by waiting for each other.
+func refuseOutOfOrder(ctx context.Context, l *ledger.Ledger, j ledger.Job) error {
+	newest := func(passes func(ledger.Job) bool) (other ledger.Job, err error) {
+		found, err := l.FindJobs(ctx, ledger.JobSearch{Limit: 1, Where: passes})
+		if len(found) > 0 {
+			other = found[0]
+		}
+		return other, err
+	}
+	if j.Try() > 1 {
+		// A late insert or overwrite of partitions undoes nothing of a later night.
+		statement, _ := ddl.Parse(j.SQL)
+		adds := statement != nil && statement.Verb == ddl.Insert && (!statement.Write.Overwrite || len(statement.Write.Partition) > 0)
+		if later, err := newest(func(other ledger.Job) bool { return other.ID == j.ID || j.WasOvertakenBy(other, adds) }); err != nil || later.ID != j.ID {
+			return cmp.Or(err, refuse("the later job %s has changed a table that this one uses, so it would not do what it would have done in its turn; "+
+				"if its SQL is still right, run that with `braid sql`", later.ID))
+		}
+	}
+	if j.AnyDates || !j.Deferral.ReadsItsTarget() {
+		return nil
+	}
+	last, err := newest(j.BuildsOnWrite)
+	if err == nil && last.ID != "" && last.State != ledger.Finished {
+		return refuse("it builds on what an earlier night has written, and that night's job %s is %s; "+
+			"repeat the nights in order, with --retry and the same request ids, or add --any-dates to go on without that one", last.ID, last.State)
+	}
+	return err
+}

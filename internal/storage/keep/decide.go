@@ -1,0 +1,78 @@
+package keep
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+// expiry says why a finished job's output must go, if it must.
+func (p Policy) expiry(j ledger.Job, now time.Time, replacedFor time.Duration) (reason string) {
+	limit := p.Outputs
+	if j.Name == "" {
+		limit = p.Unnamed
+	}
+	switch {
+	case j.Creates != nil && replacedFor >= p.Replaced:
+		return "its table was replaced or dropped"
+	case j.Writes != nil && replacedFor >= p.Replaced:
+		return "its table no longer needs its files"
+	case j.Creates != nil || j.Writes != nil: // a table does not expire
+	case replacedFor >= p.Replaced:
+		return fmt.Sprintf("a newer job took the name %s", j.Name)
+	case now.Sub(j.Ended) >= limit:
+		return fmt.Sprintf("it expired after %v; see `braid policy`", limit)
+	}
+	return ""
+}
+
+// compactedFor is how long files stay after a compaction has taken their rows. A download or a direct read has no job to hold
+// them, and nobody has asked for them to go, so it gets far longer than after a replacement: an hour, by default.
+func (p Policy) compactedFor() time.Duration { return min(p.Unnamed/60, p.Replaced) * 60 }
+
+// forgets reports whether a job's record has served its time.
+func (p Policy) forgets(j ledger.Job, now time.Time) bool {
+	return j.Life(j.Attempt) == ledger.Dead && now.Sub(j.Ended) >= p.History
+}
+
+// spells times how long each thing has been seen without a break, by this node's
+// own clock. A new lead starts them all again, and so only ever acts later.
+type spells[K comparable] map[K]time.Time
+
+// see returns the spells of those things that are seen now.
+func (s spells[K]) see(now time.Time, things []K) spells[K] {
+	next := spells[K]{}
+	for _, thing := range things {
+		if next[thing] = s[thing]; next[thing].IsZero() {
+			next[thing] = now
+		}
+	}
+	return next
+}
+
+func (s spells[K]) length(now time.Time, thing K) time.Duration {
+	if began, ok := s[thing]; ok {
+		return now.Sub(began)
+	}
+	return 0
+}
+
+// superseded lists the kept outputs that do not have their names any more.
+func superseded(jobs []ledger.Job, names map[string]ledger.JobID) (ids []ledger.JobID) {
+	for _, j := range jobs {
+		if j.Life(j.Attempt) == ledger.Kept && j.Name != "" && names[j.Name] != j.ID {
+			ids = append(ids, j.ID)
+		}
+	}
+	return ids
+}
+
+// outdates reports whether a job is newer than the output that has its name. Its
+// record must then stay, or that output would pass for the name's newest.
+func outdates(j ledger.Job, oldestFirst []ledger.Job, names map[string]ledger.JobID) bool {
+	holder, named := names[j.Name]
+	i := slices.IndexFunc(oldestFirst, func(other ledger.Job) bool { return named && other.ID == holder })
+	return named && (i < 0 || oldestFirst[i].Seq < j.Seq) // an output that is not listed has only just come
+}

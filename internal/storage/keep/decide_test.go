@@ -1,0 +1,54 @@
+package keep
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+func TestExpiry(t *testing.T) {
+	ended := time.Unix(0, 0)
+	named := ledger.Job{Spec: ledger.Spec{Name: "out"}, ID: "old", State: ledger.Finished, Ended: ended}
+	unnamed := ledger.Job{State: ledger.Finished, Ended: ended}
+	table := ledger.Job{Spec: ledger.Spec{Creates: new(ledger.Target)}, State: ledger.Finished, Ended: ended}
+	for _, c := range []struct {
+		job           ledger.Job
+		age, replaced time.Duration
+		goes          bool
+	}{
+		{named, 29 * day, time.Second, false}, {named, 31 * day, 0, true}, {named, time.Hour, time.Hour, true},
+		{unnamed, time.Hour, 0, false}, {unnamed, 2 * day, 0, true}, {unnamed, -time.Hour, 0, false},
+		{table, 3650 * day, 0, false}, {table, 3650 * day, time.Second, false}, {table, time.Hour, time.Hour, true},
+	} {
+		if reason := defaults.expiry(c.job, ended.Add(c.age), c.replaced); (reason != "") != c.goes {
+			t.Errorf("%q at %v, replaced for %v: %q", c.job.Name, c.age, c.replaced, reason)
+		}
+	}
+	if later := ended.Add(99 * day); defaults.forgets(named, later) || defaults.forgets(ledger.Job{State: ledger.Running}, later) {
+		t.Error("a job with an output, or one that runs, would be forgotten")
+	}
+	jobs := []ledger.Job{named, unnamed}
+	if got := fmt.Sprint(superseded(jobs, map[string]ledger.JobID{"out": "old"}), superseded(jobs, map[string]ledger.JobID{"out": "new"})); got != "[] [old]" {
+		t.Errorf("superseded: %s", got)
+	}
+}
+
+func TestAFailedJobOutdatesTheOutputBeforeIt(t *testing.T) {
+	job := func(id ledger.JobID, name string, seq int64) ledger.Job {
+		return ledger.Job{ID: id, Seq: seq, Spec: ledger.Spec{Name: name}}
+	}
+	jobs := []ledger.Job{job("before", "rollup", 1), job("kept", "rollup", 2), job("after", "rollup", 3), job("other", "fraud", 4)}
+	for _, j := range jobs {
+		if got := outdates(j, jobs, map[string]ledger.JobID{"rollup": "kept"}); got != (j.ID == "after") {
+			t.Errorf("job %s: got %v", j.ID, got)
+		}
+	}
+}
+
+func TestCompactedFilesOutlastReplacedOnes(t *testing.T) {
+	if got := defaults.compactedFor(); got != time.Hour {
+		t.Fatal(got)
+	}
+}

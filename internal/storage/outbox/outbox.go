@@ -1,0 +1,443 @@
+// Package outbox keeps loaders' notices on a site's own disks while the ledger is out of reach.
+//
+// A site that is cut off can still take a loader's command, and that command can fail. Its files are owed all the same.
+// So the node that is told of it syncs the notice on three nodes, like a split, and each of those writes it to the
+// ledger as soon as it can. The ledger takes a notice any number of times, in any order.
+//
+// Whoever is about to rely on a site owing nothing, as a job or a seal does, calls Flush first.
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/base/codec"
+	"braid/internal/base/piece"
+	"braid/internal/base/pki"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+)
+
+const (
+	keepMethod, listMethod, siteMethod = "outbox.Keep", "outbox.List", "outbox.Site"
+
+	copies = 3
+	// callLimit is ample for a node of the same site. One that takes longer is paused, or its disk hangs.
+	callLimit = 4 * time.Second
+	// recordLimit allows for a notice of half a million files, which is compared with the table's.
+	recordLimit = time.Minute
+	// RetryEvery is how often a notice is offered to the ledger, and so how often it is worth asking for one.
+	RetryEvery = 250 * time.Millisecond
+	// restartWithin is how long nodes that may have all the copies of a notice are waited for, as after a power cut.
+	restartWithin = 30 * time.Second
+	// mostPendingNotices is a week of hourly loads of ten tables. It keeps a loader in a loop from filling the node's disk.
+	mostPendingNotices = 5000
+	// pendingNoticesAtOnce clears a thousand tables' notices in about half a minute at 240 ms. One table may have half of them.
+	pendingNoticesAtOnce = 32
+)
+
+// pendingNoticeVersion is that of the format of a notice's file (docs/formats.md).
+const pendingNoticeVersion = 1
+
+// A PendingNotice is a notice, with the user who sent it.
+type PendingNotice struct {
+	ledger.Notice
+	User          string `cbor:"User"`
+	Administrator bool   `cbor:"Administrator"`
+
+	// path is where this node has it.
+	path string
+}
+
+// A backlog lists the tables for which notices are kept, in lower case.
+type backlog struct {
+	Tables []string
+}
+
+// fileName is that of the notice's file, if it has one yet.
+func (l PendingNotice) fileName() string {
+	if l.path != "" {
+		return filepath.Base(l.path)
+	}
+	return fmt.Sprintf("%s.%d", l.Announcement, l.Stage)
+}
+
+// A Refusal says that the ledger will never take a notice.
+type Refusal struct{ Err error }
+
+func (r Refusal) Error() string { return r.Err.Error() }
+
+// An Outbox is one node's.
+type Outbox struct {
+	mesh   *mesh.Mesh
+	dir    string
+	record func(context.Context, PendingNotice) error
+	opened time.Time
+	// delivering has a token for each notice that is being written to the ledger.
+	delivering chan struct{}
+
+	mu             sync.Mutex
+	pendingNotices map[string]PendingNotice // by fileName
+	// scarce has, by fileName, the nodes that keep each notice which this one could not give all its copies.
+	scarce map[string][]piece.Node
+
+	// One survey of the site's nodes runs at a time, and answers all who asked before it began.
+	surveying sync.Mutex
+	surveyed  time.Time
+	survey    backlog
+	surveyErr error
+}
+
+// Open reads the notices that an earlier run of the node has left in a folder.
+func Open(m *mesh.Mesh, dir string) *Outbox {
+	o := &Outbox{mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
+	o.opened, o.scarce = time.Now(), map[string][]piece.Node{}
+	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
+	for _, path := range paths {
+		if pendingNotice, err := read(path); err != nil {
+			slog.Warn("a loader's notice is damaged, and is left to its other copies", "path", path, "err", err)
+		} else {
+			pendingNotice.path = path
+			o.pendingNotices[pendingNotice.fileName()] = pendingNotice
+		}
+	}
+	return o
+}
+
+func checksum(body []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) }
+
+func read(path string) (pendingNotice PendingNotice, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return pendingNotice, err
+	}
+	sum, body, _ := strings.Cut(string(content), "\n")
+	if sum != checksum([]byte(body)) {
+		return pendingNotice, errors.New("it fails its checksum")
+	}
+	return pendingNotice, codec.Canonical.UnmarshalStored("a loader's notice", pendingNoticeVersion, []byte(body), &pendingNotice)
+}
+
+// Serve answers other nodes, and says how a notice is written to the ledger. It must come before Run.
+func (o *Outbox) Serve(record func(context.Context, PendingNotice) error) {
+	o.record = record
+	mesh.Serve(o.mesh, keepMethod, func(ctx context.Context, pendingNotice *PendingNotice) (*bool, error) {
+		if site := o.mesh.Self().Site(); mesh.Caller(ctx).Site() != site || pendingNotice.Loader.Site() != site || !ledger.IsRunOf(pendingNotice.Announcement, pendingNotice.Table) {
+			return nil, fmt.Errorf("that is no notice of a load at site %s", site)
+		}
+		return new(true), o.store(*pendingNotice)
+	})
+	mesh.Serve(o.mesh, listMethod, func(context.Context, *bool) (*backlog, error) { return new(o.backlog()), nil })
+	mesh.Serve(o.mesh, siteMethod, func(context.Context, *bool) (*[]string, error) {
+		kept, err := o.siteBacklog()
+		return &kept.Tables, err
+	})
+}
+
+// Keep syncs a notice on three of the site's nodes, or on as many as can take it. Run makes up the rest when it can.
+func (o *Outbox) Keep(ctx context.Context, pendingNotice PendingNotice) error {
+	pendingNotice.Delayed = true
+	if keepers, err := o.copyOut(ctx, pendingNotice, nil); len(keepers) == 0 {
+		return fmt.Errorf("the ledger is out of reach, and no node can note the load meanwhile: %w", err)
+	}
+	return nil
+}
+
+// IsScarce reports whether this node keeps a notice that lacks copies since nodes are out of reach, or whose copies may all be on
+// the smaller side of a cut. The site's other nodes do without those answers, so they may say that it keeps nothing.
+func (o *Outbox) IsScarce(pendingNotice PendingNotice) bool {
+	live, away := len(o.mesh.Live()), len(o.mesh.Away())
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	_, kept := o.pendingNotices[pendingNotice.fileName()]
+	keepers, scarce := o.scarce[pendingNotice.fileName()]
+	return kept && (away >= live || scarce && len(keepers) < live+away)
+}
+
+// copyOut adds live nodes to those that keep a notice, this one first. It also gives the last failure.
+func (o *Outbox) copyOut(ctx context.Context, pendingNotice PendingNotice, keepers []piece.Node) (_ []piece.Node, failure error) {
+	others := slices.DeleteFunc(o.mesh.Live(), func(node piece.Node) bool { return node == o.mesh.Self() })
+	for _, node := range append([]piece.Node{o.mesh.Self()}, others...) {
+		if len(keepers) == copies || slices.Contains(keepers, node) {
+			continue
+		}
+		if _, err := call[PendingNotice, bool](ctx, o.mesh, node, keepMethod, &pendingNotice); err != nil {
+			failure = err
+		} else {
+			keepers = append(slices.Clip(keepers), node)
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.scarce, pendingNotice.fileName())
+	if _, kept := o.pendingNotices[pendingNotice.fileName()]; kept && len(keepers) < copies {
+		o.scarce[pendingNotice.fileName()] = keepers
+	}
+	return keepers, failure
+}
+
+// spread copies notices to nodes that were down, or not yet known to be up, when they were kept. Otherwise a site
+// whose nodes restart one after another would say that it keeps nothing while the only keeper is down.
+func (o *Outbox) spread(ctx context.Context) {
+	for pause(ctx) {
+		for _, pendingNotice := range o.waiting() {
+			o.mu.Lock()
+			keepers, scarce := o.scarce[pendingNotice.fileName()]
+			o.mu.Unlock()
+			if scarce {
+				_, _ = o.copyOut(ctx, pendingNotice, keepers) // the next round tries again
+			}
+		}
+	}
+}
+
+func call[Req, Res any](ctx context.Context, m *mesh.Mesh, node piece.Node, method string, req *Req) (*Res, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	ctx, stop := m.WhileAlive(ctx, node)
+	defer stop()
+	return mesh.Call[Req, Res](ctx, m, node, method, req)
+}
+
+func (o *Outbox) store(pendingNotice PendingNotice) error {
+	body, err := codec.Canonical.Marshal(pendingNotice)
+	if err != nil {
+		return err
+	}
+	if len(o.waiting()) >= mostPendingNotices {
+		return fmt.Errorf("%s already keeps too many notices of loads; bring the ledger back in reach", o.mesh.Self())
+	}
+	pendingNotice.path = filepath.Join(o.dir, pendingNotice.fileName())
+	if err := pki.WriteSecret(pendingNotice.path, append([]byte(checksum(body)+"\n"), body...)); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pendingNotices[pendingNotice.fileName()] = pendingNotice
+	return nil
+}
+
+// waiting lists the notices, the latest stages first, so that a command which has ended never shows as open.
+func (o *Outbox) waiting() []PendingNotice {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.SortedFunc(maps.Values(o.pendingNotices), func(a, b PendingNotice) int {
+		return cmp.Or(int(b.Stage-a.Stage), cmp.Compare(a.Announcement, b.Announcement))
+	})
+}
+
+func (o *Outbox) backlog() backlog { return backlog{slices.Sorted(maps.Keys(o.byTable()))} }
+
+func (o *Outbox) byTable() map[string][]PendingNotice {
+	byTable := map[string][]PendingNotice{}
+	for _, pendingNotice := range o.waiting() {
+		table := strings.ToLower(pendingNotice.Table)
+		byTable[table] = append(byTable[table], pendingNotice)
+	}
+	return byTable
+}
+
+func (b *backlog) add(other backlog) {
+	b.Tables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Tables, other.Tables))))
+}
+
+// Run writes the notices to the ledger whenever it can, until the context ends. Each takes round trips, and jobs wait
+// for it. Only those of one table must keep their order, so no table waits for another's backlog to end.
+func (o *Outbox) Run(ctx context.Context) {
+	var spreading sync.WaitGroup
+	defer spreading.Wait()
+	spreading.Go(func() { o.spread(ctx) })
+	busy, done := map[string]bool{}, make(chan string)
+	defer func() {
+		for range busy {
+			<-done
+		}
+	}()
+	for again := time.Tick(RetryEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case table := <-done:
+			delete(busy, table)
+		case <-again:
+			for table, pendingNotices := range o.byTable() {
+				if busy[table] {
+					continue
+				}
+				busy[table] = true
+				go func() {
+					if err := o.deliverInOrder(ctx, pendingNotices); err != nil {
+						slog.Debug("loaders' notices are still kept", "table", table, "err", err)
+					}
+					done <- table
+				}()
+			}
+		}
+	}
+}
+
+// deliverInOrder passes over a notice that fails, unless the ledger is out of reach. Neighbours of one stage go side by side, as their loaders
+// would have sent them, or a few seconds' outage at a busy site would hold jobs for many minutes. Failures all write one record, so they gain nothing by that.
+func (o *Outbox) deliverInOrder(ctx context.Context, pendingNotices []PendingNotice) (failed error) {
+	for len(pendingNotices) > 0 && ctx.Err() == nil && !errors.Is(failed, ledger.ErrUnavailable) {
+		n, stage := 1, pendingNotices[0].Stage
+		for n < min(len(pendingNotices), pendingNoticesAtOnce/2) && pendingNotices[n].Stage == stage && stage != ledger.GaveUp {
+			n++
+		}
+		errs := make([]error, n)
+		var delivering sync.WaitGroup
+		for i, pendingNotice := range pendingNotices[:n] {
+			delivering.Go(func() { errs[i] = o.deliver(ctx, pendingNotice) })
+		}
+		delivering.Wait()
+		pendingNotices, failed = pendingNotices[n:], errors.Join(append(errs, failed)...)
+	}
+	return failed
+}
+
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(RetryEvery):
+	}
+	return ctx.Err() == nil
+}
+
+func (o *Outbox) deliver(ctx context.Context, pendingNotice PendingNotice) error {
+	select {
+	case o.delivering <- struct{}{}:
+		defer func() { <-o.delivering }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordLimit)
+	defer cancel()
+	if err := o.record(ctx, pendingNotice); errors.As(err, new(Refusal)) {
+		slog.Warn("a loader's notice is refused", "table", pendingNotice.Table, "user", pendingNotice.User, "err", err)
+	} else if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	delete(o.pendingNotices, pendingNotice.fileName())
+	delete(o.scarce, pendingNotice.fileName())
+	o.mu.Unlock()
+	return os.Remove(pendingNotice.path) // or else it is delivered again after a restart, to no effect
+}
+
+// siteBacklog is that of all the site's live nodes.
+func (o *Outbox) siteBacklog() (backlog, error) {
+	asked := time.Now()
+	o.surveying.Lock()
+	defer o.surveying.Unlock()
+	if !o.surveyed.After(asked) {
+		o.surveyed = time.Now()
+		o.survey, o.surveyErr = o.askNodes()
+	}
+	return o.survey, o.surveyErr
+}
+
+// askNodes can do without the answers of fewer nodes than a notice has copies. But a node that has just started was down, so at a
+// small site another may have the only copy. It waits for those that it has not seen go down, which may be up or about to be.
+func (o *Outbox) askNodes() (backlog, error) {
+	var mu sync.Mutex
+	var asking errgroup.Group
+	away := o.mesh.Away() // before Live, so that a node which comes up meanwhile is in one of the two
+	kept, live, answered := o.backlog(), o.mesh.Live(), 1
+	var silent []piece.Node
+	for _, node := range slices.DeleteFunc(live, func(node piece.Node) bool { return node == o.mesh.Self() }) {
+		asking.Go(func() error {
+			theirs, err := call[bool, backlog](context.Background(), o.mesh, node, listMethod, new(true))
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silent = append(silent, node)
+				return err
+			}
+			kept.add(*theirs)
+			answered++
+			return nil
+		})
+	}
+	_ = asking.Wait() // they are counted
+	maps.Copy(away, o.mesh.Away())
+	for node, length := range away {
+		if length < restartWithin && !slices.Contains(silent, node) && node != o.mesh.Self() {
+			silent = append(silent, node)
+		}
+	}
+	if len(silent) >= copies {
+		return backlog{}, fmt.Errorf("%d of its nodes have just stopped answering", len(silent))
+	}
+	if unseen := slices.DeleteFunc(silent, o.mesh.WentDown); len(unseen) > 0 && answered < copies && time.Since(o.opened) < restartWithin {
+		return backlog{}, fmt.Errorf("%s has just started, and waits up to %v to hear from %s", o.mesh.Self(), restartWithin, unseen[0])
+	}
+	return kept, nil
+}
+
+// Flush returns once the ledger has all that a site's loaders had said of some tables when it was called. It asks again until the context ends.
+func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
+	var reason error
+	for {
+		err := Ask(ctx, m, site, tables...)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(reason, ErrKept) { // a last try that the deadline cuts short must not hide the site's answer
+			reason = err
+		}
+		if !pause(ctx) {
+			return fmt.Errorf("ask site %s for the loads that it has not recorded: %w", site, reason)
+		}
+	}
+}
+
+// ErrKept says that a site has a notice which the ledger lacks.
+var ErrKept = errors.New("it has yet to reach the ledger")
+
+// Ask is one try at Flush.
+func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
+	kept, err := Tables(ctx, m, site)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(tables, func(table string) bool { return slices.Contains(kept, strings.ToLower(table)) }); i >= 0 {
+		return fmt.Errorf("%w with a load of table %s", ErrKept, tables[i])
+	}
+	return nil
+}
+
+// Tables lists, in lower case, those for which a site keeps notices.
+func Tables(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]string, error) {
+	return askSite[[]string](ctx, m, site, siteMethod)
+}
+
+// askSite makes a call that one node answers from a survey of its site.
+func askSite[Res any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string) (none Res, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*callLimit) // for the survey that is under way, and then its own
+	defer cancel()
+	node := m.Self()
+	if site != node.Site() {
+		var found bool
+		if node, found = m.Lead(site); !found || !m.Reachable(site) {
+			return none, mesh.ErrUnreachable
+		}
+	}
+	res, err := mesh.Call[bool, Res](ctx, m, node, method, new(true))
+	if err != nil {
+		return none, errors.New(err.Error()) // its code is not the caller's
+	}
+	return *res, nil
+}
