@@ -1,7 +1,7 @@
 """What reproductions need that set up their cluster by hand, node by node."""
-import contextlib, itertools, os, re, signal, socket, subprocess, tempfile, time
+import contextlib, itertools, os, re, signal, subprocess, tempfile, time
 from pathlib import Path
-from trial import BRAID
+from trial import BRAID, free_address
 
 
 class Plain:
@@ -28,9 +28,7 @@ class Plain:
         return self.root / node.replace("/", "-")
 
     def add(self, node, slots=2):
-        with socket.socket() as free:
-            free.bind(("127.0.0.1", 0))
-            address = f"127.0.0.1:{free.getsockname()[1]}"
+        address = free_address()
         flags = ["--name", node, "--address", address, "--config", self.folder(node) / "node.yaml", "--data", self.folder(node) / "data", "--slots", slots, "--memory", "1GiB"]
         if self.nodes:
             self.must("join", next(self.nodes[up] for up in self.running), "--token", self.token, *flags)

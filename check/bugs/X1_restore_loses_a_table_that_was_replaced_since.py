@@ -1,0 +1,35 @@
+"""A table that is made in SQL gains each night's rows by CREATE OR REPLACE, as the refusal of INSERT advises. A backup is taken, the next
+night's statement runs, and then the ledger's disks are lost. No stored file is harmed. The operator restores the backup as docs/ledger.md says.
+
+"Tables and outputs that the backup names can be read again", so the table should have the backup's rows, or the newer ones.
+The control is a second table, which was not replaced. The policy only shortens the minute for which a replaced table is kept.
+"""
+import shutil
+import time
+
+from plain import plain
+from trial import verdict
+
+with plain("a/1", "b/1", "c/1") as c:
+    c.must("policy", "--replaced", "2s")
+    c.load("a", "tonight", range(100))
+    c.must("sql", "CREATE TABLE history AS SELECT k FROM tonight")
+    c.must("sql", "CREATE TABLE control AS SELECT k + 1 AS k FROM tonight")
+    c.must("drop", "--table", "tonight")  # as retention would, so the tables have the only copy of these rows
+    c.must("backup", c.root / "backup")
+
+    c.load("a", "tonight", [1_000_000])
+    c.must("sql", "CREATE OR REPLACE TABLE history AS SELECT k FROM history UNION ALL SELECT k FROM tonight")
+    assert c.sql("SELECT sum(k) FROM history")[1] == ["1004950"]
+    c.until(lambda: "replaced or dropped" in c.must("jobs"), 30)
+    time.sleep(8)  # the sites' sweeps come every 2 s
+
+    c.stop()
+    for node in c.nodes:
+        shutil.rmtree(c.folder(node) / "data" / "ledger")
+    c.must("restore", c.root / "backup", "--config", c.folder("a/1") / "node.yaml")
+    for node in c.nodes:
+        c.start(node)
+    assert c.sql("SELECT sum(k) FROM control", limit=60)[1] == ["5050"], "the control failed"
+    code, rows, error = c.sql("SELECT sum(k) FROM history", limit=60)
+    verdict(rows in (["4950"], ["1004950"]), f"after the restore the table gave {code} {rows} {error}")

@@ -1,0 +1,48 @@
+"""All machines of site d are destroyed. The operator follows docs/operators.md: `remove NODE --force` for each, then new ones join under new
+names, and the files are loaded again. The site itself is never removed. Tonight's job waits for d's day. Before the new machine has come,
+one node of another site is restarted.
+
+The job should go on waiting for d, and then have its rows; or fail, or warn. The control is the same without the restart.
+"""
+import datetime
+import time
+
+from plain import plain
+from trial import verdict
+
+BEFORE, TONIGHT = (f"day={datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=ago)}" for ago in (2, 1))
+
+
+def play(restart):
+    with plain("a/1", "b/1", "c/1", "d/1") as c:
+        def load(site, day, k):
+            (folder := c.root / "logs" / site / day).mkdir(parents=True)
+            (folder / "rows.csv").write_text(f"k\n{k}\n")
+            c.must("load", "t", folder.parent, site=site)
+
+        for site, k in zip("abd", (1, 2, 3)):
+            load(site, BEFORE, k)
+        c.stop("d/1")
+        time.sleep(6)
+        c.must("remove", "d/1", "--force")
+        assert c.until(lambda: "3 of 3 voters" in c.run("doctor")[1], 90)  # its vote has moved
+        load("a", TONIGHT, 100)
+        load("b", TONIGHT, 200)
+        (c.root / "rollup.sql").write_text(f"SELECT sum(k) FROM t WHERE day = '{TONIGHT[4:]}'")
+        assert "site d has not loaded" in c.must("submit", c.root / "rollup.sql", "--name", "rollup", site="a")
+        if restart:
+            c.running["a/1"].terminate()
+            c.running["a/1"].wait()
+            c.start("a/1")
+        time.sleep(12)
+        sites = c.run("doctor", site="a")[1].splitlines()[1].split(None, 1)[1]
+        c.add("d/2")
+        load("d", TONIGHT, 4000)  # which also heals the day before
+        waited = c.run("wait", "rollup", limit=40)
+        got = c.run("get", "rollup", "-")
+        return waited[0], got[1].split()[1:], waited[2] + got[2], sites
+
+
+assert (control := play(restart=False))[:2] == (0, ["4300"]), ("the control failed", control)
+code, rows, said, sites = play(restart=True)
+verdict(rows == ["4300"] or code == 1 or "warning" in said, f"the job exited with {code}, gave {rows} for 4300 and said {said!r}; before d/2 joined, the doctor said {sites!r}")

@@ -1,0 +1,41 @@
+"""A restore makes all that the backup names readable (promises 40 and 81).
+
+After a backup, a day is dropped and loaded again from the same file, and a nightly job runs again under its name. Then the ledger's disks are lost, and
+no stored file. After the restore each should have the backup's rows, or the newer ones. The controls are a day that was corrected with --replace, and
+an output whose job did not run again. The policy only shortens the minute for which a replaced output is kept.
+"""
+import shutil
+import time
+
+from plain import plain
+from trial import verdict
+
+DAY = "day=2027-01-04"
+
+with plain("a/1", "b/1", "c/1") as c:
+    c.must("policy", "--replaced", "2s")
+    (path := c.root / "export" / DAY / "rows.csv").parent.mkdir(parents=True)
+    path.write_text("k\n7\n8\n")
+    c.must("load", "reloaded", path.parents[1], site="a")
+    c.load("a", "corrected", [70, 80], DAY)
+    c.must("submit", "--wait", "--name", "report", "SELECT k + 1 AS k FROM corrected")
+    c.must("submit", "--wait", "--name", "once", "SELECT k + 2 AS k FROM corrected")
+    c.must("backup", c.root / "backup")
+
+    c.must("drop", "--table", "reloaded", "--partition", DAY)
+    c.must("load", "reloaded", path.parents[1], site="a")
+    c.load("a", "corrected", [700, 800], DAY, "--replace")
+    c.must("submit", "--wait", "--name", "report", "SELECT k + 1 AS k FROM corrected")
+    c.until(lambda: "took the name" in c.must("jobs"), 30)
+    time.sleep(8)  # the sites' sweeps come every 2 s
+
+    c.stop()
+    for node in c.nodes:
+        shutil.rmtree(c.folder(node) / "data" / "ledger")
+    c.must("restore", c.root / "backup", "--config", c.folder("a/1") / "node.yaml")
+    for node in c.nodes:
+        c.start(node)
+    total = lambda name: c.sql(f"SELECT sum(k + 0) FROM {name}", limit=60)
+    assert (total("corrected")[1], total("once")[1]) == (["150"], ["154"]), "a control failed"
+    table, output = total("reloaded"), total("report")
+verdict(table[1] == ["15"] and output[1] in (["152"], ["1502"]), f"after the restore the table gives {table}, and the output {output}")
