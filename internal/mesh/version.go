@@ -20,7 +20,7 @@ import (
 )
 
 // WireVersion changes whenever nodes would misunderstand each other's messages, or the labels in them.
-const WireVersion = "13"
+const WireVersion = "14"
 
 // VersionRemedy is what to do about nodes of different versions.
 const VersionRemedy = "install one release of braid on every node, and restart those that differ (see docs/upgrading.md); " +
