@@ -8,7 +8,6 @@ import re
 from pathlib import Path
 
 import psycopg
-
 from plain import plain
 from trial import verdict
 

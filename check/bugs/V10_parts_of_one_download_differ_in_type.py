@@ -3,7 +3,6 @@
 That must hold for a HUGEINT of which only some values have 39 digits. A job that fails, and says why, would do too.
 """
 import duckdb
-
 from plain import plain
 from trial import duck, verdict
 

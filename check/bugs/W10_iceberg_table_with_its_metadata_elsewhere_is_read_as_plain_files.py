@@ -4,9 +4,8 @@ The table has the property write.metadata.path, so its own folder holds only dat
 must give the other row, or be refused. The control lacks that property. It needs pyiceberg, with SQLAlchemy.
 """
 import pyarrow
-from pyiceberg.catalog.sql import SqlCatalog
-
 from plain import plain
+from pyiceberg.catalog.sql import SqlCatalog
 from trial import verdict
 
 with plain("a/1") as c:

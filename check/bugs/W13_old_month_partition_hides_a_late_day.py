@@ -6,10 +6,9 @@ must wait for b, or at least warn. One table was changed on the 10th of that mon
 import datetime
 
 import pyarrow
+from plain import plain
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.transforms import DayTransform, MonthTransform
-
-from plain import plain
 from trial import verdict
 
 last_month = datetime.datetime.now(datetime.UTC).replace(day=1, hour=12) - datetime.timedelta(days=1)

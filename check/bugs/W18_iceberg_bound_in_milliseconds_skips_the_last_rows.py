@@ -8,10 +8,9 @@ import struct
 
 import pyarrow
 import pyarrow.parquet
+from plain import plain
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.io.pyarrow import parquet_file_to_data_file
-
-from plain import plain
 from trial import verdict
 
 times = [datetime.datetime(2026, 3, 2, 9, 30, 0, micros, datetime.UTC) for micros in (100_000, 250_640)]

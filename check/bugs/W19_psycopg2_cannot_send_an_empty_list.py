@@ -6,7 +6,6 @@ import json
 import os
 
 import psycopg2
-
 from plain import plain
 from trial import verdict
 

@@ -7,7 +7,6 @@ import json
 import os
 
 import adbc_driver_postgresql.dbapi as adbc
-
 from plain import plain
 from trial import verdict
 

@@ -7,7 +7,6 @@ import os
 
 import duckdb
 import psycopg
-
 from plain import plain
 from trial import verdict
 

@@ -10,7 +10,6 @@ import signal
 import threading
 
 import psycopg
-
 from plain import plain
 from trial import verdict
 

@@ -10,7 +10,6 @@ import time
 from pathlib import Path
 
 import psycopg
-
 from plain import plain
 from trial import verdict
 

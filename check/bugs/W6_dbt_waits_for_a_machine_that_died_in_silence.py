@@ -12,7 +12,6 @@ import subprocess
 from pathlib import Path
 
 import yaml
-
 from plain import plain
 from trial import BRAID, verdict
 

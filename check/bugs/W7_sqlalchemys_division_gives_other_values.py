@@ -6,7 +6,6 @@ import json
 import os
 
 import sqlalchemy as sa
-
 from plain import plain
 from trial import verdict
 

@@ -8,7 +8,6 @@ import os
 from decimal import Decimal
 
 import psycopg2
-
 from plain import plain
 from trial import duck, verdict
 

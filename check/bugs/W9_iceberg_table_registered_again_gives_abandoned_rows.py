@@ -4,9 +4,8 @@ A table is registered again from an earlier metadata file, as after a bad night,
 is then the table's true state, so --trust-newest should give it, or refuse. The control goes back by a rollback. It needs pyiceberg, with SQLAlchemy.
 """
 import pyarrow
-from pyiceberg.catalog.sql import SqlCatalog
-
 from plain import plain
+from pyiceberg.catalog.sql import SqlCatalog
 from trial import verdict
 
 with plain("a/1") as c:

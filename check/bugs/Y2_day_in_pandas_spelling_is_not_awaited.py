@@ -6,7 +6,6 @@ spell it that way. The site is late with yesterday. In the control the folders h
 import datetime
 
 import pandas
-
 from plain import plain
 from trial import *
 

@@ -6,7 +6,6 @@ is loaded with --replace. The hour must then have the new rows alone, or the loa
 import datetime
 
 import pandas
-
 from plain import plain
 from trial import *
 

@@ -6,7 +6,6 @@ In the control the column is a date.
 import datetime
 
 import polars
-
 from plain import plain
 from trial import *
 

@@ -8,7 +8,6 @@ import time
 
 import deltalake
 import pyarrow
-
 from plain import plain
 from trial import BRAID, verdict
 
