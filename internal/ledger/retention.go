@@ -247,16 +247,19 @@ func (t Table) periods() map[string]period.Period {
 
 // horizon is the time by which a partition must have ended to expire, if so many days are kept. It is zero if none can.
 //
-// The days are counted back from the last midnight, or from the end of the table's newest partition if that is earlier.
-// So neither a clock that is years ahead, nor a mistyped date, nor loaders that have stopped can empty a table alone.
+// The days are counted back from the last midnight, or from the end of the table's newest partition with rows if that is earlier.
+// So neither a clock that is years ahead, nor a mistyped date, nor an export that has stopped or leaves only headers can empty a table alone.
 func (t Table) horizon(days int, now time.Time) time.Time {
 	if days == 0 {
 		return time.Time{}
 	}
 	var newest time.Time
-	for _, p := range t.periods() {
-		if p.End.After(newest) && !p.Start.After(now) {
-			newest = p.End
+	periods := t.periods()
+	for _, load := range typicalLoads(t) {
+		for _, partition := range load.Partitions {
+			if p := periods[partition.Name]; partition.Rows > 0 && !load.isAttached() && p.End.After(newest) && !p.Start.After(now) {
+				newest = p.End
+			}
 		}
 	}
 	if newest.IsZero() {

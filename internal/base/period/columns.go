@@ -123,10 +123,11 @@ func (t term) isField() bool {
 // part of the date is no other date, and nor is a year alone, such as model_year=2027, beside a day.
 func (c Columns) LatestEnd(partition string) (end time.Time, dated bool) {
 	p, dated := c.Parse(partition)
-	terms, ends := Columns(nil).termsOf(partition), []time.Time{p.End}
+	terms := Columns(nil).termsOf(partition)
+	ends := []time.Time{p.endInAnyCalendar(terms)}
 	for _, other := range readings(terms) {
 		if !other.Contains(p) && (other.unit > year || p.unit < day) {
-			ends = append(ends, other.End)
+			ends = append(ends, other.endInAnyCalendar(terms))
 		}
 	}
 	for _, t := range terms {
@@ -141,13 +142,37 @@ func (c Columns) LatestEnd(partition string) (end time.Time, dated bool) {
 	return slices.MaxFunc(ends, time.Time.Compare), dated
 }
 
+// endInAnyCalendar allows for years and months that are not the calendar's. The terms are all of the partition's.
+//
+// A fiscal year may be named for the year in which it begins, so it and its months may end up to a year later than they read.
+// And a numbered week may be filed under the year or month in which it begins, and run six days into the next.
+func (p Period) endInAnyCalendar(terms []term) time.Time {
+	isShifted := func(t term) bool {
+		_, _, isYear := t.field(year)
+		return t.layout != "" && (namesFiscal.MatchString(t.column) && (isYear || p.unit < day) || p.unit == year && !calendarPrefix.MatchString(prefixOf(t.column)))
+	}
+	has := func(name *regexp.Regexp) bool {
+		return slices.ContainsFunc(terms, func(t term) bool { return name.MatchString(t.column) })
+	}
+	switch {
+	case slices.ContainsFunc(p.terms, isShifted), p.unit == year && has(namesFiscal):
+		return p.End.AddDate(1, 0, 0)
+	case p.unit < day && (has(namesWeek) || has(namesISOYear)):
+		return p.End.AddDate(0, 0, 6)
+	}
+	return p.End
+}
+
 var (
 	never = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
 
-	namesWeek    = regexp.MustCompile(`(?i)week|wk`)
-	namesMonth   = regexp.MustCompile(`(?i)month|mth|(^|_)(mon|ym|yyyymm)(_|$)`)
-	namesQuarter = regexp.MustCompile(`(?i)quarter|qtr`)
-	namesYear    = regexp.MustCompile(`(?i)year|(^|_)(yr|fy)(_|$)`)
+	namesWeek      = regexp.MustCompile(`(?i)week|wk`)
+	namesMonth     = regexp.MustCompile(`(?i)month|mth|(^|_)(mon|ym|yyyymm)(_|$)`)
+	namesQuarter   = regexp.MustCompile(`(?i)quarter|qtr`)
+	namesYear      = regexp.MustCompile(`(?i)year|(^|_)(yr|fy)(_|$)`)
+	namesISOYear   = regexp.MustCompile(`(?i)^iso_y`)
+	namesFiscal    = regexp.MustCompile(`(?i)(^|_)(fisc(al)?|fin(ancial)?|fy|tax|budget|accounting|academic|school|season|crop)_?(y|m|q|period)`)
+	calendarPrefix = regexp.MustCompile(`^(calendar_|cal_|iso_|week_)?$`)
 
 	// Without separators most such values are ids, so only the last day of a year counts there.
 	farOff = regexp.MustCompile(`(?i)^\+?(infinity$|(2[2-9]\d\d|[3-9]\d{3}|[1-9]\d{4,5})[-_./]\d\d?[-_./]\d\d?($|[-T ])|[2-9]\d{3}1231(\d\d){0,3}$|9999([-_./]?\d\d){1,2}$)`)
