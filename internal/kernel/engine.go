@@ -102,39 +102,6 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 	return Result{}, errorf(Query, "a task of op %d lacks its stage, its side (%d) or its input", t.Op, t.Side)
 }
 
-// setJoinOrder has DuckDB run a query's joins in the order written, unless the query
-// asks otherwise. The planner has ordered them by the tables' counts of distinct
-// values. A task's DuckDB has only counts of rows, so it takes every equality for a
-// match on a unique key, and may begin with one that multiplies rows a thousandfold.
-// It still chooses which side of each join to build, unless the query forbids that too.
-// See journal/join-order.md. It also obeys piece.KeepWindows and piece.Try, which need the same setting.
-func (e *engine) setJoinOrder(query string) error {
-	var optimizers []string
-	if !strings.Contains(query, piece.ReorderJoins) {
-		// Without join_order, join_elimination can drop a column that a later join reads, which is an internal error.
-		optimizers = append(optimizers, "join_order", "join_elimination")
-	}
-	if strings.Contains(query, piece.KeepJoinSides) {
-		optimizers = append(optimizers, "build_side_probe_side")
-	}
-	if strings.Contains(query, piece.KeepWindows) {
-		optimizers = append(optimizers, "top_n_window_elimination")
-	}
-	if strings.Contains(query, piece.Try) {
-		optimizers = append(optimizers, "common_subexpressions")
-	}
-	disabled := strings.Join(optimizers, ",")
-	if disabled == e.disabled {
-		return nil
-	}
-	setting := "SET disabled_optimizers = " + sqltext.Quote(disabled)
-	if err := e.db.Exec(setting); err != nil {
-		return errorf(Crash, "%s: %v", setting, err)
-	}
-	e.disabled = disabled
-	return nil
-}
-
 func (e *engine) setTimeZone(zone string) error {
 	if zone == e.zone {
 		return nil

@@ -65,7 +65,7 @@ func (s *scope) stream(query string, types []*duck.Type, into *lane.Block, each 
 	if len(s.views) > 0 {
 		query = "WITH " + strings.Join(s.views, ", ") + " " + query
 	}
-	if err := s.engine.setJoinOrder(query); err != nil {
+	if err := s.engine.setOptimizers(query); err != nil {
 		return err
 	}
 	return s.engine.db.Stream(query, s.sources, types, into, each)

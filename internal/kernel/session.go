@@ -78,7 +78,7 @@ func (w *worker) needSession() error {
 }
 
 func (w *worker) openSession() (err error) {
-	w.session, err = duck.Open(w.settings("") + lockDown)
+	w.session, err = duck.Open(w.settings("") + disabling(boundsOptimizer) + lockDown)
 	return err
 }
 
