@@ -117,6 +117,8 @@ const (
 	BraidKeepProcedure = "/braid.v1.Braid/Keep"
 	// BraidBackupProcedure is the fully-qualified name of the Braid's Backup RPC.
 	BraidBackupProcedure = "/braid.v1.Braid/Backup"
+	// BraidBackupSavedProcedure is the fully-qualified name of the Braid's BackupSaved RPC.
+	BraidBackupSavedProcedure = "/braid.v1.Braid/BackupSaved"
 	// BraidUsersProcedure is the fully-qualified name of the Braid's Users RPC.
 	BraidUsersProcedure = "/braid.v1.Braid/Users"
 	// BraidSetUserProcedure is the fully-qualified name of the Braid's SetUser RPC.
@@ -226,8 +228,10 @@ type BraidClient interface {
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
 	// Keep gives the policy in force, after changing the times and limits that are set.
 	Keep(context.Context, *Policy) (*Policy, error)
-	// Backup sends a copy of the ledger.
+	// Backup sends a copy of the ledger, and holds the files that it names. The answer's header Braid-Backup has the backup's id.
 	Backup(context.Context, *BackupRequest) (*connect.ServerStreamForClient[Chunk], error)
+	// BackupSaved says that a backup is whole on disk, and releases the files that only earlier ones name.
+	BackupSaved(context.Context, *BackupSavedRequest) (*Done, error)
 	// Users lists the users, without their tokens.
 	Users(context.Context, *UsersRequest) (*UsersResponse, error)
 	// SetUser adds a user, or replaces a user's token and roles.
@@ -509,6 +513,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		backupSaved: connect.NewClient[BackupSavedRequest, Done](
+			httpClient,
+			baseURL+BraidBackupSavedProcedure,
+			connect.WithSchema(braidMethods.ByName("BackupSaved")),
+			connect.WithClientOptions(opts...),
+		),
 		users: connect.NewClient[UsersRequest, UsersResponse](
 			httpClient,
 			baseURL+BraidUsersProcedure,
@@ -621,6 +631,7 @@ type braidClient struct {
 	abortLoad    *connect.Client[AbortLoadRequest, Done]
 	keep         *connect.Client[Policy, Policy]
 	backup       *connect.Client[BackupRequest, Chunk]
+	backupSaved  *connect.Client[BackupSavedRequest, Done]
 	users        *connect.Client[UsersRequest, UsersResponse]
 	setUser      *connect.Client[SetUserRequest, Done]
 	revokeUser   *connect.Client[RevokeUserRequest, Done]
@@ -975,6 +986,15 @@ func (c *braidClient) Backup(ctx context.Context, req *BackupRequest) (*connect.
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// BackupSaved calls braid.v1.Braid.BackupSaved.
+func (c *braidClient) BackupSaved(ctx context.Context, req *BackupSavedRequest) (*Done, error) {
+	response, err := c.backupSaved.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Users calls braid.v1.Braid.Users.
 func (c *braidClient) Users(ctx context.Context, req *UsersRequest) (*UsersResponse, error) {
 	response, err := c.users.CallUnary(ctx, connect.NewRequest(req))
@@ -1159,8 +1179,10 @@ type BraidHandler interface {
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
 	// Keep gives the policy in force, after changing the times and limits that are set.
 	Keep(context.Context, *Policy) (*Policy, error)
-	// Backup sends a copy of the ledger.
+	// Backup sends a copy of the ledger, and holds the files that it names. The answer's header Braid-Backup has the backup's id.
 	Backup(context.Context, *BackupRequest, *connect.ServerStream[Chunk]) error
+	// BackupSaved says that a backup is whole on disk, and releases the files that only earlier ones name.
+	BackupSaved(context.Context, *BackupSavedRequest) (*Done, error)
 	// Users lists the users, without their tokens.
 	Users(context.Context, *UsersRequest) (*UsersResponse, error)
 	// SetUser adds a user, or replaces a user's token and roles.
@@ -1438,6 +1460,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidBackupSavedHandler := connect.NewUnaryHandlerSimple(
+		BraidBackupSavedProcedure,
+		svc.BackupSaved,
+		connect.WithSchema(braidMethods.ByName("BackupSaved")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidUsersHandler := connect.NewUnaryHandlerSimple(
 		BraidUsersProcedure,
 		svc.Users,
@@ -1588,6 +1616,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidKeepHandler.ServeHTTP(w, r)
 		case BraidBackupProcedure:
 			braidBackupHandler.ServeHTTP(w, r)
+		case BraidBackupSavedProcedure:
+			braidBackupSavedHandler.ServeHTTP(w, r)
 		case BraidUsersProcedure:
 			braidUsersHandler.ServeHTTP(w, r)
 		case BraidSetUserProcedure:
@@ -1781,6 +1811,10 @@ func (UnimplementedBraidHandler) Keep(context.Context, *Policy) (*Policy, error)
 
 func (UnimplementedBraidHandler) Backup(context.Context, *BackupRequest, *connect.ServerStream[Chunk]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Backup is not implemented"))
+}
+
+func (UnimplementedBraidHandler) BackupSaved(context.Context, *BackupSavedRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.BackupSaved is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Users(context.Context, *UsersRequest) (*UsersResponse, error) {

@@ -9688,6 +9688,8 @@ type Policy struct {
 	IdleLoad *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_load,json=idleLoad,proto3" json:"idle_load,omitempty"`
 	// How long the splits of a load that was given up are kept, for a rerun to reuse.
 	InterruptedLoad *durationpb.Duration `protobuf:"bytes,21,opt,name=interrupted_load,json=interruptedLoad,proto3" json:"interrupted_load,omitempty"`
+	// How long the newest backup holds the files that it names.
+	Backups *durationpb.Duration `protobuf:"bytes,22,opt,name=backups,proto3" json:"backups,omitempty"`
 	// For every job. In a change, a limit of zero goes back to its default.
 	Limits *Limits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The size of the ledger, in bytes, above which it takes no new job or load.
@@ -9790,6 +9792,13 @@ func (x *Policy) GetInterruptedLoad() *durationpb.Duration {
 	return nil
 }
 
+func (x *Policy) GetBackups() *durationpb.Duration {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
 func (x *Policy) GetLimits() *Limits {
 	if x != nil {
 		return x.Limits
@@ -9866,6 +9875,50 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_braid_proto_rawDescGZIP(), []int{125}
+}
+
+type BackupSavedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupSavedRequest) Reset() {
+	*x = BackupSavedRequest{}
+	mi := &file_braid_proto_msgTypes[126]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupSavedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupSavedRequest) ProtoMessage() {}
+
+func (x *BackupSavedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[126]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupSavedRequest.ProtoReflect.Descriptor instead.
+func (*BackupSavedRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{126}
+}
+
+func (x *BackupSavedRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -10671,7 +10724,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x8e\x06\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xc3\x06\n" +
 	"\x06Policy\x123\n" +
 	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
 	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
@@ -10681,7 +10734,8 @@ const file_braid_proto_rawDesc = "" +
 	"\vabsent_node\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"absentNode\x126\n" +
 	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\x12D\n" +
-	"\x10interrupted_load\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x0finterruptedLoad\x12(\n" +
+	"\x10interrupted_load\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x0finterruptedLoad\x123\n" +
+	"\abackups\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\abackups\x12(\n" +
 	"\x06limits\x18\a \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12!\n" +
 	"\fledger_quota\x18\b \x01(\x03R\vledgerQuota\x12\x16\n" +
 	"\x06slices\x18\t \x01(\tR\x06slices\x12-\n" +
@@ -10693,7 +10747,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x11EgressPricesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest*a\n" +
+	"\rBackupRequest\"$\n" +
+	"\x12BackupSavedRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -10707,7 +10763,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05FOUND\x10\x01\x12\v\n" +
 	"\aGAVE_UP\x10\x02\x12\n" +
 	"\n" +
-	"\x06LOADED\x10\x032\xbe\x17\n" +
+	"\x06LOADED\x10\x032\xfb\x17\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -10753,7 +10809,8 @@ const file_braid_proto_rawDesc = "" +
 	"\tRenewLoad\x12\x0e.braid.v1.Load\x1a\x0e.braid.v1.Done\x127\n" +
 	"\tAbortLoad\x12\x1a.braid.v1.AbortLoadRequest\x1a\x0e.braid.v1.Done\x12*\n" +
 	"\x04Keep\x12\x10.braid.v1.Policy\x1a\x10.braid.v1.Policy\x124\n" +
-	"\x06Backup\x12\x17.braid.v1.BackupRequest\x1a\x0f.braid.v1.Chunk0\x01\x128\n" +
+	"\x06Backup\x12\x17.braid.v1.BackupRequest\x1a\x0f.braid.v1.Chunk0\x01\x12;\n" +
+	"\vBackupSaved\x12\x1c.braid.v1.BackupSavedRequest\x1a\x0e.braid.v1.Done\x128\n" +
 	"\x05Users\x12\x16.braid.v1.UsersRequest\x1a\x17.braid.v1.UsersResponse\x123\n" +
 	"\aSetUser\x12\x18.braid.v1.SetUserRequest\x1a\x0e.braid.v1.Done\x129\n" +
 	"\n" +
@@ -10780,7 +10837,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 131)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 132)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(LoadStage)(0),                // 1: braid.v1.LoadStage
@@ -10911,50 +10968,51 @@ var file_braid_proto_goTypes = []any{
 	(*RemoveRequest)(nil),         // 126: braid.v1.RemoveRequest
 	(*Policy)(nil),                // 127: braid.v1.Policy
 	(*BackupRequest)(nil),         // 128: braid.v1.BackupRequest
-	nil,                           // 129: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 130: braid.v1.Program.FilesEntry
-	nil,                           // 131: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 132: braid.v1.AttachRequest.TypesEntry
-	nil,                           // 133: braid.v1.Policy.EgressPricesEntry
-	(*timestamppb.Timestamp)(nil), // 134: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 135: google.protobuf.Duration
+	(*BackupSavedRequest)(nil),    // 129: braid.v1.BackupSavedRequest
+	nil,                           // 130: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 131: braid.v1.Program.FilesEntry
+	nil,                           // 132: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 133: braid.v1.AttachRequest.TypesEntry
+	nil,                           // 134: braid.v1.Policy.EgressPricesEntry
+	(*timestamppb.Timestamp)(nil), // 135: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 136: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	134, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	134, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	134, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	135, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	135, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	135, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	5,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	135, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	129, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	136, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	130, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	9,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	8,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
 	7,   // 9: braid.v1.SubmitRequest.deferral:type_name -> braid.v1.Deferral
-	135, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	130, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	135, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	136, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	131, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	136, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	0,   // 13: braid.v1.JobsRequest.state:type_name -> braid.v1.State
 	4,   // 14: braid.v1.Change.job:type_name -> braid.v1.Job
 	4,   // 15: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	135, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	136, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	24,  // 17: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	135, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	136, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	23,  // 19: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
 	22,  // 20: braid.v1.JobStatus.links:type_name -> braid.v1.LinkTraffic
 	16,  // 21: braid.v1.JobStatus.waits:type_name -> braid.v1.Wait
-	135, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
+	136, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
 	17,  // 23: braid.v1.JobStatus.stage_times:type_name -> braid.v1.StageTimes
-	134, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
-	134, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
-	135, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
-	134, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
-	134, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
-	134, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
-	134, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
+	135, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
+	135, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
+	136, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
+	135, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
+	135, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
+	135, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
+	135, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
 	21,  // 31: braid.v1.ForecastResponse.chain:type_name -> braid.v1.ForecastJob
 	21,  // 32: braid.v1.ForecastResponse.held:type_name -> braid.v1.ForecastJob
-	134, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
-	134, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	135, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
+	135, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	30,  // 35: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	31,  // 36: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	26,  // 37: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -10963,12 +11021,12 @@ var file_braid_proto_depIdxs = []int32{
 	28,  // 40: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	29,  // 41: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	32,  // 42: braid.v1.Group.moves:type_name -> braid.v1.Move
-	135, // 43: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	136, // 43: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	38,  // 44: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	40,  // 45: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	15,  // 46: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	37,  // 47: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	135, // 48: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	136, // 48: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	39,  // 49: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	25,  // 50: braid.v1.Stage.reuse:type_name -> braid.v1.Reuse
 	4,   // 51: braid.v1.Output.job:type_name -> braid.v1.Job
@@ -10979,11 +11037,11 @@ var file_braid_proto_depIdxs = []int32{
 	42,  // 56: braid.v1.ReadPlan.output:type_name -> braid.v1.Output
 	49,  // 57: braid.v1.ReadPlan.selection:type_name -> braid.v1.Selection
 	8,   // 58: braid.v1.ReadPlan.limits:type_name -> braid.v1.Limits
-	134, // 59: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
+	135, // 59: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
 	49,  // 60: braid.v1.SelectPartRequest.selection:type_name -> braid.v1.Selection
 	45,  // 61: braid.v1.SelectPartRequest.segment:type_name -> braid.v1.Segment
 	44,  // 62: braid.v1.SelectedPart.part:type_name -> braid.v1.Part
-	135, // 63: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
+	136, // 63: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
 	55,  // 64: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
 	2,   // 65: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
 	40,  // 66: braid.v1.Relation.columns:type_name -> braid.v1.Column
@@ -10991,16 +11049,16 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 68: braid.v1.Table.columns:type_name -> braid.v1.Column
 	59,  // 69: braid.v1.Table.sites:type_name -> braid.v1.TableSite
 	65,  // 70: braid.v1.Table.residency:type_name -> braid.v1.Residency
-	131, // 71: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	134, // 72: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
-	132, // 73: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	132, // 71: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	135, // 72: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
+	133, // 73: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	61,  // 74: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	65,  // 75: braid.v1.RestrictRequest.residency:type_name -> braid.v1.Residency
 	65,  // 76: braid.v1.RestrictResponse.residency:type_name -> braid.v1.Residency
 	74,  // 77: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	4,   // 78: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	134, // 79: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	134, // 80: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	135, // 79: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	135, // 80: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	4,   // 81: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	78,  // 82: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
 	80,  // 83: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
@@ -11042,127 +11100,130 @@ var file_braid_proto_depIdxs = []int32{
 	105, // 119: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
 	115, // 120: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
 	120, // 121: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	135, // 122: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	134, // 123: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	135, // 124: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	135, // 125: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	135, // 126: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	135, // 127: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	135, // 128: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	135, // 129: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	135, // 130: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	135, // 131: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	8,   // 132: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	133, // 133: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
-	6,   // 134: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	11,  // 135: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	10,  // 136: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	10,  // 137: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	12,  // 138: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18,  // 139: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
-	19,  // 140: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
-	33,  // 141: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	34,  // 142: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	13,  // 143: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	13,  // 144: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	41,  // 145: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	46,  // 146: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	47,  // 147: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
-	50,  // 148: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
-	56,  // 149: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	53,  // 150: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	106, // 151: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
-	64,  // 152: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	66,  // 153: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
-	68,  // 154: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
-	69,  // 155: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	70,  // 156: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	71,  // 157: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	72,  // 158: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	75,  // 159: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	60,  // 160: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	63,  // 161: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	79,  // 162: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	84,  // 163: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	85,  // 164: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	89,  // 165: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	94,  // 166: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	96,  // 167: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	99,  // 168: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	91,  // 169: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	92,  // 170: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	88,  // 171: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	93,  // 172: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	127, // 173: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	128, // 174: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	111, // 175: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	113, // 176: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	114, // 177: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	109, // 178: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	110, // 179: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	116, // 180: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	118, // 181: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	121, // 182: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	123, // 183: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	126, // 184: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	125, // 185: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 186: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 187: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 188: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	15,  // 189: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	15,  // 190: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15,  // 191: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
-	20,  // 192: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
-	36,  // 193: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	35,  // 194: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	14,  // 195: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	14,  // 196: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	42,  // 197: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	52,  // 198: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	48,  // 199: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
-	51,  // 200: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
-	57,  // 201: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	54,  // 202: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	107, // 203: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
-	3,   // 204: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	67,  // 205: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
-	3,   // 206: braid.v1.Braid.Release:output_type -> braid.v1.Done
-	3,   // 207: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 208: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 209: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	73,  // 210: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	76,  // 211: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	62,  // 212: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 213: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	88,  // 214: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 215: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	86,  // 216: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	90,  // 217: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	95,  // 218: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	97,  // 219: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	101, // 220: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	43,  // 221: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 222: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 223: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 224: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	127, // 225: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	52,  // 226: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	112, // 227: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 228: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 229: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 230: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 231: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	117, // 232: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	119, // 233: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	122, // 234: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	124, // 235: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 236: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 237: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	186, // [186:238] is the sub-list for method output_type
-	134, // [134:186] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	136, // 122: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	135, // 123: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	136, // 124: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	136, // 125: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	136, // 126: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	136, // 127: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	136, // 128: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	136, // 129: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	136, // 130: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	136, // 131: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	136, // 132: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
+	8,   // 133: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	134, // 134: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	6,   // 135: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	11,  // 136: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	10,  // 137: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	10,  // 138: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	12,  // 139: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18,  // 140: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
+	19,  // 141: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
+	33,  // 142: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	34,  // 143: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	13,  // 144: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	13,  // 145: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	41,  // 146: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	46,  // 147: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	47,  // 148: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
+	50,  // 149: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
+	56,  // 150: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	53,  // 151: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	106, // 152: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	64,  // 153: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	66,  // 154: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	68,  // 155: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	69,  // 156: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	70,  // 157: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	71,  // 158: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	72,  // 159: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	75,  // 160: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 161: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 162: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	79,  // 163: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	84,  // 164: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	85,  // 165: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	89,  // 166: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	94,  // 167: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	96,  // 168: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	99,  // 169: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	91,  // 170: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	92,  // 171: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	88,  // 172: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	93,  // 173: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	127, // 174: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	128, // 175: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	129, // 176: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
+	111, // 177: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	113, // 178: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	114, // 179: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	109, // 180: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	110, // 181: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	116, // 182: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	118, // 183: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	121, // 184: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	123, // 185: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	126, // 186: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	125, // 187: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 188: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 189: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 190: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 191: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 192: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 193: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 194: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 195: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 196: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 197: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 198: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 199: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 200: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 201: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 202: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 203: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 204: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	107, // 205: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 206: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	67,  // 207: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 208: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 209: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 210: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 211: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	73,  // 212: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	76,  // 213: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 214: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 215: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	88,  // 216: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 217: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	86,  // 218: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	90,  // 219: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	95,  // 220: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	97,  // 221: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	101, // 222: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 223: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 224: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 225: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 226: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	127, // 227: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 228: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	3,   // 229: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
+	112, // 230: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 231: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 232: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 233: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 234: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	117, // 235: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	119, // 236: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	122, // 237: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	124, // 238: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 239: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 240: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	188, // [188:241] is the sub-list for method output_type
+	135, // [135:188] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -11193,7 +11254,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   131,
+			NumMessages:   132,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,7 +13,11 @@ func backupVerb() *cobra.Command {
 		Short: "Save a copy of the ledger",
 		Long: `Save a copy of the ledger: tables, jobs, manifests, users and the policy, but no
 rows. The cluster goes on working meanwhile. The file appears whole or not at all.
-It holds every job's SQL, so keep it private. See ` + "`braid restore`.",
+It holds every job's SQL, so keep it private.
+
+The files that the backup names are kept, even if their tables or outputs are
+dropped or replaced, until a newer backup is saved, or for 8 days at most.
+See ` + "`braid policy --backups` and `braid restore`.",
 		Example: "  braid backup ledger-$(date +%F).backup",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -28,6 +28,7 @@ var policyTimes = []struct {
 	{"absent-node", "trust in the copies on a node that is down", func(p *api.Policy) **durationpb.Duration { return &p.AbsentNode }},
 	{"idle-load", "an open load whose loader has gone", func(p *api.Policy) **durationpb.Duration { return &p.IdleLoad }},
 	{"interrupted-load", "the splits of a load that was given up, for a rerun to reuse", func(p *api.Policy) **durationpb.Duration { return &p.InterruptedLoad }},
+	{"backups", "the files that only the newest backup names, from when it was taken", func(p *api.Policy) **durationpb.Duration { return &p.Backups }},
 }
 
 const sliceBytesMeaning, sliceDiskMeaning = "what slices send over all links in a day", "the disk space that slices take at each site"

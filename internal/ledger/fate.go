@@ -40,12 +40,19 @@ type Fate struct {
 	Tallied bool
 	// SparedFor, unless it is zero, says that all synced files must stay because of a recent restore, and when to ask again.
 	SparedFor time.Duration
+	// Hold, unless it is zero, says that all synced files must stay for a backup or a second site. HoldsEnded says when to ask again.
+	Hold Hold
+
+	revision int64 // of the ledger that gave this answer
+	// backups are those on record then. Any other is taken later, and so names nothing that this fate gives up.
+	backups heldBackups
+	names   uint64 // of a kept owner; see hashOfNames
 }
 
 // Keeps reports whether a file must stay at this node's site. Once it has been false, the file may
 // be deleted there at any later time.
 func (f Fate) Keeps(file piece.Hash) bool {
-	return f.Life == Unknown || f.Life == Alive || f.Tallied || f.SparedFor > 0 || f.Files[file]
+	return f.Life == Unknown || f.Life == Alive || f.Tallied || f.SparedFor > 0 || f.Hold != Hold{} || f.Files[file]
 }
 
 // Fate applies rule 6 to one owner. It asks the nearest voter: one that is behind can only
@@ -63,11 +70,20 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 	} else if table, ok := parseLoad(owner); ok {
 		fate, err = l.loadFate(ctx, table, owner, stock)
 	}
-	// A restore may have been from too old a copy. What this ledger calls dead may then be an output or a load that a
-	// newer copy names: a job that it shows as open may have finished, or a move been committed. A slice can be made again.
-	grace := l.voters.GraceLeft()
-	if err != nil || fate.Life <= Alive || grace == 0 || IsSlice(owner) {
+	// No copy of the ledger needs a slice's files. A job that finds them gone reads the rows instead.
+	if err != nil || fate.Life <= Alive || fate.Tallied || IsSlice(owner) {
 		return fate, err
+	}
+	if fate.Hold, err = holdOn(ctx, l, owner, fate); err != nil {
+		return Fate{}, err
+	} else if fate.Hold != (Hold{}) {
+		fate.Surplus = nil
+	}
+	// A restore may have been from too old a copy. What this ledger calls dead may then be an output or a load that a
+	// newer copy names: a job that it shows as open may have finished, or a move been committed.
+	grace := l.voters.GraceLeft()
+	if grace == 0 {
+		return fate, nil
 	}
 	isNew, err := l.beganSinceRestore(ctx, owner)
 	if !isNew {
@@ -91,8 +107,8 @@ func (l *Ledger) beganSinceRestore(ctx context.Context, owner piece.Owner) (bool
 
 func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner, stock int) (Fate, error) {
 	var job Job
-	life, err := l.viewLife(ctx, func(t *txn) (Life, error) {
-		j, found, expired, err := t.findJob(id)
+	fate, err := l.viewLife(ctx, func(t *txn, backups *heldBackups) (Life, error) {
+		j, found, expired, err := findJobAndBackups(t, id, backups)
 		switch job = j; {
 		case expired:
 			return Dead, nil
@@ -103,37 +119,54 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner,
 		}
 		return Unknown, err
 	})
-	if err != nil || life != Kept {
-		return Fate{Life: life}, err
+	if err != nil || fate.Life != Kept {
+		return fate, err
 	}
-	if stock == job.Output.FilesAt(l.self.Node().Site()) {
-		return Fate{Life: Kept, Tallied: true}, nil
+	if fate.Tallied = stock == job.Output.FilesAt(l.self.Node().Site()); fate.Tallied {
+		return fate, nil
 	}
 	contents, err := l.Copies().Contents(ctx, job)
 	if err != nil {
 		return Fate{}, err
 	}
-	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}, Surplus: contents.surplusAt(l.self.Node().Site())}
+	fate.Files, fate.Surplus, fate.names = map[piece.Hash]bool{}, contents.surplusAt(l.self.Node().Site()), hashOfOutput(job)
 	for _, file := range contents.Files {
 		fate.Files[file.Hash] = true
 	}
 	return fate, nil
 }
 
+// findJobAndBackups is findJob, and reads the record of backups in the same request. Every site asks about every job.
+func findJobAndBackups(t *txn, id JobID, backups *heldBackups) (j Job, found, expired bool, err error) {
+	if id.IsSlice() {
+		return findSliceJob(t, id)
+	}
+	kvs, err := t.Peek(append(jobKeys(id), backupsKey)...)
+	if err == nil {
+		*backups, err = decodeHeld(kvs[len(kvs)-1], t.Revision)
+	}
+	if err != nil {
+		return Job{}, false, false, err
+	}
+	return jobAmong(t, kvs)
+}
+
 func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, stock int) (Fate, error) {
 	var needed Load
-	life, err := l.viewLife(ctx, func(t *txn) (life Life, err error) {
+	fate, err := l.viewLife(ctx, func(t *txn, backups *heldBackups) (life Life, err error) {
 		h, err := t.history(table)
 		if err != nil {
 			return Unknown, err
 		}
-		needed, life, err = t.needed(h, id)
+		if needed, life, err = t.needed(h, id); err == nil && life > Alive {
+			*backups, err = readHeld(t)
+		}
 		return life, err
 	})
-	if err != nil || life != Kept {
-		return Fate{Life: life}, err
+	if err != nil || fate.Life != Kept {
+		return fate, err
 	}
-	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
+	fate.Files, fate.names = map[piece.Hash]bool{}, hashOfPartitions(needed)
 	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p Partition) bool { return p.hasEnded() && !p.isReplaced() })
 	if fate.Tallied = stock == needed.FilesAt(l.self.Node().Site()); fate.Tallied {
 		return fate, nil

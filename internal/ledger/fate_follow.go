@@ -47,17 +47,18 @@ func (l *Ledger) noteTold(revision int64) {
 // viewLife reads from the nearest voter, and again by the leader if that answer is from before a change that has
 // been told, since no change is told twice. etcd notifies its watchers just before it lets reads see a
 // write, and the node may have moved to another voter meanwhile.
-func (l *Ledger) viewLife(ctx context.Context, read func(*txn) (Life, error)) (Life, error) {
-	told, behind := l.told.Load(), false
-	life, err := view(ctx, l.Local(), func(t *txn) (Life, error) {
-		life, err := read(t)
-		behind = t.Revision < told
-		return life, err
-	})
-	if err != nil || !behind {
-		return life, err
+func (l *Ledger) viewLife(ctx context.Context, read func(*txn, *heldBackups) (Life, error)) (Fate, error) {
+	readFate := func(t *txn) (fate Fate, err error) {
+		fate.Life, err = read(t, &fate.backups)
+		fate.revision = t.Revision
+		return fate, err
 	}
-	return view(ctx, l.current(), read)
+	told := l.told.Load()
+	fate, err := view(ctx, l.Local(), readFate)
+	if err != nil || fate.revision >= told {
+		return fate, err
+	}
+	return view(ctx, l.current(), readFate)
 }
 
 // watchFates returns once it cannot go on where it left off, because that revision has been compacted.

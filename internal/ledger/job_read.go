@@ -77,6 +77,11 @@ func (t *txn) findJob(id JobID) (j Job, found, expired bool, err error) {
 	if err != nil {
 		return Job{}, false, false, err
 	}
+	return jobAmong(t, kvs)
+}
+
+// jobAmong is findJob for one who has read the jobKeys.
+func jobAmong(t *txn, kvs []*mvccpb.KeyValue) (j Job, found, expired bool, err error) {
 	stored := cmp.Or(kvs[:recordPlaces]...)
 	if stored == nil {
 		return Job{}, false, kvs[recordPlaces] != nil, nil

@@ -54,6 +54,7 @@ import (
 //	gone/<job or load>             proof that a record was deleted on purpose
 //	gone/<load>/known              how much a command had told when its last open load ended
 //	residency                      where the values of tables must stay; see residency_lookup.go
+//	backups                        the backups that hold files; see backups.go
 //	clock                          the time, as the sites' clocks last gave it; see clock.go
 //	collection/<kind>/<key>             other packages' records
 const (
@@ -80,6 +81,7 @@ const (
 	blobPrefix       = "blob/"
 	gonePrefix       = "gone/"
 	collectionPrefix = "shelf/"
+	backupsKey       = "backups"
 	clockKey         = "clock"
 	residencyKey     = "residency"
 

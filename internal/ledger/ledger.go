@@ -89,6 +89,7 @@ type Ledger struct {
 	told    *atomic.Int64 // the latest revision that FollowFates has told of
 
 	clusterClock *clusterClock
+	holds        *holdCache
 }
 
 // New makes a node's handle. Sites counts the cluster's sites, for Manifest.Check.
@@ -100,7 +101,7 @@ func New(voters Voters, self *pki.Identity, files Files, sites func() int) *Ledg
 		voters: voters, store: kv.Store{Voters: voters, Node: self.Node},
 		self: self, files: files, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
 		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(), defined: newDefined(), told: new(atomic.Int64),
-		granted: newGranted(), sliced: newSliceMirrors(), logs: newLogMirrors(), clusterClock: new(clusterClock),
+		granted: newGranted(), sliced: newSliceMirrors(), logs: newLogMirrors(), clusterClock: new(clusterClock), holds: new(holdCache),
 	}
 }
 

@@ -199,6 +199,12 @@ func (t *txn) clear(owner piece.Owner) error {
 			return err
 		}
 		dead = isDoneWithLost(h, listing)
+	} else if strings.HasPrefix(string(owner), backupOwnerPrefix) {
+		var r backupRecord
+		if _, err := t.Get(backupsKey, &r); err != nil {
+			return err
+		}
+		dead = r.index(owner) < 0
 	}
 	if dead {
 		t.deleteBlobs(owner)

@@ -118,6 +118,7 @@ func (o *LeadService) serveTerm(ctx context.Context, q panicSearch) *leadPanic {
 	janitor.Go(t.sweep)
 	janitor.Go(t.review)
 	janitor.Go(t.deleteSurplus)
+	janitor.Go(func() { t.sweeper.awaitHolds(ctx, o.ledger) })
 	janitor.Go(func() {
 		o.ledger.FollowFates(ctx, t.sweeper.doubt, func() { t.with(func(l *lead.Lead) { l.Replicas.Recheck() }) })
 	})

@@ -46,12 +46,15 @@ type sweeper struct {
 	surplus map[piece.Owner][]piece.Hash
 	// alive has the owners that a sweep has found alive and not asked about since, in the order of those answers.
 	alive []piece.Owner
+	// held has the owners whose files stay for another copy of the ledger.
+	held map[piece.Owner]ledger.Hold
 }
 
 func newSweeper() *sweeper {
 	return &sweeper{
 		doubted: make(chan struct{}, 1), found: make(chan struct{}, 1), unwanted: make(chan struct{}, 1),
 		due: map[piece.Owner]time.Time{}, unjudged: map[piece.Owner]int{}, surplus: map[piece.Owner][]piece.Hash{},
+		held: map[piece.Owner]ledger.Hold{},
 	}
 }
 
@@ -177,6 +180,36 @@ func (t *leadership) review() {
 	}
 }
 
+func (s *sweeper) noteHold(owner piece.Owner, hold ledger.Hold) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held[owner] = hold
+}
+
+// awaitHolds has the review ask again about the owners whose holds may have ended. After a backup those may be thousands.
+func (s *sweeper) awaitHolds(ctx context.Context, l *ledger.Ledger) {
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, sweepEvery) {
+		s.mu.Lock()
+		held := maps.Clone(s.held)
+		s.mu.Unlock()
+		if len(held) == 0 {
+			continue
+		}
+		ended, err := ledger.HoldsEnded(ctx, l)
+		if err != nil {
+			continue
+		}
+		maps.DeleteFunc(held, func(_ piece.Owner, hold ledger.Hold) bool { return !ended(hold) })
+		s.mu.Lock()
+		for owner := range held {
+			delete(s.held, owner)
+			s.unjudged[owner] = uncounted
+			wake(s.found)
+		}
+		s.mu.Unlock()
+	}
+}
+
 // judge need not be called again for an owner that is alive or unknown: FollowFates tells when that changes.
 func (t *leadership) judge(owner piece.Owner, files int) (alive bool, _ error) {
 	ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
@@ -196,6 +229,9 @@ func (t *leadership) judge(owner piece.Owner, files int) (alive bool, _ error) {
 	}
 	if fate.SparedFor > 0 {
 		t.sweeper.askAfter(owner, fate.SparedFor)
+	}
+	if fate.Hold != (ledger.Hold{}) {
+		t.sweeper.noteHold(owner, fate.Hold)
 	}
 	if len(fate.Surplus) > 0 {
 		t.sweeper.noteSurplus(owner, fate.Surplus)

@@ -62,6 +62,7 @@ var procedures = map[string]procedure{
 	api.BraidSealProcedure:         {auth.Load, showsNoData},
 
 	api.BraidBackupProcedure:      administrative,
+	api.BraidBackupSavedProcedure: administrative,
 	api.BraidDetachProcedure:      administrative,
 	api.BraidRetainProcedure:      administrative,
 	api.BraidDeclareProcedure:     administrative,

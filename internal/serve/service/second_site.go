@@ -35,7 +35,7 @@ func (s *Service) atTwoSites() connect.UnaryInterceptorFunc {
 					err = fmt.Errorf("there is nothing to drop; if an earlier try dropped it, %w", unconfirmed)
 				}
 			case err != nil:
-			case s.confirmsChange(req, res.Any()):
+			case confirmsChange(s, req, res.Any()):
 				ctx, cancel := patiently(ctx)
 				defer cancel()
 				err = s.Ledger.AwaitSecondSite(ctx)
@@ -60,7 +60,7 @@ func isPartOfDrop(req connect.AnyRequest) bool {
 	return req.Spec().Procedure == api.BraidDropProcedure || isFind && find.JobOnly && !find.Unconfirmed
 }
 
-func (s *Service) confirmsChange(req connect.AnyRequest, answer any) bool {
+func confirmsChange(s *Service, req connect.AnyRequest, answer any) bool {
 	switch req.Spec().Procedure {
 	case api.BraidBeginLoadProcedure: // without a load, it says that an earlier one has all the files
 		return answer.(*api.BeginLoadResponse).GetLoad() == nil

@@ -25,9 +25,9 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 	if change := (keep.Policy{
 		Outputs: req.Outputs.AsDuration(), Unnamed: req.Unnamed.AsDuration(), Replaced: req.Replaced.AsDuration(),
 		History: req.History.AsDuration(), DarkSite: req.DarkSite.AsDuration(), AbsentNode: req.AbsentNode.AsDuration(), IdleLoad: req.IdleLoad.AsDuration(),
-		InterruptedLoad: req.InterruptedLoad.AsDuration(),
-		LedgerQuota:     req.LedgerQuota,
-		Slices:          req.Slices, SliceBytesPerDay: req.SliceBytesPerDay, SliceDisk: req.SliceDisk,
+		InterruptedLoad: req.InterruptedLoad.AsDuration(), Backups: req.Backups.AsDuration(),
+		LedgerQuota: req.LedgerQuota,
+		Slices:      req.Slices, SliceBytesPerDay: req.SliceBytesPerDay, SliceDisk: req.SliceDisk,
 	}); change != (keep.Policy{}) {
 		err := auth.From(ctx).Need(auth.Administer)
 		if err == nil {
@@ -59,9 +59,9 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 		Limits: api.LimitsOf(limits), EgressPrices: prices,
 		Outputs: durationpb.New(p.Outputs), Unnamed: durationpb.New(p.Unnamed), Replaced: durationpb.New(p.Replaced),
 		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), AbsentNode: durationpb.New(p.AbsentNode), IdleLoad: durationpb.New(p.IdleLoad),
-		InterruptedLoad: durationpb.New(p.InterruptedLoad),
-		LedgerQuota:     p.LedgerQuota,
-		Slices:          p.Slices, SliceBytesPerDay: p.SliceBytesPerDay, SliceDisk: p.SliceDisk,
+		InterruptedLoad: durationpb.New(p.InterruptedLoad), Backups: durationpb.New(p.Backups),
+		LedgerQuota: p.LedgerQuota,
+		Slices:      p.Slices, SliceBytesPerDay: p.SliceBytesPerDay, SliceDisk: p.SliceDisk,
 	}, err
 }
 
@@ -102,13 +102,24 @@ func (s *Service) checkLedgerQuota(ctx context.Context) error {
 	return keep.CheckLedgerQuota(ctx, s.Ledger)
 }
 
-// Backup sends a copy of the ledger.
+// Backup sends a copy of the ledger, and holds the files that it names.
 func (s *Service) Backup(ctx context.Context, _ *api.BackupRequest, stream *connect.ServerStream[api.Chunk]) error {
 	chunks := bufio.NewWriterSize(chunker{stream}, api.ChunkSize)
-	err := s.BackUp(ctx, chunks)
+	id := ledger.NewBackupID()
+	stream.ResponseHeader().Set(api.BackupHeader, string(id))
+	err := ledger.BackupsOf(s.Ledger).Take(ctx, id, chunks, s.BackUp)
 	if err == nil {
 		err = chunks.Flush()
 	}
 	auth.Audit(ctx, "back up the ledger", err)
 	return err
+}
+
+// BackupSaved releases the files that only earlier backups name.
+func (s *Service) BackupSaved(ctx context.Context, req *api.BackupSavedRequest) (*api.Done, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	err := ledger.BackupsOf(s.Ledger).Saved(ctx, piece.Owner(req.Id))
+	auth.Audit(ctx, "release the files of earlier backups", err)
+	return &api.Done{}, err
 }

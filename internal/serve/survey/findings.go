@@ -191,7 +191,7 @@ func (p Picture) checkLedger(tell tell) string {
 	case p.Ledger.NearlyFull():
 		tell(Warning, keep.LedgerRemedy, "the ledger is nearly full: it holds %v, above which it takes no new job or load", p.Ledger)
 	}
-	return fmt.Sprint("the ledger holds ", p.Ledger)
+	return fmt.Sprint("the ledger holds ", p.Ledger, checkBackup(p.Backup, p.Now, tell))
 }
 
 func (p Picture) checkCopies(tell tell) string {

@@ -64,6 +64,7 @@ type Surveyor struct {
 	thin     memo[Thin]
 	named    memo[Successes]
 	usage    memo[keep.LedgerUsage]
+	backup   memo[keep.NewestBackup]
 	reports  memos[piece.Site, report]
 	checkups memos[piece.Node, Checkup] // by lead, since one that has been replaced finds all its nodes silent
 	runs     memos[runKey, Run]
@@ -94,7 +95,8 @@ type Picture struct {
 	Mismatched []piece.Node    `json:"mismatched"`
 	Versions   []mesh.Mismatch `json:"-"`
 	// Ledger is zero if no member has answered.
-	Ledger keep.LedgerUsage `json:"ledger"`
+	Ledger keep.LedgerUsage  `json:"ledger"`
+	Backup keep.NewestBackup `json:"backup,omitzero"`
 	// Unread says why the list of jobs may be out of date.
 	Unread    string    `json:"unread"`
 	Thin      Thin      `json:"thin"`
@@ -247,6 +249,7 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) (Picture, history) 
 			return keep.ReadLedgerUsage(ctx, s.Ledger) // Unread tells of a failure
 		})
 	})
+	asking.Go(func() { p.Backup, _ = s.backup.get(ctx, oldest.seats, s.readBackup) }) // likewise
 	past, err := s.history.get(ctx, oldest.live, s.readHistory)
 	if asking.Wait(); err != nil {
 		p.Unread = err.Error()

@@ -78,7 +78,7 @@ func (t *leadership) expire(ctx context.Context, policy Policy) error {
 	// nothing changes it is done once a minute, or as often as the policy's shortest time calls for.
 	now, changes := time.Now(), t.changes.Load()
 	release := now.Sub(t.released) >= min(tidyEvery, policy.InterruptedLoad/10)
-	tidy := now.Sub(t.tidied) >= min(tidyEvery, policy.Replaced) // old rows go as promptly as old outputs
+	tidy := now.Sub(t.tidied) >= min(tidyEvery, policy.Replaced, policy.Backups) // old rows go as promptly as old outputs
 	due := tidy || now.Sub(t.expired.at) >= min(policy.Outputs, policy.Unnamed, policy.History) || changes != t.expired.changes || len(t.replaced) > 0
 	if !release && !due {
 		return nil
@@ -104,7 +104,7 @@ func (t *leadership) expire(ctx context.Context, policy Policy) error {
 		return nil
 	}
 	t.tidied = now
-	return t.tidy(ctx, agreed)
+	return errors.Join(ledger.BackupsOf(t.Ledger).Expire(ctx, agreed.At, policy.Backups), t.tidy(ctx, agreed))
 }
 
 // expireJobs drops the outputs and the records that are too old at an agreed time, and the outputs that have been replaced.

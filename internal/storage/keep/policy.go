@@ -35,6 +35,8 @@ type Policy struct {
 	SliceBytesPerDay int64 `cbor:"2,keyasint,omitempty"`
 	// SliceDisk caps the bytes that slices take at each site. Zero stands for a fifth of that site's disks.
 	SliceDisk int64 `cbor:"3,keyasint,omitempty"`
+	// Backups is how long the newest backup holds the files that it names, from when it was taken.
+	Backups time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // SlicesOff reports whether no series may be registered. The keeper then removes those that there are.
@@ -50,6 +52,7 @@ var defaults = Policy{
 	InterruptedLoad: 12 * time.Hour, // a load that fails at night is run again in the morning
 	LedgerQuota:     defaultLedgerQuota,
 	Slices:          "on",
+	Backups:         8 * day, // a weekly backup, and a day to spare
 }
 
 const policyKey = "cluster"
@@ -61,6 +64,7 @@ func (p Policy) over(q Policy) Policy {
 		cmp.Or(p.History, q.History), cmp.Or(p.DarkSite, q.DarkSite), cmp.Or(p.AbsentNode, q.AbsentNode), cmp.Or(p.IdleLoad, q.IdleLoad),
 		cmp.Or(p.InterruptedLoad, q.InterruptedLoad), cmp.Or(p.LedgerQuota, q.LedgerQuota),
 		cmp.Or(p.Slices, q.Slices), cmp.Or(p.SliceBytesPerDay, q.SliceBytesPerDay), cmp.Or(p.SliceDisk, q.SliceDisk),
+		cmp.Or(p.Backups, q.Backups),
 	}
 }
 
@@ -82,7 +86,7 @@ func FollowPolicy(ctx context.Context, l *ledger.Ledger, each func(Policy)) {
 // ChangePolicy sets the fields that are not zero. A negative cap on slices goes back to its default.
 func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
 	p := change.over(defaults)
-	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode, p.InterruptedLoad) < time.Second || p.IdleLoad < SilentAfter {
+	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode, p.InterruptedLoad, p.Backups) < time.Second || p.IdleLoad < SilentAfter {
 		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, SilentAfter)
 	}
 	if p.LedgerQuota < leastLedgerQuota {
