@@ -34,7 +34,8 @@ def load(client: Any, site: str, n: int, *flags: str) -> None:
 def amend(client: Any, newest: int) -> None:
     """Replaces a site's rows of an earlier day of the window, or adds a late load to them. A slice may have those rows."""
     draw = client.draw
-    load(client, draw.choice(client.world.homes()), newest - draw.randint(1, WIDTH - 1), *draw.choice([[], ["--replace"]]))
+    ways = [[], ["--replace", "--drop-unmatched"]]  # Each lot has its own folder, and one may take the place of several.
+    load(client, draw.choice(client.world.homes()), newest - draw.randint(1, WIDTH - 1), *draw.choice(ways))
 
 
 def submit(client: Any, newest: int) -> list[dict]:

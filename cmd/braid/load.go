@@ -61,8 +61,8 @@ two). See docs/files.md.`
 // one doubles, omits or deletes rows. Turn on --append if the files hold new rows, --skip-loaded if they were only
 // moved or copied, and --replace if they are corrections. See journal/reloading.md.
 //
-// --drop-unmatched lets a replacement have fewer files than it replaces. It is off because a forgotten file's rows would
-// be deleted, so turn it on only when the files given are the whole of their partitions. See journal/bugs/F18.md.
+// --drop-unmatched lets a replacement take out files that it has no new version of. It is off because a forgotten file's rows would
+// be deleted, so turn it on only when the files given are the whole of their partitions. See journal/matching-replacements.md.
 func loadVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "load TABLE FILE|FOLDER...",
@@ -79,7 +79,7 @@ func loadVerb() *cobra.Command {
 	appending := cmd.Flags().Bool("append", false, "files that resemble loaded ones hold new rows: add them")
 	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
-	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although only others of their partition have a new version")
+	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although no new file stands for them")
 	loader := cmd.Flags().String("loader", "", "the `name` of the commands that see the same files at the same paths (default: $BRAID_LOADER, or one for this user and machine)")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nthis command could not be read, so its failure holds no job", err)

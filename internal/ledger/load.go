@@ -127,14 +127,14 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 	begun.ID = loadID(id, h.Version)
 	begun.Notes = slices.Concat(h.returning(begun), passedOver, now.changedOptions(site, offer.Intent))
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
-	load.Run, load.Listed = offer.Run, !begun.Heals
+	load.Run, load.Listed, load.Appended = offer.Run, !begun.Heals, begun.Appended > 0
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Resumable: offer.Resumable}, begun.Heals
 	load.Pending.Inherits = c.offersInherited()
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
 	if !begun.Heals {
-		if err := now.checkPaths(site, begun.Sources); err != nil {
+		if err := cmp.Or(now.checkPaths(site, begun.Sources), c.refuseNewerRows(h)); err != nil {
 			return Loading{}, err
 		}
 		if err := now.foresee(&begun, load, c); err != nil {
@@ -433,7 +433,7 @@ func (t *txn) commitLoad(begun Loading, load Load, listed Listed, rivals []piece
 		return open, nil
 	}
 	p := cmp.Or(open.Pending, new(pending))
-	load.Loader, load.Began, load.Files, load.Options, load.Pending = open.Loader, open.Began, open.Files, p.Options, p
+	load.Loader, load.Began, load.Files, load.Appended, load.Options, load.Pending = open.Loader, open.Began, open.Files, open.Appended, p.Options, p
 	if err := h.accepts(load); err != nil {
 		return load, err
 	}
@@ -520,12 +520,13 @@ func (t Table) checkMeanwhile(load Load, p *pending) error {
 	}
 	for _, other := range t.within(load.Site, scopeOf(p.Replace)) {
 		switch {
+		case slices.ContainsFunc(other.Partitions, func(back Partition) bool { return back.Since > p.Checked }): // its files were not matched with these
+			return fmt.Errorf("a revert brought back rows of these partitions while this load ran: table %s %w", t.Name, ErrChanged)
 		case other.first() <= p.Checked || other.Sum().Rows == 0:
 		case len(t.ReplacedBy(other.ID)) > 0:
 			return fmt.Errorf("another load replaced these partitions while this one ran: table %s %w", t.Name, ErrChanged)
 		default:
-			return fmt.Errorf("this replacement is %w: %s added rows to %s while it ran; run it again, with that load's files if they are to stay",
-				ErrFenced, other.ID, partitionWords(other.Partitions[0].Name))
+			return addedMeanwhile(LoadPartition{other.ID, other.Partitions[0].Name})
 		}
 	}
 	return nil

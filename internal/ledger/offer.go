@@ -66,7 +66,7 @@ type Intent struct {
 	SkipLoaded bool `cbor:"SkipLoaded,omitempty"`
 	// Replace lists, in order, partitions whose rows at this site give way to the files', with the partitions below them.
 	Replace []string `cbor:"Replace,omitempty"`
-	// DropUnmatched says that replaced files may go although only others beside them have a new version.
+	// DropUnmatched says that replaced files may go although no offered file stands for them.
 	DropUnmatched bool `cbor:"DropUnmatched,omitempty"`
 	// Administrator allows it to replace sealed partitions.
 	Administrator bool `cbor:"Administrator,omitempty"`

@@ -313,7 +313,8 @@ func TestAReplacementSparesThePartitionsFilesInAFolderThatItWasNotGiven(t *testi
 	}
 	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), south))
 	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), in("north", "moved.csv", "s")))
-	ok(f.offer("a", replace, in("corrected", "all.csv", "both")))
+	f.is(errOf(f.offer("a", replace, in("corrected", "all.csv", "both"))), ledger.ErrInvalid)
+	ok(f.offer("a", replacing, in("corrected", "all.csv", "both")))
 }
 
 func TestHealingManyLoadsOffersEachFileOnlyTwice(t *testing.T) {

@@ -13,8 +13,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
-	"path"
 	"slices"
 	"strings"
 	"time"
@@ -123,110 +121,28 @@ func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *compa
 	return c
 }
 
-// unmatched counts the files to be replaced that no offered file resembles.
-//
-// That they go is what replacing a partition means. But in a table without partitions the user has named
-// none, and may think of the last night's load alone. So it is refused there to correct one load and wipe out another.
-// And anywhere, a user who corrects some files of a partition may take the flag to replace only those.
-func (c *comparison) unmatched() (files int, err error) {
-	var old Offer
-	var offered []*loadedFile
-	for _, f := range c.replacing {
-		old.Sources = append(old.Sources, f.Source)
-	}
-	for _, s := range c.Sources {
-		offered = append(offered, &loadedFile{Source: s, load: &Load{Site: c.site}})
-	}
-	reverse, matched := compare(old, c.site, offered), map[piece.Owner]bool{}
-	var wiped []*loadedFile
-	corrected := map[string]bool{} // the named partitions in which some file has a new version
-	for i, f := range c.replacing {
-		s := &reverse.Sources[i]
-		switch version, _ := reverse.earlierVersion(s); {
-		case s.Fingerprint.Empty:
-		case cmp.Or(version, reverse.same[s], reverse.byPlace[placeOf(*s)]) != nil:
-			matched[f.load.ID], corrected[c.namedFor(f.Partition)] = true, true
-		default:
-			files, wiped = files+1, append(wiped, f)
-		}
-	}
-	if i := slices.IndexFunc(wiped, func(f *loadedFile) bool { return f.Partition == "" && !matched[f.load.ID] }); i >= 0 && len(matched) > 0 {
-		return 0, fmt.Errorf("%w: table %s has no partitions, so --replace swaps all of this site's rows, and nothing here stands for %s.\n"+
-			"  To correct one load alone: drop that one (`braid loads %[2]s` lists them), and load its files again.\n"+
-			"  To replace them all: give the files of every load, and first drop those loads that are to go, as with `braid drop --table %[2]s --load %[4]s`",
-			ErrInvalid, c.table, wiped[i].describe(), wiped[i].load.ID)
-	}
-	return files, cmp.Or(c.refuseSomeFiles(wiped, corrected), c.refuseSomeBranches(reverse))
-}
-
-func branchOf(file string) uint32 {
-	if file == "" {
-		return 0
-	}
-	plain := slices.DeleteFunc(strings.Split(path.Dir(file), "/"), func(folder string) bool { return strings.Contains(folder, "=") })
-	return crc32.ChecksumIEEE([]byte(strings.Join(plain, "/")))
-}
-
-// refuseSomeBranches stops a replacement that is given one of the folders which its partitions were loaded from, and would wipe out the
-// files of another. Such folders often name their files alike, so a name that the given folder had too stands for nothing.
-// Reverse compares the files to be replaced, in their order, with the offered ones.
-func (c *comparison) refuseSomeBranches(reverse *comparison) error {
-	given, taken := map[uint32]bool{}, map[clue]bool{}
-	for _, s := range c.Sources {
-		given[s.Fingerprint.Branch] = true
-	}
-	for _, f := range c.replacing {
-		if given[f.Fingerprint.Branch] {
-			taken[clue{f.Partition, f.Fingerprint.Name}] = true
-		}
-	}
-	if len(taken) == 0 || c.DropUnmatched {
+// refuseNewerRows stops a replacement that would take out rows which came after its command began, unless it has their very files.
+// A command may begin several loads, and may search and read for hours before the first, so it is not enough that each load checks at its commit.
+func (c *comparison) refuseNewerRows(h history) error {
+	if c.Run.Announcement == "" {
 		return nil
 	}
-	for i, f := range c.replacing {
-		s := &reverse.Sources[i]
-		if given[s.Fingerprint.Branch] || s.Fingerprint.Empty || reverse.byPlace[placeOf(*s)] != nil {
-			continue
-		}
-		if version, how := reverse.earlierVersion(s); version == nil || how == sameName && taken[clue{s.Partition, s.Fingerprint.Name}] {
-			return fmt.Errorf("%w: --replace swaps all of this site's rows in %s, which came from more folders than these, and nothing here stands for %s.\n"+
-				"  To keep the other folders' rows: give those folders too.\n"+
-				"  If their rows are to go: add --drop-unmatched", ErrInvalid, partitionWords(c.namedFor(f.Partition)), f.describe())
+	// An id may have a version from well before its command, since it is made without the leader.
+	began := versionIn(c.Run.Announcement)
+	if announcement, open := h.load(c.Run.Announcement); open {
+		began = announcement.created
+	}
+	for _, f := range c.replacing {
+		if f.load.first() > began && !f.Fingerprint.Empty && (f.offered == nil || !c.readAlike(f)) {
+			return addedMeanwhile(f.unit())
 		}
 	}
 	return nil
 }
 
-// refuseSomeFiles stops a replacement that would wipe out a file in a partition where it corrects another. A job such as Spark's that is run
-// again leaves files of all new names, in the old ones' folder or no fewer than they, and some of those resemble old files only by chance.
-func (c *comparison) refuseSomeFiles(wiped []*loadedFile, corrected map[string]bool) error {
-	names, folders := map[clue]bool{}, map[uint64]bool{}
-	for _, s := range c.Sources {
-		names[clue{s.Partition, s.Fingerprint.Name}], folders[s.Fingerprint.Folder] = true, true
-	}
-	keepsName := func(f *loadedFile) bool {
-		return f.Fingerprint.Name != 0 && names[clue{f.Partition, f.Fingerprint.Name}]
-	}
-	rerun := !folders[0] && !slices.ContainsFunc(c.replacing, func(f *loadedFile) bool {
-		return keepsName(f) || !folders[f.Fingerprint.Folder] && len(c.Sources) < len(c.replacing)
-	})
-	i := slices.IndexFunc(wiped, func(f *loadedFile) bool { return corrected[c.namedFor(f.Partition)] && !keepsName(f) })
-	if i < 0 || rerun || c.DropUnmatched {
-		return nil
-	}
-	return fmt.Errorf("%w: --replace swaps all of this site's rows in %s. Some of its files have a new version here, but nothing here stands for %s.\n"+
-		"  To correct only some files: give all the files of the partition, the unchanged ones too.\n"+
-		"  If the other files' rows are to go: add --drop-unmatched", ErrInvalid, partitionWords(c.namedFor(wiped[i].Partition)), wiped[i].describe())
-}
-
-// namedFor gives the widest of the partitions that a replacement names which covers one.
-func (c *comparison) namedFor(partition string) string {
-	for _, name := range slices.Concat(lineage(partition)[1:], []string{partition}) {
-		if _, named := slices.BinarySearch(c.Replace, name); named {
-			return name
-		}
-	}
-	return partition
+func addedMeanwhile(rival LoadPartition) error {
+	return fmt.Errorf("this replacement is %w: %s added rows to %s while it ran; run it again, with that load's files if they are to stay",
+		ErrFenced, rival.Load, partitionWords(rival.Partition))
 }
 
 // foreseeReplacement checks a replacement before its files are converted, and says what it will do.
@@ -282,17 +198,23 @@ func (t Table) checkReplace(load Load, replace []string) error {
 	return t.refuseEmpty(load, replaced)
 }
 
-// refuseEmpty refuses a replacement that has no rows, or none for a partition which it names and which has some.
+// refuseEmpty refuses a replacement that has no rows, or none for a partition which it names and which has some. Without DropUnmatched, that
+// goes for a partition below those too. A file may turn out to have no rows only when it is converted, so the commit asks again.
 func (t Table) refuseEmpty(load Load, replaced scope) error {
-	filled := scope{}
+	hasRows, filled := scope{}, scope{}
 	for _, p := range load.Partitions {
 		for _, name := range lineage(p.Name) {
-			filled[name] = replaced[name] && (filled[name] || p.Rows > 0)
+			hasRows[name] = hasRows[name] || p.Rows > 0
+			filled[name] = replaced[name] && hasRows[name]
 		}
+	}
+	isEmptied := func(p Partition) bool {
+		has, offered := hasRows[p.Name]
+		return p.Rows > 0 && (!filled.covers(p.Name) || offered && !has && !load.Pending.DropUnmatched)
 	}
 	name, empty := load.Partitions[0].Name, load.Sum().Rows == 0
 	for _, old := range t.within(load.Site, replaced) {
-		if i := slices.IndexFunc(old.Partitions, func(p Partition) bool { return p.Rows > 0 && !filled.covers(p.Name) }); i >= 0 {
+		if i := slices.IndexFunc(old.Partitions, isEmptied); i >= 0 {
 			name, empty = old.Partitions[i].Name, true
 		}
 	}

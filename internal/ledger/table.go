@@ -105,6 +105,8 @@ type Load struct {
 	RowMarks []uint32 `cbor:"RowMarks,omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
 	Replacing bool `cbor:"Replacing,omitempty"`
+	// Appended says that some of its files would have been refused without --append.
+	Appended bool `cbor:"34,keyasint,omitempty"`
 	// Names has the lowest few hashes of its files' names, once it is committed.
 	Names []uint32 `cbor:"Names,omitempty"`
 	// Run is the command that began it, while it is open.

@@ -31,6 +31,8 @@ type notice struct {
 	found   finder
 	command *api.LoadCommand
 	release context.CancelFunc
+	// again says that the command has succeeded once, and runs again only to make good another's failure.
+	again bool
 	// telling sends what the search has found, while the command goes on.
 	telling errgroup.Group
 	// told has the partitions of the last notice, and narrows says that the search may free some that the arguments named.
@@ -40,7 +42,7 @@ type notice struct {
 
 // announce makes jobs wait until end is called. It asks the site for an id, unless it is given one.
 func announce(ctx context.Context, c *client.Client, spec Spec, id string) (n *notice, err error) {
-	n = &notice{client: c, table: spec.Table, found: finder{text: spec.Text}, command: &api.LoadCommand{Id: id, Loader: spec.Loader, Appends: spec.Append, Replaces: spec.Replace}}
+	n = &notice{client: c, again: id != "", table: spec.Table, found: finder{text: spec.Text}, command: &api.LoadCommand{Id: id, Loader: spec.Loader, Appends: spec.Append, Replaces: spec.Replace}}
 	for _, path := range spec.Paths {
 		path, err := filepath.Abs(path)
 		if err != nil {

@@ -55,7 +55,7 @@ type Spec struct {
 	Append, SkipLoaded bool
 	// Replace swaps the site's rows of the partitions that the paths name for the files' rows.
 	Replace bool
-	// DropUnmatched lets it do so although only some of the old files have a new version.
+	// DropUnmatched lets it do so although some of the old files have no new version.
 	DropUnmatched bool
 	// Loader names the commands that see the same files at the same paths; see DefaultLoader. A command without one makes good
 	// only the failed loads whose very files it loads.
@@ -331,7 +331,7 @@ func (l *loader) malformed(ctx context.Context, sources []*source) error {
 }
 
 func (l *loader) add(ctx context.Context, sources []*source) (err error) {
-	if err := l.refuseExcludedRows(l.open.UnmatchedFiles); err != nil {
+	if err := cmp.Or(l.refuseExcludedRows(l.open.UnmatchedFiles), l.announced.refuseSecondReplacement(l.open.ReplacedRows)); err != nil {
 		return err
 	}
 	if err := refuseMoved(sources, l.open.Lookalikes, l.Text.Format); err != nil {

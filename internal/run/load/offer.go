@@ -90,6 +90,15 @@ func (spec Spec) refuseExcludedRows(unmatched int64) error {
 		"to keep their rows, give those files too, or name only the partitions to replace; if their rows are to go, add --drop-unmatched", unmatched)
 }
 
+// refuseSecondReplacement stops a command's second run from taking out any rows. The site dates that run by its own announcement, so
+// it would not spare a load that was confirmed between the two.
+func (n *notice) refuseSecondReplacement(rows int64) error {
+	if !n.again || rows == 0 {
+		return nil
+	}
+	return misfit("the replacement was made, but its files or its partitions changed before this command ended; if the files should replace what the table has now, run it again")
+}
+
 // partitionFolder finds the folder that holds all the files of a file's partition. That is the innermost of those that give
 // it the partition or, if there are plain folders on the way, as in day=1/north/hour=5, the one around those.
 func partitionFolder(s *source) (folder string, found bool) {
