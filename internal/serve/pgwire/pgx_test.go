@@ -235,7 +235,9 @@ func hostileQueries(t *testing.T, c *labtest.Cluster) {
 		"WITH d AS (DELETE FROM pg_class RETURNING *) FROM pg_type": "may not change anything",
 		"SELECT set_config('TimeZone', 'UTC', false) FROM pg_class": "use SET",
 		"FROM pg_class, range(100000000)":                           "may give 8 MiB",
-		"SELECT repeat(version(), 100000000)":                       "memory",
+		// Filling the memory takes about as much CPU time as is allowed. The catalog's own test has each limit alone.
+		"SELECT repeat(version(), 100000000)":                                 "on this query; simplify it (SQLSTATE 54000)",
+		"SELECT version(), bit_xor(hash(range)) FROM range(1000000000000000)": "of CPU time on this query; simplify it (SQLSTATE 54000)",
 		// These are too much for the node and so become jobs, which this user may not start.
 		"FROM range(100000000)": "lacks the role",
 		"WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL FROM r) SELECT count(*) FROM r": "lacks the role",
