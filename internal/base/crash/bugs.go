@@ -58,8 +58,7 @@ func (b Bug) Remove(dir, place string) error { return os.Remove(b.file(dir, plac
 
 // Struck reports whether a process has met the bug.
 func (b Bug) Struck(dir, place string, pid int) bool {
-	_, err := os.Stat(fmt.Sprint(b.file(dir, place), ".", pid))
-	return err == nil
+	return exists(fmt.Sprint(b.file(dir, place), ".", pid))
 }
 
 func (b Bug) file(dir, place string) string { return filepath.Join(dir, place+"."+string(b)) }

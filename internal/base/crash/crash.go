@@ -4,7 +4,7 @@
 // Points do nothing unless $BRAID_CRASH_DIR names a folder. A test arms a point
 // by making a file of its name there. The first process to reach the point
 // renames the file, which tells the test who was hit, and signals itself. A test
-// can also plant a Bug there, which stays until it is removed.
+// can also put a Hold or plant a Bug there, which stay until they are removed.
 package crash
 
 import (
@@ -25,10 +25,14 @@ var dir = os.Getenv(DirEnv)
 type Point string
 
 // Reach marks the step.
-func (p Point) Reach() {
+func (p Point) Reach() { p.ReachFor("") }
+
+// ReachFor is Reach for a step that says whose work it is, so that a Hold can let others' work pass.
+func (p Point) ReachFor(subject string) {
 	if dir == "" {
 		return
 	}
+	p.hold(dir, os.Getpid()).wait(subject)
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 		if armed := p.file(dir, signal); os.Rename(armed, fmt.Sprint(armed, ".", os.Getpid())) == nil {
 			syscall.Kill(os.Getpid(), signal)
@@ -50,10 +54,7 @@ func (p Point) Arm(dir string, signal syscall.Signal) (Trap, error) {
 }
 
 // Armed reports whether the trap is still waiting.
-func (t Trap) Armed() bool {
-	_, err := os.Stat(string(t))
-	return err == nil
-}
+func (t Trap) Armed() bool { return exists(string(t)) }
 
 // Disarm returns the process that the trap caught, or 0 if it caught none.
 func (t Trap) Disarm() (pid int) {

@@ -41,3 +41,15 @@ const (
 	SurplusConfirmed Point = "surplus-confirmed" // the survivors have, and the lead has not told the victim
 	SurplusUndeleted Point = "surplus-undeleted" // the victim has accepted the task, and still has the file
 )
+
+// Steps of a running job, at which tests hold it.
+const (
+	PieceUnsent  Point = "piece-unsent"  // a node has the task of sending a piece to another site, and has sent none of it
+	BeforeReread Point = "before-reread" // a driver has given up waiting for a site, and has not looked for other copies
+)
+
+// TaskBegun is when a node has accepted a task of a kind, such as "map", and has done none of it. The subject is the task's owner.
+func TaskBegun(kind string) Point { return Point(kind + "-begun") }
+
+// TaskEnded is when it has run the task and kept its outputs, and the task still has its slot.
+func TaskEnded(kind string) Point { return Point(kind + "-ended") }

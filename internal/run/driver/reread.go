@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"braid/internal/base/crash"
 	"braid/internal/base/piece"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
@@ -164,6 +165,7 @@ func howToRemake(j ledger.Job, input string) string {
 // reread starts the job again if all of its input can be had, and some of it at other sites
 // than now. It reports whether the part that the job waits for is at no site.
 func (a *attempt) reread(trouble trouble, waited time.Duration) (gone bool, err error) {
+	crash.BeforeReread.Reach()
 	book := a.term.Ledger
 	j, err := book.Job(a.ctx, a.record.ID)
 	if err != nil {

@@ -41,8 +41,12 @@ func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead
 	var err error
 	var unsent int64
 	var cpu time.Duration
+	crash.TaskBegun(t.Op.String()).ReachFor(string(t.Owner))
 	switch t.Op {
 	case lead.Send:
+		if t.Product != nil && t.Product.Label.Kind == lead.Piece {
+			crash.PieceUnsent.ReachFor(string(t.Owner))
+		}
 		var carried atomic.Int64
 		err = s.send(ctx, t, borrower, &carried)
 		unsent = t.Bytes() - carried.Load()
@@ -60,6 +64,7 @@ func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead
 	}
 	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
 	if err == nil {
+		crash.TaskEnded(t.Op.String()).ReachFor(string(t.Owner))
 		return lead.Outcome{Task: t.ID, Unsent: unsent, CPU: cpu, Remembered: t.Recipe != nil && s.cache.has(*t.Recipe)}
 	}
 	// A link that is down says so once, and not for each try of each of its parcels.
