@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/base/crash"
 	"braid/internal/base/piece"
 	"braid/internal/kernel/confine"
 	"braid/internal/lab/cluster"
@@ -58,6 +59,7 @@ func TestPiecesOfAnotherRunThatAreFoundAfterARestartDoNotCount(t *testing.T) {
 	c.Load("a", "t", "SELECT hash(range) FROM range(0, 100000)")
 	c.Load("b", "t", "SELECT hash(range) FROM range(100000, 400000)")
 	mapper := `awk -v seed=$(date +%N) 'BEGIN { srand(seed) } { print int(rand() * 1e6) "\t" $0 }'`
+	c.Hold(crash.BeforePublish) // until the nodes restart, so the job cannot end before the kill
 	job, err := c.At("a").Submit(c.Context(), &api.SubmitRequest{Name: "shuffled", Program: &api.Program{Table: "t", Mapper: mapper}})
 	c.Must(err)
 	a, b := c.Nodes("a")[0], c.Nodes("b")[0]

@@ -2,12 +2,12 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"braid/api"
+	"braid/internal/base/crash"
 	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
@@ -15,8 +15,7 @@ import (
 )
 
 // startChain has the data at a and b, whose only quick way to each other is through c and then d.
-// Its rollup needs several seconds of those links, so a fault finds most groups unfinished.
-func startChain(t *testing.T, events ...string) (*labtest.Cluster, *api.Job) {
+func startChain(t *testing.T, events ...string) *labtest.Cluster {
 	sites := labtest.Sites(4, 1)
 	links := scenario.FullMesh(sites, 2, 10)
 	for i, l := range links {
@@ -31,8 +30,11 @@ func startChain(t *testing.T, events ...string) (*labtest.Cluster, *api.Job) {
 	for _, event := range events {
 		c.Fault(event)
 	}
-	return c, c.Submit("a", "SELECT k, bit_xor(v) AS digest FROM t GROUP BY k")
+	return c
 }
+
+// chainRollup needs several seconds of the chain's links.
+const chainRollup = "SELECT k, bit_xor(v) AS digest FROM t GROUP BY k"
 
 // These are what an analyst's script would take from explain --json.
 type (
@@ -68,30 +70,14 @@ func lastStage(c *labtest.Cluster, job *api.Job) (stage shownStage) {
 	return stage
 }
 
-// unfinished waits for a group that is under way, and for which pick names c or d.
-func unfinished(t *testing.T, c *labtest.Cluster, job *api.Job, pick func(shownGroup) []string) (site string) {
-	labtest.Eventually(t, func() error {
-		stage := lastStage(c, job)
-		if len(stage.Groups) > 0 && !slices.ContainsFunc(stage.Groups, func(g shownGroup) bool { return !g.Done }) {
-			t.Fatal("the job ended before the fault could be aimed")
-		}
-		for _, g := range stage.Groups {
-			for _, site = range pick(g) {
-				if !g.Done && site >= "c" {
-					return nil
-				}
-			}
-		}
-		return errors.New("there is no such group")
-	})
-	return site
-}
-
 func TestAJobOutlivesARelayThatDies(t *testing.T) {
 	t.Parallel()
-	c, job := startChain(t)
-	relay := unfinished(t, c, job, func(g shownGroup) []string { return g.Via })
+	c := startChain(t)
+	relaying := c.Hold(crash.PieceUnsent, "c", "d") // which have no rows of their own
+	job := c.Submit("a", chainRollup)
+	relay := string(relaying.Await().Name.Site())
 	c.Fault("kill: " + relay)
+	relaying.Release()
 	stranded := func(g shownGroup) bool { return !g.Done && slices.Contains(g.Via, relay) }
 	if !slices.ContainsFunc(lastStage(c, job).Groups, stranded) {
 		t.Errorf("%s was relaying nothing when it died", relay)
@@ -102,9 +88,12 @@ func TestAJobOutlivesARelayThatDies(t *testing.T) {
 func TestGroupsMoveWhileTheirReducerIsDark(t *testing.T) {
 	t.Parallel()
 	// With a and b slow to reach, the middle is the place to reduce.
-	c, job := startChain(t, "link: [c, a], mbps: 1, one_way: true", "link: [d, b], mbps: 1, one_way: true")
-	dark := unfinished(t, c, job, func(g shownGroup) []string { return []string{g.Reducer} })
+	c := startChain(t, "link: [c, a], mbps: 1, one_way: true", "link: [d, b], mbps: 1, one_way: true")
+	reducing := c.Hold(crash.TaskBegun("reduce"), "c", "d")
+	job := c.Submit("a", chainRollup)
+	dark := string(reducing.Await().Name.Site())
 	c.Fault("cut: " + dark)
+	reducing.Release()
 	c.Check(job)
 	stage := lastStage(c, job)
 	left := func(m shownMove) bool { return m.From == dark }

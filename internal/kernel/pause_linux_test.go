@@ -100,12 +100,12 @@ func TestARequestDoesNotWaitForATaskThatNeverEnds(t *testing.T) {
 	equal(t, <-hog.ended, context.Canceled)
 }
 
-func TestAPauseStopsAllOfACommandAndIsNotItsSilence(t *testing.T) {
+// The task's own process, which counts the command's silence, stops too. See confine's TestAPauseIsNotACommandsSilence.
+func TestAPauseStopsAllOfACommandAndItsTask(t *testing.T) {
 	tier.Slow(t)
-	const patience = 2 * time.Second
 	r := newRig(t, Config{Programs: true})
 	// The command's last process has a session of its own, and lasts until the test ends it.
-	mapper := r.startPausable(r.withMapper("unchecked setsid -w sleep 3600 || cat", patience))
+	mapper := r.startPausable(r.withMapper("unchecked setsid -w sleep 3600 || cat", time.Hour))
 	last := mapper.pid
 	eventually(t, "the command sleeps", func() bool {
 		last = mapper.pid
@@ -120,7 +120,6 @@ func TestAPauseStopsAllOfACommandAndIsNotItsSilence(t *testing.T) {
 	eventually(t, "all its processes are stopped", allStopped)
 	check(t, syscall.Kill(last, syscall.SIGCONT))
 	eventually(t, "one that was continued is stopped again", allStopped)
-	time.Sleep(patience + patience/4)
 	check(t, syscall.Kill(last, syscall.SIGKILL))
 	mapper.Set(false)
 	check(t, <-mapper.ended)

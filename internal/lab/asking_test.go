@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/base/crash"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
@@ -29,44 +30,27 @@ func TestAskingFirstSendsFewerBytesAndTheSameRows(t *testing.T) {
 	}
 
 	// Faults strike when the first group has its verdict, and when the first has its values. Others are then at every earlier step.
-	judged, rebuilt, job := nextTask(t, c, "judge"), nextTask(t, c, "rebuild"), c.Submit("a", sql)
-	judged()
-	c.Fault("kill: b/0")()
-	rebuilt()
-	mend := c.Fault("cut: c")
+	var mend func()
+	job := strikeWhileAsking(c, sql, func() { c.Fault("kill: b/0")() }, func() { mend = c.Fault("cut: c") })
 	time.Sleep(6 * time.Second) // a site is dark after four, and its groups move
 	mend()
 	c.Check(job)
 
-	judged, rebuilt, job = nextTask(t, c, "judge"), nextTask(t, c, "rebuild"), c.Submit("a", sql)
-	judged()
-	c.Fault("link: [a, d], mbps: 0, one_way: true")
-	rebuilt()
-	c.Must(cluster.Each(c.Nodes(""), (*cluster.Node).Kill))
-	c.Must(cluster.Each(c.Nodes(""), (*cluster.Node).Restart))
-	c.Check(job)
+	c.Check(strikeWhileAsking(c, sql, func() { c.Fault("link: [a, d], mbps: 0, one_way: true") }, func() {
+		c.Must(cluster.Each(c.Nodes(""), (*cluster.Node).Kill))
+		c.Must(cluster.Each(c.Nodes(""), (*cluster.Node).Restart))
+	}))
 }
 
-// nextTask returns a function that waits until a, c or d has run one more task of this kind than by now.
-func nextTask(t *testing.T, c *labtest.Cluster, kind string) (await func()) {
-	count := func() (runs float64) {
-		for _, site := range []string{"a", "c", "d"} {
-			scraper, err := c.Nodes(site)[0].NewScraper()
-			c.Must(err)
-			values, err := scraper.Read(c.Context(), "/metrics")
-			c.Must(err)
-			scraper.Close()
-			runs += values[fmt.Sprintf("braid_task_runs_total{kind=%q}", kind)]
-		}
-		return runs
-	}
-	before := count()
-	return func() {
-		labtest.Eventually(t, func() error {
-			if count() == before {
-				return fmt.Errorf("no %s task has run", kind)
-			}
-			return nil
-		})
-	}
+// strikeWhileAsking submits a job. One fault comes before any verdict is answered, and one before a, c or d has used any answer.
+func strikeWhileAsking(c *labtest.Cluster, sql string, atVerdict, atValues func()) *api.Job {
+	delivering, rebuilding := c.Hold(crash.TaskBegun("deliver")), c.Hold(crash.TaskBegun("rebuild"), "a", "c", "d")
+	job := c.Submit("a", sql)
+	delivering.Await()
+	atVerdict()
+	delivering.Release()
+	rebuilding.Await()
+	atValues()
+	rebuilding.Release()
+	return job
 }

@@ -57,6 +57,8 @@ type flakyKV struct {
 	calls  atomic.Int64
 	rounds atomic.Int64 // calls that need the leader
 	read   atomic.Int64 // bytes of values
+	// trips is the length of the longest chain of calls in which each was sent after the last was answered.
+	trips atomic.Int64
 	// delay is added to every call, as a link would.
 	delay time.Duration
 	// overtake, if set, runs before each write is sent, as others would while it crossed a link.
@@ -99,6 +101,8 @@ func (t *flakyTxn) Else(ops ...clientv3.Op) clientv3.Txn {
 }
 
 func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
+	before := t.kv.trips.Load()
+	defer t.kv.trips.CompareAndSwap(before, before+1)
 	time.Sleep(t.kv.delay)
 	if stale := t.kv.stale.Swap(nil); stale != nil {
 		return stale, nil

@@ -145,9 +145,11 @@ func TestAThousandTablesAreListedAndForgetASiteOverALongLink(t *testing.T) {
 		func(ctx context.Context) error { return errOf(far.Tables(ctx)) },
 		func(ctx context.Context) error { return far.ForgetSite(ctx, "b") },
 	} {
-		ctx, cancel := context.WithTimeout(f.ctx, 45*time.Second)
-		f.is(command(ctx), nil)
-		cancel()
+		before := far.kv.trips.Load()
+		f.is(command(f.ctx), nil)
+		if trips := far.kv.trips.Load() - before; trips > 60 { // a quarter of a minute over this link
+			t.Errorf("a command took %d round trips in sequence", trips)
+		}
 	}
 	before := far.kv.calls.Load()
 	all := ok(far.Tables(f.ctx))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/api"
+	"braid/internal/base/crash"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
 	"braid/internal/lab/scenario"
@@ -119,7 +120,11 @@ func aCheapScanPassesALargeJob(t *testing.T, c *labtest.Cluster) {
 	}
 	scan(0)
 	batches := *diskSplits / len(c.Sites)
+	mapping := c.Hold(crash.TaskBegun("map"))
 	large := c.Submit("a", inflate(*diskMB<<20*3/4, batches, 100))
+	// However late the scan comes, the large job still has its room. So a scan that waits for it never ends.
+	defer c.HoldJob(large, crash.TaskBegun("combine")).Release()
+	mapping.Release()
 	client := c.At("a")
 	labtest.Eventually(t, func() error {
 		status, err := client.Status(c.Context(), large.Id)

@@ -4,57 +4,34 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"braid/api"
 	"braid/internal/base/crash"
 	"braid/internal/base/piece"
-	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
 
-// submitAsASiteGoesDark submits the job "second", and waits until its status matches a pattern. The driver's node stops as the
-// job is recorded, and goes on when the other site is dark. So it has not noticed that when it pins the job.
-func submitAsASiteGoesDark(t *testing.T, c *labtest.Cluster, traps string, driver, dark piece.Site, sql, until string) {
-	stopBirths(c, c.Nodes(string(dark))[0]) // a small job begins as it is recorded, and the site must not map its part before it is paused
-	trap, err := crash.JobSubmitted.Arm(traps, syscall.SIGSTOP)
-	c.Must(err)
-	submit := c.Command(c.Context(), driver, "submit", "--name", "second", sql)
-	c.Must(c.Within(driver, submit.Start))
-	labtest.Eventually(t, func() error {
-		if trap.Armed() {
-			return errors.New("the job has not been submitted")
-		}
-		return nil
-	})
-	c.Fault("pause: " + string(dark) + "/0")
-	stopped := trap.Disarm()
-	labtest.Eventually(t, func() error { // again and again, since it may not have stopped yet
-		c.Must(syscall.Kill(stopped, syscall.SIGCONT))
-		status, err := c.Braid(c.Context(), driver, "status", "second", "--patience", "2s")
-		if !regexp.MustCompile(until).MatchString(status) {
-			return fmt.Errorf("%s%w", status, err)
-		}
-		return nil
-	})
-	c.Must(submit.Wait())
+// submitAsASiteGoesDark submits the job "second", and pauses a site that the job has asked to map, before it has mapped anything.
+func submitAsASiteGoesDark(c *labtest.Cluster, driver, dark piece.Site, sql string) {
+	mapping := c.Hold(crash.TaskBegun("map"), string(dark))
+	c.Do(driver, "submit", "--name", "second", sql)
+	c.Must(mapping.Await().Pause())
 }
 
 func TestAJobReadsAnOutputsOtherCopyWhenItsSiteGoesDark(t *testing.T) {
 	t.Parallel()
-	traps := t.TempDir()
-	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}})
+	c := labtest.Start(t, labtest.Sites(3, 1))
 	c.Load("b", "t", "SELECT range AS n FROM range(100)")
 	c.Do("b", "submit", "--name", "first", "--wait", "SELECT sum(n) AS total FROM t")
 	output, err := c.At("a").Output(c.Context(), "first")
 	c.Must(err)
 	dark, driver := piece.Site(output.Parts[0].Sites[0]), piece.Site(output.Parts[0].Sites[1])
 
-	submitAsASiteGoesDark(t, c, traps, driver, dark, "SELECT total + 1 AS n FROM first", "finished")
+	submitAsASiteGoesDark(c, driver, dark, "SELECT total + 1 AS n FROM first")
+	c.Wait(&api.Job{Id: "second"})
 	status, err := c.At(driver).Status(c.Context(), "second")
 	if c.Must(err); status.Job.State != api.State_FINISHED || !strings.Contains(fmt.Sprint(status.Job.Warnings), "to read its input at other sites than "+string(dark)) {
 		t.Errorf("the job is %v", status.Job)
@@ -74,13 +51,15 @@ func madeAt(c *labtest.Cluster) (first, second piece.Site) {
 
 func TestAJoinGoesOnFromAMadeTablesOtherCopyWithTheRowsThatItPinned(t *testing.T) {
 	t.Parallel()
-	traps := t.TempDir()
-	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}})
+	c := labtest.Start(t, labtest.Sites(3, 1))
 	dark, other := madeAt(c)
 	c.Load(other, "t", "SELECT range AS n FROM range(50)")
-	submitAsASiteGoesDark(t, c, traps, other, dark, "SELECT count(*) AS n FROM t JOIN made USING (n)", "running|finished")
+	rereading := c.Hold(crash.BeforeReread)
+	submitAsASiteGoesDark(c, other, dark, "SELECT count(*) AS n FROM t JOIN made USING (n)")
 	c.Do(other, "drop", "--table", "t")
-	if job := c.Wait(&api.Job{Id: "second"}); !strings.Contains(fmt.Sprint(job.Warnings), "at other sites than "+string(dark)) {
+	rereading.Await()
+	rereading.Release()
+	if job := c.Wait(&api.Job{Id: "second"}); !strings.Contains(fmt.Sprint(job.Warnings), "started again, to read its input at other sites than "+string(dark)) {
 		t.Errorf("the job is %v", job)
 	}
 	if got := c.Do(other, "get", "second", "-"); got != "n\n50\n" {

@@ -161,16 +161,15 @@ func (w *watch) progress() int64 {
 	return read + w.written
 }
 
+const patrolEvery = 50 * time.Millisecond
+
 // patrol counts ticks and not time, so that a paused node blames no command.
-func (w *watch) patrol(memory func() int64, checkFolder func(), done <-chan struct{}) {
-	const tick = 50 * time.Millisecond
-	ticks := time.NewTicker(tick)
-	defer ticks.Stop()
-	for last, idle := int64(-1), time.Duration(0); ; idle += tick {
+func (w *watch) patrol(ticks <-chan time.Time, memory func() int64, checkFolder func(), done <-chan struct{}) {
+	for last, idle := int64(-1), time.Duration(0); ; idle += patrolEvery {
 		select {
 		case <-done:
 			return
-		case <-ticks.C:
+		case <-ticks:
 		}
 		if now := w.progress(); now != last {
 			last, idle = now, 0

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -113,7 +114,7 @@ func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, 
 func (w *watch) follow(cmd *exec.Cmd, folder *os.File, stdout, stderr io.Reader, read func(io.Reader) error) error {
 	done, kept := make(chan struct{}), make(chan struct{})
 	defer close(done)
-	go w.patrol(func() int64 { return proctree.Memory(cmd.Process.Pid) }, func() { w.checkFolder(folder) }, done)
+	go w.patrol(time.Tick(patrolEvery), func() int64 { return proctree.Memory(cmd.Process.Pid) }, func() { w.checkFolder(folder) }, done)
 	go func() {
 		defer close(kept)
 		_, _ = io.Copy(writerFunc(w.keep), stderr)

@@ -3,6 +3,7 @@ package driver
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,6 +110,7 @@ func TestAPinStaysProvisionalWhileASiteKeepsANoticeOfItsTable(t *testing.T) {
 	sure(0, box.Keep(ctx, outbox.PendingNotice{Notice: notice}))
 	j, _ := n.run("FROM t, u")
 	a := n.drive(j)
+	n.awaitAnswer(a, "a")
 	time.Sleep(strangerPatience + 2*lookEvery)
 	if j = sure(n.Ledger.Job(ctx, j.ID)); j.Reported().State != ledger.Waiting || !strings.HasPrefix(a.unanswered().why, "site b") {
 		t.Errorf("the job is %s, and waits since %q", j.Reported().State, a.unanswered().why)
@@ -139,6 +141,7 @@ func TestAFailureOnAProvisionalPinCountsOnlyOnceThatIsFinal(t *testing.T) {
 		t.Fatalf("the job is %s, and holds %v and %v", j.State, j.Pin, j.Kept)
 	}
 	a := n.drive(j)
+	n.awaitAnswer(a, "a")
 	if why := a.unanswered().why; !strings.Contains(why, "site b") || !strings.Contains(why, "a bad row") {
 		t.Errorf("it waits since %q", why)
 	}
@@ -201,6 +204,14 @@ func (n night) expect(sites ...piece.Site) {
 
 // answer lets a node say that its site keeps no notice.
 func (n night) answer(node piece.Node) { outbox.Open(n.cluster.Mesh(node), n.TempDir()).Serve(nil) }
+
+// awaitAnswer waits until a job has heard a site. Until then its status may name that site, and not one that stays silent.
+func (n night) awaitAnswer(a *attempt, site piece.Site) {
+	n.Helper()
+	meshtest.Eventually(n, "site "+string(site)+" is heard", func() bool {
+		return !slices.Contains(a.inquiry.sites, site) || slices.Contains(a.inquiry.answers(), site)
+	})
+}
 
 // tellLate records a notice that site a had kept.
 func (n night) tellLate(run piece.Owner, stage ledger.Stage) {

@@ -82,6 +82,7 @@ func TestASlowWriteHoldsUpOnlyItsOwnFile(t *testing.T) {
 	u, q := d.unpacker(func(answer) {}), newQueue()
 	slow, other := enqueue(q, strings.Repeat("slow", maxBatch), 0, 0), enqueue(q, strings.Repeat("other", maxBatch), 0, 1)
 	must(t, u.apply(q.next(0, 1000)))
+	<-u.open[slow.id].last // or the real write could end after the one that takes its place
 	stuck := make(write)
 	u.open[slow.id].last = stuck
 	behind := q.next(0, maxBatch)

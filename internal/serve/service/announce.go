@@ -40,15 +40,16 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 		defer cancel()
 		return &api.Load{Id: string(s.Ledger.NewRun(briefly, req.Table)), Table: req.Table, Site: req.Site}, nil
 	}
+	patience := cmp.Or(s.AnnouncePatience, announcePatience)
 	if req.Stage == api.LoadStage_LOADED {
 		// Earlier commands' notices come first, so that the answer tells of them. If they are slow, they may hold jobs until the next command.
-		flushing, cancel := context.WithTimeout(ctx, announcePatience)
+		flushing, cancel := context.WithTimeout(ctx, patience)
 		if errors.Is(outbox.Ask(flushing, s.Mesh, s.site, req.Table), outbox.ErrKept) {
 			_ = outbox.Flush(flushing, s.Mesh, s.site, req.Table)
 		}
 		cancel()
 	}
-	briefly, cancel := context.WithTimeout(ctx, announcePatience)
+	briefly, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	user := auth.From(ctx)
 	pendingNotice := outbox.PendingNotice{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{

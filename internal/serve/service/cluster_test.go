@@ -61,6 +61,11 @@ type cluster struct {
 }
 
 func start(t *testing.T, nodes ...piece.Node) *cluster {
+	return startWithPatience(t, time.Hour, nodes...) // so that a slow machine sends no notice to an outbox that does not run
+}
+
+// startWithPatience says how long a loader's notice waits for the ledger before the site keeps it.
+func startWithPatience(t *testing.T, patience time.Duration, nodes ...piece.Node) *cluster {
 	t.Parallel()
 	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, boxes: map[piece.Node]*outbox.Outbox{}, token: client.NewToken()}
 	etcd := ledgertest.Client(t)
@@ -82,8 +87,9 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 		manager := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))
 		store.Serve(m, c.stores[node])
 		c.boxes[node] = outbox.Open(m, t.TempDir())
+		c.boxes[node].CallLimit = time.Hour
 		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Manager: manager, Outbox: c.boxes[node],
-			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask})
+			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask, AnnouncePatience: patience})
 	}
 	return c
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -218,7 +219,17 @@ func TestALateCopyOfADropSparesWhatWasLoadedSince(t *testing.T) {
 }
 
 func TestALoadOfVeryManyFilesCanBeAnnounced(t *testing.T) {
-	c := start(t, "a/0")
+	announceVeryManyFiles(t, start(t, "a/0"))
+}
+
+func TestALoadOfVeryManyFilesCanBeAnnouncedThroughTheOutbox(t *testing.T) {
+	tier.Slow(t)
+	c := startWithPatience(t, time.Nanosecond, "a/0")
+	c.deliver()
+	announceVeryManyFiles(t, c)
+}
+
+func announceVeryManyFiles(t *testing.T, c *cluster) {
 	must(c.load("a", "t", days(t, 1)))
 	at := c.admin("a")
 	given := must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t"})).Load
@@ -227,8 +238,6 @@ func TestALoadOfVeryManyFilesCanBeAnnounced(t *testing.T) {
 		found.Files = append(found.Files, &api.FoundFile{Path: 1 + i, Stamp: 1 + i})
 	}
 	must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t", Command: &api.LoadCommand{Id: given.Id}, Stage: api.LoadStage_GAVE_UP, Found: []*api.FoundPartition{found}}))
-	// On a slow machine the site keeps so large a notice first. Jobs wait for that in the same way.
-	c.deliver()
 	must(0, outbox.Flush(c.ctx, c.Mesh("a/0"), "a", "t"))
 	if failures := must(c.ledger.Table(c.ctx, "t")).Failures("a"); len(failures) != 1 || !slices.Equal(failures[0].Partitions, []string{"day=7"}) {
 		t.Errorf("the failures are %+v", failures)

@@ -67,6 +67,8 @@ type Config struct {
 	Selector *direct.Selector
 	// Outbox keeps what loaders announce while the ledger is out of reach.
 	Outbox *outbox.Outbox
+	// AnnouncePatience, if set, replaces announcePatience, so that a test can choose which way a notice goes.
+	AnnouncePatience time.Duration
 	// BackUp writes a copy of the ledger.
 	BackUp func(context.Context, io.Writer) error
 	// Programs says whether this node runs users' programs.

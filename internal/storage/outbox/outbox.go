@@ -82,6 +82,9 @@ func (r Refusal) Error() string { return r.Err.Error() }
 
 // An Outbox is one node's.
 type Outbox struct {
+	// CallLimit is how long another node of the site may take to answer. Set it before the outbox is used, if at all.
+	CallLimit time.Duration
+
 	mesh   *mesh.Mesh
 	dir    string
 	record func(context.Context, PendingNotice) error
@@ -103,7 +106,7 @@ type Outbox struct {
 
 // Open reads the notices that an earlier run of the node has left in a folder.
 func Open(m *mesh.Mesh, dir string) *Outbox {
-	o := &Outbox{mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
+	o := &Outbox{CallLimit: callLimit, mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
 	o.opened, o.scarce = time.Now(), map[string][]piece.Node{}
 	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
 	for _, path := range paths {
@@ -174,7 +177,7 @@ func (o *Outbox) copyOut(ctx context.Context, pendingNotice PendingNotice, keepe
 		if len(keepers) == copies || slices.Contains(keepers, node) {
 			continue
 		}
-		if _, err := call[PendingNotice, bool](ctx, o.mesh, node, keepMethod, &pendingNotice); err != nil {
+		if _, err := call[PendingNotice, bool](ctx, o, node, keepMethod, &pendingNotice); err != nil {
 			failure = err
 		} else {
 			keepers = append(slices.Clip(keepers), node)
@@ -204,12 +207,12 @@ func (o *Outbox) spread(ctx context.Context) {
 	}
 }
 
-func call[Req, Res any](ctx context.Context, m *mesh.Mesh, node piece.Node, method string, req *Req) (*Res, error) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
+func call[Req, Res any](ctx context.Context, o *Outbox, node piece.Node, method string, req *Req) (*Res, error) {
+	ctx, cancel := context.WithTimeout(ctx, o.CallLimit)
 	defer cancel()
-	ctx, stop := m.WhileAlive(ctx, node)
+	ctx, stop := o.mesh.WhileAlive(ctx, node)
 	defer stop()
-	return mesh.Call[Req, Res](ctx, m, node, method, req)
+	return mesh.Call[Req, Res](ctx, o.mesh, node, method, req)
 }
 
 func (o *Outbox) store(pendingNotice PendingNotice) error {
@@ -359,7 +362,7 @@ func (o *Outbox) askNodes() (backlog, error) {
 	var silent []piece.Node
 	for _, node := range slices.DeleteFunc(live, func(node piece.Node) bool { return node == o.mesh.Self() }) {
 		asking.Go(func() error {
-			theirs, err := call[bool, backlog](context.Background(), o.mesh, node, listMethod, new(true))
+			theirs, err := call[bool, backlog](context.Background(), o, node, listMethod, new(true))
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
