@@ -27,7 +27,7 @@ func TestDefinitions(t *testing.T) {
 	c.Load("b", "shipments", "SELECT 'LOS-OSA' AS route, 120::BIGINT AS kg, DATE '2027-01-04' AS day")
 	adapter, err := filepath.Abs("../../../adapters/dbt-braid")
 	c.Must(err)
-	for script, tool := range map[string]string{"dbt": "dbt", "statements": "psql"} {
+	for script, tool := range map[string]string{"dbt": "dbt", "statements": "psql", "circles": "psql"} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			labtest.Tool(t, tool)

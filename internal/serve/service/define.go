@@ -261,7 +261,7 @@ func (d *definer) check(ctx context.Context, made *ledger.Definition) error {
 	}
 	d.spec.Consulted = spec.Consulted
 	if slices.ContainsFunc(spec.Uses, func(use ledger.Use) bool { return use.Key == d.Key() }) {
-		return refuse("%s %s would be defined in terms of itself; give the new one another name", d.Kind, d.Key())
+		return refuseCircle(d.Kind, d.Key())
 	}
 	query, err := p.gather(ctx, spec)
 	if err != nil {
@@ -297,7 +297,7 @@ func (d *definer) rename(ctx context.Context, old ledger.Definition) (j ledger.J
 	} else if found[0].Exists() {
 		return j, refuse("Catalog Error: %s %s already exists; drop it first", found[0].Kind, key)
 	}
-	if err := cmp.Or(checkNewName(old.Kind, d.NewName), d.checkNotOther(ctx, key)); err != nil {
+	if err := cmp.Or(checkNewName(old.Kind, d.NewName), d.checkNotOther(ctx, key), d.checkNoCircle(ctx, old, key)); err != nil {
 		return j, err
 	}
 	if err := claimWith(ctx, d.service, &d.spec, claimOf(key)); err != nil {
@@ -305,6 +305,28 @@ func (d *definer) rename(ctx context.Context, old ledger.Definition) (j ledger.J
 	}
 	change.Delete = new(old.Key())
 	return d.apply(ctx, change)
+}
+
+// checkNoCircle refuses to give a view a name that it reads, itself or through others. The view could never be read again,
+// and whoever had set a table aside to free that name would take the rename's success as leave to drop it.
+func (d *definer) checkNoCircle(ctx context.Context, view ledger.Definition, newKey ddl.Key) error {
+	if view.Kind != ddl.View {
+		return nil
+	}
+	spec, p := d.spec, &preparer{d.service, d.from, maxForesight}
+	spec.Expanded, spec.SearchPath = view.Query, append([]string{view.Schema}, spec.SearchPath...)
+	if err := p.expand(ctx, &spec, nil); err != nil {
+		return err
+	}
+	sought := spec.Consulted[len(d.spec.Consulted):]
+	if d.spec.Consulted = spec.Consulted; slices.ContainsFunc(sought, func(use ledger.Use) bool { return use.Key == newKey }) {
+		return refuseCircle(view.Kind, newKey)
+	}
+	return nil
+}
+
+func refuseCircle(kind ddl.Kind, key ddl.Key) error {
+	return refuse("%s %s would be defined in terms of itself; give the new one another name", kind, key)
 }
 
 func (d *definer) apply(ctx context.Context, change ledger.Change) (ledger.Job, error) {

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
@@ -170,7 +169,7 @@ func (d *database) fill(relations []Relation, path []string) error {
 		oid := oids.of(r.Schema + "." + r.Name)
 		rows = append(rows, relation{oid, r, len(r.Columns)})
 		for i, c := range value.Columns(r.Columns) {
-			columns = append(columns, column{oid, c.OID(), i + 1, c.Name, remark(r.Columns[i].Type, c), c.Modifier})
+			columns = append(columns, column{oid, c.OID(), i + 1, c.Name, remark(r.Columns[i].Type), c.Modifier})
 		}
 	}
 	setPath := "SET VARIABLE search_path = " + sqltext.List(append([]string{"pg_catalog"}, path...))
@@ -181,12 +180,16 @@ func (d *database) fill(relations []Relation, path []string) error {
 	return nil
 }
 
-// remark gives a column's true type as its comment, if a query must treat it otherwise than the type that clients see.
-func remark(duck string, c value.Column) string {
-	if c.Element.Name == "json" && duck != "JSON" || c.Element.Name == "text" && !strings.HasPrefix(duck, "VARCHAR") {
-		return duck
+// sameInPostgres matches the types whose name in the catalog means that very type in a cast.
+var sameInPostgres = regexp.MustCompile(`^(JSON|(BOOLEAN|BLOB|UUID|VARCHAR|SMALLINT|INTEGER|BIGINT|FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)|DATE|INTERVAL|` +
+	`TIME(STAMP)?( WITH TIME ZONE)?)(\[\])?|VARCHAR COLLATE .*)$`)
+
+// remark gives a column's true type as its comment, unless that is the type that clients see. dbt declares new columns by it.
+func remark(duck string) string {
+	if sameInPostgres.MatchString(duck) {
+		return ""
 	}
-	return ""
+	return duck
 }
 
 // oids numbers relations by a hash of their names, so that one keeps its number while others come

@@ -1,7 +1,8 @@
 import re
 from decimal import Decimal
 
-from dbt.adapters.base import available
+import agate
+from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.braid.connections import BraidConnectionManager, logger
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtRuntimeError
@@ -19,12 +20,39 @@ class BraidAdapter(SQLAdapter):
         return "bigint"
 
     @classmethod
+    def convert_number_type(cls, agate_table: agate.Table, col_idx: int) -> str:
+        """dbt takes every column of whole numbers for an integer, however long they are."""
+        if (guess := super().convert_number_type(agate_table, col_idx)) != "integer":
+            return guess
+        values = agate_table.columns[col_idx].values_without_nulls()
+        fitting = (name for name, bits in [("integer", 31), ("bigint", 63), ("hugeint", 127)] if all(-(2**bits) <= value < 2**bits for value in values))
+        return next(fitting, "bignum")
+
+    @classmethod
     def convert_datetime_type(cls, agate_table, col_idx):
         has_offsets = any(value.utcoffset() is not None for value in agate_table.columns[col_idx].values_without_nulls())
         return "timestamp with time zone" if has_offsets else "timestamp without time zone"
 
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "delete+insert", "merge", "insert_overwrite", "microbatch"]
+
+    @available
+    def signature(self) -> str:
+        return self.connections.signature()
+
+    @available
+    def fold(self, name: str) -> str:
+        """Names that differ only in the case of ASCII letters are one name to DuckDB, though dbt compares them exactly."""
+        return name.encode().lower().decode()
+
+    @available
+    def columns_not_in(self, columns: list[Column], others: list[Column]) -> list[Column]:
+        known = {self.fold(other.name) for other in others}
+        return [column for column in columns if self.fold(column.name) not in known]
+
+    @available.parse_list
+    def get_missing_columns(self, from_relation: BaseRelation, to_relation: BaseRelation) -> list[Column]:
+        return self.columns_not_in(self.get_columns_in_relation(from_relation), self.get_columns_in_relation(to_relation))
 
     @available
     def undo_on_failure(self, statements, caller):

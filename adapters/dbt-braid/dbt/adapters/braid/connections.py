@@ -4,6 +4,7 @@ import uuid
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Optional
+from urllib.parse import quote
 
 import psycopg2
 from dbt.adapters.contracts.connection import AdapterResponse, ConnectionState, Credentials
@@ -73,7 +74,7 @@ class BraidConnectionManager(SQLConnectionManager):
                     if attempt or connection.handle.closed:
                         reconnect(connection, settings)
                     connection.handle.cursor().execute("set braid.resend_id = %s", [resend_id])
-                    result = super().add_query(sql, *args, **kwargs)
+                    result = super().add_query(f"{self.signature()} {sql}", *args, **kwargs)
                     # They are read now, since the node may be gone when the next statement needs them.
                     connection.handle.settings = settings_of(connection.handle)
                 return result
@@ -86,6 +87,10 @@ class BraidConnectionManager(SQLConnectionManager):
                     raise DbtDatabaseError(
                         f"{error.msg}\nIt is not known whether the statement has taken effect, or will; look for it in `braid jobs`, and run the model again"
                     ) from error
+
+    def signature(self) -> str:
+        """A comment that names the model, by which a later run tells the model's statements from others in the history of jobs."""
+        return f"/* dbt {quote(str(self.get_thread_connection().name), safe='')} */"
 
     def end_session(self):
         """Gives the next statement a new session, with the profile's settings."""

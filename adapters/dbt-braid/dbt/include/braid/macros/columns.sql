@@ -20,3 +20,19 @@
 {% macro braid__create_columns(relation, columns) %}
   {% do alter_relation_add_remove_columns(relation, columns, none) %}
 {% endmacro %}
+
+{# dbt's own two compare names exactly, so a column whose name changed its case would be dropped, and added again as NULL. #}
+
+{% macro diff_columns(source_columns, target_columns) %}
+  {{ return(adapter.columns_not_in(source_columns, target_columns)) }}
+{% endmacro %}
+
+{% macro braid__diff_column_data_types(source_columns, target_columns) %}
+  {% set changes = [] %}
+  {% for new in source_columns %}
+    {% for old in target_columns if adapter.fold(old.name) == adapter.fold(new.name) and old.dtype != new.dtype %}
+      {% do changes.append({'column_name': old.name, 'new_type': new.dtype}) %}
+    {% endfor %}
+  {% endfor %}
+  {{ return(changes) }}
+{% endmacro %}

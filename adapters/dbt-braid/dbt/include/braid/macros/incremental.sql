@@ -14,36 +14,47 @@
   {{ run_hooks(pre_hooks, inside_transaction=False) }}
   {{ run_hooks(pre_hooks, inside_transaction=True) }}
   {% do braid_revoke_others(relation) %}
-  {% set columns = braid_apply_schema_changes(relation, sql) or adapter.get_columns_in_relation(relation) %}
-  {% call statement('main') -%}
-    {{ config.get('sql_header') or '' }}
-    {{ strategy({
-      'target_relation': relation, 'temp_relation': '(\n' ~ sql ~ '\n)', 'unique_key': config.get('unique_key'), 'dest_columns': columns,
-      'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
-    }) }}
-  {%- endcall %}
+  {% set columns, undo = braid_apply_schema_changes(existing, relation, sql) %}
+  {% call adapter.undo_on_failure(undo) %}
+    {% call statement('main') -%}
+      {{ config.get('sql_header') or '' }}
+      {{ strategy({
+        'target_relation': relation, 'temp_relation': '(\n' ~ sql ~ '\n)', 'unique_key': config.get('unique_key'),
+        'dest_columns': columns or adapter.get_columns_in_relation(relation),
+        'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
+      }) }}
+    {%- endcall %}
+  {% endcall %}
+  {% do braid_drop_leftover(make_backup_relation(relation, 'table')) %}
   {{ run_hooks(post_hooks, inside_transaction=True) }}
   {{ run_hooks(post_hooks, inside_transaction=False) }}
   {% do braid_grant(relation) %}
   {{ return({'relations': [relation]}) }}
 {% endmaterialization %}
 
-{# Gives the query's columns, unless on_schema_change is ignore. A view shows them without running the query. #}
-{% macro braid_apply_schema_changes(relation, query) %}
+{# Gives the query's columns, unless on_schema_change is ignore. A view shows them without running the query.
+   It also gives the statements that undo a change which loses values, since the model may yet fail. #}
+{% macro braid_apply_schema_changes(existing, relation, query) %}
   {% set approach = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
   {% if approach == 'ignore' %}
-    {{ return([]) }}
+    {{ return(([], [])) }}
   {% endif %}
   {% set view = make_temp_relation(relation).incorporate(type='view') %}
   {% do braid_drop_leftover(view) %}
   {% do braid_revoke_others(view) %}
   {% do run_query(braid_create('view', view, query)) %}
-  {% set columns = [] %}
+  {% set columns, undo = [], [] %}
   {% call adapter.undo_on_failure([get_drop_sql(view)]) %}
-    {% do columns.extend(process_schema_changes(approach, view, relation)) %}
+    {% set changes = check_for_schema_changes(view, relation) if approach == 'sync_all_columns' else {} %}
+    {% if changes.get('target_not_in_source') or changes.get('new_target_types') %}
+      {% do undo.extend(braid_way_back(existing, relation)) %}
+    {% endif %}
+    {% call adapter.undo_on_failure(undo) %}
+      {% do columns.extend(process_schema_changes(approach, view, relation)) %}
+    {% endcall %}
   {% endcall %}
   {% do run_query(get_drop_sql(view)) %}
-  {{ return(columns) }}
+  {{ return((columns, undo)) }}
 {% endmacro %}
 
 {% macro braid__get_incremental_default_sql(args) %}

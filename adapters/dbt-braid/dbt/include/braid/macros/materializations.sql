@@ -74,17 +74,20 @@
 {# Gives the statements that put a backup in its model's place. The first fails if another run has dropped the backup, so that the model stays. #}
 {% macro braid_put_back(old, relation) %}
   {% if old.is_table and relation.is_table %}
-    {% set layout = braid_partitioned_by() if config.get('materialized') == 'incremental' else '' %}
+    {% set layout = braid_partitioned_by() if config.get('materialized') == 'incremental' and braid_has_partition_columns(old) else '' %}
     {{ return(['create or replace table ' ~ relation ~ ' ' ~ layout ~ ' as from ' ~ old, get_drop_sql(old)]) }}
   {% endif %}
   {{ return(["select error('its backup is gone') where to_regclass('" ~ old ~ "') is null", get_drop_sql(relation), braid_rename(old, relation)]) }}
 {% endmacro %}
 
-{# A backup is left by a run that did not succeed. Its model is then missing, or may have rows that no hook has passed. #}
+{# A backup is left by a run that did not succeed. Its model is then missing, or may have rows that no hook has passed.
+   But whatever someone else has written since is newer than the backup, and stays. #}
 {% macro braid_recover(relation) %}
   {% set old = load_cached_relation(make_backup_relation(relation, relation.type)) %}
-  {% if old is not none %}
-    {% set unchecked = load_cached_relation(relation) %}
+  {% set unchecked = load_cached_relation(relation) %}
+  {% if old is not none and unchecked is not none and unchecked.is_table and not braid_is_models_own(unchecked) %}
+    {% do braid_drop_leftover(old) %}
+  {% elif old is not none %}
     {% for step in ([braid_rename(old, relation)] if unchecked is none else braid_put_back(old, unchecked)) %}
       {% do run_query(step) %}
     {% endfor %}
@@ -92,6 +95,21 @@
     {% do adapter.cache_dropped(relation) %}
     {% do adapter.cache_added(relation.incorporate(type=old.type)) %}
   {% endif %}
+{% endmacro %}
+
+{# Says whether this model's runs have sent the statement that made a table, and every one that has written to it since. #}
+{% macro braid_is_models_own(relation) %}
+  {% set query %}
+    with made as (
+      select job_id, ended from information_schema.jobs where contains(obj_description(to_regclass('{{ relation }}')), job_id)
+    )
+    select bool_and(coalesce(contains(query, {{ dbt.string_literal(adapter.signature()) }}), false))
+    from information_schema.jobs, made
+    where jobs.job_id = made.job_id
+      or state = 'finished' and jobs.ended >= made.ended and coalesce(query, '') not like 'COMPACT %'
+        and lower('{{ relation.schema }}.{{ relation.identifier }}') in (lower(table_name), 'public.' || lower(table_name))
+  {% endset %}
+  {{ return(run_query(query)[0][0]) }}
 {% endmacro %}
 
 {% macro braid_drop_leftover(relation) %}
@@ -110,7 +128,7 @@
 
 {% macro braid_create(kind, relation, query) -%}
   {{ config.get('sql_header') or '' }}
-  create or replace {{ kind }} {{ relation }} {{ braid_partitioned_by() if kind == 'table' }} as
+  create or replace {{ kind }} {{ relation }} {{ adapter.signature() }} {{ braid_partitioned_by() if kind == 'table' }} as
 {{ query }}
 {%- endmacro %}
 
@@ -124,6 +142,15 @@
     {{ exceptions.raise_compiler_error("partition_by takes a column or a list of columns, such as ['day']") }}
   {% endif %}
   {{ return(columns if columns is string else columns | join(', ')) }}
+{% endmacro %}
+
+{# A backup lacks a partition column that the failed run has added. #}
+{% macro braid_has_partition_columns(relation) %}
+  {% set named = [] %}
+  {% for name in braid_partition_columns().split(',') %}
+    {% do named.append(api.Column(name.strip(' "'), '')) %}
+  {% endfor %}
+  {{ return(not adapter.columns_not_in(named, adapter.get_columns_in_relation(relation))) }}
 {% endmacro %}
 
 {% materialization table, adapter='braid' %}

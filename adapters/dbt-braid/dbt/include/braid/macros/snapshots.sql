@@ -7,9 +7,18 @@
   {{ return(dbt.materialization_snapshot_default()) }}
 {% endmaterialization %}
 
-{% macro braid__snapshot_get_time() -%}
-  (now() at time zone 'UTC')
-{%- endmacro %}
+{# A snapshot's plain timestamps are in UTC. But beside times that have a zone, DuckDB would read one in the session's zone. #}
+{% macro braid__snapshot_get_time() %}
+  {% if execute and model.resource_type == 'snapshot' %}
+    {% set valid_to = (config.get('snapshot_table_column_names') or get_snapshot_table_column_names()).dbt_valid_to %}
+    {% for column in adapter.get_columns_in_relation(this) if adapter.fold(column.name) == adapter.fold(valid_to) %}
+      {% if column.dtype in ['timestamp with time zone', 'TIMESTAMPTZ_NS'] %}
+        {{ return('now()') }}
+      {% endif %}
+    {% endfor %}
+  {% endif %}
+  {{ return("(now() at time zone 'UTC')") }}
+{% endmacro %}
 
 {% macro braid__snapshot_string_as_time(timestamp) -%}
   timestamp '{{ timestamp }}'
@@ -17,4 +26,11 @@
 
 {% macro braid__post_snapshot(staging_relation) %}
   {% do drop_relation(staging_relation.incorporate(type='table')) %}
+{% endmacro %}
+
+{% macro braid__snapshot_check_column_exists(column_name, existing_columns) %}
+  {% for name in existing_columns if adapter.fold(name) == adapter.fold(column_name) %}
+    {{ return(true) }}
+  {% endfor %}
+  {{ return(false) }}
 {% endmacro %}
