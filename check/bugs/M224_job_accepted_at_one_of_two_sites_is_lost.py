@@ -8,14 +8,15 @@ import json
 from trial import *
 
 with cluster("ab") as t:
-    def submit():
-        code, out, _ = t.at("a", "submit", "--json", "--patience", "5s", "SELECT 42 AS n", limit=120)
+    def submit(patience):
+        code, out, error = t.at("a", "submit", "--json", "--patience", patience, "SELECT 42 AS n", limit=120)
+        assert code == 0 or code == 5 and "only one site has the record" in error, (code, error)
         return json.loads(out.splitlines()[0])["id"] if code == 0 else None
 
-    before = submit()
+    before = submit("1m")
     t.must("a", "wait", before)
     t.event("cut: a")
-    during = submit()
+    during = submit("5s")
     t.event("wipe: a")
     t.must("b", "get", before, "-", "--unconfirmed")
     # A member that has the record refuses at once, since the job has not finished.

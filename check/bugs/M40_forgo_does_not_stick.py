@@ -3,7 +3,6 @@
 Site b's node is killed while it loads, and returns. The loader then meets a bad row and exits, and the operator runs `braid forgo`.
 Once that has succeeded, a job must finish. The control is the same without the kill.
 """
-import time
 from concurrent.futures import ThreadPoolExecutor
 from trial import *
 
@@ -15,7 +14,9 @@ def play(c, table, kill):
         rows.write("1,2,3\n")
     with ThreadPoolExecutor(1) as pool:
         load = pool.submit(c.at, "b", "load", table, late.parent, "--patience", "4s", limit=120)
-        time.sleep(1.5)
+        reason = lambda: c.must("a", "submit", "--json", "--deadline", "1s", f"SELECT count(*) FROM {table}")
+        eventually(lambda: load.done() or "is still loading" in reason(), "the ledger knew of the load")
+        print("the load was under way:", not load.done())
         if kill:
             c.event("kill: b, for: 8s")
     assert load.result()[0] in (1, 5), load.result()

@@ -8,15 +8,17 @@ from trial import *
 
 with cluster(nodes={"a": 2, "b": 1, "c": 1}) as c:
     c.table("t", "SELECT range AS k FROM range(1000)", sites="a")
-    tracers = []
+    tracers, traced = [], []
     for config in (c.root / "disk").glob("*/nodes/a/*/node.yaml"):
         pid = subprocess.run(["pgrep", "-f", f"node --config {config}"], text=True, capture_output=True).stdout.split()[0]
         files = [word for path in files_under(config.parent / "data/store") if len(path.name) == 64 for word in ("-P", path)]
         assert files
+        traced.append(pid)
         tracers.append(subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-p", pid, *files,
                                          "-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"]))
     try:
-        time.sleep(2)
+        threads = lambda: [status for pid in traced for status in Path(f"/proc/{pid}/task").glob("*/status")]
+        eventually(lambda: all("TracerPid:\t0\n" not in status.read_text() for status in threads()), "strace had attached")
         c.must("b", "submit", "--name", "total", "SELECT sum(k + 0) FROM t")
         time.sleep(23)
         assert all(tracer.poll() is None for tracer in tracers), "strace could not attach"

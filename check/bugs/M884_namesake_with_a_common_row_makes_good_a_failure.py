@@ -15,7 +15,7 @@ with plain("a/0", "b/0", "c/0") as c, ThreadPoolExecutor(4) as pool:
             (folder := c.root / t / depot / day).mkdir(parents=True)
             (folder / "stock.csv").write_text("product,pieces\n" + "".join(f"sku{n},{draw.randint(1, 3)}\n" for n in range(200)) + bad)
             assert c.run("load", t, folder, site="b")[0] == code
-        return c.sql(f"SELECT count(*) FROM {t}", limit=10)[1] or "waits"
+        return c.answer_or_wait(f"SELECT count(*) FROM {t}")
 
     seen = list(pool.map(play, ["t0", "t1", "t2", "t3"]))
-    verdict(all(answer == "waits" for answer in seen), seen)
+    verdict(all(code and "gave up a load" in reason for code, _, reason in seen), seen)

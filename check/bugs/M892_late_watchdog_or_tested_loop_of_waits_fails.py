@@ -6,12 +6,12 @@ from plain import plain
 from trial import verdict
 
 # Each is a script and the keys that it writes for the rows 1 to 4.
-CONTROL = ('#!/bin/sh\ncat > in; cat in & p=$!\n(sleep .3; kill $p 2>/dev/null || true) & wait', '1 2 3 4')
+CONTROL = ('#!/bin/sh\ncat > in; cat in & p=$!\n(while kill -0 $p 2>/dev/null; do sleep .05; done; kill $p 2>/dev/null || true) & wait', '1 2 3 4')
 CASES = [
-    ('#!/bin/sh\ncat > in; cat in & p=$!\n(sleep .3; kill $p 2>/dev/null) & wait', '1 2 3 4'),
-    ('#!/bin/sh\ncat > in; cat in & p=$!\n(sleep .3 && kill $p 2>/dev/null && echo late >&2) & wait', '1 2 3 4'),
-    ('#!/bin/sh\ncat > in; cat in & p=$!\ndog() { sleep .3; kill $1 2>/dev/null; }; dog $p & wait', '1 2 3 4'),
-    ('#!/bin/sh\ncat > in; cat in & p=$!\n(sleep .3; pkill -P $p) & wait', '1 2 3 4'),
+    ('#!/bin/sh\ncat > in; cat in & p=$!\n(while kill -0 $p 2>/dev/null; do sleep .05; done; kill $p 2>/dev/null) & wait', '1 2 3 4'),
+    ('#!/bin/sh\ncat > in; cat in & p=$!\n(while kill -0 $p 2>/dev/null; do sleep .05; done && kill $p 2>/dev/null && echo late >&2) & wait', '1 2 3 4'),
+    ('#!/bin/sh\ncat > in; cat in & p=$!\ndog() { while kill -0 $p 2>/dev/null; do sleep .05; done; kill $1 2>/dev/null; }; dog $p & wait', '1 2 3 4'),
+    ('#!/bin/sh\ncat > in; cat in & p=$!\n(while kill -0 $p 2>/dev/null; do sleep .05; done; pkill -P $p) & wait', '1 2 3 4'),
     ('#!/bin/sh\ncat; (exit 3) & p=$!; for q in $p; do wait $q; done; if [ $? != 0 ]; then echo none; fi', '1 2 3 4 none'),
     ('#!/bin/sh\ncat; sleep 60 & p=$!; sleep .3; kill -USR1 $p; wait', '1 2 3 4'),
     ('#!/bin/sh\ncat; sleep 60 & p=$!; sleep .3; command kill -ALRM $p; wait', '1 2 3 4'),

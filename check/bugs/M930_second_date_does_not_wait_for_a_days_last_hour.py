@@ -14,7 +14,7 @@ with plain("a/1") as c:
         (folder := c.root / "t" / f"day={day(ago)}/hour={hour:02}/billed={day(ago - 1)}").mkdir(parents=True)
         (folder / "rows.csv").write_text(f"k\n{ago * 100 + hour}\n")
     c.must("load", "t", c.root / "t")
-    control = c.sql(f"SELECT count(*) FROM t WHERE day = '{day(2)}'", limit=6)
-    assert control[0] is None, control
-    billed = c.sql(f"SELECT count(*) FROM t WHERE billed = '{day(1)}'", limit=20)
-    verdict(billed[0] != 0, billed)
+    control = c.answer_or_wait(f"SELECT count(*) FROM t WHERE day = '{day(2)}'")
+    assert control[0] and "has not loaded" in control[2], control
+    billed = c.answer_or_wait(f"SELECT count(*) FROM t WHERE billed = '{day(1)}'")
+    verdict(billed[0] and "has not loaded" in billed[2], billed)

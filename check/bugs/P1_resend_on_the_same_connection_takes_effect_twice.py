@@ -15,13 +15,14 @@ import os, psycopg, sys, time
 table, reconnect, healed = sys.argv[1:]
 statement = f"CREATE OR REPLACE TABLE {table} AS SELECT n + (SELECT count(*) FROM scans WHERE p = 1) AS n FROM {table}"
 db = psycopg.connect(autocommit=True)
-for timeout in "8s", "0":
+for timeout in "30s", "0":
     try:
         db.execute(f"SET statement_timeout = '{timeout}'")
         db.execute(f"SET braid.resend_id = 'for-{table}'")
         print(db.execute(statement).statusmessage)
     except psycopg.Error as error:
         print(error.sqlstate)
+    open(f"{healed}-{table}", "w").close()
     while not os.path.exists(healed):
         time.sleep(0.1)
     if reconnect == "yes":
@@ -29,9 +30,9 @@ for timeout in "8s", "0":
 """
 
 
-def until(wanted):
-    import time
-    assert any(wanted() or time.sleep(0.3) for _ in range(200))
+def links_of_b(mbps):
+    for other in "ac":
+        c.event(f"link: [{other}, b], mbps: {mbps}")
 
 
 with cluster() as c, ThreadPoolExecutor() as background:
@@ -43,11 +44,12 @@ with cluster() as c, ThreadPoolExecutor() as background:
     for table, reconnect in ("control", "yes"), ("total", "no"):
         clients[table] = background.submit(c.at, "b", "env", "--", sys.executable, "-c", CLIENT, table, reconnect, healed, limit=150)
     active = lambda: [json.loads(line) for line in c.must("a", "jobs", "--active", "--json").splitlines()]
-    until(lambda: len(active()) == 2)
-    c.event("cut: b, for: 30s")
+    eventually(lambda: len(active()) == 2, "both statements waited")
+    links_of_b(0)
     c.must("a", "seal", "scans", "p=1")
-    until(lambda: not active())
-    until(lambda: c.at("b", "doctor")[0] == 0)
+    eventually(lambda: not active() and len(list(c.root.glob("healed-*"))) == 2, "both had finished, and both clients had given up")
+    links_of_b(500)
+    eventually(lambda: c.at("b", "doctor")[0] == 0, "b was back")
     healed.touch()
     said = {table: client.result()[1].splitlines() for table, client in clients.items()}
     rows = {table: c.rows(f"FROM {table}") for table in clients}

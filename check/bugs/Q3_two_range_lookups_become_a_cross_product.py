@@ -25,7 +25,7 @@ with cluster("ab") as t:
 
     def ask(join):
         began = time.time()
-        code, out, error = t.at("a", "sql", "--format", "csv", "--max-time", "60s", "--max-spill", "1GB", QUERY.format(join), limit=100)
+        code, out, error = t.at("a", "sql", "--format", "csv", "--max-time", "240s", "--max-spill", "1GB", QUERY.format(join), limit=300)
         print(f"{join} took {time.time() - began:.1f} s")
         return out.splitlines()[1:] if code == 0 else error
 

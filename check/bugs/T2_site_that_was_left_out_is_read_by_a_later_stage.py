@@ -4,9 +4,10 @@ Site c lacks a day and is cut off, so the job is pinned without it. It comes bac
 its key, so on any set of rows the query's two counts are equal, and no row is an orphan. The control is the same job with c dark until the end.
 """
 import json
+import re
 import time
 
-from trial import cluster, verdict
+from trial import cluster, eventually, verdict
 
 QUERY = """WITH latest AS (SELECT k, max(id) AS id FROM t GROUP BY k)
 SELECT count(*) AS all_rows, count(latest.id) AS matched FROM t LEFT JOIN latest USING (id)"""
@@ -25,8 +26,7 @@ with cluster("abc") as t:
     def play(returns):
         t.event("link: [a, b], mbps: 2")
         job = json.loads(t.must("a", "submit", "--json", "--allow-partial", QUERY).splitlines()[0])["id"]
-        while "none of its rows were read" not in t.must("a", "status", job):
-            time.sleep(0.3)
+        eventually(lambda: "none of its rows were read" in t.must("a", "status", job), "c was left out")
         if returns:
             links_of_c(500)
             time.sleep(8)
@@ -35,7 +35,7 @@ with cluster("abc") as t:
         return t.must("a", "get", job, "-").splitlines()[1], said.splitlines()[0]
 
     links_of_c(0)
-    time.sleep(10)
+    eventually(lambda: "a/0" in (nodes := t.at("a", "nodes")[1]) and not re.search(r"c/0 +up", nodes), "c was missed")
     assert (control := play(returns=False))[0] == f"{4 * ROWS},{4 * ROWS}", control
     counts, said = play(returns=True)
     verdict(counts in (f"{4 * ROWS},{4 * ROWS}", f"{5 * ROWS},{5 * ROWS}"), f"the two counts are {counts}, and `wait` says: {said}")

@@ -1,11 +1,10 @@
 """No job waits for ever: it fails with the reason at its deadline (promise 6c), and `status` says what it waits for (4a).
 
-Of five sites any two may go dark. A wide output, whose manifest is a file, lies at two sites. One is stopped, and a job that needs it waits, driven by the
-other. Then that is stopped too, and a third site takes the job over. It should fail at its deadline. The control is the same with a narrow output.
+Of five sites any two may go dark. A wide output, whose manifest is a file, lies at two sites. A job has work at one, and is driven by the
+other. Both are stopped, and a third site takes the job over. It should fail at its deadline. The control is the same with a narrow output.
 """
 import hashlib
 import json
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
@@ -30,15 +29,13 @@ def play(columns):
             c.stop(f"{site}/1")
             c.start(f"{site}/1")
         c.settle()
-        c.load(needed, "t", [2])
-        c.stop(f"{needed}/1")
-        time.sleep(5)
-        job = submit("--deadline", "25s", "SELECT count(*) FROM wide, t", site=driver)
+        c.load(needed, "t", range(30000))  # which is many minutes of work
+        job = submit("--deadline", "25s", "SELECT count(*) FROM wide, t WHERE levenshtein(repeat(k::VARCHAR, 800), repeat('x', 4000)) > 0", site=driver)
         assert c.until(lambda: "running" in c.must("status", job, site=driver))
-        c.stop(f"{driver}/1")
-        code = c.run("wait", job, site=asker, limit=60)[0]
+        c.stop(f"{driver}/1", f"{needed}/1")
+        code = c.run("wait", job, site=asker, limit=100)[0]
         said = c.run("status", job, site=asker)[1].splitlines()[0]
-        return code == 1, f"with a deadline of 25 s, `wait` {'is still waiting after 60 s' if code is None else f'exits with {code}'}, and `status` says: {said}"
+        return code == 1, f"with a deadline of 25 s, `wait` {'is still waiting after 100 s' if code is None else f'exits with {code}'}, and `status` says: {said}"
 
 
 with ThreadPoolExecutor() as both:

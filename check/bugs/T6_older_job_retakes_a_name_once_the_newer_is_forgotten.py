@@ -4,7 +4,6 @@ The policy's `history` is short. A first `rollup` waits for a late site. A corre
 that the late site loads, so that the first job finishes. `get rollup` should still give an error. The control is the same with the default history.
 """
 import json
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
@@ -20,7 +19,8 @@ def play(short_history):
         c.load("a", "t", [2], "day=2027-01-05")
         first = json.loads(c.must("submit", "--json", "--name", "rollup", "SELECT 'uncorrected' AS run, sum(k) FROM t WHERE day = '2027-01-05'").splitlines()[0])["id"]
         assert c.run("submit", "--wait", "--name", "rollup", "SELECT error('the corrected run fails')")[0] == 1
-        time.sleep(15)
+        if short_history:
+            c.pass_history()
         c.load("b", "t", [3], "day=2027-01-05")
         c.must("wait", first)
         code, out, error = c.run("get", "rollup", "-")

@@ -3,7 +3,6 @@
 Braid takes `Total` for a newer run of `total`, so once that has failed, `total` is refused. It must stay so when the failed job's
 record is older than the policy's `history`, as it does for a failed job with the very same spelling.
 """
-import time
 
 from plain import plain
 from trial import verdict
@@ -16,13 +15,11 @@ with plain("a/1") as c:
     for first, second in ("same", "same"), ("total", "Total"):
         c.must("submit", "--wait", "--name", first, "SELECT sum(k) AS s FROM t")
         assert c.run("submit", "--wait", "--name", second, BROKEN)[0] == 1
-    assert c.run("submit", "--wait", "--name", "marker", BROKEN)[0] == 1  # it is forgotten no sooner than the others
     assert c.sql("FROM same")[0] == 3
     if c.sql("FROM total")[0] == 0:
         verdict(True, "the two spellings are two names")
 
-    assert c.until(lambda: "marker" not in c.must("jobs"), 100), "no record was forgotten"
-    time.sleep(3)
+    c.pass_history()
     assert c.sql("FROM same")[0] == 3  # the control
     code, rows, error = c.sql("FROM total")
     got = c.run("get", "total", c.root / "total.csv")

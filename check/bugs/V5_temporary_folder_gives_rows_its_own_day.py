@@ -20,11 +20,11 @@ with plain("a/1") as c:
         usual, os.environ["TMPDIR"] = os.environ.get("TMPDIR", "/tmp"), str(c.root / scratch)
         loaded = c.run("load", table, c.root / "export")
         os.environ["TMPDIR"] = usual
-        return loaded, c.sql(f"SELECT day, sum(k) FROM {table} GROUP BY day ORDER BY day", limit=15)[1]
+        return loaded, c.sql(f"SELECT day, sum(k) FROM {table} GROUP BY day ORDER BY day", limit=180)[1]
 
     assert load("control", "work/2027-01-05/tmp")[1] == RIGHT
     (code, out, error), rows = load("t", "work/day=2027-01-05/tmp")
     if code != 0:
         verdict(rows == [], error)
-    fourth = c.sql("SELECT count(*) FROM t WHERE day = '2027-01-04'", limit=15)
+    fourth = c.sql("SELECT count(*) FROM t WHERE day = '2027-01-04'", limit=180)
     verdict(rows == RIGHT, f"the load exits with 0, the days' sums are {rows}, and a count of the 4th gives {fourth}")

@@ -3,7 +3,6 @@
 An older job of the name waits for a seal, and a newer one fails. When the older job finishes at last, the name must still be refused,
 also if the failure is by then older than the policy's `history`.
 """
-import time
 
 from plain import plain
 from trial import verdict
@@ -24,10 +23,8 @@ with plain("a/1") as c:
         return c.run("get", name, "-")
 
     def pass_history():
-        assert c.run("submit", "--wait", "--name", "marker", BROKEN)[0] == 1  # it is forgotten no sooner than the newer job
         c.must("policy", "--history", "5s")
-        assert c.until(lambda: "marker" not in c.must("jobs"), 100), "no record was forgotten"
-        time.sleep(3)
+        c.pass_history()
 
     assert name_after("control", "2027-01-04", lambda: None)[0] == 3
     code, rows, error = name_after("total", "2027-01-05", pass_history)

@@ -25,7 +25,7 @@ with plain("a/1") as c:
         table.delete("k = 1")
         assert table.scan().to_arrow()["k"].to_pylist() == [2]
         if c.run("attach", name, table.location().removeprefix("file://"), "--trust-newest")[0] == 0:
-            code, out, _ = c.run("sql", "--deadline", "5s", f"FROM {name} ORDER BY k")
+            code, out, _ = c.answer_or_wait(f"FROM {name} ORDER BY k")
             return out.split()[1:] if code == 0 else None
 
     assert read("control", {}) == ["2"]

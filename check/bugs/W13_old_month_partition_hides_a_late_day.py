@@ -35,7 +35,7 @@ with plain("a/1", "b/1") as c:
                 table.update_spec().remove_field("ts_month").add_field("ts", DayTransform(), "ts_day").commit()
             table.append(rows([on(day) for day in range(11, last + 1)]))
             c.must("attach", name, table.location().removeprefix("file://"), "--trust-newest", site=site)
-        count = lambda day: c.run("sql", "--deadline", "6s", f"SELECT count(*) FROM {name} WHERE ts >= '{on(day).date()}' AND ts < '{on(day + 1).date()}'")
+        count = lambda day: c.answer_or_wait(f"SELECT count(*) FROM {name} WHERE ts >= '{on(day).date()}' AND ts < '{on(day + 1).date()}'")
         whole, (code, _, error) = count(14), count(15)
         print(name, whole[2][:200], error[:200], sep="\n  ")
         return {"the 14th finishes": whole[1].split()[1:] == ["2"], "the 15th waits or warns": code != 0 and "site b has not loaded" in error or "warning" in error}

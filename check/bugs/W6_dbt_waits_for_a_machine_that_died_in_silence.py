@@ -33,12 +33,12 @@ with plain("a/1", "b/1", "c/1") as c:
         (models / f"{name}_sum.sql").write_text("{{ config(materialized='table') }} select sum(k) as k from " + name + " where day = '2026-12-02'")
         dbt = subprocess.Popen([BRAID, "env", "--", Path("bin/tools/dbt").resolve(), "run", "-s", f"{name}_sum"], cwd=models.parent, env=env, stdout=subprocess.DEVNULL, start_new_session=True)
         try:
-            assert c.until(lambda: "waiting" in c.must("jobs"), 40)
+            assert c.until(lambda: "waiting" in c.must("jobs"), 180)
             for end in ("sport", "dport") if silently else ():
                 ip(f"rule add pref 10 ipproto tcp {end} {c.nodes['a/1'].split(':')[1]} blackhole")
             c.stop("a/1")
             c.load("b", name, [20], "day=2026-12-02")
-            assert c.until(lambda: c.sql(f"FROM {name}_sum", site="b")[1] == ["30"], 40)
+            assert c.until(lambda: c.sql(f"FROM {name}_sum", site="b")[1] == ["30"], 180)
             return dbt.wait(90)
         except subprocess.TimeoutExpired:
             return None

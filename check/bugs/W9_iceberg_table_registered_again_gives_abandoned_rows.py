@@ -33,7 +33,7 @@ with plain("a/1") as c:
             table.manage_snapshots().rollback_to_snapshot(snapshot).commit()
         table.append(row(2))
         assert sorted(table.scan().to_arrow()["k"].to_pylist()) == [1, 2]
-        code, out, _ = c.run("sql", "--deadline", "5s", f"FROM {name} ORDER BY k")
+        code, out, _ = c.answer_or_wait(f"FROM {name} ORDER BY k")
         return out.split()[1:] if code == 0 else None
 
     assert after("control", registers=False) == ["1", "2"]

@@ -18,7 +18,7 @@ with plain("a/1") as c:
                 (folder := c.root / table / f"day={day(ago)}" / part / f"region={region}").mkdir(parents=True)
                 (folder / "rows.csv").write_text(f"k\n{n}\n")
         c.must("load", table, c.root / table)
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}' AND region = 'us'")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}' AND region = 'us'")
 
     control = play("daily", [""])
     assert control[0] == 1 and "rules out" in control[2], control

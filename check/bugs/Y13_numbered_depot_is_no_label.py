@@ -18,7 +18,7 @@ with plain("a/1") as c:
                 (folder := c.root / table / f"day={day(ago)}/{column}={value}").mkdir(parents=True)
                 (folder / "rows.csv").write_text(f"k\n{n}\n")
         c.must("load", table, c.root / table)
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}' AND {column} = '{late}'")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}' AND {column} = '{late}'")
 
     control = play("control", "depot", "south", "north")
     assert control[0] == 1 and "rules out" in control[2], control

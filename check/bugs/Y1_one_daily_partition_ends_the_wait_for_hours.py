@@ -20,7 +20,7 @@ with plain("a/1", "b/1") as c:
         write(f"a/day={day(ago)}", ago)
         for hour in range(0, 24 if ago > 1 else 18, 3):
             write(f"b/day={day(ago)}/hour={hour:02}", 100 * ago + hour)
-    count = lambda table: c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}'")
+    count = lambda table: c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}'")
 
     c.must("load", "control", c.root / "b", site="b")
     control = count("control")

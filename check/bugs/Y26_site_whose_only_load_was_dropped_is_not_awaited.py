@@ -22,7 +22,7 @@ with plain("a/1", "b/1") as c:
         load = json.loads(c.must("load", table, c.root / "b", "--json", site="b"))["load"]
         for what in [("--load", load)] if by_id else [("--partition", day(3)), ("--partition", day(2))]:
             c.must("drop", "--table", table, *what)
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day = current_date - 1")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day = current_date - 1")
 
     control = play("control", False)
     assert control[0] == 1 and "site b has not loaded" in control[2], control

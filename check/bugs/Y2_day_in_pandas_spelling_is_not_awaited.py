@@ -21,7 +21,7 @@ with plain("a/1") as c:
     def tonight(table):
         c.must("load", table, c.root / table)
         spelled = c.sql(f"SELECT max(day) FROM {table}")[1][0]  # as the table itself gives it
-        ask = lambda ago: c.run("sql", "--deadline", "8s", "--param", f"day={spelled.replace(str(day(2)), str(day(ago)))}", f"SELECT count(*) AS n FROM {table} WHERE day = $day")
+        ask = lambda ago: c.answer_or_wait("--param", f"day={spelled.replace(str(day(2)), str(day(ago)))}", f"SELECT count(*) AS n FROM {table} WHERE day = $day")
         assert ask(2)[1] == "n\n2", ask(2)
         return ask(1)
 

@@ -19,7 +19,7 @@ with plain("a/1", "b/1") as c:
             (folder / "rows.csv").write_text(f"k\n{n}\n")
         for site in "ab":
             c.must("load", table, c.root / table / site, site=site)
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}'")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}'")
 
     control = play("control")
     assert control[0] == 1 and "site b has not loaded" in control[2], control

@@ -19,7 +19,7 @@ with plain("a/1", "b/1") as c:
             path.write_text(f"k,day\n{site}{ago},{day(ago)}\n")
             if (loaded := c.run("load", table, path, site=site))[0] != 0:
                 return loaded
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}'")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}'")
 
     control = play("control", "day={}/scans.csv")
     assert control[0] == 1 and "site b has not loaded" in control[2], control

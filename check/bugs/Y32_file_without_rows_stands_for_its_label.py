@@ -19,7 +19,7 @@ with plain("a/1") as c:
             if not failed or leaves_header:
                 (folder / "rows.csv").write_text("k\n" + ("" if failed else f"{n}\n"))
         c.must("load", table, c.root / table)
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}' AND region = 'us'")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day = '{day(1)}' AND region = 'us'")
 
     control = play("control", False)
     assert control[0] == 1 and "rules out" in control[2], control

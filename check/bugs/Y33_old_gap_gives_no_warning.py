@@ -15,7 +15,7 @@ with plain("a/1") as c:
         (folder := c.root / "t" / f"day={day(ago)}").mkdir(parents=True)
         (folder / "rows.csv").write_text(f"k\n{ago}\n")
     c.must("load", "t", c.root / "t", limit=150)
-    ask = lambda ago: c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM t WHERE day = '{day(ago)}'")
+    ask = lambda ago: c.answer_or_wait(f"SELECT count(*) AS n FROM t WHERE day = '{day(ago)}'")
     control = ask(50)
     assert "no site has loaded" in control[2], control
     old = ask(110)

@@ -21,7 +21,7 @@ with plain("a/1", "b/1") as c:
         for site in "ab":
             c.must("load", table, c.root / site, site=site)
             c.must("seal", table, *map(name, (4, 3, 1)), site=site)
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE make_date(year, month, day) = '{day(2)}'")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE make_date(year, month, day) = '{day(2)}'")
 
     control = play("control")
     assert control[0] != 0 or "no site has loaded" in control[2], control

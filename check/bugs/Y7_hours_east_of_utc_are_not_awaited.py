@@ -17,7 +17,7 @@ with plain("a/1") as c:
             (folder := c.root / table / f"day={at.date()}/hour={at.hour}").mkdir(parents=True)
             (folder / "rows.csv").write_text(f"k\n{at:%d%H}\n")
         c.must("load", table, c.root / table)
-        return c.run("sql", "--deadline", "8s", f"SELECT count(*) AS n FROM {table} WHERE day + to_hours(hour) BETWEEN '{last - hours(11)}' AND '{last}'")
+        return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE day + to_hours(hour) BETWEEN '{last - hours(11)}' AND '{last}'")
 
     control = play("utc", now - hours(1))
     assert control[0] == 1 and "has not loaded" in control[2], control

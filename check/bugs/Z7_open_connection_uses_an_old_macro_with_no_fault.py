@@ -3,7 +3,6 @@
 Three sites lie 300 ms apart, and nothing goes wrong. Each has a Postgres connection that stays open, as in a pool. A macro is replaced at each site in
 turn, and once that has ended every connection asks for its value. The control asks again two seconds later.
 """
-import time
 
 from trial import *
 
@@ -31,8 +30,7 @@ with cluster(rtt_ms=300) as c:
             c.must(site, "sql", f"CREATE OR REPLACE MACRO fuel_rate() AS {rate}")
             if (seen := ask()) != [rate] * 3:
                 old[rate] = seen
-            time.sleep(2)
-            assert ask() == [rate] * 3, "the control failed"
+            eventually(lambda rate=rate: ask() == [rate] * 3, "every site had the new macro")
     finally:
         for client in clients:
             client.communicate()

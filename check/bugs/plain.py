@@ -1,7 +1,10 @@
 """What reproductions need that set up their cluster by hand, node by node."""
-import contextlib, itertools, os, re, signal, subprocess, tempfile, time
+import contextlib, itertools, json, os, re, signal, subprocess, tempfile, time
 from pathlib import Path
-from trial import BRAID, free_address
+from trial import BRAID, eventually, free_address
+
+# A job that gives one of these reasons waits until a user acts. Others, such as a site that has yet to answer, pass by themselves.
+LACKS_INPUT = re.compile("has not loaded|has loaded only|has not sealed|gave up a load|has lost rows")
 
 
 class Plain:
@@ -69,6 +72,33 @@ class Plain:
     def sql(self, query, site=None, limit=40):
         code, out, error = self.run("sql", "--format", "csv", query, site=site, limit=limit)
         return code, out.splitlines()[1:], error
+
+    def pass_history(self) -> None:
+        """Waits until the policy's history has passed for every job that has ended. The second marker shows that the first one's sweep is over."""
+        for marker in "first_marker", "second_marker":
+            assert self.run("submit", "--wait", "--name", marker, "SELECT error('a marker')")[0] == 1
+            eventually(lambda: marker not in self.must("jobs"), "a job's record was forgotten")
+
+    def answer_or_wait(self, *words: str) -> tuple[int | None, str, str]:
+        """Like `run("sql", ...)`, but a query that says that it waits for input is cancelled, and gives the code 1 with that reason."""
+        code, out, error = self.run("submit", "--json", *words, limit=180)
+        assert code is not None, error
+        if code:
+            return code, "", error
+        job = json.loads(out.splitlines()[0])
+
+        def has_decided() -> bool:
+            status = json.loads(self.must("status", "--json", job["id"]))
+            job.update(status["job"], reason=status["job"]["reason"] or status["waiting"])
+            return job["state"] in ("finished", "failed") or bool(LACKS_INPUT.search(job["reason"]))
+
+        eventually(has_decided, f"the job of {words} ended or named what it lacks")
+        if job["state"] == "finished":
+            answer = self.run("sql", *words, limit=180)
+            assert answer[0] == 0, answer
+            return answer
+        self.run("cancel", job["id"])
+        return 1, "", job["reason"]
 
 
 @contextlib.contextmanager

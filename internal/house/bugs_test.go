@@ -11,12 +11,17 @@ import (
 // The known issues must be just the bugs that the journal calls open or a limit, and each must have a reproduction that shows it.
 func TestEveryOpenBugIsAKnownIssueWithAReproduction(t *testing.T) {
 	const root = "../../"
+	readme, err := os.ReadFile(root + "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	page, err := os.ReadFile(root + "docs/known-issues.md")
 	entries, _ := filepath.Glob(root + "journal/bugs/[A-Z][0-9]*.md")
 	if err != nil || len(entries) == 0 {
 		t.Fatalf("found %d bugs: %v", len(entries), err)
 	}
-	bugs, limits, _ := strings.Cut(string(page), "\n## Limits\n")
+	_, bugs, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	_, limits, _ := strings.Cut(string(page), "\n## Limits\n")
 	status := regexp.MustCompile(`(?m)^Status: (fixed|no bug|a limit|open|open, a race)$`)
 	for _, path := range entries {
 		id := strings.TrimSuffix(filepath.Base(path), ".md")
@@ -28,7 +33,7 @@ func TestEveryOpenBugIsAKnownIssueWithAReproduction(t *testing.T) {
 		}
 		open, limit := strings.HasPrefix(string(found[1]), "open"), string(found[1]) == "a limit"
 		if line := "\n- [" + id + "]("; open != strings.Contains(bugs, line) || limit != strings.Contains(limits, line) {
-			t.Errorf("%s is %s, but docs/known-issues.md says otherwise", id, found[1])
+			t.Errorf("%s is %s, but the README, which lists open bugs, or docs/known-issues.md, which lists limits, says otherwise", id, found[1])
 		}
 		if (open || limit) && !hasReproduction(root+"check/bugs/", id) {
 			t.Errorf("%s is open, so give it a reproduction in check/bugs", id)

@@ -1,0 +1,15 @@
+# Y21: An EBCDIC file loads as no rows
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+The tester of a data engineer's nights found it at `571efa79`. This is that report, so the paths and the promises' numbers are of that time.
+
+Wrong answer; promise 40a. `--encoding ibm037` is accepted. The whole file becomes its header: "loaded 0 rows", with a column for each value, and only the notice of a missing line break.
+Cause: `next` in `internal/textfile/lines.go` looks for line ends before it decodes. Fix: decode first, or refuse an encoding whose line feed is not byte 10.
+
+## What has been done
+
+No fix has been tried yet. `check/bugs/Y21_ebcdic_file_loads_as_no_rows.py` still shows it with DuckDB 2.0.1, and is expected to fail.

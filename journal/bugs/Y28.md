@@ -1,0 +1,17 @@
+# Y28: A Parquet file without rows retypes the table, or is refused
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+The tester of a data engineer's nights found it at `571efa79`. This is that report, so the paths and the promises' numbers are of that time.
+
+Wrong answer; "A file without rows is never refused". pandas types a frame of empty lists as doubles. Such a file turns the table's `BIGINT` into `DOUBLE`, with a notice, and so changes answers on old rows:
+`HAM-123.0`. If it has a column that is text in the table, the load fails.
+Cause: `inspect` in `internal/kernel/infer.go` takes a Parquet file's types whether or not it has rows.
+Fix: give such a file's columns the open type, as those of a CSV file with only a header get.
+
+## What has been done
+
+No fix has been tried yet. `check/bugs/Y28_parquet_without_rows_retypes_the_table.py` still shows it with DuckDB 2.0.1, and is expected to fail.

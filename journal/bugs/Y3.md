@@ -1,0 +1,17 @@
+# Y3: A second spelling of a time is a second partition
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+The tester of a data engineer's nights found it at `571efa79`. This is that report, so the paths and the promises' numbers are of that time.
+
+Wrong answer; promises 59 and 17b. DuckDB names an hour `ts=…05%3A00%3A00`, and pandas `ts=…05%3A00%3A00.000000`. A correction by the other tool, with `--replace`, "replaced nothing", and the hour counts twice.
+So does `day=2027-01-05 00:00:00` after `day=2027-01-05`: the column widens to `TIMESTAMP`, which turns off the check of a date's spelling. That folder also enters a day that is sealed under `--seal-by`.
+Cause: `plainSpelling` in `internal/ledger/partition_names.go` knows only escapes and integers; `checkPartitionValue` in `internal/kernel/partition.go` only `DATE`.
+Fix: compare by the period that `period.Parse` gives. `sealName` and `selects` compare text too.
+
+## What has been done
+
+No fix has been tried yet. `check/bugs/Y3_second_spelling_of_a_time_doubles_its_partition.py` still shows it with DuckDB 2.0.1, and is expected to fail.

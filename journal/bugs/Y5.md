@@ -1,0 +1,17 @@
+# Y5: `--header --columns` swaps columns whose order has changed
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+The tester of a data engineer's nights found it at `571efa79`. This is that report, so the paths and the promises' numbers are of that time.
+
+Wrong answer; promise 40a, and "matched by their columns' names, in any order". Braid refuses the default CSV of pandas, whose index has no name, and advises these flags. A later file's header
+has `dest,origin` for `origin,dest`, and its values change places in silence.
+Cause: `readHeader` in `internal/textfile/csv.go` only counts the fields.
+Fix: refuse a header that has one of the given names in another place, or match those by name.
+
+## What has been done
+
+No fix has been tried yet. `check/bugs/Y5_replaced_header_swaps_columns.py` still shows it with DuckDB 2.0.1, and is expected to fail.

@@ -1,0 +1,15 @@
+# Y9: Polars' partitions by time are refused, for a false reason
+
+Kind: other promise
+Status: open
+
+## How it showed, and its cause
+
+The tester of a data engineer's nights found it at `571efa79`. This is that report, so the paths and the promises' numbers are of that time.
+
+Other promise; 61. Polars keeps the column in each file. The load fails with `"2027-01-04 06:00:00" … differs from the folder's '2027-01-04 06:00:00.000000'; move the file`.
+Cause: `infer` in `internal/kernel/infer.go` overrides the file's `TIMESTAMP` with the folder's `VARCHAR`, so `differsFromFolder` compares spellings. Fix: keep the file's type if the folder's value casts to it.
+
+## What has been done
+
+No fix has been tried yet. `check/bugs/Y9_polars_time_partitions_are_refused.py` still shows it with DuckDB 2.0.1, and is expected to fail.
