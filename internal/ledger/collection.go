@@ -85,17 +85,30 @@ func (s Collection[T]) update(t *txn, key string, change func(old *T) (*T, error
 	return err
 }
 
-// PutIf sets a record if a check of all the records passes, and none has changed or been added since. The check may run many times.
-func (s Collection[T]) PutIf(ctx context.Context, key string, v T, check func(all map[string]T) error) error {
+// allGuarded reads every record, and fails the write if any has changed or been added since.
+func (s Collection[T]) allGuarded(t *txn) (map[string]T, error) {
+	all, err := s.all(t)
+	t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(s.prefix), "<", t.Revision+1).WithPrefix())
+	return all, err
+}
+
+// UpdateIf is Update if a check of all the records passes, and none has changed or been added since. The check may run many times.
+func (s Collection[T]) UpdateIf(ctx context.Context, key string, check func(all map[string]T) error, change func(old *T) (*T, error)) error {
 	return s.ledger.update(ctx, func(t *txn) error {
-		all, err := s.all(t)
+		all, err := s.allGuarded(t)
+		if err == nil {
+			err = check(all)
+		}
 		if err != nil {
 			return err
 		}
-		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(s.prefix), "<", t.Revision+1).WithPrefix())
-		t.Put(s.prefix+key, v)
-		return check(all)
+		return s.update(t, key, change)
 	})
+}
+
+// PutIf is to Put as UpdateIf is to Update.
+func (s Collection[T]) PutIf(ctx context.Context, key string, v T, check func(all map[string]T) error) error {
+	return s.UpdateIf(ctx, key, check, func(*T) (*T, error) { return &v, nil })
 }
 
 // Put sets a record.

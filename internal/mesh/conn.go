@@ -42,6 +42,8 @@ type conn struct {
 	net.Conn // a *tls.Conn, hidden because net/http would act on its protocol
 	socket   *socket
 	peer     piece.Node
+	// refusers is told if the peer refuses this node. It is nil at the end that was called.
+	refusers chan<- piece.Node
 }
 
 // Close skips TLS's closing message, which can block on a dead path.
@@ -141,6 +143,9 @@ func (m *Mesh) nodeTLS(s *socket, want piece.Node, protocols ...string) *tls.Con
 			if want != "" && peer != want {
 				return fmt.Errorf("%s answered at the address of %s", peer, want)
 			}
+			if want == "" && state.NegotiatedProtocol == removalsProtocol { // a removed node may ask, but is never asked
+				return nil
+			}
 			return m.view.welcome(peer, s)
 		},
 	}
@@ -153,19 +158,25 @@ func (m *Mesh) greet(ctx context.Context, s *socket, over net.Conn, node piece.N
 		return nil, errAside
 	}
 	wanted := m.versions.own.protocol(service)
+	if service == removalsProtocol {
+		wanted = service
+	}
 	secure := tls.Client(over, m.nodeTLS(s, node, wanted, noService, noVersion))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
+	c := &conn{Conn: secure, socket: s, peer: node, refusers: m.refusers}
 	switch secure.ConnectionState().NegotiatedProtocol {
+	case removalsProtocol:
+		return c, nil
 	case wanted:
 		m.versions.noteMatch(node)
-		return &conn{Conn: secure, socket: s, peer: node}, nil
+		return c, nil
 	case noService:
 		m.versions.noteMatch(node)
 		return nil, ErrNoService
 	default:
-		return nil, m.versions.hearRefusal(ctx, secure, s, node)
+		return nil, m.versions.hearRefusal(ctx, c, s, node)
 	}
 }
 
@@ -178,6 +189,9 @@ func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 		return config
 	}
 	protocol := hello.SupportedProtos[0]
+	if protocol == removalsProtocol {
+		return m.nodeTLS(s, "", protocol)
+	}
 	if version, service := parseProtocol(protocol); version != m.versions.own {
 		protocol = noVersion
 	} else if m.service(service) == nil || s.aside && service != healthService {
@@ -188,9 +202,8 @@ func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 
 // noteRefusal logs the failures to reach a peer that only an operator can cure. Versions logs its own.
 func (m *Mesh) noteRefusal(peer piece.Node, err error) {
-	var alert *net.OpError
 	switch {
-	case errors.As(err, &alert) && alert.Op == "remote error":
+	case isAlert(err):
 		m.complaints.Do(func() {
 			m.log.Error("a peer refuses this node's certificate: the node has been removed, the certificate has expired, or a clock is wrong by days",
 				"peer", peer, "err", err)

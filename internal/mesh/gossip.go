@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"braid/internal/base/ctxtime"
@@ -23,6 +24,8 @@ type news struct {
 	Term    uint64   `cbor:"3,keyasint,omitempty"`
 	// StatusChanges are few and rare, so all are sent when any changes.
 	StatusChanges []StatusChange `cbor:"4,keyasint,omitempty"`
+	// Sites are all sent when any is new. A site whose nodes have all been removed has no notice to be known by.
+	Sites []piece.Site `cbor:"5,keyasint,omitempty"`
 }
 
 // A gossip is one end of a stream over which two nodes keep each other up to date.
@@ -37,6 +40,7 @@ type gossip struct {
 	notices                  map[piece.Site]version
 	edits, statusChangeEdits uint64
 	self                     Member
+	sites                    []piece.Site
 }
 
 // run returns when the stream breaks or the context ends.
@@ -61,7 +65,7 @@ func (g *gossip) run(ctx context.Context) {
 func (g *gossip) tellAll() {
 	for {
 		changed := g.mesh.Changed()
-		if fresh := g.compose(); len(fresh.Notices)+len(fresh.Members)+len(fresh.StatusChanges) > 0 {
+		if fresh := g.compose(); len(fresh.Notices)+len(fresh.Members)+len(fresh.StatusChanges)+len(fresh.Sites) > 0 {
 			g.stream.Send(fresh)
 			ctxtime.Sleep(g.stream.ended, newsGap)
 		}
@@ -86,6 +90,9 @@ func (g *gossip) compose() news {
 	}
 	if g.statusChangeEdits != v.statusChangeEdits {
 		fresh.StatusChanges, g.statusChangeEdits = v.allStatusChanges(), v.statusChangeEdits
+	}
+	if sites := v.sites(); !slices.Equal(sites, g.sites) {
+		fresh.Sites, g.sites = sites, sites
 	}
 	if g.following && g.self != v.self {
 		fresh.Members, g.self = []Member{v.self}, v.self
@@ -112,6 +119,7 @@ func (g *gossip) absorb(heard news) {
 		}
 		v.putNotice(n)
 	}
+	v.putSites(heard.Sites)
 	if !g.following || len(heard.Members) == 0 {
 		return
 	}

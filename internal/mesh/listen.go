@@ -98,6 +98,10 @@ func (m *Mesh) admit(s *socket) {
 		return
 	}
 	state := secure.ConnectionState()
+	if state.NegotiatedProtocol == removalsProtocol { // the caller may be a stranger, so it keeps its place among the handshakes
+		tellRemovals(m, &conn{Conn: secure, socket: s})
+		return
+	}
 	if s.aside && strings.HasPrefix(state.NegotiatedProtocol, anyVersion) && pki.NodeOf(state.PeerCertificates[0]).Site() == m.Self().Site() {
 		m.called.Store(true)
 	}

@@ -92,9 +92,10 @@ type Mesh struct {
 	complaints               rate.Sometimes
 	versions                 *Versions
 	duty                     duty
-	exitFailed               atomic.Bool // a dial to another site has failed since checkExits last looked
-	doubts                   chan doubt  // for checkDialling
-	called                   atomic.Bool // a neighbour has connected since checkDialling last looked
+	exitFailed               atomic.Bool     // a dial to another site has failed since checkExits last looked
+	doubts                   chan doubt      // for checkDialling
+	refusers                 chan piece.Node // for askRefusers
+	called                   atomic.Bool     // a neighbour has connected since checkDialling last looked
 
 	mu         sync.Mutex
 	services   map[string]*listener
@@ -120,6 +121,7 @@ func Start(config Config) (*Mesh, error) {
 		complaints: rate.Sometimes{Interval: time.Minute},
 		versions:   &Versions{own: VersionWith(config.DuckDB), log: config.Log, others: map[piece.Node]sighting{}},
 		doubts:     make(chan doubt, 1),
+		refusers:   make(chan piece.Node, 1),
 		services:   map[string]*listener{},
 		routed:     map[*conn]*routedConn{},
 		refusals:   map[piece.Node]refusal{},
@@ -138,6 +140,7 @@ func Start(config Config) (*Mesh, error) {
 	m.tasks.Go(m.takePart)
 	m.tasks.Go(m.breakStuckConns)
 	m.tasks.Go(m.rememberPeers)
+	m.tasks.Go(func() { askRefusers(m) })
 	m.tasks.Go(m.checkPort)
 	m.tasks.Go(m.checkDialling)
 	m.tasks.Go(m.checkRival)

@@ -27,6 +27,8 @@ type savedPeers struct {
 	StatusChanges []StatusChange `json:"Decrees"`
 	// Configured names the configured peers at the time.
 	Configured piece.ID `json:"Configured"`
+	// Sites includes those of which no node is among the peers.
+	Sites []piece.Site `json:"Sites,omitempty"`
 }
 
 // firstView believes what the node had learned over its configuration, unless that has changed since.
@@ -39,6 +41,7 @@ func (m *Mesh) firstView() *view {
 	v := newView(m.config.Self, older, newer)
 	v.restrictions = m.config.Rules
 	v.putStatusChanges(saved.StatusChanges)
+	v.putSites(saved.Sites)
 	return v
 }
 
@@ -66,7 +69,7 @@ func (m *Mesh) rememberPeers() {
 	var last []byte
 	configured := piece.Name(m.config.Peers)
 	save := func() {
-		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.StatusChanges(), configured})); !bytes.Equal(text, last) {
+		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.StatusChanges(), configured, m.Sites()})); !bytes.Equal(text, last) {
 			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
 				m.log.Warn("cannot remember the peers", "err", err)
 				return

@@ -44,7 +44,8 @@ type StatusChange struct {
 	Count uint64 `cbor:"Count" json:"Count"`
 }
 
-func (d StatusChange) beats(other StatusChange) bool {
+// Beats reports whether a status change replaces another of the same name.
+func (d StatusChange) Beats(other StatusChange) bool {
 	return cmp.Or(
 		falseFirst(d.Standing == Removed, other.Standing == Removed),
 		cmp.Compare(d.Count, other.Count),
@@ -106,7 +107,7 @@ func (v *view) allStatusChanges() []StatusChange {
 func (v *view) putStatusChanges(statusChanges []StatusChange) {
 	before := v.statusChangeEdits
 	for _, d := range statusChanges {
-		if d.Standing <= Removed && d.beats(v.statusChanges[d.Name]) {
+		if d.Standing <= Removed && d.Beats(v.statusChanges[d.Name]) {
 			v.statusChanges[d.Name] = d
 			v.statusChangeEdits++
 		}

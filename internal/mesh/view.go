@@ -191,13 +191,23 @@ func (m *Mesh) Sites() []piece.Site {
 	return m.view.sites()
 }
 
-// AddSitesOf makes the sites of some nodes known, even if none of their nodes has been heard from.
+// AddSites makes sites known, even if none of their nodes has been heard from. A site stays known until it is removed itself.
+func AddSites(m *Mesh, sites ...piece.Site) {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	m.view.putSites(sites)
+}
+
+// AddSitesOf is AddSites for the sites of some nodes.
 func (m *Mesh) AddSitesOf(nodes []piece.Node) {
-	v := m.view
-	v.mu.Lock()
-	defer v.mu.Unlock()
 	for _, node := range nodes {
-		if site := node.Site(); pki.CheckName(node) == nil && !v.removed(piece.Node(site)) && !slices.Contains(v.sites(), site) {
+		AddSites(m, node.Site())
+	}
+}
+
+func (v *view) putSites(sites []piece.Site) {
+	for _, site := range sites {
+		if pki.CheckName(piece.Node(site+"/0")) == nil && !v.removed(piece.Node(site)) && !slices.Contains(v.sites(), site) {
 			v.seeds[site] = nil
 			v.signal()
 		}

@@ -21,7 +21,6 @@ import (
 
 // Members is what an inspection needs of a node's mesh.
 type Members interface {
-	Sites() []piece.Site
 	SiteStanding(piece.Site) mesh.Standing
 	Reachable(piece.Site) bool
 }
@@ -52,15 +51,15 @@ type siteView struct {
 }
 
 type siteState struct {
-	standing          mesh.Standing
-	member, reachable bool
+	standing  mesh.Standing
+	reachable bool
 }
 
 func viewOf(m Members) siteView { return siteView{m, map[piece.Site]siteState{}} }
 
 func (v siteView) state(site piece.Site) siteState {
 	if _, read := v.seen[site]; !read {
-		v.seen[site] = siteState{v.mesh.SiteStanding(site), slices.Contains(v.mesh.Sites(), site), v.mesh.Reachable(site)}
+		v.seen[site] = siteState{v.mesh.SiteStanding(site), v.mesh.Reachable(site)}
 	}
 	return v.seen[site]
 }

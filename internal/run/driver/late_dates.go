@@ -202,7 +202,7 @@ func (in Inspection) calendarOf(outline *ledger.Outline) ledger.Calendar {
 	for _, site := range outline.Partitions().Sites {
 		state := in.sites.state(site.Name)
 		// A drain says nothing of the rows that the site has yet to load, and may be undone.
-		if !state.member || state.standing == mesh.Removed {
+		if state.standing == mesh.Removed {
 			gone = append(gone, site.Name)
 		}
 		if !state.reachable {

@@ -28,22 +28,27 @@ func (n Name) covers(node piece.Node) bool { return n == Name(node) || n == Name
 // A statusChange is the ledger's record of a name's standing.
 type statusChange = ledger.StatusChange
 
+// lastStatusChange is the later of the ledger's and the mesh's, which both then have. It is zero for a name that has none.
+func lastStatusChange(ctx context.Context, d *Manager, name Name) (statusChange, error) {
+	if err := reconcile(ctx, d); err != nil {
+		return statusChange{}, err
+	}
+	all, err := d.statusChanges.All(ctx)
+	return all[string(name)], err
+}
+
 // Drain starts to move everything off a node or a site. A site's input moves
 // only if it is given an heir. Drain returns what still stands in the way of
 // removal, so call Obstacles until that is nothing.
 func (d *Manager) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles []string, err error) {
+	last, err := lastStatusChange(ctx, d, name)
+	if err != nil {
+		return nil, err
+	}
 	if d.Mesh.Standing(piece.Node(name)) == mesh.Removed {
 		return nil, d.checkNotForced(ctx, name)
 	}
-	last, err := d.statusChanges.Get(ctx, string(name))
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
-		return nil, err
-	}
-	// A ledger that was restored from a backup may show a drain that the mesh knows to have been undone.
-	undone := slices.ContainsFunc(d.Mesh.StatusChanges(), func(e mesh.StatusChange) bool {
-		return e.Name == string(name) && e.Standing == mesh.Serving && e.Count >= last.Count
-	})
-	if last.Standing != mesh.Draining || undone || heir != "" && heir != last.Heir {
+	if last.Standing != mesh.Draining || heir != "" && heir != last.Heir {
 		if heir != "" && (!name.isSite() || !slices.Contains(d.otherSites(name.site()), heir)) {
 			return nil, refuse("only a site can have an heir, which must be one of %v", d.otherSites(name.site()))
 		}
@@ -64,9 +69,9 @@ func (d *Manager) Drain(ctx context.Context, name Name, heir piece.Site) (obstac
 
 // Obstacles says what stands in the way of removing a draining node or site. It fails if the drain has been undone, and never begins one.
 func (d *Manager) Obstacles(ctx context.Context, name Name) ([]string, error) {
-	drained, err := d.statusChanges.Get(ctx, string(name))
+	drained, err := lastStatusChange(ctx, d, name)
 	switch {
-	case err != nil && !errors.Is(err, ledger.ErrNotFound):
+	case err != nil:
 		return nil, err
 	case drained.Standing == mesh.Removed, d.Mesh.Standing(piece.Node(name)) == mesh.Removed:
 		return nil, d.checkNotForced(ctx, name)
@@ -103,9 +108,9 @@ func (d *Manager) otherSites(but piece.Site) []piece.Site {
 
 // Undrain puts a draining node or site back in service.
 func (d *Manager) Undrain(ctx context.Context, name Name) error {
-	// A ledger that was restored from a backup may lack a status change that the mesh has.
-	enacted := slices.ContainsFunc(d.Mesh.StatusChanges(), func(e mesh.StatusChange) bool { return e.Name == string(name) && e.Standing == mesh.Draining })
-	if _, err := d.statusChanges.Get(ctx, string(name)); errors.Is(err, ledger.ErrNotFound) && !enacted {
+	if last, err := lastStatusChange(ctx, d, name); err != nil {
+		return err
+	} else if last.Name == "" {
 		return refuse("%s has not been drained", name)
 	}
 	return d.statusChange(ctx, name, mesh.Serving, "", anyStatusChange)
@@ -115,8 +120,8 @@ func (d *Manager) Undrain(ctx context.Context, name Name) error {
 // have been drained, and whatever only it holds is lost. An error with the code Aborted
 // means that the copies which stay are still being read back, and ledger.ErrChanged that there are more to read: call it again.
 func (d *Manager) Remove(ctx context.Context, name Name, force bool) error {
-	drained, err := d.statusChanges.Get(ctx, string(name))
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+	drained, err := lastStatusChange(ctx, d, name)
+	if err != nil {
 		return err
 	}
 	standing, since := d.Mesh.Standing(piece.Node(name)), anyStatusChange
@@ -124,8 +129,8 @@ func (d *Manager) Remove(ctx context.Context, name Name, force bool) error {
 		since = byForce
 	}
 	switch {
-	case drained.Standing == mesh.Removed:
-	case standing == mesh.Removed: // and the ledger does not know, as after a restore
+	case drained.Forgets:
+	case max(drained.Standing, standing) == mesh.Removed: // and the tables may not know, as after a restore
 		if err := d.checkNoRows(ctx, name); err != nil && !force {
 			return err
 		}
@@ -256,7 +261,7 @@ func (d *Manager) statusChange(ctx context.Context, name Name, standing mesh.Sta
 			return err
 		}
 	}
-	// The mesh is ahead of a ledger that was restored from a backup.
+	// After a restore, a node that has not been heard from may know a later count for this name. Going above all names' counts likely beats it.
 	var known uint64
 	for _, other := range d.Mesh.StatusChanges() {
 		known = max(known, other.Count)
@@ -266,7 +271,9 @@ func (d *Manager) statusChange(ctx context.Context, name Name, standing mesh.Sta
 		now = next
 		now.Count = known + 1
 		if old != nil && old.Standing == mesh.Removed {
-			now = *old
+			if now = *old; next.Forgets && !old.Forgets { // the removal came back from the mesh, after a restore
+				now.Forgets, now.Forced = true, next.Forced
+			}
 		} else if old != nil && follows.statusChange != 0 && old.Count != follows.statusChange {
 			return nil, refuse("the drain of %s was changed meanwhile: run `braid drain %[1]s` again", name)
 		} else if old != nil {

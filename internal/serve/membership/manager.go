@@ -127,23 +127,6 @@ func (d *Manager) Run(ctx context.Context) error {
 	}
 }
 
-// Lead is the manager's duties at a site's lead. It gives the mesh the ledger's
-// status changes and has the tables forget removed sites, in case a manager died midway, and hands over a draining site's input.
-func (d *Manager) Lead(ctx context.Context) {
-	var moving sync.WaitGroup
-	defer moving.Wait()
-	moving.Go(func() { d.handOver(ctx) })
-	begun := map[string]bool{}
-	d.statusChanges.Follow(ctx, func(all map[string]statusChange) {
-		for name, one := range all {
-			if d.Mesh.Enact(one.StatusChange); one.Forgets && !begun[name] {
-				begun[name] = true
-				moving.Go(func() { d.forget(ctx, piece.Site(name)) })
-			}
-		}
-	})
-}
-
 // forget takes a removed site out of the tables, however long that takes.
 func (d *Manager) forget(ctx context.Context, site piece.Site) {
 	for {

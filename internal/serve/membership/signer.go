@@ -125,7 +125,7 @@ func (d *Manager) signerObstacles(ctx context.Context, name Name) (notes, error)
 		return nil, err
 	}
 	staying := slices.DeleteFunc(signers, func(n piece.Node) bool {
-		return statusChanges[string(n)].Standing != mesh.Serving || statusChanges[string(n.Site())].Standing != mesh.Serving
+		return ledger.StatusChanges(statusChanges).Standing(n) != mesh.Serving
 	})
 	if len(staying) == 0 {
 		return notes{fmt.Sprintf("no other node holds the authority's key, unless it is draining too: copy %s to one that stays, and restart that", pki.AuthorityKeyFile)}, nil

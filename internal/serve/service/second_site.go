@@ -12,6 +12,7 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 )
 
 // secondSitePatience outlasts a few round trips over a slow link.
@@ -28,6 +29,8 @@ func (s *Service) atTwoSites() connect.UnaryInterceptorFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 			res, err := next(ctx, req)
 			switch {
+			case s.Mesh.Standing(s.Mesh.Self()) == mesh.Removed && !isOwnRemoval(s, req): // its ledger may be one that a restore has replaced
+				return nil, fmt.Errorf("%s: %w", s.Mesh.Self(), mesh.ErrRemoved)
 			case errors.Is(err, ledger.ErrNotFound) && isPartOfDrop(req): // as the repeat of an unconfirmed drop does
 				ctx, cancel := patiently(ctx)
 				defer cancel()
@@ -60,6 +63,11 @@ func isPartOfDrop(req connect.AnyRequest) bool {
 	return req.Spec().Procedure == api.BraidDropProcedure || isFind && find.JobOnly && !find.Unconfirmed
 }
 
+func isOwnRemoval(s *Service, req connect.AnyRequest) bool {
+	removal, is := req.Any().(*api.RemoveRequest)
+	return is && (removal.Name == string(s.Mesh.Self()) || removal.Name == string(s.site))
+}
+
 func confirmsChange(s *Service, req connect.AnyRequest, answer any) bool {
 	switch req.Spec().Procedure {
 	case api.BraidBeginLoadProcedure: // without a load, it says that an earlier one has all the files
@@ -67,8 +75,7 @@ func confirmsChange(s *Service, req connect.AnyRequest, answer any) bool {
 	case api.BraidAttachProcedure: // without a location, it only says how far it has come
 		return answer.(*api.AttachResponse).GetLocation() != ""
 	case api.BraidRemoveProcedure: // a node that has removed itself can ask no other
-		name := req.Any().(*api.RemoveRequest).GetName()
-		return name != string(s.Mesh.Self()) && name != string(s.site)
+		return !isOwnRemoval(s, req)
 	case api.BraidCommitLoadProcedure, api.BraidDetachProcedure, api.BraidRevertProcedure, api.BraidDropProcedure,
 		api.BraidSealProcedure, api.BraidDeclareProcedure, api.BraidRetainProcedure, api.BraidForgoProcedure,
 		api.BraidCancelProcedure, api.BraidRetryProcedure, api.BraidKeepProcedure, api.BraidRestrictProcedure, api.BraidReleaseProcedure,

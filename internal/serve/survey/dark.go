@@ -19,7 +19,8 @@ func tellDark(p Picture, tell tell) {
 		if p.hasMismatchAt(name) {
 			continue // it answers, and checking its network would be of no use
 		}
-		tell(Failure, "check its nodes and its network; jobs that need its rows wait for it, and nothing else there could be checked",
+		tell(Failure, "check its nodes and its network; jobs that need its rows wait for it, and nothing else there could be checked; "+
+			"if its machines are gone for good, join new ones there, or give its rows up with `braid remove SITE --force`",
 			"site %s is dark: its lead does not answer %s", name, p.Node)
 	}
 }
