@@ -71,7 +71,7 @@ func New(p Profile, o Options) (*Client, error) {
 	}
 	c := &Client{site: p.Site, patience: o.Patience, lateSites: o.LateSites, transport: newTransport(authority, o)}
 	c.addresses, c.signed = p.Addresses, bearer{p.Token, c.transport}
-	signed := &http.Client{Transport: c.signed}
+	signed := api.WithVersion(&http.Client{Transport: c.signed})
 	for _, address := range p.Addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("profile: %w; write it as host:port", err)

@@ -16,11 +16,12 @@ import (
 	"sync"
 	"time"
 
+	"braid/internal/base/codec"
 	"braid/internal/base/piece"
 )
 
-// WireVersion changes whenever nodes would misunderstand each other's messages, or the labels in them.
-const WireVersion = "14"
+// WireVersion is the part of a Version that clients must share too.
+const WireVersion = codec.WireVersion
 
 // VersionRemedy is what to do about nodes of different versions.
 const VersionRemedy = "install one release of braid on every node, and restart those that differ (see docs/upgrading.md); " +

@@ -103,7 +103,7 @@ func startTarget(f *testing.F) *target {
 
 	authority := ok(pki.LoadAuthority(dir))
 	n.user = &http.Client{Transport: &http.Transport{TLSClientConfig: pki.UserTLS(authority.Certificate())}}
-	direct := api.NewBraidClient(n.user, "https://"+self.Address)
+	direct := api.NewBraidClient(api.WithVersion(n.user), "https://"+self.Address)
 	signed, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+n.profile.Token)
 	open := ok(direct.BeginLoad(signed, &api.BeginLoadRequest{Table: "u", Site: "a", Sources: []*api.Source{{Id: make([]byte, len(piece.ID{}))}}}))

@@ -36,3 +36,6 @@ func (c Codec) UnmarshalStored(what string, newest int, data []byte, into any) e
 	}
 	return c.Unmarshal(data, into)
 }
+
+// WireVersion changes whenever nodes would misunderstand each other's messages or the labels in them, or a node and a client would.
+const WireVersion = "14"

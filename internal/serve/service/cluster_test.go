@@ -220,5 +220,5 @@ func (c *cluster) direct(node piece.Node) (context.Context, api.BraidClient) {
 	c.t.Cleanup(transport.CloseIdleConnections)
 	ctx, call := connect.NewClientContext(c.ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+c.token)
-	return ctx, api.NewBraidClient(&http.Client{Transport: transport}, "https://"+c.Member(node).Addr)
+	return ctx, api.NewBraidClient(api.WithVersion(&http.Client{Transport: transport}), "https://"+c.Member(node).Addr)
 }

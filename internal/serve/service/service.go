@@ -125,7 +125,7 @@ func Register(config Config) Binder {
 			limit += maxProgram
 		}
 		options := []connect.HandlerOption{connect.WithReadMaxBytes(limit),
-			connect.WithInterceptors(coder{}, guarding{needs.guard, s}, s.atTwoSites(), s.fenceLateCopies()),
+			connect.WithInterceptors(coder{}, versionCheck{s}, guarding{needs.guard, s}, s.atTwoSites(), s.fenceLateCopies()),
 			connect.WithCodec(smallJSON("json")), connect.WithCodec(smallJSON("json; charset=utf-8")),
 			connect.WithCompression("gzip", nil, nil)} // parts are compressed already
 		if limit >= maxPageRequest {
