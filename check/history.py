@@ -208,6 +208,11 @@ class History:
         """When the first call that may have removed a site began."""
         return earliest([call for call in self.removals() if call["sent"][1] == site], "began")
 
+    def released_from(self, site: str, table: str) -> float:
+        """When the operator first forwent all that a site owed to a table, in order to remove the site."""
+        calls = self.all("forgo for a removal", site=site)
+        return earliest([call for call in calls if call["sent"][1] == table], "began")
+
     def may_be_draining(self, site, began, ended):
         """Whether a site may have been draining, or gone, at some instant of that time."""
         calls = [call for call in self.all("drain", forbidden=None) if call["sent"][1] == site and call["exit"] != 3]

@@ -263,7 +263,9 @@ def failed_loads_hold_jobs(history, oracle):
                 yield f"job {job.id} lacks lot {load['lot']}, which {load['site']} had loaded before it"
         for load in history.all("owed", partition=partition):
             given_up = min(
-                earliest(history.all("give up", lot=load["lot"]), "began"), history.removed_from(load["site"])
+                earliest(history.all("give up", lot=load["lot"]), "began"),
+                history.removed_from(load["site"]),
+                history.released_from(load["site"], "cargo"),
             )
             if load["ended"] < job.submitted and load["lot"] not in seen and given_up > job.pinned_by:
                 yield f"job {job.id} finished without lot {load['lot']}, whose load had failed at {load['site']}"

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -174,6 +175,9 @@ class Operator(Client):
                 time.sleep(self.nemesis.draw.uniform(0, 1.5))
                 self.nemesis.inject(wipe)
                 time.sleep(wipe.seconds)
+        # A site owes the files of loads that were killed or refused there. The operator takes the refusal's advice.
+        for table in re.findall(r"`braid forgo (\w+)`", call.result()["error"]):
+            self.lab.call(name, "forgo", table, what="forgo for a removal")
         return call.result()
 
     def stop_with_a_last_copy(self, node):

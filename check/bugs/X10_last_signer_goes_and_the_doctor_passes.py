@@ -4,7 +4,6 @@
 should then say that nothing can join, renew or be added. The control is a cluster with a second signer, which can still add a user.
 """
 import shutil
-import time
 
 from plain import plain
 from trial import verdict
@@ -18,13 +17,21 @@ def play(second_signer):
             c.start("b/1")
             c.settle()
         removed = c.run("remove", "a/1", "--force", site="b")
-        time.sleep(3)
-        well = c.until(lambda: c.run("doctor", site="b")[0] == 0, 40)
-        added = c.run("user", "add", "ada", "--out", c.root / "ada.yaml", "--patience", "3s", site="b")
+        assert removed[0] != 0 or c.until(lambda: c.running["a/1"].poll() is not None, 90)
+        said = c.until(lambda: ((seen := c.run("doctor", site="b"))[0] == 0 or "signer" in seen[1]) and seen, 150)
+        assert said, "the doctor has other complaints"
+        well = said[0] == 0
+        added = c.run("user", "add", "ada", "--out", c.root / "ada.yaml", "--patience", "40s" if second_signer else "3s", site="b")
+        if not well:  # the doctor's remedy
+            shutil.copy(c.folder("a/1") / "authority.key", c.folder("b/1"))
+            c.stop("b/1")
+            c.start("b/1")
+            c.settle("b")
+            c.must("user", "add", "bob", "--out", c.root / "bob.yaml", site="b")
         return removed, well, added
 
 
 removed, well, added = play(second_signer=True)
 assert removed[0] == 0 and well and added[0] == 0, "the control failed"
 removed, well, added = play(second_signer=False)
-verdict(removed[0] == 3 or not well, f"the removal gave {removed}, and the doctor exits with 0; `user add` gives {added[0]}: {added[2][:110]}")
+verdict(removed[0] == 3 or not well, f"the removal gave {removed}, and the doctor {'passes' if well else 'fails'}; `user add` gives {added[0]}: {added[2][:110]}")

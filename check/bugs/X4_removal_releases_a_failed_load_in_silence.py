@@ -1,34 +1,46 @@
-"""A site is retired as docs/operators.md says, with `drain --to` and a plain `remove`. Its loader runs once during the drain, is refused,
-and so holds tonight's job. Nobody repeats or forgoes that load.
+"""A site is retired as docs/maintenance.md says, with `drain --to` and `remove`. Its loader runs once during the drain, is refused,
+and so holds tonight's job.
 
-Failed loads hold jobs "until repeated or forgone", and where rows may be missing a job warns. So the removal should be refused, or the job
-should go on waiting, fail, be marked or warn. The control is the job before the removal, which waits.
+Failed loads hold jobs "until repeated or forgone", and where rows may be missing a job warns. So a plain removal should be refused, and its
+remedy should give the job all its rows. After a removal by force the job should warn. The control is the job before the removal, which waits.
 """
 import datetime
-import time
+import re
 
 from plain import plain
 from trial import verdict
 
 DAY = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
+QUERY = f"SELECT sum(k) FROM t WHERE day = '{DAY}'"
 
-with plain("a/1", "b/1", "c/1", "d/1") as c:
-    for site, k in zip("abd", (1, 2, 3)):
-        c.load(site, "t", [k], f"day={DAY}")
-    c.must("drain", "d", "--to", "b")
-    late = c.root / "late" / f"day={DAY}" / "late.csv"
-    late.parent.mkdir(parents=True)
-    late.write_text("k\n1000\n")
-    assert c.run("load", "t", late.parents[1], site="d")[0] == 3
-    (c.root / "rollup.sql").write_text(f"SELECT sum(k) FROM t WHERE day = '{DAY}'")
-    c.must("submit", c.root / "rollup.sql", "--name", "rollup")
-    time.sleep(5)
-    assert "is waiting" in (status := c.must("status", "rollup")) and "gave up a load" in status, "the control failed"
 
-    removed = c.run("remove", "d")
-    if removed[0] != 0:
-        verdict(removed[0] == 3, f"the removal gave {removed}")
-    waited = c.run("wait", "rollup", limit=20)
-    got = c.run("get", "rollup", "-", limit=20)
-    said = " ".join([*removed[1:], *waited[1:], got[2]])
-    verdict(waited[0] != 0 or "warning" in said or "partial" in said, f"the job exited with {waited[0]} and gave {got[1].split()[1:]} for 1006; all that braid said is {said!r}")
+def play(*force):
+    with plain("a/1", "b/1", "c/1", "d/1") as c:
+        for site, k in zip("abd", (1, 2, 3)):
+            c.load(site, "t", [k], f"day={DAY}")
+        c.must("drain", "d", "--to", "b", limit=180)
+        late = c.root / "late" / f"day={DAY}" / "late.csv"
+        late.parent.mkdir(parents=True)
+        late.write_text("k\n1000\n")
+        assert c.run("load", "t", late.parents[1], site="d")[0] == 3
+        c.must("submit", QUERY, "--name", "rollup")
+        assert c.until(lambda: "gave up a load" in c.must("status", "rollup")), "the control failed"
+
+        code, _, refusal = c.run("remove", "d", *force, limit=120)
+        assert code in (0, 3), refusal
+        if code == 3:
+            c.must("load", "t", late.parents[1], site="b")
+            c.must(*re.search("`braid (forgo .*?)`", refusal)[1].split(), site="d")
+            c.must("remove", "d")
+        code, _, said = c.run("wait", "rollup", limit=120)
+        assert code == 0, said
+        if remedy := re.search("was removed.*?`braid (forgo .*?)`", said):
+            c.must(*remedy[1].split(), site="b")
+            code, rows, again = c.sql(QUERY, limit=120)
+            assert rows == ["6"] and "was removed" not in again, ("the warning's remedy did not end it", code, rows, again)
+        return c.must("get", "rollup", "-").split()[1:], said
+
+
+rows, said = play()
+_, forced = play("--force")
+verdict(rows == ["1006"] and "site d was removed" in forced, f"the job gave {rows} for 1006 and said {said!r}; after --force it said {forced!r}")

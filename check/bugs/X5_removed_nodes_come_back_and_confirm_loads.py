@@ -4,7 +4,6 @@ of the two, as the doctor advises. Later those machines start again with their d
 A removed node "exits with code 3" and is locked out. So a load that exits with 0 must be in the table; it may be refused instead.
 The control is the same without the removals: the two then give up their seats, and the load is in the table.
 """
-import time
 
 from plain import plain
 from trial import verdict
@@ -18,7 +17,7 @@ def play(remove):
         c.load(None, "t", [1, 2])
         # Clients choose among a profile's nodes, so this one names just those that come back.
         (c.root / "loader.yaml").write_text((c.root / "a.yaml").read_text().replace(c.nodes["a/1"], c.nodes["a/2"]))
-        time.sleep(1)
+        assert c.sql("SELECT sum(k) FROM t")[1] == ["3"]  # at a/1, whose copy of the ledger so has the load
         c.stop()
         c.must("restore", "--own-copy", "--config", c.folder("a/1") / "node.yaml")
         c.start("a/1")
@@ -27,14 +26,18 @@ def play(remove):
             c.must("remove", node, "--force")
         for node in LOST:
             c.start(node)
-        time.sleep(25)
+        if remove:
+            c.until(lambda: all(c.running[node].poll() is not None for node in LOST), 90)
+        else:
+            c.settle()
         states = [c.running[node].poll() for node in LOST]
         (night := c.root / "night.csv").write_text("k\n1000\n")
-        loaded = c.run("load", "t", night, "--patience", "10s", site="loader", limit=40)
+        loaded = c.run("load", "t", night, "--patience", "10s" if remove else "90s", site="loader", limit=120)
+        assert loaded[0] is not None, "the load did not end"
         return states, loaded[:2], c.sql("SELECT sum(k) FROM t")[1], c.run("doctor")[0]
 
 
 _, (code, _), rows, _ = play(remove=False)
 assert (code, rows) == (0, ["1003"]), "the control failed"
 states, (code, said), rows, doctor = play(remove=True)
-verdict(code != 0 or rows == ["1003"], f"the removed nodes' exit codes are {states}; the load exited with {code} ({said}); the table's sum is {rows} for 1003; the doctor exits with {doctor}")
+verdict(states == [3, 3] and (code != 0 or rows == ["1003"]), f"the removed nodes' exit codes are {states}; the load exited with {code} ({said}); the table's sum is {rows} for 1003; the doctor exits with {doctor}")

@@ -3,7 +3,6 @@
 A forced removal is refused if it would stop the ledger. So the second should be refused or wait, and afterwards the sites that stay should work.
 The control waits between the two commands until the ledger has moved its votes. The second command has a second in which to come, so there are three tries.
 """
-import time
 
 from plain import plain
 from trial import verdict
@@ -16,11 +15,13 @@ def play(wait):
         first, second = [line[0] for line in c.must("nodes").splitlines() if "voter" in line and line[0] != "a"][:2]
         c.must("remove", first, "--force")
         if wait:
-            time.sleep(8)
+            assert c.until(lambda: c.running[f"{first}/1"].poll() is not None, 90)
             c.settle()
         code = c.run("remove", second, "--force")[0]
-        time.sleep(3)
-        rows = c.sql("SELECT sum(k) FROM t", limit=30)[1]
+        assert code in (0, 3), code
+        for site in [first, second][:2 if code == 0 else 1]:
+            assert c.until(lambda site=site: c.running[f"{site}/1"].poll() is not None, 90)
+        rows = c.sql("SELECT sum(k) FROM t", limit=120)[1]
         return code, rows, [line.split(None, 2)[2] for line in c.run("doctor")[1].splitlines() if line.startswith("quorum")]
 
 

@@ -4,8 +4,8 @@ finds nothing. Then its neighbour a/1 is drained.
 Either a/2 is in service, and then loads and that drain should work; or it is draining, and the drain of a/1 should be refused.
 The control is the same with a backup from before a/2 was drained.
 """
+import json
 import shutil
-import time
 
 from plain import plain
 from trial import verdict
@@ -19,15 +19,17 @@ def play(backup):
         c.must("drain", "a/2")
         c.must("backup", c.root / "during")
         c.must("drain", "a/2", "--undo")
-        time.sleep(3)
+        for node in c.nodes:  # each has saved the undoing
+            saved = c.folder(node) / "peers.json"
+            assert c.until(lambda saved=saved: [d["Standing"] for d in json.loads(saved.read_text())["Decrees"] or []] == [0])
         c.stop()
         c.must("restore", c.root / backup, "--config", c.folder("b/1") / "node.yaml")
         for node in ("b/1", "a/1", "a/2", "c/1"):
             c.start(node)
         c.settle()
-        drained = c.run("drain", "a/1", site="b", limit=35)
+        drained = c.run("drain", "a/1", site="b", limit=150)
         (night := c.root / "night.csv").write_text("k\n1000\n")
-        return drained[0], c.run("load", "t", night, site="a", limit=20)[0], drained[2].splitlines()[-1:]
+        return drained[0], c.run("load", "t", night, site="a", limit=90)[0], drained[2].splitlines()[-1:]
 
 
 assert (control := play("before"))[:2] == (0, 0), ("the control failed", control)

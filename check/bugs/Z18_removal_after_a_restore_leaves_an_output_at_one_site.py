@@ -3,10 +3,18 @@
 A backup is taken while site b drains. The drain is undone, and that backup is restored. An output lies at a and c, and b's links are slow. Site c is
 drained and removed, without --force. Then a is lost, and the output is fetched at b. The control restores a backup from after the undoing.
 """
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from trial import *
+
+
+def await_that(holds):
+    end = time.time() + 180
+    while not holds():
+        assert time.time() < end
+        time.sleep(0.5)
 
 
 def play(backup):
@@ -21,15 +29,15 @@ def play(backup):
         c.must("a", "backup", c.root / "during")
         c.must("a", "drain", "b", "--undo")
         c.must("a", "backup", c.root / "after")
-        time.sleep(3)
+        files = list((c.root / "disk").glob("*/nodes/**/peers.json"))
+        assert len(files) >= 3
+        for saved in files:  # each node has saved the undoing
+            await_that(lambda saved=saved: [d["Standing"] for d in json.loads(saved.read_text())["Decrees"] or []] == [0])
         for site in "cba":
-            c.event(f"kill: {site}, for: 8s")
+            c.event(f"kill: {site}, for: 40s")  # the lab cannot start a node on demand, and the restore takes about a second
         [config] = (c.root / "disk").glob("*/nodes/a/0/node.yaml")
         c.must("a", "restore", c.root / backup, "--config", config)
-        end = time.time() + 60
-        while "3 of 3 voters" not in c.at("a", "doctor")[1]:
-            assert time.time() < end
-            time.sleep(1)
+        await_that(lambda: "3 of 3 voters" in c.at("a", "doctor")[1])
 
         links_of_b(2)
         if c.lab("exec", "a", "--", "timeout", "20", BRAID, "drain", "c")[0] != 0:  # it rightly waits for the copy
@@ -38,7 +46,7 @@ def play(backup):
         c.must("a", "remove", "c")
         c.event("kill: a")
         links_of_b(500)
-        code, _, error = c.at("b", "get", "report", c.root / "report", "--unconfirmed", "--patience", "10s")
+        code, _, error = c.at("b", "get", "report", c.root / "report", "--unconfirmed", "--patience", "40s")
         return code == 0, f"after `remove c` and the loss of a, `get` at b exits with {code}: {error}"
 
 

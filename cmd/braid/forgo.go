@@ -19,7 +19,8 @@ them, and are not marked as partial. Unlike a seal, it leaves the date open to
 later loads.
 
 A job's status names the loader that owes the files. With --loader, the failed
-loads of other loaders go on holding jobs.
+loads of other loaders go on holding jobs. Without it, this also ends the
+warnings about failed loads of sites that have been removed.
 
 A load that is still open counts as failed if its loader has been silent for
 10 s, so the command may take that long. One that is running is left alone.`,

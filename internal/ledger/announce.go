@@ -162,6 +162,9 @@ func (n Notice) recordDebt(ctx context.Context, l *Ledger) error {
 		if err != nil || ended {
 			return err
 		}
+		if err := admitDebt(t, n.Loader.Site()); err != nil {
+			return err
+		}
 		if n.Stage == GaveUp {
 			return r.fail(n, debt)
 		}

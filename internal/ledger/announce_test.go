@@ -267,12 +267,15 @@ func TestARefusalOfLoadedFilesIsNotGivenUntilItsCommandOwesNothing(t *testing.T)
 }
 
 // A draining site can only refuse its loaders, which may try again and again.
-func TestAnAnnouncementNeitherHoldsNorOutlivesASitesRemoval(t *testing.T) {
+func TestAnAnnouncementHoldsNoDrainAndDoesNotOutliveASitesRemoval(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "b", file{"x", "day=1"})
 	ok(0, f.statusChanges().Put(f.ctx, "a", standing{1}))
-	f.command(1).tell(ledger.Searching, "")
+	killed := f.command(1)
+	killed.tell(ledger.Searching, "")
 	f.same(ok(f.StakeOf(f.ctx, "a")), ledger.Stake{})
+	f.is(f.removeIfEmpty("a"), ledger.ErrInvalid) // jobs wait for it
+	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{}, killed.notice.Announcement))
 	f.is(f.removeIfEmpty("a"), nil)
 	ok(0, f.ForgetSite(f.ctx, "a"))
 

@@ -34,7 +34,7 @@ func (l *Ledger) OpenLoadsIn(ctx context.Context, table string, site piece.Site,
 	return ids, err
 }
 
-// Forgo says that a site will do without the files of some failed loads.
+// Forgo says that a site will do without the files of some failed loads. It also speaks for the sites that have been removed.
 //
 // The silent loads are open, but their loaders seem to have been killed. They only stop being owed, and stay open, so a loader
 // that was merely stalled can still commit, and its files are owed again if it reports a failure.
@@ -51,12 +51,15 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, w Wai
 		if err != nil {
 			return err
 		}
-		h.FailedLoads = h.latest().unsettled()
+		var found bool
+		if h.FailedLoads, found, err = w.withoutRemovedSites(t, h.latest().unsettled()); err != nil {
+			return err
+		}
 		a, err := readAccount(t, h, site)
 		if err != nil {
 			return err
 		}
-		found := newest > 0
+		found = found || newest > 0
 		a.strike(func(loader string, part OwedPart) bool {
 			goes := w.covers(loader, part.Partition)
 			found = found || goes

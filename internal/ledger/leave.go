@@ -229,7 +229,7 @@ func (t *txn) lastGain(name string) (int64, error) {
 	return kvs[0].GetModRevision(), nil
 }
 
-// UpdateIfEmpty is Update for the record that removes a site. It gives ErrInvalid if the site has a Stake at the
+// UpdateIfEmpty is Update for the record that removes a site. It gives ErrInvalid if the site has a Stake or owes files at the
 // moment of the write, and ErrChanged if its LastGain is not the one from before its outputs were checked.
 func (s Collection[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, checkedGain int64, change func(old *T) (*T, error)) error {
 	return s.ledger.update(ctx, func(t *txn) error {
@@ -245,6 +245,9 @@ func (s Collection[T]) UpdateIfEmpty(ctx context.Context, site piece.Site, check
 			return fmt.Errorf("%w: site %s has gained rows or a load of table %s; run `braid drain %[2]s` again", ErrInvalid, site, tables[0])
 		} else if gain != checkedGain || len(stake.Readers)+len(stake.ReadersInPlace) > 0 {
 			return fmt.Errorf("what site %s holds has %w", site, ErrChanged)
+		}
+		if err := checkOwesNothing(t, site); err != nil {
+			return err
 		}
 		return s.update(t, string(site), change)
 	})
@@ -344,6 +347,9 @@ func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 			return true
 		case load.Since == 0:
 			t.bury(h, load.ID)
+			if owed := brief(partitionNames(load.Partitions)); len(owed) > 0 && load.Origin() == site && !load.Healed && !load.isAttached() { // jobs were waiting for it
+				h.FailedLoads = append(slices.Clip(h.FailedLoads), FailedLoad{Site: site, Partitions: owed, Since: h.Version + 1})
+			}
 		default:
 			t.rewrite(load, func(p Partition) Partition {
 				if p.Until == 0 && load.Origin() != site {

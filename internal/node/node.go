@@ -103,8 +103,8 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	keeper := newKeeper(m, book, leading)
 	book.CompareClockBy(keeper.CompareClock)
 	surveyor := survey.New(survey.Config{
-		Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket,
-		Stock: leading.Stock, Seats: seat.Standings, NoPrograms: whyNoPrograms(pool), Machine: machine,
+		Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings,
+		NoPrograms: whyNoPrograms(pool), Machine: machine, LostSigners: func(ctx context.Context) []piece.Node { return membership.LostSigners(ctx, manager) },
 	})
 	web.Register(m, gate, surveyor, c.Address)
 	driving.Bind = service.Register(service.Config{

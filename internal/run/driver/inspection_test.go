@@ -23,6 +23,7 @@ import (
 // someSites stands in for a mesh.
 type someSites map[piece.Site]siteState
 
+func (s someSites) Sites() []piece.Site                        { return []piece.Site{"a", "b", "c"} }
 func (s someSites) SiteStanding(site piece.Site) mesh.Standing { return s[site].standing }
 func (s someSites) Reachable(site piece.Site) bool             { return s[site].reachable }
 

@@ -46,7 +46,7 @@ func datesAmong(partitions, sorted []string) (dates []string) {
 }
 
 // noteFailedLoads holds the job for each failed load into a partition that it may read. That is a fact and no habit, so
-// only the site's removal excuses it. A drop may be meant, and only warns, for as long as there is a site that could end the warning.
+// only the site's removal by force makes it a warning. A drop may be meant, and only warns, for as long as there is a site that could end the warning.
 func (v *MissingInput) noteFailedLoads(table ledger.Table, failedLoads []ledger.FailedLoad, read []string, standing func(piece.Site) mesh.Standing) {
 	var doubts []string
 	failed, owing := map[piece.Site][]string{}, map[piece.Site][]ledger.Owing{}
@@ -57,6 +57,9 @@ func (v *MissingInput) noteFailedLoads(table ledger.Table, failedLoads []ledger.
 		case !s.Dropped && stays:
 			failed[s.Site] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(failed[s.Site], dates))))
 			owing[s.Site] = append(owing[s.Site], s.OwingIn(among(s.Partitions, read))...)
+		case !s.Dropped && len(dates) > 0:
+			doubts = append(doubts, fmt.Sprintf("site %s was removed before it had loaded its files of %s; once they are loaded elsewhere, or to do without them, run `%s`",
+				s.Site, cmp.Or(dates[0], "partitions that are not known"), ledger.ForgoCommand(table.Name, "", dates[0])))
 		case i >= 0 && s.Heir != "" && standing(s.Heir) != mesh.Removed:
 			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and its heir %s has neither loaded nor sealed that since", s.Site, dates[i], s.Heir))
 		case i >= 0 && stays:

@@ -12,8 +12,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
-	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
+	"braid/internal/storage/outbox"
 )
 
 // A Name is a node's, or a whole site's.
@@ -153,6 +153,9 @@ func (d *Manager) Remove(ctx context.Context, name Name, force bool) error {
 		case len(unread) > 0:
 			return connect.NewError(connect.CodeAborted, fmt.Errorf("%s cannot go yet: %s", name, strings.Join(unread, "; ")))
 		}
+		if err := checkNoNotices(ctx, d.Mesh, name); err != nil {
+			return err
+		}
 	}
 	// This write decides, so a removal that is refused has changed no table.
 	if err := d.statusChange(ctx, name, mesh.Removed, "", since); err != nil {
@@ -217,26 +220,25 @@ func (d *Manager) checkKnown(ctx context.Context, name Name) error {
 	return err
 }
 
-// checkForce refuses only an unknown name, and what would stop the whole cluster.
+// checkForce refuses an unknown name, and the last site. The write itself checks the ledger's quorum.
 func (d *Manager) checkForce(ctx context.Context, name Name) error {
-	check := d.checkKnown
 	if name.isSite() {
-		check = d.checkDrain
+		return d.checkDrain(ctx, name)
 	}
-	if err := check(ctx, name); err != nil {
-		return err
+	return d.checkKnown(ctx, name)
+}
+
+// checkNoNotices refuses a site that keeps a loader's notice which the ledger lacks, as that may tell of a failed load. A drained
+// site that is out of reach has usually been switched off, and is not waited for.
+func checkNoNotices(ctx context.Context, m *mesh.Mesh, name Name) error {
+	if !name.isSite() {
+		return nil
 	}
-	voters, staying := 0, 0
-	for _, seat := range d.Seats(ctx) {
-		if !seat.Learner {
-			voters++
-		}
-		if !seat.Learner && seat.Phase == voter.Serving && !name.covers(seat.Node) {
-			staying++
-		}
-	}
-	if 2*staying <= voters {
-		return refuse("the ledger would be left with %d of its %d voters, and stop: drain %s first", staying, voters, name)
+	switch tables, err := outbox.Tables(ctx, m, name.site()); {
+	case len(tables) > 0:
+		return fmt.Errorf("site %s has yet to tell the ledger of loads of %v; see `braid doctor`", name, tables)
+	case err != nil && m.Reachable(name.site()):
+		return fmt.Errorf("ask site %s for the loads that it has not recorded: %w", name, err)
 	}
 	return nil
 }
@@ -282,7 +284,9 @@ func (d *Manager) statusChange(ctx context.Context, name Name, standing mesh.Sta
 		return &now, nil
 	}
 	switch {
-	case follows == anyStatusChange, follows == byForce:
+	case follows == byForce:
+		err = recordForced(ctx, d, name, change)
+	case follows == anyStatusChange:
 		err = d.statusChanges.Update(ctx, string(name), change)
 	case name.isSite():
 		err = d.statusChanges.UpdateIfEmpty(ctx, name.site(), follows.gain, change)

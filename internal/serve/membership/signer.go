@@ -147,20 +147,37 @@ func (d *Manager) signerObstacles(ctx context.Context, name Name) (notes, error)
 	return notes{fmt.Sprintf("none of %v could read the authority's key (%v): start one of them, or copy %s to a node that stays and restart that", staying, err, pki.AuthorityKeyFile)}, nil
 }
 
-// listSigners puts those of this site first.
+// listSigners leaves out those that have been removed, and puts those of this site first.
 func (d *Manager) listSigners(ctx context.Context) ([]piece.Node, error) {
+	signers, _, err := signersEver(ctx, d)
+	return signers, err
+}
+
+func signersEver(ctx context.Context, d *Manager) (signers, removed []piece.Node, err error) {
 	all, err := d.signers.All(ctx)
 	var near, far []piece.Node
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		switch node := piece.Node(name); {
-		case d.Mesh.Standing(node) == mesh.Removed, !d.Mesh.Identity().Warranted(isSigner(node), all[name]):
+		case !d.Mesh.Identity().Warranted(isSigner(node), all[name]):
+		case d.Mesh.Standing(node) == mesh.Removed:
+			removed = append(removed, node)
 		case node.Site() == d.Mesh.Self().Site():
 			near = append(near, node)
 		default:
 			far = append(far, node)
 		}
 	}
-	return append(near, far...), err
+	return append(near, far...), removed, err
+}
+
+// LostSigners lists the cluster's signers if every one has been removed. It gives none if the ledger cannot be read, which the doctor reports anyway.
+func LostSigners(ctx context.Context, d *Manager) []piece.Node {
+	ctx, cancel := context.WithTimeout(ctx, askLimit/4)
+	defer cancel()
+	if signers, removed, err := signersEver(ctx, d); err == nil && len(signers) == 0 {
+		return removed
+	}
+	return nil
 }
 
 // askSigner calls one signer after another, until one answers or refuses.
@@ -171,7 +188,9 @@ func askSigner[Req, Res any](ctx context.Context, d *Manager, method string, req
 			return nil, err
 		}
 	}
-	err = errors.New("the ledger knows of none")
+	if len(signers) == 0 {
+		return nil, fmt.Errorf("no node of the cluster holds %s: copy that file beside a node's certificates, and restart that node", pki.AuthorityKeyFile)
+	}
 	for _, signer := range signers {
 		attempt, cancel := context.WithTimeout(ctx, askLimit)
 		response, err = mesh.Call[Req, Res](attempt, d.Mesh, signer, method, request)

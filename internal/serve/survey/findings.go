@@ -262,6 +262,10 @@ func (p Picture) checkClocks(tell tell) string {
 }
 
 func (p Picture) checkCertificates(tell tell) string {
+	if len(p.LostSigners) > 0 {
+		tell(Failure, "copy authority.key from that machine, or from your own copy, to a node that stays, and restart that; if the key is lost or stolen, create a new cluster",
+			"every signer has been removed (%s), so no node can join or renew its certificate, and no user can be added", few(p.LostSigners))
+	}
 	for _, s := range p.lit() {
 		if c := s.Checkup; c.Expiring != "" && c.Expires.Sub(p.Now) < expiryWarning {
 			tell(Warning, "it should have renewed itself; check with `braid nodes` that a signer is up", "the certificate of %s expires on %s", c.Expiring, c.Expires.Format(time.DateOnly))
