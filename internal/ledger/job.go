@@ -183,6 +183,8 @@ type Job struct {
 	MovedBy map[string]int64 `cbor:"120,keyasint,omitempty"`
 	// BaseVersion is set with the pin of a job that Writes, and is the table's version then. An insert that does not read its table has none.
 	BaseVersion int64 `cbor:"181,keyasint,omitempty"`
+	// Reopened says that a user has retried the job after it had ended.
+	Reopened bool `cbor:"189,keyasint,omitempty"`
 	// Regions is set with the pin, and says where the values of each pinned table must stay. A table that is not in it is not restricted.
 	Regions map[string]piece.Regions `cbor:"230,keyasint,omitempty"`
 
@@ -323,6 +325,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	if j.Refused {
 		return j, fmt.Errorf("%w: job %s was never accepted, so there is nothing to retry; correct it, and submit it again", ErrInvalid, j.ID)
 	}
+	j.Reopened = j.Reopened || j.State.Ended()
 	if j.State.Ended() && !j.Deadline.IsZero() {
 		began := j.Now
 		if !j.Retried.IsZero() {

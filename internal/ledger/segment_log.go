@@ -32,6 +32,8 @@ type logHead struct {
 	Seq     int64 `cbor:"7,keyasint"`
 	// Lineage has that of every statement so far. Even one whose rows have gone may have decided which others were deleted.
 	Lineage Lineage `cbor:"8,keyasint"`
+	// Order keeps a statement from undoing a later one.
+	Order writeOrder `cbor:"9,keyasint,omitzero"`
 
 	table JobID
 }

@@ -110,7 +110,11 @@ func (s Segments) stageFirst(ctx context.Context, table JobID) (*stagedCommit, e
 
 // begin starts the log of a table with its creator's commit.
 func begin(t *txn, creator Job, d Definition, first stagedCommit) (g tableLog, err error) {
-	g.logHead = logHead{table: d.Job, Columns: d.Columns, Changed: firstVersion, Seq: creator.Seq}
+	g.logHead = logHead{table: d.Job, Columns: d.Columns, Changed: firstVersion}
+	if err := g.noteWrite(t, creator.Seq, *first.Edit); err != nil {
+		return g, err
+	}
+	g.Seq = creator.Seq
 	if g.PartitionBy, err = piece.PartitionColumns(d.Columns, d.PartitionBy); err != nil {
 		return g, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -177,11 +181,19 @@ func (w *tableWrite) apply(t *txn, j *Job) (reason string, err error) {
 		j.Lineage = j.Lineage.alsoFrom(g.Lineage.Sources) // the reason may name a partition that came from any of them
 		return reason, err
 	}
+	if reason, err := g.overtaken(t, *j, w.Edit); reason != "" || err != nil {
+		return reason, err
+	} else if j.Does(Rewrite) {
+		g.Order.Rewritten = max(g.Order.Rewritten, j.Seq)
+	}
 	if len(w.Adds)+len(w.Replaces)+len(w.Absorbs) > 0 {
 		g = w.own.appendTo(t, g)
 		if j.Output.Commit, j.Output.Changed = g.Version, w.Changed; j.Writes.Mode != Compact {
 			lineage, err := newTracer(t).lineageOf(*j)
 			if err != nil {
+				return "", err
+			}
+			if err := g.noteWrite(t, j.Seq, w.Edit); err != nil {
 				return "", err
 			}
 			g.Changed, g.Seq, g.Lineage = g.Version, max(g.Seq, j.Seq), g.Lineage.union(lineage, g.Columns)
@@ -266,10 +278,8 @@ func (g tableLog) changedSince(version int64, before []LiveSegment) []string {
 			continue
 		}
 		replaced.add(c.number, c.Edit.Replaces)
-		for _, segment := range c.Edit.Adds {
-			for _, p := range segment.Partitions {
-				changed[p.Name] = true
-			}
+		for _, name := range c.Edit.partitionsAdded() {
+			changed[name] = true
 		}
 	}
 	for _, segment := range before {

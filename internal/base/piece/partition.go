@@ -27,7 +27,7 @@ const NullInPartition = "NULL"
 
 var separators = strings.NewReplacer("/", "%2F", "=", "%3D")
 
-var partitionType = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID|VARCHAR)$`)
+var partitionType = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP(_[MN]?S|TZ_NS| WITH TIME ZONE)?|UUID|VARCHAR)$`)
 
 // PartitionColumns finds the columns that a table is partitioned by. It refuses one in which equal values can have different texts.
 func PartitionColumns(columns []Column, names []string) (by []Column, _ error) {
@@ -62,6 +62,8 @@ func PartitionTermSQL(c Column, value string) string {
 		form = "CASE WHEN %s = 'NULL' THEN '%%4EULL' ELSE url_encode(%[1]s) END"
 	case "TIMESTAMP WITH TIME ZONE":
 		form = "CAST(timezone('UTC', %s) AS VARCHAR) || CASE WHEN isfinite(%[1]s) THEN '+00' ELSE '' END"
+	case "TIMESTAMPTZ_NS":
+		form = "CASE WHEN isfinite(CAST(%s AS TIMESTAMPTZ)) THEN CAST(make_timestamp_ns(epoch_ns(%[1]s)) AS VARCHAR) || '+00' ELSE CAST(%[1]s AS VARCHAR) END"
 	}
 	text := fmt.Sprintf(form, "CAST("+value+" AS "+c.Type+")")
 	return fmt.Sprintf("%s || coalesce(%s, '%s')", sqltext.Quote(separators.Replace(c.Name)+"="), text, NullInPartition)
