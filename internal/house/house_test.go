@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"slicing", "order", "replica", "splitlist", "permit", "access", "await", "waves", "intact", "gauge", "place", "sample", "forecast"},
 	{"pki", "api"},
 	{"piece", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile", "fileformat", "drift"},
-	{"ctxtime", "readsum", "codec", "running", "host"},
+	{"ctxtime", "readsum", "codec", "running", "host", "look"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

@@ -178,5 +178,8 @@ func (c Config) writeIdentity(dir string, authority *pki.Authority, founders []p
 			return err
 		}
 	}
+	if err := voter.ForgetMemo(dir); err != nil {
+		return err
+	}
 	return voter.Found(c.LedgerDir(), founders)
 }

@@ -25,11 +25,12 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 
+	"braid/internal/base/look"
 	"braid/internal/ledger/kv"
 )
 
-func keepNotingApplied(s *etcdserver.EtcdServer, path string) {
-	for noted := readApplied(path); ; time.Sleep(hurry) {
+func keepNotingApplied(s *etcdserver.EtcdServer, path string, noted uint64) {
+	for ; ; time.Sleep(hurry) {
 		if s.AppliedIndex() <= noted {
 			continue
 		}
@@ -61,22 +62,24 @@ func writeApplied(path string, index uint64) error {
 }
 
 // readApplied gives 0 for a file that is absent or damaged.
-func readApplied(path string) (index uint64) {
-	text, _ := os.ReadFile(path)
-	if _, err := fmt.Sscanf(string(text), "%d ", &index); err != nil || !kv.Intact([]byte(appliedFile), text) {
-		return 0
+func readApplied(path string) (index uint64, err error) {
+	text, err := look.Read(path)
+	if _, damage := fmt.Sscanf(string(text), "%d ", &index); damage != nil || !kv.Intact([]byte(appliedFile), text) {
+		index = 0
 	}
-	return index
+	return index, err
 }
 
-func checkApplied(dataDir, appliedPath string) error {
-	noted := readApplied(appliedPath)
-	if noted == 0 || !wal.Exist(datadir.ToWALDir(dataDir)) { // tenure.check refuses a member whose whole log is missing
-		return nil
+func checkApplied(dataDir string, noted uint64) error {
+	if found, err := hasLog(datadir.ToWALDir(dataDir)); !found || noted == 0 { // tenure.check refuses a member whose whole log is missing
+		return err
 	}
 	const remedy = "other voters will replace this member; if there are none, see `braid restore --help`"
 	// Etcd reads the log next, and knows better which damage it can mend.
 	snapshot, end, err := extentOfLog(datadir.ToWALDir(dataDir))
+	if errors.As(err, new(syscall.Errno)) { // which is no damage, and etcd may not meet it
+		return fmt.Errorf("read the ledger's log: %w", err)
+	}
 	if err == nil && end < noted {
 		return fmt.Errorf("the ledger's log ends at entry %d on this disk, and had reached %d: %s", end, noted, remedy)
 	}

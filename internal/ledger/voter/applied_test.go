@@ -35,7 +35,7 @@ func (c *cluster) changeDatabase(node piece.Node, change func(backend.BatchTx)) 
 // awaitNote waits until a member has noted all that it has applied so far.
 func (c *cluster) awaitNote(node piece.Node) {
 	applied := must(c.voters[node].runningChild().call(c.ctx, "Report", struct{}{})).MemberList.Index
-	c.until("the member notes what it has applied", func() bool { return readApplied(filepath.Join(c.data(node), appliedFile)) >= applied })
+	c.until("the member notes what it has applied", func() bool { return must(readApplied(filepath.Join(c.data(node), appliedFile))) >= applied })
 }
 
 // A follower applies an entry that others have committed while it is still saving it, and may be killed in between.
@@ -71,7 +71,7 @@ func TestADatabaseMayBeOlderThanASnapshotInTheLog(t *testing.T) {
 	snapshot := &walpb.Snapshot{Index: new(uint64(5000)), Term: new(uint64(2)), ConfState: &raftpb.ConfState{Voters: []uint64{1}}}
 	err := errors.Join(log.SaveSnapshot(snapshot), log.Save(&raftpb.HardState{Term: snapshot.Term, Commit: snapshot.Index}, nil), log.Close(),
 		os.Mkdir(datadir.ToSnapDir(dir), 0o700), writeApplied(note, 5000))
-	if err = errors.Join(err, checkApplied(dir, note)); err != nil {
+	if err = errors.Join(err, checkApplied(dir, must(readApplied(note)))); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -129,16 +129,28 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 	if err != nil {
 		return fmt.Errorf("read the ledger's former members: %w", err)
 	}
-	_, last, _ := readSeat(dir, self) // there may be none
-	after := max(last.Era, readEra(memoDir))
+	earlier, after, err := lastKnown(dir, memoDir, self)
+	if err != nil {
+		return fmt.Errorf("nothing was changed, since the node's earlier restores are unknown: %w", err)
+	}
 	memberList := MemberList{Origin: Origin{max(uint64(time.Now().Unix()/60), after+1), after, self, former}, Members: []Member{member}}
-	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, memberList)); err != nil {
+	if err := errors.Join(syncTree(restored), writeEarlier(restored, earlier), writeSeat(restored, member.Seat, memberList)); err != nil {
 		return err
 	}
 	if err := keepReplaced(dir, memberList.Era, backup == nil); err != nil {
 		return fmt.Errorf("keep this node's copy of the ledger, which needs room in %s: %w; nothing was changed", filepath.Dir(dir), err)
 	}
 	return takePlace(restored, dir)
+}
+
+// lastKnown gives a stopped node's memo, and the highest era that it has met.
+func lastKnown(dir, memoDir string, self piece.Node) (_ memo, era uint64, err error) {
+	_, last, err := readSeat(dir, self)
+	if err != nil && !errors.Is(err, errSeatDamaged) && !errors.Is(err, errVersion) { // a restore is the remedy for those
+		return memo{}, 0, err
+	}
+	m, err := readMemo(memoDir)
+	return m, max(last.Era, m.Era), err
 }
 
 // soundCopy makes the database that a restore takes, in the folder work, and checks all its records.
@@ -166,7 +178,11 @@ func soundCopy(dir string, backup io.Reader, work string) (database string, err 
 	if err != nil {
 		return "", err
 	}
-	if err := rebuild(own, database, readDigest(digestPath)); err != nil {
+	earlier, err := readDigest(digestPath)
+	if err != nil {
+		return "", fmt.Errorf("nothing was changed, since this node's copy cannot be checked: %w; %s", err, unreadRemedy)
+	}
+	if err := rebuild(own, database, earlier); err != nil {
 		return "", fmt.Errorf("this node's copy of the ledger cannot be used (%w), and nothing was changed: restore at another node that was a member, or from a backup", err)
 	}
 	return database, nil

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -93,8 +94,9 @@ func runChild(text string) error {
 
 	wal.SegmentSizeBytes = logSegmentBytes
 	appliedPath := filepath.Join(filepath.Dir(orders.Dir), appliedFile)
+	noted, unread := readApplied(appliedPath)
 	if !orders.Alone { // which neither votes nor confirms
-		if err := checkApplied(orders.Dir, appliedPath); err != nil {
+		if err := errors.Join(unread, checkApplied(orders.Dir, noted)); err != nil {
 			return err
 		}
 	}
@@ -110,7 +112,7 @@ func runChild(text string) error {
 	go func() { control.failed <- control.keepScrubbing() }()
 	if !orders.Alone {
 		go keepMaintaining(etcd.Server)
-		go keepNotingApplied(etcd.Server, appliedPath)
+		go keepNotingApplied(etcd.Server, appliedPath, noted)
 	}
 	go func() { control.failed <- control.serveClients(orders.Alone) }()
 	select {

@@ -99,5 +99,5 @@ func (t *tenure) forgetMark() error {
 	var rest marks
 	t.set(func() { rest = maps.Clone(t.marks) })
 	delete(rest, t.seat)
-	return writeMarks(filepath.Join(t.config.Dir, marksFile), rest, true)
+	return writeMarks(filepath.Join(t.config.Dir, marksFile), rest)
 }

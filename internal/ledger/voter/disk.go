@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"braid/internal/base/durable"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 )
 
@@ -23,13 +24,11 @@ const (
 	digestFile   = "digest"    // see scrub
 	appliedFile  = "applied"   // see applied.go
 	learningFile = "learning"  // there until a new member has caught up, since its database may lack any number of writes
+	earlierFile  = "earlier"   // see memo.go
 	marksFile    = "marks"
 	etcdDir      = "etcd"
 	socketDir    = "run"
 )
-
-// MemoFile, in the folder that outlives the data, repeats the node's own mark.
-const MemoFile = "ledger-mark"
 
 // diskVersion is that of a member's whole folder, with its marks and digests.
 const diskVersion = 1
@@ -37,7 +36,12 @@ const diskVersion = 1
 // logSegmentBytes is the size of each file of etcd's log. Etcd would set aside twice 64 MB.
 const logSegmentBytes = 8 << 20
 
+// unreadRemedy is for a small file that cannot be read, and that a node can do without.
+const unreadRemedy = "try again or, if that file is lost for good, delete it"
+
 var errVersion = errors.New("was written by another release of braid: run that release, or empty the folder if other voters are up")
+
+var errSeatDamaged = errors.New("it is damaged")
 
 // seated is the content of the seat file.
 type seated struct {
@@ -50,20 +54,28 @@ type seated struct {
 // Found lets the node that owns the folder start a new ledger with the other
 // founders. Nothing else does, so a voter with a wiped disk never starts one.
 func Found(dir string, founders []piece.Node) error {
-	if _, err := os.Stat(filepath.Join(dir, seatFile)); err == nil {
+	if found, err := look.Exists(filepath.Join(dir, seatFile)); err != nil {
+		return fmt.Errorf("found a ledger: %w", err)
+	} else if found {
 		return fmt.Errorf("found a ledger in %s: there is one already", dir)
 	}
 	return writeSeat(dir, 0, foundingMemberList(founders))
 }
 
+// readSeat gives no seat and no members for a folder without the file.
 func readSeat(dir string, self piece.Node) (MemberID, MemberList, error) {
 	path := filepath.Join(dir, seatFile)
 	var s seated
 	text, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, &s)
+	if err != nil {
+		if err = look.UnlessAbsent(err); err != nil {
+			err = fmt.Errorf("%w; %s", err, unreadRemedy)
+		}
+		return 0, MemberList{}, err
 	}
-	if err == nil && s.Version != diskVersion {
+	if err = json.Unmarshal(text, &s); err != nil {
+		err = fmt.Errorf("%w: %w", errSeatDamaged, err)
+	} else if s.Version != diskVersion {
 		err = fmt.Errorf("it is in format %d, and %w", s.Version, errVersion)
 	}
 	if err != nil {
@@ -132,11 +144,11 @@ func vacate(dir string) error {
 }
 
 // writeNewSeat records a seat whose member begins from nothing.
-func writeNewSeat(dir string, seat MemberID, memberList MemberList) error {
+func writeNewSeat(dir string, seat MemberID, memberList MemberList, earlier memo) error {
 	if err := durable.MakeFolder(dir, 0o700); err != nil {
 		return err
 	}
-	if err := replace(filepath.Join(dir, learningFile), nil); err != nil {
+	if err := errors.Join(replace(filepath.Join(dir, learningFile), nil), writeEarlier(dir, earlier)); err != nil {
 		return err
 	}
 	return writeSeat(dir, seat, memberList)
@@ -144,21 +156,9 @@ func writeNewSeat(dir string, seat MemberID, memberList MemberList) error {
 
 func removeForGood(path string) error {
 	if err := os.Remove(path); err != nil {
-		return unlessAbsent(err)
+		return look.UnlessAbsent(err)
 	}
 	return syncPath(filepath.Dir(path))
-}
-
-func unlessAbsent(err error) error {
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
 }
 
 // marks hold the highest count known of each seat. A running member raises its
@@ -194,23 +194,28 @@ func decodeMarks(b []byte) marks {
 	return m
 }
 
-func readMarks(path string) marks {
-	b, _ := os.ReadFile(path) // absent is the same as none
-	return decodeMarks(b)
+// readMarks gives none for a file that is absent.
+func readMarks(path string) (marks, error) {
+	b, err := look.Read(path)
+	return decodeMarks(b), err
 }
 
 // writeMarks overwrites in place, which costs a slow disk one write.
-func writeMarks(path string, m marks, durable bool) error {
-	_, missing := os.Stat(path)
-	if missing != nil && durable {
+func writeMarks(path string, m marks) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, os.ErrNotExist) {
 		return replace(path, m.encode())
-	}
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
+	} else if err != nil {
 		return err
 	}
-	if _, err = f.Write(m.encode()); err == nil && durable {
+	if _, err = f.Write(m.encode()); err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
+}
+
+// hasLog is etcd's wal.Exist, which takes a folder that it cannot list for an empty one.
+func hasLog(logDir string) (bool, error) {
+	files, err := look.List(logDir, "*.wal")
+	return len(files) > 0, err
 }

@@ -10,11 +10,12 @@ package voter
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strconv"
 	"time"
 
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 )
 
@@ -22,24 +23,38 @@ import (
 const eraFile = "ledger-era"
 
 // readEra gives 0 for a file that is absent or damaged.
-func readEra(memoDir string) uint64 {
-	if memoDir == "" {
-		return 0
+func readEra(memoDir string) (uint64, error) {
+	text, err := look.Read(filepath.Join(memoDir, eraFile))
+	era, damage := strconv.ParseUint(string(text), 10, 28) // see MemberList.edition
+	if damage != nil {
+		era = 0
 	}
-	text, _ := os.ReadFile(filepath.Join(memoDir, eraFile))
-	era, err := strconv.ParseUint(string(text), 10, 28) // see MemberList.edition
-	if err != nil {
-		return 0
-	}
-	return era
+	return era, err
 }
 
+// rememberEra goes on trying in the background if the disk fails it.
 func (v *Voter) rememberEra(era uint64) {
-	if dir := v.config.MemoDir; dir != "" && era > readEra(dir) {
-		if err := replace(filepath.Join(dir, eraFile), strconv.AppendUint(nil, era, 10)); err != nil {
-			v.config.Log.Warn("ledger: cannot remember that the ledger was restored", "err", err)
-		}
+	if era == 0 || v.config.MemoDir == "" {
+		return
 	}
+	if err := v.raiseEra(era); err != nil {
+		v.config.Log.Warn("ledger: cannot remember yet that the ledger was restored", "err", err)
+		v.spawn(func() {
+			for v.ctx.Err() == nil && v.raiseEra(era) != nil {
+				ctxtime.Sleep(v.ctx, greetEvery)
+			}
+		})
+	}
+}
+
+// raiseEra never writes over a file that it could not read, which may have a higher era.
+func (v *Voter) raiseEra(era uint64) error {
+	v.raisingEra.Lock()
+	defer v.raisingEra.Unlock()
+	if known, err := readEra(v.config.MemoDir); err != nil || known >= era {
+		return err
+	}
+	return replace(filepath.Join(v.config.MemoDir, eraFile), strconv.AppendUint(nil, era, 10))
 }
 
 // GraceLeft relies on this: a node learns of a restore before it uses a member of the restored ledger.

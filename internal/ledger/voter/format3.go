@@ -24,21 +24,22 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"braid/internal/base/crash"
+	"braid/internal/base/look"
 	"braid/internal/ledger"
 )
 
 const upgradedSuffix = ".upgraded"
 
-// HasRun reports whether a member has ever started in a folder.
-func HasRun(dir string) bool { return exists(filepath.Join(dir, etcdDir)) }
+// HasRun reports whether a member may ever have started in a folder.
+func HasRun(dir string) bool { return look.MayExist(filepath.Join(dir, etcdDir)) }
 
 // UpgradeFormat3 changes each database and the log by a rename. If it is cut short, call it again before the member starts.
 func UpgradeFormat3(dir string) error {
-	received, _ := filepath.Glob(filepath.Join(filepath.Dir(databaseIn(dir)), "*.snap.db")) // from the leader, and not yet in use
-	for _, path := range append(received, databaseIn(dir)) {
-		if !exists(path) {
-			continue
-		}
+	databases, err := look.List(filepath.Dir(databaseIn(dir)), "*db") // its own, and any *.snap.db from the leader that is not yet in use
+	if err != nil {
+		return err
+	}
+	for _, path := range databases {
 		if err := upgradeDatabase(path); err != nil {
 			return err
 		}
@@ -72,7 +73,7 @@ func upgradeBackup(path string) error {
 func upgradeDatabase(path string) error {
 	upgraded := path + upgradedSuffix
 	defer os.Remove(upgraded)
-	if err := errors.Join(viewDatabase(path, checkPages), unlessAbsent(os.Remove(upgraded))); err != nil {
+	if err := errors.Join(viewDatabase(path, checkPages), look.UnlessAbsent(os.Remove(upgraded))); err != nil {
 		return err
 	}
 	if err := copyDatabase(path, upgraded); err != nil {
@@ -117,7 +118,10 @@ func upgradeEntries(tx *bbolt.Tx) error {
 func upgradeLog(dir string) error {
 	upgraded, quiet := dir+upgradedSuffix, zap.NewNop()
 	_ = os.Rename(dir+replacedSuffix, dir) // as in Restore
-	if err := os.RemoveAll(upgraded); err != nil || !wal.Exist(dir) {
+	if err := os.RemoveAll(upgraded); err != nil {
+		return err
+	}
+	if found, err := hasLog(dir); !found {
 		return err
 	}
 	snapshots, err := wal.ValidSnapshotEntries(quiet, dir)

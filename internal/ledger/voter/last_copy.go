@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"braid/internal/base/ctxtime"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/mesh"
 )
@@ -44,13 +45,21 @@ func (v *Voter) giveUpSeat() error {
 // made from an older copy, which nobody can tell at a stopped node, and then this one has acknowledged writes that no other has.
 func (v *Voter) keepOverruled(era uint64) error {
 	dir := v.config.Dir
-	_, own, unseated := readSeat(dir, v.mesh.Self())
-	database, _, none := ownCopy(dir)
-	kept := fmt.Sprint(dir, overruledSuffix, era)
-	if unseated != nil || none != nil || own.Era >= era || exists(kept) {
+	_, own, err := readSeat(dir, v.mesh.Self())
+	if err != nil && !errors.Is(err, errSeatDamaged) {
+		return err
+	} else if len(own.Members) == 0 || own.Era >= era {
 		return nil
 	}
-	if err := unlessAbsent(linkOrCopy(database, kept)); err != nil {
+	database, _, err := ownCopy(dir)
+	if err != nil {
+		return unlessNoCopy(err)
+	}
+	kept := fmt.Sprint(dir, overruledSuffix, era)
+	if found, err := look.Exists(kept); found || err != nil {
+		return err
+	}
+	if err := look.UnlessAbsent(linkOrCopy(database, kept)); err != nil {
 		return fmt.Errorf("keep the ledger's database from before the restore, which needs room in %s: %w", filepath.Dir(dir), err)
 	}
 	v.config.Log.Warn("ledger: a restore has replaced this node's copy, which may be newer; delete it once you know that nothing is missing (see docs/backup.md)", "copy", kept)
@@ -59,11 +68,13 @@ func (v *Voter) keepOverruled(era uint64) error {
 
 // keepReplaced is keepOverruled for the node at which a restore is run. If that goes on from the last copy, it is the member's database that would be lost.
 func keepReplaced(dir string, era uint64, fromOwn bool) error {
-	database, _, none := ownCopy(dir)
-	if none != nil {
-		return nil
+	database, _, err := ownCopy(dir)
+	if err != nil {
+		return unlessNoCopy(err)
 	}
-	if fromOwn && exists(databaseIn(dir)) && !exists(filepath.Join(dir, learningFile)) {
+	if has, err := copiesIn(dir); err != nil {
+		return err
+	} else if fromOwn && has.database && !has.learning {
 		database = databaseIn(dir)
 	}
 	if err := linkOrCopy(database, fmt.Sprint(dir, overruledSuffix, era)); err != nil {
@@ -74,18 +85,18 @@ func keepReplaced(dir string, era uint64, fromOwn bool) error {
 
 func keepLastCopy(dir string) error {
 	// If there is one already, the seat after it never served.
-	if hasLastCopy(dir) || exists(filepath.Join(dir, learningFile)) {
-		return nil
+	if has, err := copiesIn(dir); err != nil || has.last || has.learning {
+		return err
 	}
-	err := unlessAbsent(os.Remove(dir + lastDigestSuffix))
+	err := look.UnlessAbsent(os.Remove(dir + lastDigestSuffix))
 	if err == nil {
-		err = unlessAbsent(linkOrCopy(filepath.Join(dir, digestFile), dir+lastDigestSuffix))
+		err = look.UnlessAbsent(linkOrCopy(filepath.Join(dir, digestFile), dir+lastDigestSuffix))
 	}
 	if err == nil {
 		err = linkOrCopy(databaseIn(dir), dir+lastCopySuffix)
 	}
 	if err != nil {
-		return unlessAbsent(err)
+		return look.UnlessAbsent(err)
 	}
 	return syncPath(filepath.Dir(dir))
 }
@@ -109,13 +120,15 @@ func linkOrCopy(from, to string) error {
 func (v *Voter) expireLastCopy() {
 	for path := v.config.Dir + lastCopySuffix; v.ctx.Err() == nil; ctxtime.Sleep(v.ctx, lookEvery) {
 		before, err := os.Stat(path)
-		if err != nil {
+		if errors.Is(err, os.ErrNotExist) {
 			return
 		}
-		if !v.superseded() {
+		if err != nil || !v.superseded() {
 			continue
 		}
-		if now, err := os.Stat(path); err != nil || !now.ModTime().Equal(before.ModTime()) {
+		if now, err := os.Stat(path); err != nil {
+			continue
+		} else if !now.ModTime().Equal(before.ModTime()) {
 			return // the proof is not for the copy of a later seat
 		}
 		if err := dropLastCopy(v.config.Dir); err != nil {
@@ -174,18 +187,37 @@ func dropLastCopy(dir string) error {
 	return errors.Join(removeForGood(dir+lastCopySuffix), removeForGood(dir+lastDigestSuffix))
 }
 
-func hasLastCopy(dir string) bool { return exists(dir + lastCopySuffix) }
+// copies says which of the files exist that decide what a node's own copy is.
+type copies struct{ last, learning, database bool }
+
+func copiesIn(dir string) (copies, error) {
+	last, errLast := look.Exists(dir + lastCopySuffix)
+	learning, errLearning := look.Exists(filepath.Join(dir, learningFile))
+	database, errDatabase := look.Exists(databaseIn(dir))
+	return copies{last, learning, database}, errors.Join(errLast, errLearning, errDatabase)
+}
+
+// errNoCopy is the remedy for a node that is known to have no copy of the ledger.
+var errNoCopy = errors.New("restore at a node that was a member and still has its disk, or from a backup")
+
+func unlessNoCopy(err error) error {
+	if errors.Is(err, errNoCopy) {
+		return nil
+	}
+	return err
+}
 
 // ownCopy names the most complete database that a stopped node has, and its digest.
 func ownCopy(dir string) (database, digest string, err error) {
-	const remedy = "restore at a node that was a member and still has its disk, or from a backup"
-	switch {
-	case hasLastCopy(dir):
+	switch has, err := copiesIn(dir); {
+	case err != nil:
+		return "", "", err
+	case has.last:
 		return dir + lastCopySuffix, dir + lastDigestSuffix, nil
-	case exists(filepath.Join(dir, learningFile)):
-		return "", "", errors.New("this node's member of the ledger was new, and had not caught up: " + remedy)
-	case !exists(databaseIn(dir)):
-		return "", "", errors.New("this node has no copy of the ledger: " + remedy)
+	case has.learning:
+		return "", "", fmt.Errorf("this node's member of the ledger was new, and had not caught up: %w", errNoCopy)
+	case !has.database:
+		return "", "", fmt.Errorf("this node has no copy of the ledger: %w", errNoCopy)
 	}
 	return databaseIn(dir), filepath.Join(dir, digestFile), nil
 }

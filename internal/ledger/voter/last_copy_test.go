@@ -70,13 +70,13 @@ func TestAMemberThatNeverCaughtUpIsNotRestoredFrom(t *testing.T) {
 	c := startCluster(t, "a/0")
 	database := must(os.ReadFile(c.awaitDatabase("a/0")))
 	dir := c.data("b/0")
-	c.check(writeNewSeat(dir, 1, MemberList{Members: []Member{{Seat: 1, Node: "b/0", Learner: true}}}))
+	c.check(writeNewSeat(dir, 1, MemberList{Members: []Member{{Seat: 1, Node: "b/0", Learner: true}}}, memo{}))
 	c.check(os.MkdirAll(filepath.Dir(databaseIn(dir)), 0o700))
 	c.check(os.WriteFile(databaseIn(dir), database, 0o600))
 	if Restore(dir, "", "b/0", nil) == nil {
 		t.Error("the beginning of a ledger was restored")
 	}
-	if c.check(keepLastCopy(dir)); hasLastCopy(dir) {
+	if c.check(keepLastCopy(dir)); must(copiesIn(dir)).last {
 		t.Error("the beginning of a ledger was kept for a restore")
 	}
 }
@@ -171,7 +171,7 @@ func TestANewerCopyOutlivesARestoreFromAnOldOne(t *testing.T) {
 	c.check(Restore(c.data("c/0"), "", "c/0", nil))
 	c.start(nodes...)
 	c.settle("c/0", 3)
-	c.until("b/0 has no last copy", func() bool { return !hasLastCopy(c.data("b/0")) })
+	c.until("b/0 has no last copy", func() bool { return !must(copiesIn(c.data("b/0"))).last })
 	c.kill(nodes...)
 
 	kept := must(filepath.Glob(c.data("b/0") + ".before-restore-*"))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"braid/internal/base/look"
 	"braid/internal/ledger"
 	"braid/internal/ledger/kv"
 )
@@ -45,7 +45,11 @@ func scrub(s *etcdserver.EtcdServer, digestPath string) (digests, error) {
 	if compacted > latest { // it has just been given a snapshot, which the next scrub checks
 		return nil, nil
 	}
-	walk := newEntryWalk(compacted, readDigest(digestPath))
+	earlier, err := readDigest(digestPath)
+	if err != nil {
+		return nil, err
+	}
+	walk := newEntryWalk(compacted, earlier)
 	walk.digests = wantedDigests(compacted, latest)
 	// Without a limit, since etcd would fill that from its write buffer first. The entries stay in the mapped file.
 	places, entries := read.UnsafeRange(schema.Key, []byte{0}, end, 0)
@@ -102,12 +106,12 @@ func (d digest) encode() []byte {
 }
 
 // readDigest gives zero, which any database matches, for a file that is absent or damaged.
-func readDigest(path string) (d digest) {
-	text, _ := os.ReadFile(path)
-	if _, err := fmt.Sscanf(string(text), "%d %d ", &d.revision, &d.sum); err != nil || !kv.Intact([]byte(digestFile), text) {
-		return digest{}
+func readDigest(path string) (d digest, err error) {
+	text, err := look.Read(path)
+	if _, damage := fmt.Sscanf(string(text), "%d %d ", &d.revision, &d.sum); damage != nil || !kv.Intact([]byte(digestFile), text) {
+		d = digest{}
 	}
-	return d
+	return d, err
 }
 
 // An entryWalk checks a database's entries, oldest first.

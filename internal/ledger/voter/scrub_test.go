@@ -120,7 +120,7 @@ func TestARestorePassesEverySoundDatabase(t *testing.T) {
 		snapshot := d.Backend().Snapshot()
 		must(snapshot.WriteTo(&database))
 		must(0, errors.Join(snapshot.Close(), os.WriteFile(path, database.Bytes(), 0o600)))
-		if err := scrubFile(path, readDigest(d.digestPath)); err != nil {
+		if err := scrubFile(path, must(readDigest(d.digestPath))); err != nil {
 			t.Fatal(err)
 		}
 	})

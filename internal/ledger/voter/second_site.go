@@ -5,7 +5,6 @@ package voter
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -80,8 +79,8 @@ func (v *Voter) hasReached(ctx context.Context, node piece.Node, m milestone) bo
 func (v *Voter) reach(ctx context.Context, m *milestone) (*bool, error) {
 	child := v.runningChild()
 	// A restore would still take the last copy, and would refuse a new member's.
-	if child == nil || hasLastCopy(v.config.Dir) || exists(filepath.Join(v.config.Dir, learningFile)) {
-		return new(false), nil
+	if has, err := copiesIn(v.config.Dir); child == nil || err != nil || has.last || has.learning {
+		return new(false), err
 	}
 	report, err := child.call(ctx, "Reach", m.Revision)
 	return new(err == nil && report.MemberList.Era == m.Era && report.Revision >= m.Revision), nil

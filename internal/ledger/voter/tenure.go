@@ -14,12 +14,11 @@ import (
 
 	"braid/internal/base/ctxtime"
 
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// A copy of a disk taken within markEvery of the node's end passes for current.
+	// A copy of a disk taken within markEvery of the node's crash passes for current.
 	markEvery    = 500 * time.Millisecond
 	greetEvery   = 2 * time.Second
 	greetTimeout = 3 * time.Second
@@ -56,11 +55,14 @@ type tenure struct {
 	memory memoryLimit
 	// elected wakes the steward when the member begins to lead.
 	elected chan struct{}
+	// memoFails keeps keepMemo from logging twice a second.
+	memoFails bool
 
 	state  sync.Mutex
 	phase  Phase
 	unfit  bool
 	marks  marks // its own is the one on disk
+	unread bool  // see answer.Unread
 	led    time.Time
 	leader bool
 	alone  bool     // see readAlone
@@ -77,7 +79,7 @@ func (v *Voter) sit(seat MemberID, invited bool) {
 	ended := make(chan struct{})
 	t := &tenure{Voter: v, seat: seat, log: v.config.Log.With("seat", seat.String()), phase: Checking, elected: make(chan struct{}, 1)}
 	t.memory = memoryLimit{database: databaseIn(v.config.Dir), doublings: -v.config.memoryHalvings}
-	t.marks = readMarks(filepath.Join(v.config.Dir, marksFile))
+	t.marks, t.unread = marks{}, !invited
 	t.end = func() {
 		cancel()
 		<-ended
@@ -114,7 +116,7 @@ func (t *tenure) hear(g greeting, memberList MemberList) answer {
 		t.marks[g.Seat] = max(t.marks[g.Seat], g.Mark)
 	}
 	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat], Alone: t.alone}
-	a.Slow = t.late >= slowMarks
+	a.Slow, a.Unread = t.late >= slowMarks, t.unread
 	if t.phase == Learning {
 		a.Copied = t.copied.Load()
 	}
@@ -133,7 +135,7 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 		}
 		began := time.Now()
 		if err == nil {
-			err = t.run(ctx)
+			err = t.runBetweenMarks(ctx)
 		}
 		if time.Since(began) > shortRun || errors.Is(err, errOutgrown) {
 			crashes = 0
@@ -148,7 +150,8 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 			return
 		case lost:
 			// The files stay: if no quorum is left, they are all that there is.
-			t.log.Warn("ledger: not voting until the other voters give this site a new seat", "err", err)
+			t.log.Warn("ledger: not voting until the other voters give this site a new seat", "err", err,
+				"remedy", "if no other voters are left, put the newest disk back, or see `braid restore --help`")
 			return
 		default:
 			t.log.Warn("ledger: this node's member stopped, and will start again", "err", err)
@@ -161,16 +164,10 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 // one on this disk. They answer from their own disks, whether or not etcd runs,
 // so a cluster that has lost power comes back when most of its voters do.
 func (t *tenure) check(ctx context.Context) error {
+	if err := t.checkDisk(); err != nil {
+		return err
+	}
 	mark := t.mark()
-	if mark > 0 && !wal.Exist(filepath.Join(t.config.Dir, etcdDir, "member", "wal")) {
-		return fmt.Errorf("%w: its log is missing", errOld)
-	}
-	if t.config.MemoDir != "" {
-		memo := filepath.Join(t.config.MemoDir, MemoFile)
-		if last := readMarks(memo)[t.seat]; last > mark {
-			return fmt.Errorf("%w: it has mark %d, and %s has %d", errOld, mark, memo, last)
-		}
-	}
 	if mark > 0 { // or else it has never run, and has nothing to read
 		defer t.readAlone(ctx)()
 	}
@@ -183,6 +180,28 @@ func (t *tenure) check(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// checkDisk gives errOld if the node's own files prove the disk old. A read that fails proves nothing, and hold tries again.
+func (t *tenure) checkDisk() error {
+	stored, err := readMarks(filepath.Join(t.config.Dir, marksFile))
+	if err != nil {
+		return err
+	}
+	mark := stored[t.seat]
+	t.set(func() {
+		for seat, theirs := range stored {
+			t.marks[seat] = max(t.marks[seat], theirs)
+		}
+		t.marks[t.seat], t.unread = mark, false
+	})
+	if found, err := hasLog(filepath.Join(t.config.Dir, etcdDir, "member", "wal")); err != nil {
+		return err
+	} else if mark > 0 && !found {
+		return fmt.Errorf("%w: its log is missing", errOld)
+	}
+	memberList, _ := t.known()
+	return checkMemo(t.config, t.seat, mark, memberList.Era)
+}
+
 // judge decides whether a disk with the mark may take up its seat.
 func judge(seat MemberID, mark uint64, memberList MemberList, answers map[MemberID]answer) (clear bool, err error) {
 	if !memberList.has(seat) {
@@ -191,7 +210,7 @@ func judge(seat MemberID, mark uint64, memberList MemberList, answers map[Member
 	witnesses := 0
 	for _, m := range memberList.voters() {
 		a := answers[m.Seat]
-		if m.Seat != seat && a.Seat != m.Seat {
+		if m.Seat != seat && (a.Seat != m.Seat || a.Unread) {
 			continue
 		}
 		if witnesses++; a.Mark > mark {
@@ -221,6 +240,20 @@ func (t *tenure) round(ctx context.Context) (MemberList, map[MemberID]answer) {
 
 func (t *tenure) orders(memberList MemberList) childOrders {
 	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), Self: Member{Seat: t.seat, Node: t.mesh.Self()}, MemberList: memberList, Heartbeat: t.config.Heartbeat}
+}
+
+// runBetweenMarks makes an old disk of every copy from before the member's start and, unless the node crashes, from before its end.
+func (t *tenure) runBetweenMarks(ctx context.Context) error {
+	if t.mark() == 0 { // it may have no log yet
+		t.keepMemo(0)
+	} else if err := t.raiseMark(); err != nil {
+		return err
+	}
+	err := t.run(ctx)
+	if t.ctx.Err() != nil && t.mark() > 0 && !errors.Is(err, errDiffers) {
+		return errors.Join(err, t.raiseMark())
+	}
+	return err
 }
 
 // run runs etcd until something goes wrong.
@@ -326,25 +359,29 @@ func (t *tenure) keepMarks(ctx context.Context, child *process) error {
 		return err
 	}
 	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, markEvery) {
-		memberList, _ := t.known()
-		var next marks
-		t.set(func() {
-			maps.DeleteFunc(t.marks, func(seat MemberID, _ uint64) bool { return !memberList.has(seat) })
-			next, t.marking = maps.Clone(t.marks), time.Now()
-		})
-		next[t.seat]++
-		err := writeMarks(filepath.Join(t.config.Dir, marksFile), next, true)
-		if t.set(func() { t.noteMark(time.Since(t.marking)); t.marking = time.Time{} }); err != nil {
+		if err := t.raiseMark(); err != nil {
 			return err
-		}
-		t.set(func() { t.marks[t.seat] = next[t.seat] })
-		if t.config.MemoDir != "" {
-			if err := writeMarks(filepath.Join(t.config.MemoDir, MemoFile), marks{t.seat: next[t.seat]}, false); err != nil {
-				t.log.Debug("ledger: only other voters will be able to tell an old disk", "err", err)
-			}
 		}
 	}
 	return ctx.Err()
+}
+
+// raiseMark writes the next mark to the member's disk, and only then lets others know it.
+func (t *tenure) raiseMark() error {
+	memberList, _ := t.known()
+	var next marks
+	t.set(func() {
+		maps.DeleteFunc(t.marks, func(seat MemberID, _ uint64) bool { return seat != t.seat && !memberList.has(seat) })
+		next, t.marking = maps.Clone(t.marks), time.Now()
+	})
+	next[t.seat]++
+	err := writeMarks(filepath.Join(t.config.Dir, marksFile), next)
+	if t.set(func() { t.noteMark(time.Since(t.marking)); t.marking = time.Time{} }); err != nil {
+		return err
+	}
+	t.set(func() { t.marks[t.seat] = next[t.seat] })
+	t.keepMemo(next[t.seat])
+	return nil
 }
 
 // noteMark takes the time that a mark needed. The caller has the state's lock.

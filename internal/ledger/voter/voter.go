@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -64,7 +63,8 @@ type Voter struct {
 	learned chan struct{}
 	failed  chan error
 
-	seating sync.Mutex // held while one tenure gives way to the next
+	seating    sync.Mutex // held while one tenure gives way to the next
+	raisingEra sync.Mutex
 
 	mu         sync.Mutex
 	memberList MemberList
@@ -84,11 +84,13 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 		config.Heartbeat = heartbeat
 	}
 	seat, memberList, err := readSeat(config.Dir, m.Self())
-	if errors.Is(err, errVersion) {
-		return nil, err
+	if err == nil && memberList.RestoredAt == m.Self() {
+		err = adoptRestore(config, memberList.Origin)
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, errSeatDamaged) {
 		config.Log.Warn("ledger: giving up this node's seat", "err", err)
+	} else if err != nil {
+		return nil, err
 	}
 	v := &Voter{config: config, mesh: m, memberList: memberList, grace: grace{memoDir: config.MemoDir}, learned: make(chan struct{}, 1), failed: make(chan error, 1)}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
@@ -191,6 +193,8 @@ type answer struct {
 	Copied int64 `cbor:",omitempty"`
 	// Alone says that it is still Checking, but serves reads that may be behind.
 	Alone bool `cbor:",omitempty"`
+	// Unread says that it has yet to read its marks, so that Mark vouches for nothing.
+	Unread bool `cbor:",omitempty"`
 	// Slow says that its disk is, so that clients are better served by any other member.
 	Slow bool `cbor:",omitempty"`
 	// Uses is the member that a lead has chosen, for the nodes of its site.
@@ -348,7 +352,11 @@ func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 	if err := v.giveUpSeat(); err != nil {
 		return nil, err
 	}
-	if err := writeNewSeat(v.config.Dir, in.Seat, in.MemberList); err != nil {
+	earlier, err := readMemo(v.config.MemoDir)
+	if err != nil { // what the record lacks can only make the new seat's disk seem older
+		v.config.Log.Warn("ledger: this node may lose its new seat when it restarts", "err", err)
+	}
+	if err := writeNewSeat(v.config.Dir, in.Seat, in.MemberList, earlier); err != nil {
 		return nil, err
 	}
 	v.learn(in.MemberList)

@@ -28,7 +28,7 @@ func loseAWrite(c *cluster, spoil func(old piece.Node, rewind func())) (leader, 
 	_, held := c.voters[old].known()
 	copied := held.mark()
 	c.until("the third voter's disk has a later mark", func() bool {
-		return readMarks(filepath.Join(c.data(lagging), marksFile))[held.seat] > copied+1
+		return must(readMarks(filepath.Join(c.data(lagging), marksFile)))[held.seat] > copied+1
 	})
 	c.kill(lagging)
 	c.write(leader, "acknowledged")
@@ -44,9 +44,9 @@ func TestWithoutMarksAnOldDiskLosesAWrite(t *testing.T) {
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	_, _, lagging := loseAWrite(c, func(old piece.Node, rewind func()) {
 		path := filepath.Join(c.data(old), marksFile)
-		current := readMarks(path)
+		current := must(readMarks(path))
 		rewind()
-		c.check(writeMarks(path, current, true))
+		c.check(writeMarks(path, current))
 	})
 	if _, err := c.collection(lagging).Get(c.ctx, "acknowledged"); !errors.Is(err, ledger.ErrNotFound) {
 		t.Fatalf("got %v: this story no longer shows the fault that marks prevent", err)

@@ -98,7 +98,7 @@ func TestANodeKeepsNoAgeingCopyOnceAnotherSiteHasTheWitness(t *testing.T) {
 	c.until("the site without the witness has nothing that a restore would take", func() bool {
 		return slices.ContainsFunc([]piece.Node{"b/0", "c/0"}, func(node piece.Node) bool {
 			_, err := os.Stat(c.data(node))
-			return errors.Is(err, os.ErrNotExist) && !hasLastCopy(c.data(node))
+			return errors.Is(err, os.ErrNotExist) && !must(copiesIn(c.data(node))).last
 		})
 	})
 	if members := c.settle("a/0", 1); len(members) != 2 {
