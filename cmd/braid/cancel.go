@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +18,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/ddl"
+	"braid/internal/base/look"
 )
 
 // cancelsAtOnce ends 2,000 jobs in about half a minute, at two round trips of 250 ms each.
@@ -90,7 +93,11 @@ func jobNamesIn(path string) (names []string, err error) {
 		if isJobFile(file.Name()) {
 			name, _ := jobNameOf(file.Name())
 			names = append(names, name)
-			sql, _ := os.ReadFile(filepath.Join(path, file.Name())) // one that cannot be read or parsed has no statement's job
+			// A file that `braid submit` could not have read or parsed either has no statement's job.
+			sql, err := look.Read(filepath.Join(path, file.Name()))
+			if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EISDIR) {
+				return nil, fmt.Errorf("%w; nothing was cancelled, so try again, or name the jobs", err)
+			}
 			if statement, _ := ddl.Parse(string(sql)); statement != nil {
 				names = append(names, statementLabel(name, statement))
 			}

@@ -3,14 +3,18 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/running"
+	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/node"
 )
@@ -47,10 +51,22 @@ from its cluster exits with code 3.`,
 		}
 		if err = node.Run(cmd.Context(), c); errors.Is(err, mesh.ErrRemoved) {
 			return exitError{exitRefused, err}
+		} else if errors.Is(err, voter.ErrRestoredAgain) && cmd.Context().Err() == nil {
+			return startAfresh(err)
 		}
 		return err
 	}
 	return cmd
+}
+
+// startAfresh replaces this process with a new run of the same command, so that it needs no supervisor.
+func startAfresh(why error) error {
+	slog.Warn("this node starts afresh", "why", why)
+	program, err := running.Program()
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	return fmt.Errorf("%w, and it could not restart itself (%w): start it again", why, err)
 }
 
 // startLog takes a level, a format, or both: "debug,json".

@@ -16,6 +16,7 @@ import (
 	"braid/api"
 	"braid/client"
 	"braid/internal/base/ddl"
+	"braid/internal/base/look"
 	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
 )
@@ -156,7 +157,7 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 	}
 	unused := refuseUnusedParams(dir, files, flags.params)
 	for _, file := range files {
-		if below, _ := filepath.Glob(filepath.Join(dir, file.Name(), "*.sql")); len(below) > 0 && !strings.HasPrefix(file.Name(), ".") {
+		if below, _ := look.List(filepath.Join(dir, file.Name()), "*.sql"); len(below) > 0 && !strings.HasPrefix(file.Name(), ".") {
 			fmt.Fprintf(os.Stderr, "braid: warning: folders within %s are not searched, so %s is not submitted\n", dir, below[0])
 		}
 		if !isJobFile(file.Name()) {

@@ -62,10 +62,6 @@ func makeChildDir(parent string) (string, error) {
 }
 
 func (c *child) start(memory int64) error {
-	program, err := running.Program()
-	if err != nil {
-		return err
-	}
 	theirRequests, requests, err := os.Pipe()
 	if err != nil {
 		return err
@@ -79,11 +75,9 @@ func (c *child) start(memory int64) error {
 	defer theirReplies.Close()
 	c.pipes[1], c.replies = replies, gob.NewDecoder(replies)
 
-	c.cmd = exec.CommandContext(c.life, program)
+	// With one processor, Go would hand it to another thread at every call of DuckDB.
+	c.cmd = running.Child(c.life, fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=2")
 	c.cmd.Args = []string{"braid-kernel"}
-	// None of the node's environment, which may hold secrets. With one processor,
-	// Go would hand it to another thread at every call of DuckDB.
-	c.cmd.Env = []string{fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=2"}
 	c.cmd.Env = append(c.cmd.Env, "GOGC=off") // until tuneCollector, since collecting while packages start is a quarter of a start's CPU
 	c.cmd.Env = append(c.cmd.Env, allocators...)
 	c.cmd.Env = append(c.cmd.Env, crash.DirEnv+"="+os.Getenv(crash.DirEnv))

@@ -28,7 +28,7 @@ type callerKey struct{}
 func (m *Mesh) startHTTP() {
 	m.nodeRoutes, m.publicRoutes, m.users = http.NewServeMux(), http.NewServeMux(), m.newListener()
 	m.postgres = m.newListener()
-	m.handshakes, m.strangers = newLobby(maxHandshakes, maxHandshakeBytes), newLobby(maxStrangers, maxStrangersBytes)
+	m.handshakes, m.strangers = newLobby(withinOpenFiles(maxHandshakes), maxHandshakeBytes), newLobby(withinOpenFiles(maxStrangers), maxStrangersBytes)
 	m.publicRoutes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Connection", "close") // or it would be cut off as a stranger's, perhaps during a later check
 		fmt.Fprintln(w, "ok")

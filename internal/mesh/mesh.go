@@ -126,7 +126,11 @@ func Start(config Config) (*Mesh, error) {
 		routed:     map[*conn]*routedConn{},
 		refusals:   map[piece.Node]refusal{},
 	}
-	if m.view = m.firstView(); m.Standing(m.Self()) == Removed {
+	saved, err := m.recallPeers()
+	if err != nil {
+		return nil, err
+	}
+	if m.view = m.firstView(saved); m.Standing(m.Self()) == Removed {
 		return nil, fmt.Errorf("start %s: %w", m.Self(), ErrRemoved)
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())

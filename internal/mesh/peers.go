@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -32,8 +33,7 @@ type savedPeers struct {
 }
 
 // firstView believes what the node had learned over its configuration, unless that has changed since.
-func (m *Mesh) firstView() *view {
-	saved := m.recallPeers()
+func (m *Mesh) firstView(saved savedPeers) *view {
 	older, newer := m.config.Peers, saved.Peers
 	if saved.Configured != piece.Name(m.config.Peers) {
 		older, newer = newer, older
@@ -45,21 +45,20 @@ func (m *Mesh) firstView() *view {
 	return v
 }
 
-// recallPeers ignores a file that it cannot read, since the configured peers may be enough.
-func (m *Mesh) recallPeers() savedPeers {
+// recallPeers ignores a damaged file, since the configured peers may be enough. One that cannot be read may be sound,
+// and the node would write over it, and so forget which nodes have been removed.
+func (m *Mesh) recallPeers() (saved savedPeers, _ error) {
 	text, err := os.ReadFile(m.config.PeersFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return savedPeers{}
+		return savedPeers{}, nil
+	} else if err != nil {
+		return savedPeers{}, fmt.Errorf("%w; start the node again or, if that file is lost for good, delete it", err)
 	}
-	var saved savedPeers
-	if err == nil {
-		err = json.Unmarshal(text, &saved)
-	}
-	if err != nil || saved.Format != peersFormat {
+	if err = json.Unmarshal(text, &saved); err != nil || saved.Format != peersFormat {
 		m.log.Warn("ignoring the remembered peers", "file", m.config.PeersFile, "format", saved.Format, "err", err)
-		return savedPeers{}
+		return savedPeers{}, nil
 	}
-	return saved
+	return saved, nil
 }
 
 func (m *Mesh) rememberPeers() {

@@ -21,7 +21,7 @@ func TestANeighboursNewAddressIsSavedAtOnce(t *testing.T) {
 		go m.rememberPeers()
 		m.view.meet(moved)
 		synctest.Wait()
-		if saved := m.recallPeers().Peers; !slices.Contains(saved, moved) {
+		if saved := must(m.recallPeers()).Peers; !slices.Contains(saved, moved) {
 			t.Errorf("it has saved %+v", saved)
 		}
 		stop()

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -30,6 +31,15 @@ const (
 	// strangerLimit is longer than a join may take, which is the slowest thing that needs no user's token.
 	strangerLimit = 45 * time.Second
 )
+
+// withinOpenFiles keeps a lobby to a quarter of the process's limit on open files, so that strangers cannot take those that its disks need.
+func withinOpenFiles(connections int) int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return connections
+	}
+	return int(min(uint64(connections), limit.Cur/4))
+}
 
 // A lobby has the connections of strangers.
 type lobby struct {

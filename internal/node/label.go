@@ -16,6 +16,7 @@ import (
 
 	"braid/internal/base/codec"
 	"braid/internal/base/crash"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger/voter"
@@ -80,11 +81,13 @@ func (c Config) readLabel() (newest dataLabel, err error) {
 	} else if err != nil {
 		return newest, err
 	}
-	if _, noStore := os.Stat(c.StoreDir()); noStore == nil || voter.HasRun(c.LedgerDir()) {
+	if look.MayExist(c.StoreDir()) || voter.HasRun(c.LedgerDir()) {
 		return newest, fmt.Errorf("%s has been used, and its %s is missing or damaged, so its format is unknown: copy that file from a node "+
 			"that last ran the same release, and put this node's name in it; or empty the folder, and the node gets its data back from others", c.Data, labelFiles[0])
 	}
-	if others, _ := os.ReadDir(c.TempDir()); len(others) > 0 { // a node makes its store before it uses tmp, which it empties at each start
+	if others, err := look.List(c.TempDir(), "*"); err != nil {
+		return newest, err
+	} else if len(others) > 0 { // a node makes its store before it uses tmp, which it empties at each start
 		return newest, fmt.Errorf("%s is not a node's folder, and the node would delete what is in %s: name another folder, or empty this one", c.Data, c.TempDir())
 	}
 	return dataLabel{Format: codec.DiskFormat, Node: c.Name}, nil

@@ -7,6 +7,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -81,13 +82,14 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	}
 	defer seat.Close()
 	book := seat.Ledger()
-	places, err := origin.Open(c.Attach)
-	if err != nil {
+	places, errPlaces := origin.Open(c.Attach)
+	notices, errNotices := outbox.Open(m, filepath.Join(c.Data, "outbox"))
+	if err := errors.Join(errPlaces, errNotices); err != nil {
 		return err
 	}
 	store.Serve(m, files)
 	site.ServeCensus(m, files, pool)
-	mirror, notices := lists.NewMirror(listFiles, book), outbox.Open(m, filepath.Join(c.Data, "outbox"))
+	mirror := lists.NewMirror(listFiles, book)
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	c.capLinks(worker)
 	leading := site.NewLeadService(m, book, pool)

@@ -13,6 +13,7 @@ import (
 
 	"braid/client"
 	"braid/internal/base/durable"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/kernel/duck"
@@ -39,10 +40,14 @@ func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
 	for _, file := range pki.IdentityFiles(dir) {
 		if _, err := os.Lstat(file); err == nil {
 			return pki.Token{}, fmt.Errorf("%s exists, and may be another cluster's only copy: %s", file, ownFolder)
+		} else if look.UnlessAbsent(err) != nil {
+			return pki.Token{}, err
 		}
 	}
 	if _, err := os.Lstat(profilePath); err == nil {
 		return pki.Token{}, fmt.Errorf("%s exists, and may be the only key to another cluster: name a new file with --profile", profilePath)
+	} else if look.UnlessAbsent(err) != nil {
+		return pki.Token{}, err
 	}
 	authority, err := pki.NewAuthority()
 	if err != nil {
@@ -74,10 +79,10 @@ func unfinished(path string) string { return filepath.Join(filepath.Dir(path), "
 // undoInit deletes what an Init has left that failed or was cut short, and that would stop the next try.
 func undoInit(path, profilePath string) {
 	c, err := ReadConfig(unfinished(path))
-	if _, absent := os.Lstat(path); err != nil || absent == nil {
+	if _, absent := os.Lstat(path); err != nil || !errors.Is(absent, fs.ErrNotExist) {
 		return
 	}
-	if _, err := os.Stat(c.StoreDir()); err == nil { // a node has run there
+	if look.MayExist(c.StoreDir()) { // a node has run there
 		return
 	}
 	if p, err := client.ReadProfile(profilePath); err == nil && client.HashToken(p.Token) == c.AdminTokenHash {
@@ -135,7 +140,9 @@ func peerOf(m mesh.Member, site piece.Site) Peer {
 
 // checkNew checks a configuration that is about to be written, and returns its folder.
 func (c Config) checkNew(path string) (dir string, err error) {
-	if _, err := os.Stat(path); err == nil {
+	if found, err := look.Exists(path); err != nil {
+		return "", err
+	} else if found {
 		return "", fmt.Errorf("%s exists, so this machine is set up already: start it with `braid node`, or %s", path, ownFolder)
 	}
 	c.Identity = filepath.Dir(path)

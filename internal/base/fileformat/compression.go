@@ -74,7 +74,7 @@ func UncompressedName(path string) string {
 // Decompress gives the text in a file of the given name, and reports whether it was compressed.
 func Decompress(path string, file io.Reader) (text io.Reader, compressed bool, err error) {
 	const bufferBytes = 64 << 10
-	stored, ext := bufio.NewReaderSize(file, bufferBytes), strings.ToLower(filepath.Ext(path))
+	stored, ext := bufio.NewReaderSize(&lastingErrors{from: file}, bufferBytes), strings.ToLower(filepath.Ext(path))
 	for suffix, c := range compressions {
 		if ext == suffix || ext == "" && beginsWith(stored, c.signature) {
 			if _, err := stored.Peek(1); err != nil { // even no text at all takes some bytes
@@ -87,7 +87,7 @@ func Decompress(path string, file io.Reader) (text io.Reader, compressed bool, e
 	return stored, false, nil
 }
 
-// lastingErrors repeats a decoder's first error at every later read. A bufio.Reader forgets an error that Peek has met.
+// lastingErrors repeats a reader's first error at every later read. A bufio.Reader forgets an error that Peek has met.
 type lastingErrors struct {
 	from io.Reader
 	err  error

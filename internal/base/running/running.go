@@ -1,7 +1,11 @@
-// Package running names the program of this process, so that its children can run the same one.
+// Package running starts this process's own program again, as a child.
 package running
 
-import "os"
+import (
+	"context"
+	"os"
+	"os/exec"
+)
 
 // Program stays the running one when an upgrade replaces or removes its file. Without /proc, it is that file.
 func Program() (string, error) {
@@ -10,4 +14,16 @@ func Program() (string, error) {
 		return self, nil
 	}
 	return os.Executable()
+}
+
+// Child is a command that runs Program with just the given environment. This process's own may hold secrets,
+// and settings such as HTTP_PROXY that a library in the child would obey.
+func Child(ctx context.Context, env ...string) *exec.Cmd {
+	program, err := Program()
+	cmd := exec.CommandContext(ctx, program)
+	if err != nil {
+		cmd.Err = err // which Start returns
+	}
+	cmd.Env = append([]string{}, env...) // nil would inherit
+	return cmd
 }

@@ -1,6 +1,7 @@
 package confine
 
 import (
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"braid/internal/base/running"
 	"braid/internal/kernel/proctree"
 )
 
@@ -90,8 +92,8 @@ func (w *watch) start(asNobody bool, files ...*os.File) (cmd *exec.Cmd, stdout, 
 		other := syscall.SysProcIDMap{ContainerID: nobody, HostID: nobody, Size: 1}
 		users, groups = append(users, other), append(groups, other)
 	}
-	cmd = exec.Command("/proc/self/exe")
-	cmd.Env, cmd.Stdin, cmd.ExtraFiles = []string{fmt.Sprint(childVariable, "=", asNobody)}, w.stdin, files
+	cmd = running.Child(context.Background(), fmt.Sprint(childVariable, "=", asNobody))
+	cmd.Stdin, cmd.ExtraFiles = w.stdin, files
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWPID |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP,

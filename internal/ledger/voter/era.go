@@ -9,6 +9,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -81,6 +82,29 @@ func (v *Voter) checkRival(other Origin) error {
 	}
 	err := fmt.Errorf("the ledger was restored both here and at %s, and other nodes follow that one; this node's copy is untouched. "+
 		"To use this node's, stop every node and restore here again; to use the other, delete %s", other.RestoredAt, v.config.Dir)
+	return v.fail(err)
+}
+
+// ErrRestoredAgain says that the node's process must start afresh. The first restore raises every revision above those before it.
+// A later one may come from the same backup or an older one, and use them again, so nothing that the node remembers by revision holds.
+var ErrRestoredAgain = errors.New("the ledger has been restored again while this node ran")
+
+// checkLedgerAt comes between connecting to a node's member and using it. That may be a member of a restored ledger by now.
+func (v *Voter) checkLedgerAt(ctx context.Context, node piece.Node) error {
+	if v.greet(ctx, []piece.Node{node}, greeting{}, nil)[node].Seat == 0 {
+		return fmt.Errorf("%s does not say which ledger its member serves", node)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.used.Era != 0 && v.used != v.memberList.Origin {
+		return v.fail(ErrRestoredAgain)
+	}
+	v.used = v.memberList.Origin
+	return nil
+}
+
+// fail ends Watch with an error, and returns that.
+func (v *Voter) fail(err error) error {
 	select {
 	case v.failed <- err:
 	default:
@@ -88,7 +112,7 @@ func (v *Voter) checkRival(other Origin) error {
 	return err
 }
 
-// Watch returns when the context ends, or with an error if the node must stop for an operator to decide.
+// Watch returns when the context ends, or with an error if the node must stop: ErrRestoredAgain, or one for an operator to decide.
 func (v *Voter) Watch(ctx context.Context) error {
 	select {
 	case err := <-v.failed:

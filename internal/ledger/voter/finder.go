@@ -197,14 +197,21 @@ func (v *Voter) informants() []piece.Node {
 }
 
 func (f *finder) dial(ctx context.Context, node piece.Node) (net.Conn, error) {
+	service := farClientService
 	if node.Site() == f.mesh.Self().Site() {
-		return f.mesh.Dial(ctx, node, clientService)
+		service = clientService
 	}
-	conn, err := f.mesh.Dial(ctx, node, farClientService)
+	conn, err := f.mesh.Dial(ctx, node, service)
 	if err != nil {
 		return nil, err
 	}
-	return squeeze(conn), nil
+	if err := f.checkLedgerAt(ctx, node); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	if service == farClientService {
+		return squeeze(conn), nil
+	}
+	return conn, nil
 }
 
 func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {

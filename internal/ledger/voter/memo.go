@@ -62,8 +62,11 @@ func readEarlier(dir string) (m memo, err error) {
 // adoptRestore gives a restored folder its record of the memo, if the release that restored it wrote none.
 // An era above the memo's shows that the node has not started since that restore.
 func adoptRestore(config Config, restored Origin) error {
-	if look.MayExist(filepath.Join(config.Dir, earlierFile)) || look.MayExist(filepath.Join(config.Dir, marksFile)) {
+	if look.MayExist(filepath.Join(config.Dir, marksFile)) { // its member has run
 		return nil
+	}
+	if earlier, err := readEarlier(config.Dir); err != nil || len(earlier.Marks) > 0 {
+		return err
 	}
 	m, err := readMemo(config.MemoDir)
 	if err != nil || restored.Era <= m.Era {

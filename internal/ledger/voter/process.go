@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/rpc"
 	"os"
-	"os/exec"
 
 	"braid/internal/base/running"
 )
@@ -24,17 +23,13 @@ type process struct {
 }
 
 func startProcess(orders childOrders, workDir string, log *slog.Logger) (*process, error) {
-	self, err := running.Program()
-	if err != nil {
-		return nil, err
-	}
 	text, err := json.Marshal(orders)
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(self)
+	cmd := running.Child(context.Background(), childEnv+"="+string(text))
 	cmd.Args = []string{os.Args[0], "ledger-member"} // for ps
-	cmd.Dir, cmd.Env = workDir, append(os.Environ(), childEnv+"="+string(text))
+	cmd.Dir = workDir
 	in, errIn := cmd.StdinPipe()
 	out, errOut := cmd.StdoutPipe()
 	complaints, errComplaints := cmd.StderrPipe()

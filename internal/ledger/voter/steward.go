@@ -154,16 +154,37 @@ func (s *steward) assess(memberList MemberList, answers map[MemberID]answer) (me
 
 func (s *steward) leaving(node piece.Node) bool { return s.mesh.Standing(node) != mesh.Serving }
 
-// candidate finds a node at the site that answers and has no live member. The
-// site's lead comes last, so that one failure does not take both.
+// candidate finds a node at the site that answers and has no live member. The site's lead comes after its gateways, so that
+// one failure does not take both. A private node is reached only through those, so it is asked only to succeed a voter that is gone.
 func (s *steward) candidate(ctx context.Context, site piece.Site, members []health) (piece.Node, bool) {
 	if !s.mesh.Reachable(site) {
 		return "", false
 	}
 	nodes := slices.Clone(s.mesh.Gateways(site))
-	if lead, ok := s.mesh.Lead(site); ok {
+	lead, hasLead := s.mesh.Lead(site)
+	if hasLead {
 		nodes = append(slices.DeleteFunc(nodes, func(n piece.Node) bool { return n == lead }), lead)
 	}
+	lostVoter := slices.ContainsFunc(members, func(h health) bool { return h.Node.Site() == site && !h.Learner && h.gone() })
+	if node, found := s.firstFree(ctx, nodes, members); found || !lostVoter || !hasLead {
+		return node, found
+	}
+	asking, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	live, err := mesh.Call[struct{}, []piece.Node](asking, s.mesh, lead, liveMethod, &struct{}{})
+	if err != nil { // the next round asks again
+		return "", false
+	}
+	return s.firstFree(ctx, slices.DeleteFunc(*live, func(n piece.Node) bool { return slices.Contains(nodes, n) }), members)
+}
+
+// someLive names enough of this site's live nodes that some have no member.
+func (v *Voter) someLive(context.Context, *struct{}) (*[]piece.Node, error) {
+	live := slices.DeleteFunc(v.mesh.Live(), func(n piece.Node) bool { return v.mesh.Standing(n) != mesh.Serving })
+	return new(live[:min(len(live), 2*enoughMembers)]), nil
+}
+
+func (s *steward) firstFree(ctx context.Context, nodes []piece.Node, members []health) (piece.Node, bool) {
 	nodes = slices.DeleteFunc(nodes, func(n piece.Node) bool {
 		return s.leaving(n) && !s.mayWitness(n) || time.Since(s.invited[n]) < inviteAgainAfter ||
 			slices.ContainsFunc(members, func(h health) bool { return h.Node == n && h.Phase != Vacant && h.Phase != Unfit })

@@ -71,6 +71,8 @@ type tenure struct {
 	marking time.Time
 	// late counts the latest marks in a row that were slow.
 	late int
+	// unreported counts the beats since the child's last report; see pulse.go.
+	unreported int
 }
 
 // sit begins a tenure. A seat that was just made has no past to check.
@@ -119,6 +121,9 @@ func (t *tenure) hear(g greeting, memberList MemberList) answer {
 	a.Slow, a.Unread = t.late >= slowMarks, t.unread
 	if t.phase == Learning {
 		a.Copied = t.copied.Load()
+	}
+	if t.phase == Serving && t.unreported >= silentBeats {
+		a.Phase = Silent
 	}
 	if t.unfit || !t.marking.IsZero() && time.Since(t.marking) > hungAfter {
 		a.Phase = Unfit
@@ -278,6 +283,7 @@ func (t *tenure) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return t.follow(ctx, child, proxy) })
 	group.Go(func() error { return t.keepMarks(ctx, child) })
+	group.Go(func() error { return t.keepPulse(ctx, child) })
 	group.Go(func() error { return t.keepInTouch(ctx, child) })
 	group.Go(func() error { return t.keepComparing(ctx, child) })
 	var memory error // the other tasks end first, when the child is stopped
@@ -338,6 +344,7 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 			t.log.Info("ledger: this node's member is catching up", "applied", report.MemberList.Index, "of", memberList.Index, "snapshot_bytes", t.copied.Load(), "has_leader", report.Led)
 		}
 		t.set(func() {
+			t.unreported = 0
 			if !t.leader && report.Ready && report.Leader && len(t.elected) == 0 { // nothing else sends on it
 				t.elected <- struct{}{}
 			}

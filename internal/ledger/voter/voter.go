@@ -32,6 +32,7 @@ import (
 const (
 	greetMethod = "ledger.greet"
 	joinMethod  = "ledger.join"
+	liveMethod  = "ledger.live"
 )
 
 // Config says where a node keeps its part of the ledger.
@@ -70,6 +71,7 @@ type Voter struct {
 	memberList MemberList
 	tip        greeting // from a member that knows a newer member list
 	tenure     *tenure
+	used       Origin // of the ledger that this process last connected to
 }
 
 // Start takes up the node's seat, if it has one. It does not wait for the ledger.
@@ -107,6 +109,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	})
 	mesh.Serve(m, greetMethod, v.answer)
 	mesh.Serve(m, joinMethod, v.join)
+	mesh.Serve(m, liveMethod, v.someLive)
 	mesh.Serve(m, reachMethod, v.reach)
 	mesh.Serve(m, digestsMethod, v.giveDigests)
 	return v, nil

@@ -19,6 +19,7 @@ import (
 
 	"braid/internal/base/crash"
 	"braid/internal/base/ctxtime"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
@@ -162,9 +163,17 @@ func (dir CrashLog) Begin() error {
 // Report tells the ledger of the earlier runs' crashes that a job caused. A report is
 // kept until the ledger has answered, because the same job may crash this run first.
 func (dir CrashLog) Report(ctx context.Context, book *ledger.Ledger, self piece.Node) {
-	paths, _ := filepath.Glob(filepath.Join(string(dir), "*.crash"))
+	paths, err := look.List(string(dir), "*.crash")
+	if err != nil {
+		slog.Warn("the reports of earlier crashes are left until the next start", "err", err)
+	}
 	for _, path := range paths {
-		attempt, epoch, how := blame(readStart(path))
+		report, err := readStart(path)
+		if err != nil {
+			slog.Warn("the report of an earlier crash is left until the next start", "err", err)
+			continue
+		}
+		attempt, epoch, how := blame(report)
 		for attempt != "" {
 			slog.Error("this node crashed while it drove a job", "attempt", attempt, "how", how)
 			_, err := book.Crashed(ctx, attempt, epoch, fmt.Sprintf("%s, which stopped node %s", how, self))
@@ -180,14 +189,14 @@ func (dir CrashLog) Report(ctx context.Context, book *ledger.Ledger, self piece.
 }
 
 // readStart reads enough of a report for its first goroutine. The rest may be megabytes.
-func readStart(path string) string {
+func readStart(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return ""
+		return "", err
 	}
 	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, 256<<10))
-	return string(text)
+	text, err := io.ReadAll(io.LimitReader(file, 256<<10))
+	return string(text), err
 }
 
 var (

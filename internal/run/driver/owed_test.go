@@ -104,7 +104,10 @@ func TestAPinStaysProvisionalWhileASiteKeepsANoticeOfItsTable(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	n, ctx := newNight(t, "b/0"), t.Context()
-	box := outbox.Open(n.cluster.Mesh("b/0"), t.TempDir())
+	box, err := outbox.Open(n.cluster.Mesh("b/0"), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
 	box.Serve(nil)
 	notice := ledger.Notice{Run: ledger.Run{Announcement: n.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "b/0", Stage: ledger.Searching}
 	sure(0, box.Keep(ctx, outbox.PendingNotice{Notice: notice}))
@@ -203,7 +206,13 @@ func (n night) expect(sites ...piece.Site) {
 }
 
 // answer lets a node say that its site keeps no notice.
-func (n night) answer(node piece.Node) { outbox.Open(n.cluster.Mesh(node), n.TempDir()).Serve(nil) }
+func (n night) answer(node piece.Node) {
+	box, err := outbox.Open(n.cluster.Mesh(node), n.TempDir())
+	if err != nil {
+		n.Fatal(err)
+	}
+	box.Serve(nil)
+}
 
 // awaitAnswer waits until a job has heard a site. Until then its status may name that site, and not one that stays silent.
 func (n night) awaitAnswer(a *attempt, site piece.Site) {

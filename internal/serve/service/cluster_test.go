@@ -86,7 +86,7 @@ func startWithPatience(t *testing.T, patience time.Duration, nodes ...piece.Node
 		must(0, c.Authority.Save(dir))
 		manager := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))
 		store.Serve(m, c.stores[node])
-		c.boxes[node] = outbox.Open(m, t.TempDir())
+		c.boxes[node] = must(outbox.Open(m, t.TempDir()))
 		c.boxes[node].CallLimit = time.Hour
 		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Manager: manager, Outbox: c.boxes[node],
 			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask, AnnouncePatience: patience})

@@ -142,8 +142,11 @@ func (g *CommitGuard) CheckHidden(file string) error {
 
 func (g *CommitGuard) commitsOf(folder string) *commits {
 	if g.byFolder[folder] == nil {
-		entries, _ := os.ReadDir(folder) // a file may be named in a folder that cannot be listed
-		g.Listed(folder, entries)
+		entries, err := os.ReadDir(folder)
+		// A file may be named in a folder that its user may not list. Check then asks for its write's marker by name.
+		if g.Listed(folder, entries); err != nil && !errors.Is(err, fs.ErrPermission) {
+			g.byFolder[folder].err = err
+		}
 	}
 	return g.byFolder[folder]
 }

@@ -118,7 +118,7 @@ func (p *Places) ReadVersion(ctx context.Context, name, version string, to io.Wr
 }
 
 func (f folder) hasLog(_ context.Context, root string, format tableFormat) (bool, error) {
-	return format.isAt(root), nil
+	return format.isAt(root)
 }
 
 func (f folder) entries(_ context.Context, location string) (entries []Entry, err error) {

@@ -102,7 +102,7 @@ func (f folder) readStamped(name, stamp string, to io.Writer) error {
 		return fmt.Errorf("it %w: it is a link or a device", ErrRefused)
 	}
 	var tables TableGuard
-	if err := errors.Join(tables.Check(path.Dir(name)), tables.Check(resolved(path.Dir(name))), checkStamp(file, stamp)); err != nil {
+	if err := errors.Join(tables.checkWithLinks(path.Dir(name)), checkStamp(file, stamp)); err != nil {
 		return err
 	}
 	if _, err := io.Copy(to, file); err != nil {

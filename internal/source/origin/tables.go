@@ -1,13 +1,19 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"braid/internal/base/look"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -77,7 +83,9 @@ func (g *TableGuard) Check(dir string) error {
 	}
 	for ; !g.cleared[dir]; dir = filepath.Dir(dir) {
 		for _, format := range tableFormats {
-			if format.isAt(dir) {
+			if found, err := format.isAt(dir); err != nil {
+				return err
+			} else if found {
 				return tableError{dir, format}
 			}
 		}
@@ -86,21 +94,40 @@ func (g *TableGuard) Check(dir string) error {
 	return nil
 }
 
-func (f tableFormat) isAt(root string) bool {
+// checkWithLinks also checks the folder's real path, since a link may lead into a table.
+func (g *TableGuard) checkWithLinks(dir string) error {
+	real, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(g.Check(dir), g.Check(real))
+}
+
+// isAt fails unless it can tell. A forbidden look is the exception: another user's folder called metadata, far above
+// these files, must not stop every load. And where the look for the log itself is forbidden, so is that at any file beside it.
+func (f tableFormat) isAt(root string) (bool, error) {
 	log := filepath.Join(root, f.folder)
-	if info, err := os.Stat(log); err != nil || !info.IsDir() {
-		return false
+	found, err := look.IsFolder(log)
+	if found && f.file != nil {
+		found, err = hasName(log, f.file)
 	}
-	if f.file == nil {
-		return true
+	if look.UnlessAbsent(err) != nil && !errors.Is(err, fs.ErrPermission) {
+		return false, fmt.Errorf("cannot tell whether %s is %s table: %w; try again once that can be read", root, f.name, err)
 	}
-	dir, err := os.Open(log)
-	if err != nil { // another user's folder, far above these files, must not stop every load
-		return false
+	return found, nil
+}
+
+func hasName(folder string, name *regexp.Regexp) (bool, error) {
+	dir, err := os.Open(folder)
+	if err != nil {
+		return false, err
 	}
 	defer dir.Close()
-	names, _ := dir.Readdirnames(namesTried)
-	return slices.ContainsFunc(names, f.file.MatchString)
+	names, err := dir.Readdirnames(namesTried)
+	if err == io.EOF {
+		err = nil
+	}
+	return slices.ContainsFunc(names, name.MatchString), err
 }
 
 // refuseTableKey refuses a listing that has a key of a table's log, unless the whole table is hidden.

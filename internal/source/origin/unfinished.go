@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/base/look"
+
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sys/unix"
 )
@@ -55,7 +57,11 @@ func checkAttempts(path, partition string) error {
 		if err == nil && !entry.IsDir() && isAttemptAt(below, partition) {
 			return unfinished(path)
 		}
-		return nil // what has vanished meanwhile was moved into place
+		if look.UnlessAbsent(err) != nil { // what has vanished meanwhile was moved into place
+			return fmt.Errorf("cannot tell whether %s has files of an unfinished Spark or Hadoop job: %w; "+
+				"make it readable or, if the output is complete, remove it", path, err)
+		}
+		return nil
 	})
 }
 
@@ -76,8 +82,8 @@ func changedAt(path string) (int64, error) {
 
 // checkOutput fails if a job may not have finished a partition, such as /day=1, of a local output. Without one, it checks all.
 func checkOutput(top, partition string) error {
-	if info, err := os.Stat(top + "/" + Attempts); err != nil || !info.IsDir() {
-		return nil
+	if found, err := look.IsFolder(top + "/" + Attempts); !found {
+		return err
 	}
 	marked, err := changedAt(top + "/" + successMarker)
 	if err = cmp.Or(checkAttempts(top+"/"+Attempts, partition), err); err != nil {
@@ -85,7 +91,10 @@ func checkOutput(top, partition string) error {
 	}
 	return fs.WalkDir(os.DirFS(top+partition), ".", func(below string, entry fs.DirEntry, err error) error {
 		switch {
-		case err != nil, below == ".": // whoever searches the partition meets that error too
+		case err != nil, below == ".":
+			if look.UnlessAbsent(err) != nil {
+				return fmt.Errorf("list %s: %w", top+partition, err)
+			}
 			return nil
 		case entry.IsDir() && !isData(entry.Name(), true):
 			return fs.SkipDir

@@ -61,7 +61,7 @@ func (f folder) list(ctx context.Context, location string, hidden func(string) b
 	} else if !info.IsDir() {
 		return nil, fmt.Errorf("%s %w: name its folder", location, ErrRefused)
 	}
-	if err := cmp.Or(w.tables.Check(location), w.tables.Check(resolved(location))); err != nil {
+	if err := w.tables.checkWithLinks(location); err != nil {
 		return nil, err
 	}
 	changing, calm := location, 0

@@ -48,7 +48,10 @@ func TestAProgramGoesOnlyOnceItHasLongHadNoJob(t *testing.T) {
 
 func TestALoadIsNotGivenUpWhileItsSiteKeepsTheNoticeOfItsSuccess(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
-	box := outbox.Open(r.meshes.Mesh("a/0"), t.TempDir())
+	box, err := outbox.Open(r.meshes.Mesh("a/0"), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
 	box.Serve(nil)
 	announce := func(table string) ledger.Notice {
 		n := ledger.Notice{Run: ledger.Run{Announcement: r.book.NewRun(ctx, table)}, Table: table, Loader: "a/0", Found: []ledger.Finding{{Listed: []ledger.FoundFile{{Path: 1}}}}}

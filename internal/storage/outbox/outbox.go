@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/codec"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
@@ -104,29 +105,33 @@ type Outbox struct {
 	surveyErr error
 }
 
-// Open reads the notices that an earlier run of the node has left in a folder.
-func Open(m *mesh.Mesh, dir string) *Outbox {
+// Open reads the notices that an earlier run of the node has left in a folder. It fails if one cannot be read,
+// since the node would then say that its site owes nothing.
+func Open(m *mesh.Mesh, dir string) (*Outbox, error) {
 	o := &Outbox{CallLimit: callLimit, mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
 	o.opened, o.scarce = time.Now(), map[string][]piece.Node{}
-	paths, _ := filepath.Glob(filepath.Join(dir, "load-*")) // the pattern is sound
+	paths, err := look.List(dir, "load-*")
+	if err != nil {
+		return nil, fmt.Errorf("list the loaders' notices: %w", err)
+	}
 	for _, path := range paths {
-		if pendingNotice, err := read(path); err != nil {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("read a loader's notice: %w; start the node again or, if that file is lost for good, delete it and repeat the site's failed loads", err)
+		}
+		if pendingNotice, err := decode(content); err != nil {
 			slog.Warn("a loader's notice is damaged, and is left to its other copies", "path", path, "err", err)
 		} else {
 			pendingNotice.path = path
 			o.pendingNotices[pendingNotice.fileName()] = pendingNotice
 		}
 	}
-	return o
+	return o, nil
 }
 
 func checksum(body []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) }
 
-func read(path string) (pendingNotice PendingNotice, err error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return pendingNotice, err
-	}
+func decode(content []byte) (pendingNotice PendingNotice, err error) {
 	sum, body, _ := strings.Cut(string(content), "\n")
 	if sum != checksum([]byte(body)) {
 		return pendingNotice, errors.New("it fails its checksum")

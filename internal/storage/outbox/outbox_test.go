@@ -54,7 +54,7 @@ func start(t *testing.T) *world {
 func (w *world) folder(node piece.Node) string { return filepath.Join(w.dir, string(node)) }
 
 func (w *world) open(node piece.Node) {
-	w.boxes[node] = Open(w.Mesh(node), w.folder(node))
+	w.boxes[node] = w.mustOpen(w.Mesh(node), w.folder(node))
 	w.boxes[node].Serve(func(_ context.Context, pendingNotice PendingNotice) error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -84,7 +84,7 @@ func (w *world) keep(stage ledger.Stage) (keepers []piece.Node) {
 	if err := w.boxes["c/0"].Keep(w.t.Context(), pendingNotice); err != nil {
 		w.t.Fatal(err)
 	}
-	return slices.DeleteFunc(slices.Clone(nodesOfC), func(node piece.Node) bool { return len(Open(nil, w.folder(node)).waiting()) == 0 })
+	return slices.DeleteFunc(slices.Clone(nodesOfC), func(node piece.Node) bool { return len(w.mustOpen(nil, w.folder(node)).waiting()) == 0 })
 }
 
 func (w *world) awaitAnswer(table string, want error) {
@@ -111,7 +111,7 @@ func TestALetterOutlivesTwoOfItsThreeNodes(t *testing.T) {
 	w.awaitAnswer("other", nil)
 	w.deliverAll(nil, keepers[2])
 	w.awaitAnswer("t", nil)
-	if len(w.recorded) != 1 || !w.recorded[0].Delayed || len(Open(nil, w.folder(keepers[2])).waiting()) > 0 {
+	if len(w.recorded) != 1 || !w.recorded[0].Delayed || len(w.mustOpen(nil, w.folder(keepers[2])).waiting()) > 0 {
 		t.Errorf("the ledger got %+v, or the letter is still on disk", w.recorded)
 	}
 }
@@ -330,7 +330,7 @@ func TestLettersWithoutFilesAreDeliveredWithTheirPartitions(t *testing.T) {
 	w.Restart("c/0")
 	w.open("c/0")
 	w.deliverAll(nil, "c/0")
-	if len(w.recorded) != 3 || w.recorded[0].Stage != ledger.GaveUp || w.recorded[0].Found[0].Partition != "day=1" || len(Open(nil, w.folder("c/0")).waiting()) > 0 {
+	if len(w.recorded) != 3 || w.recorded[0].Stage != ledger.GaveUp || w.recorded[0].Found[0].Partition != "day=1" || len(w.mustOpen(nil, w.folder("c/0")).waiting()) > 0 {
 		t.Errorf("the ledger got %+v, or a letter is still on disk", w.recorded)
 	}
 }
