@@ -1,68 +1,28 @@
-# Voters with old disks
+# Telling an old disk by seat and by era
 
-**Problem.** Etcd trusts its disk. Let one voter lag, let the leader and the third acknowledge a write, kill the leader,
-and bring the third back with an earlier copy of its disk: the two elect a leader without the write.
-`TestWithoutMarksAnOldDiskLosesAWrite` still loses it, by defeating the check below.
+## The problem
 
-An empty disk is easy: only `braid init`, a restore or an invitation gives a node a seat, and a seat is used once. An old disk
-looks just like a restart.
+A member's mark orders the copies of one seat. Seats are random numbers, so nothing ordered a copy of one seat against another ([T1](bugs/T1.md), [Z8](bugs/Z8.md)).
+And revisions order a node's memory of one ledger, but not that of two restored ones ([M2305](bugs/M2305.md)). The options below were weighed by reading. Only the chosen ones were built, and none was timed.
 
-## Options
+## The disk
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
-| Give every restarted voter a new seat | Needs a quorum of the others, so nothing starts after a power cut. |
-| Start only when all voters compare logs | One site that stays down stops the cluster. |
-| A boot counter held by peers | Misses a copy taken earlier in the same boot. |
-| Compare the log with an index that the voter announced | It would have to be sure of the sync. One false alarm at each voter after a power cut stops the cluster for good. |
-| **A count that rises while the voter runs** | Chosen. |
+| Another seat in `ledger-mark` proves the disk old, unless its own seat has never run | A copy from just after `init` or `restore` has never run, and its member is the only voter. That is the worst copy to let through |
+| Keep every seat in `ledger-mark` | A copy from the moment when a seat ended has that seat's last mark, and passes. The file also grows |
+| Write `ledger-mark` when a seat is taken | The two folders cannot change together, so a crash between them makes a sound restore look old. A node that cannot write there would lose each seat at its next start |
+| **The new seat's folder records what the memo said** | It is written with the seat, so no crash comes between. The memo is then either unchanged, or names this seat, or proves the folder old |
 
-Only the last was built; the others fail a stated requirement.
+Folders of earlier releases lack the record. They need none once their member has run, since the memo then names their seat. A restore that has not been started is known by an era above the memo's, and gets its record at the start.
 
-A member raises its *mark* on disk twice a second, and only then tells the other voters, who store it. Before etcd starts,
-most voters must say that they know no later one. They answer from their disks, without etcd, so a cold cluster starts. A
-current disk can never be accused, since it is written first.
+The first guess was that any `ledger-era` above the folder's proves it old. But a node may have met a restore that the operator then gave up, and would lose every later seat at each start. So the record has the era too.
 
-**What peers cannot tell.** If the lagging voter was cut off at the very moment of the copy, it has seen exactly what it would
-have seen had the other two lost power then, and in that case the cluster must start. No rule can have both. So the mark is
-also kept beside the node's certificates, outside the data folder. What is left is in `docs/ledger.md`.
+## The memory
 
-## Replacing
-
-The leader's node decides, by a pure function (`seating.go`): add a learner, let it catch up, remove the dead voter, promote.
-Etcd's advice is to remove first, but then a voter that was only restarting would lose its seat. A property test checks that no
-step loses the quorum; 50,000 cases were run once.
-
-Measured with `braid lab run` on 2 Mbps and 200 ms, two nodes a site and one small job a second, single runs:
-
-| Fault | From the node's return to a promoted successor | Slowest job then (usually 1.3 to 2.5 s) |
-|---|---|---|
-| 3 sites, a follower rewound | 6.5 s | 3.2 s |
-| 3 sites, the leader wiped | 7 s | 6.0 s |
-| 7 sites, a voter wiped and another site killed | 7 to 10 s (three runs) | 8.5 s |
-| 7 sites, a voter rewound with that site still down | 19 s; 5.6 s after the fix below | 2.6 s |
-
-Every job finished in each run.
-
-**Wrong guess: one voter a site is enough.** Three sites then have three voters, and wiping one and rewinding another 5 s later lost the
-ledger for good, since the first had no successor yet. Fewer than five sites now keep five voters where they have the nodes, at most
-two a site, which outlasts any site or any two disks. The price is that a link to a site with two carries the log twice.
-
-## What went wrong
-
-- A new member took 16 s to start while a site was dark: etcd asks every member for its version in turn, and waits for each.
-  The proxy now connects to all at once and fails a dark one at once (`93be54e`): 3.3 s. Founders did the same to one another,
-  and the first job came after 9.8 s; with that and a fix to the client, 4.2 s.
-- Etcd answers a message for another member's id with 403, which the *sender* takes as its own removal, and stops. That would
-  happen whenever a node gets a new seat. Found by reading; the proxy drops such messages.
-- Every node follows the list of users, so each one searched other sites whenever its own member was down. With 60 nodes at a
-  site whose member was killed, its links carried 1.89 MB in 31 s; 1.78 MB once only the lead searched (`7a7201f`); and 0.81 MB
-  once nodes with no caller waited at home (`433152b`). The first and last had compressed connections, and the second did not.
-- Etcd checks its log but not its database. Every value now ends in a checksum, and a member that fails a scan of them loses its
-  seat. A flipped bit in a key is not caught.
-
-## Why a child process behind Unix sockets
-
-Etcd panics in its own goroutines on a damaged log, which would end the node's tasks too. It takes no dialer either, so each
-peer is a Unix socket that the node forwards over the mesh: one port, mutual TLS and detours come with that. Forwarding HTTP in
-place of bytes lets two connections a peer serve for good, where etcd opens a new one for each probe, every 4 s.
+| Option | Outcome |
+|---|---|
+| Key each cache by etcd's cluster id | It mends the caches, but not the watches, nor `Ledger.Follow`, which waits for a revision that may never come. Each new cache would have to remember it |
+| Raise revisions by the era, so that they always rise | Versions would pass 2^53, which JSON's readers round |
+| The node exits | A node without a supervisor stays down. That can happen by the manual too, if old members form a quorum just before they hear of the restore |
+| **The node replaces its process** | One rule covers all that it remembers. It applies only from the second restore on, since the first raises every revision |

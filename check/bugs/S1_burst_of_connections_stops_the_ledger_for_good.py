@@ -9,6 +9,7 @@ import socket
 import time
 
 from plain import Plain, plain
+from signs import PATIENCE
 from trial import BRAID, verdict
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (12000, 12000))
@@ -27,7 +28,7 @@ def answer_after_a_burst(c, connections):
     time.sleep(6)
     for connection in held:
         connection.close()
-    return c.until(lambda: c.sql("SELECT sum(k) FROM t", site="c", limit=20)[1], 75)
+    return c.until(lambda: c.sql("SELECT sum(k) FROM t", site="c", limit=20)[1], PATIENCE)
 
 
 with plain("a/1", "b/1", "c/1") as c:

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
+from signs import PATIENCE, answer_of_old_disk
 from trial import verdict
 
 
@@ -26,7 +27,7 @@ def play(new_seat):
         c.settle()
         c.add("a/2")
         c.add("a/3")
-        assert c.until(lambda: c.must("nodes").count("voter") == 3)
+        assert c.until(lambda: c.must("nodes").count("voter") == 3, PATIENCE)
         c.load("a", "t", [2, 3])
         c.must("submit", "--name", "report", "--wait", "SELECT count(*) FROM t")
         if new_seat:
@@ -34,24 +35,23 @@ def play(new_seat):
             c.stop("a/1")
             shutil.rmtree(data)
             c.start("a/1")
-            assert c.until(lambda: (data / "ledger/seat.json").exists() and seat() != first and "3 of 3 voters" in c.run("doctor")[1])
+            assert c.until(lambda: (data / "ledger/seat.json").exists() and seat() != first and "3 of 3 voters" in c.run("doctor")[1], PATIENCE)
         time.sleep(2)
 
         c.stop()
         shutil.rmtree(data)
         subprocess.run(["cp", "-a", c.root / "copy", data], check=True)
         c.start("a/1")
-        time.sleep(6)
         wrong = []
-        code, out, _ = c.run("get", "report", "-", "--patience", "8s")
-        if code == 0 and out.split()[-1] != "3":
+        out = answer_of_old_disk(c, "a/1", "get", "report", "-")
+        if out and out.split()[-1] != "3":
             wrong.append(f"`get report` exits with 0 and gives the replaced count {out.split()[-1]} for 3")
-        made = c.run("sql", "--patience", "8s", "CREATE TABLE kept AS SELECT 42 AS n", limit=20)[0] == 0
+        made = c.run("sql", "--patience", "8s", "CREATE TABLE kept AS SELECT 42 AS n", limit=PATIENCE)[0] == 0
 
         c.start("a/2")
         c.start("a/3")
-        assert c.until(lambda: c.sql("SELECT count(*) FROM t", site="a", limit=15)[1] == ["3"])
-        code, rows, error = c.sql("FROM kept", site="a")
+        assert c.until(lambda: c.sql("SELECT count(*) FROM t", site="a", limit=15)[1] == ["3"], PATIENCE)
+        _, rows, error = c.sql("FROM kept", site="a")
         if made and rows != ["42"]:
             wrong.append(f"CREATE TABLE was confirmed, and once the others are back: {error}")
         return wrong

@@ -1,38 +1,33 @@
 """A ledger member that is silent for 5 s is replaced (promise 35), `doctor` exits with 0 only if all is well (96), and three sites go on without any one (22).
 
-Site b has two nodes. The process of its voter is paused, and its node runs on. After 40 s site c is lost. By then b should have a working voter again, so a query
+Site b has two nodes. The process of its voter is paused, and its node runs on. It should be replaced or started again. Site c is then lost, and a query
 on a's rows should finish. The control pauses the voter's whole node.
 """
 import os
 import re
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from plain import plain
+from signs import PATIENCE, members_of
 from trial import verdict
-
-
-def member_of(node):
-    children = [pid for listed in Path(f"/proc/{node.pid}/task").glob("*/children") for pid in listed.read_text().split()]
-    return next(int(pid) for pid in children if b"ledger-member" in Path(f"/proc/{pid}/cmdline").read_bytes())
 
 
 def play(member_alone):
     with plain("a/1", "b/1", "c/1", "b/2") as c:
         c.load("a", "t", [1])
-        voter = c.running[c.until(lambda: re.search(r"(b/\d).* voter", c.must("nodes")))[1]]
+        voters = lambda: re.findall(r"(b/\d).* voter", c.run("nodes", site="a")[1])
+        voter = c.until(voters, PATIENCE)[0]
+        [member] = members_of(c, voter)
         if member_alone:
-            os.kill(member_of(voter), signal.SIGSTOP)
+            os.kill(member, signal.SIGSTOP)
         else:
-            os.killpg(voter.pid, signal.SIGSTOP)
-        time.sleep(40)
-        code, said, _ = c.run("doctor", site="a")
-        quorum = re.search(r"quorum\s+(.*)", said)[1]
+            os.killpg(c.running[voter].pid, signal.SIGSTOP)
+        succeeded = lambda: member not in members_of(c, voter) or set(voters()) - {voter}
+        mended = c.until(lambda: succeeded() and "3 of 3 voters" in c.run("doctor", "--skip-jobs", site="a")[1], PATIENCE)
         c.stop("c/1")
-        rows = c.sql("SELECT count(*) FROM t", site="a", limit=45)[1]
-        return rows == ["1"], f"40 s after the pause `doctor` exits with {code} and says `{' '.join(quorum.split())}`; without c the query gives {rows or 'nothing in 45 s'}"
+        rows = c.sql("SELECT count(*) FROM t", site="a", limit=PATIENCE)[1]
+        return mended and rows == ["1"], f"b has a working voter again: {bool(mended)}; without c the query gives {rows}"
 
 
 with ThreadPoolExecutor() as both:

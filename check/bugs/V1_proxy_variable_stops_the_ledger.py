@@ -7,6 +7,7 @@ import os
 import socket
 
 from plain import plain
+from signs import PATIENCE
 from trial import verdict
 
 NODES = "a/1", "b/1", "c/1"
@@ -20,8 +21,8 @@ def restart(c, **variables):
         c.start(node)
     for name in variables:  # the client never has them
         del os.environ[name]
-    c.until(lambda: c.sql("SELECT sum(k) FROM t", limit=10)[0] == 0, 45)
-    return c.run("sql", "--patience", "5s", "--format", "csv", "SELECT sum(k) FROM t", limit=20)
+    c.until(lambda: c.sql("SELECT sum(k) FROM t")[0] == 0, PATIENCE)
+    return c.run("sql", "--format", "csv", "SELECT sum(k) FROM t", limit=PATIENCE)
 
 
 for name in "HTTP_PROXY", "http_proxy", "NO_PROXY", "no_proxy":

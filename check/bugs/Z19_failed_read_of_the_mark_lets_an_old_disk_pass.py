@@ -1,7 +1,7 @@
 """A node that comes back with an old disk neither votes nor answers from it (promises 80, 81 and 84).
 
 A lone node's data folder is put back from an old copy, without `ledger-mark`, as docs/ledger.md says. As the node starts, that file gives EIO, and it
-reads well some seconds later. A query must not answer without the load that the copy lacks. The control has no read error.
+reads well a moment later. A query must not answer without the load that the copy lacks. The control has no read error.
 """
 import shutil
 import subprocess
@@ -9,7 +9,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
-from trial import BRAID, verdict
+from signs import answer_of_old_disk, restart_through_failed_read
+from trial import verdict
 
 
 def play(fault):
@@ -25,18 +26,14 @@ def play(fault):
         shutil.rmtree(data)
         subprocess.run(["cp", "-a", c.root / "copy", data], check=True)
 
-        c.start("a/1", ("sh", "-c", 'sleep 2; exec "$0" "$@"', BRAID))
-        tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(c.running["a/1"].pid),
-                                   "-P", c.folder("a/1") / "ledger-mark", "-e", "trace=read", *["-e", "inject=read:error=EIO"] * fault])
-        try:
-            time.sleep(7)
-        finally:
-            tracer.terminate()
-            tracer.wait()
-        return c.sql("SELECT sum(k) FROM t", limit=15)[:2]
+        if fault:
+            restart_through_failed_read(c, "a/1", [c.folder("a/1") / "ledger-mark"])
+        else:
+            c.start("a/1")
+        return answer_of_old_disk(c, "a/1", "sql", "SELECT sum(k) FROM t")
 
 
 with ThreadPoolExecutor() as both:
-    control, (code, rows) = both.map(play, [False, True])
-assert control[0] != 0, control
-verdict(code != 0, f"the sum of 1001 exits with {code} and gives {rows}")
+    control, answer = both.map(play, [False, True])
+assert control is None, control
+verdict(answer is None, f"the sum of 1001 gives {answer}")

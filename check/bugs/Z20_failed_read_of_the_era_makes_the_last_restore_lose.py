@@ -8,6 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
+from signs import PATIENCE
 from trial import BRAID, verdict
 
 
@@ -16,7 +17,7 @@ def play(fault):
         def start():
             for node in c.nodes:
                 c.start(node)
-            assert c.until(lambda: c.running["a/1"].poll() is not None or "3 of 3 voters" in c.run("doctor", site="b")[1])
+            assert c.until(lambda: c.running["a/1"].poll() is not None or "3 of 3 voters" in c.run("doctor", site="b")[1], PATIENCE)
 
         for backup, k in ("old", 1), ("new", 1000):
             c.load("a", "t", [k], f"p={k}")
@@ -31,7 +32,7 @@ def play(fault):
         restored = subprocess.run(["strace", "-f", "-qq", "-o", "/dev/null", "-P", c.folder("a/1") / "ledger-era", "-e", "trace=read", *["-e", "inject=read:error=EIO"] * fault,
                                    BRAID, "restore", c.root / "new", "--config", c.folder("a/1") / "node.yaml"], capture_output=True, check=False)
         start()
-        return restored.returncode == 0 and c.running["a/1"].poll() is None, c.sql("SELECT sum(k) FROM t", site="b", limit=20)[1]
+        return restored.returncode == 0 and c.running["a/1"].poll() is None, c.sql("SELECT sum(k) FROM t", site="b", limit=PATIENCE)[1]
 
 
 with ThreadPoolExecutor() as both:

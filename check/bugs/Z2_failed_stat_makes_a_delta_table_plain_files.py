@@ -4,11 +4,11 @@ A Delta table has had one of its two rows updated. While it is loaded, or attach
 The command may fail, or the table may have its library's rows. The control has no fault.
 """
 import subprocess
-import time
 
 import deltalake
 import pyarrow
 from plain import plain
+from signs import PATIENCE, started_with_fault
 from trial import BRAID, verdict
 
 with plain("a/1") as c:
@@ -31,17 +31,14 @@ with plain("a/1") as c:
 
     assert c.run("load", "refused", c.root / "accounts")[0] != 0
     c.must("attach", "sound", shared / "accounts")
-    assert total("sound") == "35"
+    assert c.sql("SELECT sum(amount) FROM sound", limit=PATIENCE)[1] == ["35"]
 
     subprocess.run([*stale(c.root / "accounts"), BRAID, "load", "loaded", c.root / "accounts", "--profile", c.root / "a.yaml"], capture_output=True, check=False)
-    tracer = subprocess.Popen([*stale(shared / "accounts"), "-p", str(c.running["a/1"].pid)])
-    try:
-        time.sleep(2)
-        c.run("attach", "attached", shared / "accounts")
+    c.stop()
+    with started_with_fault(c, "a/1", [shared / "accounts/_delta_log"], "%%stat", "error=ESTALE") as met:
+        assert c.until(lambda: c.sql("SELECT 1")[0] == 0, PATIENCE)
+        c.run("attach", "attached", shared / "accounts", "--patience", "10s", limit=PATIENCE)
         seen = {"attached": total("attached")}
-        assert tracer.poll() is None, "strace could not attach"
-    finally:
-        tracer.terminate()
-        tracer.wait()
+        assert met(), "the node never looked for the log"
     seen |= {"attached, after the fault": total("attached"), "loaded, after the fault": total("loaded")}
 verdict(set(seen.values()) <= {None, "35"}, f"the sum is 35, and braid gives {seen}")

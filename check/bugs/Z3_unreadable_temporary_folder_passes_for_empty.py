@@ -14,6 +14,7 @@ with plain("a/1") as c:
     (attempt := c.root / "spark/_temporary/0/task_1").mkdir(parents=True)
     (attempt / "part-1.csv").write_text("k\n1000\n")
     (c.root / "spark/part-0.csv").write_text("k\n1\n")
+    (c.root / "spark/_SUCCESS").touch()  # of an earlier job, so that only the attempt shows this one
     (c.root / "a.yaml").chmod(0o644)
 
     def load(table, mode):

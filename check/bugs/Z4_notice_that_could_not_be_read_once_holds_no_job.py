@@ -3,12 +3,11 @@
 A load fails at a site while the ledger is out of reach, so its notice is kept in the node's outbox. The node restarts, and just then that file gives EIO.
 No byte changes, and it reads well a moment later. A query on that day should wait. The control restarts without the fault.
 """
-import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
-from trial import BRAID, verdict
+from signs import PATIENCE, restart_through_failed_read, rows_unless_waiting
+from trial import verdict
 
 
 def play(fault):
@@ -22,26 +21,21 @@ def play(fault):
         path.write_text("k\n1000\n")
         assert c.run("load", "t", path.parents[1], "--patience", "3s", site="a")[0] not in (0, None)
         c.stop("a/1")
-        letters = [word for letter in (c.folder("a/1") / "data/outbox").glob("load-*") for word in ("-P", letter)]
-        assert letters
+        notices = list((c.folder("a/1") / "data/outbox").glob("load-*"))
+        assert notices
 
-        c.start("a/1", ("sh", "-c", 'sleep 2; exec "$0" "$@"', BRAID))
+        if fault:
+            restart_through_failed_read(c, "a/1", notices)
+        else:
+            c.start("a/1")
         c.start("b/1")
         c.start("c/1")
-        tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(c.running["a/1"].pid), *letters, "-e", "trace=read", *["-e", "inject=read:error=EIO"] * fault])
-        try:
-            c.until(lambda: c.run("nodes", "--patience", "1s", site="a")[0] == 0 or c.running["a/1"].poll() is not None, 20)
-        finally:
-            tracer.terminate()
-            tracer.wait()
-        if c.running["a/1"].poll() is not None:  # it may refuse to start
-            c.start("a/1")
-        assert c.until(lambda: c.sql("SELECT sum(k) FROM other", limit=10)[1] == ["1"], 60)
-        time.sleep(5)
-        return c.sql("SELECT sum(k) FROM t WHERE day = '2027-01-04'", limit=12), c.run("seal", "t", "day=2027-01-04", "--patience", "3s", site="a", limit=15)[0]
+        assert c.until(lambda: c.sql("SELECT sum(k) FROM other")[1] == ["1"], PATIENCE)
+        rows = rows_unless_waiting(c, "SELECT sum(k) FROM t WHERE day = '2027-01-04'", "loader .* owes")
+        return rows, c.run("seal", "t", "day=2027-01-04", site="a", limit=PATIENCE)[0]
 
 
 with ThreadPoolExecutor() as both:
-    (control, sealed), ((code, rows, error), seal) = both.map(play, [False, True])
-assert control[0] is None and "load" in control[2] and sealed != 0, (control, sealed)
-verdict(code != 0 and seal != 0, f"without the failed load's 1000, the query exits with {code} and gives {rows} {error}; `seal` exits with {seal}")
+    (control, sealed), (rows, seal) = both.map(play, [False, True])
+assert control is None and sealed, (control, sealed)
+verdict(rows is None and seal, f"without the failed load's 1000, the query gives {rows}; `seal` exits with {seal}")

@@ -12,6 +12,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
+from signs import rows_unless_waiting
 from trial import verdict
 
 DAY = "day=2027-01-04"
@@ -49,11 +50,11 @@ def play(restarted):
 
         reverted, sealed, declared = (c.run(*command, site="c")[0] == 0 for command in commands)
         c.must("declare", "sealed", "--sites", "c", "--seal-by", "day")
-        total = lambda table: c.sql(f"SELECT sum(k) FROM {table} WHERE day = '2027-01-04'", limit=8)[1]
+        total = lambda table: rows_unless_waiting(c, f"SELECT sum(k) FROM {table} WHERE day = '2027-01-04'", f"[Ww]aiting.* {table}")
         return [what for what, shows in [
             ("`revert` exits with 0, and the table keeps the bad rows", reverted and total("reverted") != ["1"]),
             ("`seal` exits with 0, and a job still waits for that seal", sealed and total("sealed") != ["1"]),
-            ("`declare` exits with 0, and a job finishes without site b", declared and total("declared") != []),
+            ("`declare` exits with 0, and a job finishes without site b", declared and total("declared") is not None),
         ] if shows]
 
 

@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
+from signs import answer_of_old_disk
 from trial import verdict
 
 
@@ -27,10 +28,10 @@ def play(restored):
         shutil.rmtree(data)
         subprocess.run(["cp", "-a", c.root / "copy", data], check=True)
         c.start("a/1")
-        return c.sql("SELECT sum(k) FROM t", limit=15)[:2], c.run("doctor", "--patience", "3s")[0]
+        return answer_of_old_disk(c, "a/1", "sql", "SELECT sum(k) FROM t"), c.run("doctor", "--patience", "3s")[0]
 
 
 with ThreadPoolExecutor() as both:
-    control, ((code, rows), doctor) = both.map(play, [False, True])
-assert control[0][0] != 0 and control[1] != 0, control
-verdict(code != 0, f"the sum of 1001 exits with {code} and gives {rows}; the doctor exits with {doctor}")
+    control, (answer, doctor) = both.map(play, [False, True])
+assert control[0] is None and control[1] != 0, control
+verdict(answer is None, f"the sum of 1001 gives {answer}; the doctor exits with {doctor}")
