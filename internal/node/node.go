@@ -64,10 +64,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	if err != nil {
 		return err
 	}
-	crashes := driver.CrashLog(filepath.Join(c.Data, "crashes"))
-	if err := crashes.Begin(); err != nil { // a full disk must not keep a node down
-		slog.Warn("a job that crashes this node will not be named", "err", err)
-	}
+	crashes := c.beginCrashLog()
 	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Nice: taskNice, Memory: int64(c.Memory), Dir: c.TempDir(), Programs: c.Programs, Hidden: []string{c.Data, c.Identity}})
 	defer pool.Close()
 	m, err := c.startMesh(slog.Default())
@@ -124,6 +121,14 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 		whileLeading(ctx, m, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
 	})
 	return running.Wait()
+}
+
+func (c Config) beginCrashLog() driver.CrashLog {
+	crashes := driver.CrashLog(filepath.Join(c.Data, "crashes"))
+	if err := crashes.Begin(); err != nil { // a full disk must not keep a node down
+		slog.Warn("a job that crashes this node will not be named", "err", err)
+	}
+	return crashes
 }
 
 func newSelector(ctx context.Context, c Config, m *mesh.Mesh, files *store.Store) *direct.Selector {

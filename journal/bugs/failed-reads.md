@@ -58,7 +58,7 @@ The last two have no test of their own, and nor has the upgrade.
 | A folder called `metadata` above the files, or a store's prefix above them, that the user may not list | The refusal is lasting and common, and would stop every load below another user's folder. An Iceberg table with such rights is read as plain files |
 | A folder that may be entered but not listed, for a file that is named alone | An uncommitted Databricks file is still found by its marker's name, but a removed one is not |
 | `load/moved.go` | It looks beside the load for signs that a file was moved. A fault there can hide such a sign |
-| `textfile.IsUnended` | A fault between two reads of one file can hide that its last line has no end |
+| `textfile.IsUnended` | A fault between two reads of one file can hide the warning that its last line has no end |
 | `plan/reach/named.go` | It takes an error of DuckDB's for a filter that names no value. It reads no file, but cannot tell a bad expression from a lack of memory |
 | A damaged `ledger-mark`, `ledger-era`, `applied` or notice | Its bytes are gone, so waiting would not end. The other voters, and the notice's other copies, remain |
 | Etcd's own `wal.Exist` as it starts | Braid lists the same folder just before, in the same process, but cannot change etcd's look |

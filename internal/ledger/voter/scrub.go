@@ -37,10 +37,16 @@ const (
 func scrub(s *etcdserver.EtcdServer, digestPath string) (digests, error) {
 	latest := s.KV().Rev()
 	end := mvcc.RevToBytes(mvcc.Revision{Main: latest + 1}, mvcc.NewRevBytes())
-	s.Backend().ForceCommit()
-	read := s.Backend().ConcurrentReadTx()
+	// A snapshot may replace the database at any moment, and close the old one. The store's own Commit excludes that,
+	// and a read that began before it keeps the old one open.
+	s.KV().Commit()
+	database := s.Backend()
+	read := database.ConcurrentReadTx()
 	read.RLock()
 	defer read.RUnlock()
+	if s.Backend() != database { // the next scrub checks the new one
+		return nil, nil
+	}
 	compacted, _ := mvcc.UnsafeReadScheduledCompact(read)
 	if compacted > latest { // it has just been given a snapshot, which the next scrub checks
 		return nil, nil
