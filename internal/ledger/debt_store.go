@@ -222,6 +222,9 @@ func (a *account) save() (_ head, changed bool) {
 		}
 	}
 	a.t.Guard(versionPrefix+a.h.id, a.h.Version)
+	if a.since > a.h.Version { // add has recorded a failure
+		a.t.Put(failedKey(a.h.id), true)
+	}
 	h := a.h.head
 	h.FailedLoads = except(h.FailedLoads, func(s FailedLoad) bool { return s.sumsUp(a.site) })
 	if entry := failedLoadOf(a.site, a.since, a.debts); len(entry.Partitions) > 0 {

@@ -158,6 +158,8 @@ type Job struct {
 	FailedAhead string `cbor:"137,keyasint,omitempty"`
 	// Heard has the sites that have answered. The ledger has every notice that they kept when the job was submitted.
 	Heard []piece.Site `cbor:"130,keyasint,omitempty"`
+	// NoticesSeen is the revision of the newest delayed notice for which the job has dropped a provisional pin.
+	NoticesSeen int64 `cbor:"139,keyasint,omitempty"`
 	// Clocks, Added and Owed are never written, and are only read from stored records; see HasOldPin and Saw.
 	Clocks map[piece.Site]time.Time `cbor:"133,keyasint,omitempty"`
 	Added  map[string][]Addition    `cbor:"134,keyasint,omitempty"`

@@ -19,6 +19,9 @@ func delayedKey(table string, site piece.Site) string {
 	return delayedPrefix + table + "/" + string(site)
 }
 
+// failedKey is written whenever a load of the table fails. Only its revision counts. It lies among the sites' keys, so guardUndelayed covers it.
+func failedKey(table string) string { return delayedKey(table, "") + "/failed" }
+
 // noteDelay follows the recording of a delayed notice, even of one that said nothing new: its command, or a repeat of that, may have
 // overtaken it, and have brought rows that a job should have waited for. It neither writes nor guards the table, or
 // a backlog of notices and the table's loaders would keep undoing each other's writes.
@@ -33,44 +36,62 @@ func (l *Ledger) noteDelay(ctx context.Context, n Notice) error {
 	})
 }
 
-// ToldLate lists those of a job's tables of which any of some sites has delivered a delayed notice since the job was submitted.
-// It goes by the ledger's revisions, so no clock matters.
-func (l *Ledger) ToldLate(ctx context.Context, j Job, tables []string, sites []piece.Site) ([]string, error) {
+// LateNews names the tables of which the ledger has learnt something that a job's pin may not show.
+type LateNews struct {
+	// Delayed have had a delayed notice that the job has not acted on. Failed have had a load fail since their pinned versions.
+	Delayed, Failed []string
+	// Revision is that of the newest of those notices.
+	Revision int64
+}
+
+// noticesSeen is the revision up to which the job's gate is sure to have seen all delayed notices.
+func (j Job) noticesSeen() int64 { return max(j.Seq, j.NoticesSeen) }
+
+// ToldLate looks for delayed notices of some sites, and for failed loads of any site. It goes by the ledger's revisions, so no clock matters.
+func (l *Ledger) ToldLate(ctx context.Context, j Job, tables []string, sites []piece.Site) (LateNews, error) {
+	pinned := map[string]int64{}
+	for _, pin := range j.Pin {
+		pinned[tableID(pin.Table)] = pin.Version
+	}
 	var keys []string
 	for _, table := range tables {
+		keys = append(keys, failedKey(tableID(table)))
 		for _, site := range sites {
 			keys = append(keys, delayedKey(tableID(table), site))
 		}
 	}
-	return view(ctx, l, func(t *txn) (late []string, _ error) {
-		read := 0
+	return view(ctx, l, func(t *txn) (news LateNews, _ error) {
+		read, perTable := 0, 1+len(sites)
 		for batch := range slices.Chunk(keys, kv.RecordsPerRead) {
 			kvs, err := t.Peek(batch...)
 			if err != nil {
-				return nil, err
+				return news, err
 			}
 			for _, stored := range kvs {
-				if stored.GetModRevision() > j.Seq {
-					late = append(late, tables[read/len(sites)])
+				table, isFailure, written := tables[read/perTable], read%perTable == 0, stored.GetModRevision()
+				if isFailure && written > pinned[tableID(table)] {
+					news.Failed = append(news.Failed, table)
+				} else if !isFailure && written > j.noticesSeen() {
+					news.Delayed, news.Revision = slices.Compact(append(news.Delayed, table)), max(news.Revision, written)
 				}
 				read++
 			}
 		}
-		return slices.Compact(late), nil
+		return news, nil
 	})
 }
 
-// guardUndelayed does for a write what ToldLate does, and for all sites. It gives ErrChanged if any has told late of one of the tables.
+// guardUndelayed does for a write what ToldLate does, and for all sites. It gives ErrChanged if ToldLate may have news of one of the tables.
 func guardUndelayed(t *txn, j Job, tables []string) error {
 	for _, table := range tables {
 		prefix := delayedKey(tableID(table), "")
-		late, err := t.Keys(prefix, clientv3.WithMinModRev(j.Seq+1))
+		late, err := t.Keys(prefix, clientv3.WithMinModRev(j.noticesSeen()+1))
 		if err != nil {
 			return err
 		} else if len(late.Kvs) > 0 {
 			return fmt.Errorf("a site has told late of table %s, which may have %w", table, ErrChanged)
 		}
-		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", j.Seq+1).WithPrefix())
+		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", j.noticesSeen()+1).WithPrefix())
 	}
 	return nil
 }
@@ -105,11 +126,17 @@ type Restart struct {
 	Warning string
 	// Outdated names the tables whose pinned versions will not do.
 	Outdated []string
-	// Heard has sites whose delayed notices the ledger has by now. None of them starts the job again.
+	// Heard has sites whose delayed notices the ledger has by now.
 	Heard []piece.Site
+	// NoticesSeen is the Revision of the LateNews that is the reason, if any is.
+	NoticesSeen int64
 	// Failure is why the work on a provisional pin has failed, if it has.
 	Failure string
 }
+
+// mostInquiries bounds how often a job that drops its pin asks all its sites again. After that each site's last answer stands,
+// so that loads which never stop failing, or coming late, cannot keep the job from running.
+const mostInquiries = 16
 
 // StartOver is a driver's own Retry. It drops a provisional pin whole. A job whose pin was final holds on to its loaded tables
 // until it is pinned again. It gives ErrFenced, so it never revives a job that was cancelled.
@@ -127,6 +154,9 @@ func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64
 		}
 		if j.Provisional {
 			next.FailedAhead = why.Failure[:min(len(why.Failure), maxReason)]
+			if next.NoticesSeen = max(j.NoticesSeen, why.NoticesSeen); j.Rereads < mostInquiries {
+				next.Heard = nil // it may now wait for hours, and a site may be cut off meanwhile
+			}
 		} else if !j.HasOldPin() {
 			next.Kept, next.Outdated = slices.DeleteFunc(slices.Clone(j.Pin), func(p Pin) bool { return p.Reading != nil }), why.Outdated
 		}

@@ -5,8 +5,9 @@ package driver
 // A site that is cut off keeps its loaders' notices on its disks (package outbox), so the pin may not have seen them. To ask every
 // site before the pin would cost each job a round trip, and keep it from starting while a site is dark. So the job works ahead on a
 // provisional pin while the sites are asked, and is reported as waiting until they have answered. If one of them has delivered a
-// delayed notice since the job's submission, the job drops its pin whole and goes back to the gate. Nobody was told of that pin, so
-// it does not matter whether the load began before it or after it, which no clock could tell. See journal/provisional-pins.md.
+// delayed notice since the job's submission, or a load has failed since the pin, the job drops its pin whole and goes back to the gate.
+// Nobody was told of that pin, so it does not matter whether the load began before it or after it, which no clock could tell.
+// See journal/provisional-pins.md.
 
 import (
 	"cmp"
@@ -93,7 +94,7 @@ func hasLoaded(site piece.Site, table ledger.Table) bool {
 		slices.ContainsFunc(table.Loads, isOwn) || slices.ContainsFunc(table.Loading, isOwn)
 }
 
-// newInquiry leaves out the sites that have answered the job before, in any attempt and to any driver.
+// newInquiry leaves out the sites that have been removed, and those whose answers the job's record has.
 func newInquiry(m *mesh.Mesh, j ledger.Job, pinned []ledger.Table) *inquiry {
 	q := &inquiry{mesh: m, began: time.Now(), unheard: map[piece.Site]concern{}, heard: make(chan struct{}), final: !j.Provisional}
 	for _, table := range pinned {
@@ -102,7 +103,7 @@ func newInquiry(m *mesh.Mesh, j ledger.Job, pinned []ledger.Table) *inquiry {
 		}
 		q.tables = append(q.tables, table.Name)
 		for _, site := range m.Sites() {
-			if !slices.Contains(j.Heard, site) {
+			if !slices.Contains(j.Heard, site) && m.SiteStanding(site) != mesh.Removed {
 				q.unheard[site] = max(q.unheard[site], concernOf(site, m.SiteStanding(site), table, j))
 			}
 		}
@@ -158,11 +159,11 @@ func (a *attempt) remember(q *inquiry, provisional bool) {
 	}
 }
 
-// ask goes on until a site has told the ledger all that it knows of the job's tables.
+// ask goes on until a site has told the ledger all that it knows of the job's tables. One that has been removed has no more to tell.
 func (a *attempt) ask(q *inquiry, site piece.Site, answered chan<- piece.Site) {
 	for ; a.ctx.Err() == nil; ctxtime.Sleep(a.ctx, outbox.RetryEvery) {
 		switch err := outbox.Ask(a.ctx, q.mesh, site, q.tables...); {
-		case err == nil:
+		case err == nil, q.mesh.SiteStanding(site) == mesh.Removed:
 			q.note(func() { q.answered = append(q.answered, site) })
 			answered <- site
 			return
@@ -174,7 +175,7 @@ func (a *attempt) ask(q *inquiry, site piece.Site, answered chan<- piece.Site) {
 	}
 }
 
-// followUp looks for delayed notices after each answer, or once for several, and only then counts those sites as heard.
+// followUp looks for delayed notices and failed loads after each answer, or once for several, and only then counts those sites as heard.
 func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 	record, ok := a.awaitRecord(a.ctx)
 	if !ok {
@@ -190,14 +191,18 @@ func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
 				sites = append(sites, <-answered)
 			}
 		}
-		late, ok := persist(a, "look for loads that were recorded late", func(ctx context.Context) ([]string, error) {
+		news, ok := persist(a, "look for loads that were recorded late", func(ctx context.Context) (ledger.LateNews, error) {
 			return a.term.Ledger.ToldLate(ctx, record, q.tables, sites)
 		})
 		if !ok {
 			return
-		} else if len(late) > 0 {
-			warning := fmt.Sprintf("job %s started again, since a site that had been cut off told of a load of table %s", a.record.ID, late[0])
-			a.startOver(ledger.Restart{Warning: warning, Outdated: late, Heard: append(q.answers(), sites...)})
+		}
+		restart := ledger.Restart{Outdated: news.Delayed, Heard: append(q.answers(), sites...), NoticesSeen: news.Revision}
+		if len(news.Delayed) > 0 {
+			restart.Warning = fmt.Sprintf("job %s started again, since a site that had been cut off told of a load of table %s", a.record.ID, news.Delayed[0])
+		}
+		if len(news.Delayed) > 0 || len(news.Failed) > 0 && !q.look().final {
+			a.startOver(restart)
 			return
 		}
 		q.note(func() {
@@ -240,9 +245,7 @@ func (q *inquiry) look() standing {
 	defer q.mu.Unlock()
 	var now standing
 	for _, site := range slices.Sorted(maps.Keys(q.unheard)) {
-		switch concern := q.unheard[site]; {
-		case q.mesh.SiteStanding(site) == mesh.Removed:
-		case concern == debtor, q.mesh.Reachable(site) && (concern == loader || time.Since(q.began) < strangerPatience):
+		if concern := q.unheard[site]; concern == debtor || q.mesh.Reachable(site) && (concern == loader || time.Since(q.began) < strangerPatience) {
 			now.awaited, now.silent = cmp.Or(now.awaited, site), now.silent || !slices.Contains(q.answered, site)
 		}
 	}
