@@ -31,8 +31,9 @@ with plain("a/1", "b/1", "c/1") as c:
         load, partition = listed.split()[0], re.search(r"day=\S+", listed)[0]
         assert partition == "day=2025-03-02" and "20,000" in listed, listed
         code = c.run(*advice.replace("LOAD", load).replace("PARTITION", partition).split(), *more)[0]
-        return advice, code, c.sql(f"SELECT count(*) FROM {table} WHERE day <> '2025-03-02'", limit=20)[1]
+        return advice, code, c.sql(f"SELECT count(*) FROM {table} WHERE day <> '2025-03-02'")[1]
 
     assert follow("control", "--partition", "day=2025-03-02")[1:] == (0, ["40"]), "the control failed"
     advice, code, rows = follow("scans")
+    assert rows, "the query failed"
     verdict(rows == ["40"], f"only the second day was listed as lost; `braid {advice}` exited with {code}, and left {rows} of the other days' 40 rows")

@@ -4,7 +4,6 @@ Two tables keep 2 days, and their export broke ten days ago. The control's has l
 "does not count as loading a date" (docs/sql.md). Both must keep their last two days of rows. A third table shows when a round of expiry has passed.
 """
 import datetime
-import time
 
 from plain import plain
 from trial import *
@@ -18,6 +17,7 @@ with plain("a/1") as c:
         c.must("load", table, folder)
 
     count = lambda table: c.sql(f"SELECT count(*) FROM {table}")[1]
+    c.must("policy", "--replaced", "2s")  # which makes retention look that often
     for table in "control", "broken", "witness":
         load(table, 11, 1)
         load(table, 10, 1)
@@ -25,6 +25,10 @@ with plain("a/1") as c:
     load("broken", 1, 0)
     load("witness", 1, 1)
     assert c.until(lambda: count("witness") == ["1"], 120)
-    time.sleep(3)
+    load("witness", 2, 1)
+    c.must("retain", "witness", "--days", 1, "--drop-now")
+    assert c.until(lambda: count("witness") == ["1"], 120)  # A second round has begun, so the first has been through every table.
     assert count("control") == ["2"], count("control")
-    verdict(count("broken") == ["2"], count("broken"))
+    left = count("broken")
+    assert left, "the query failed"
+    verdict(left == ["2"], left)

@@ -4,7 +4,6 @@ A table has year=/week= folders, by ISO weeks. Week 53 of 2020 ran to 3 January 
 That week must stay, or the policy be refused. It stays in the control, whose weeks are named by their Mondays. A week of 2019 shows when expiry has run.
 """
 import datetime
-import time
 
 from plain import plain
 from trial import *
@@ -22,8 +21,11 @@ with plain("a/1") as c:
         return c.run("retain", table, "--days", days, "--drop-now")
 
     oldest = lambda table: c.sql(f"SELECT min(scanned) FROM {table}")[1]
+    c.must("policy", "--replaced", "2s")  # which makes retention look that often
     kept = keep("numbered", lambda day: f"{day:year=%G/week=%V}")
-    assert keep("control", lambda day: f"week={day - datetime.timedelta(day.weekday())}")[0] == 0
-    assert c.until(lambda: oldest("control") == ["2021-01-03"], 120), oldest("control")
-    time.sleep(3)
-    verdict(oldest("numbered") in (["2019-06-05"], ["2021-01-03"]), (kept, oldest("numbered")))
+    for control in "control", "second":  # Once a second round has begun, the first has been through every table.
+        assert keep(control, lambda day: f"week={day - datetime.timedelta(day.weekday())}")[0] == 0
+        assert c.until(lambda control=control: oldest(control) == ["2021-01-03"], 120), oldest(control)
+    left = oldest("numbered")
+    assert left, "the query failed"
+    verdict(left in (["2019-06-05"], ["2021-01-03"]), (kept, left))

@@ -53,6 +53,7 @@ with plain("a/1") as c, socket.create_server(("127.0.0.1", 0)) as listener, Thre
         assert (code, rows) == (0, ["stays"]), (table, code, rows)
     for turn in range(1, 9):
         (code, said), rows = play(f"t{turn}", racing)
+        assert rows, "the query failed"
         if code == 0 and rows != ["stays"]:
             verdict(False, f"the drop exited with 0 ({said}), and the table has {rows}")
 verdict(True, "the day was empty after every drop")

@@ -19,7 +19,8 @@ is freed when they end. A drop cannot be undone.
 
 --site takes the rows that the site loaded, and leaves those that it holds as
 another's heir. --load takes a load's rows even if they have since been healed or
-handed to an heir, and so have a new id.
+handed to an heir, and so have a new id. Those that were replaced go too, so that
+no revert can bring them back.
 
 A partition's seals go with it. So does any other seal of a site that covered
 some of the dropped rows; seal those again once they are complete.

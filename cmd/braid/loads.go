@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
 )
 
 func loadsVerb() *cobra.Command {
@@ -39,12 +41,36 @@ running jobs that read the old rows or an output made from them. Run those again
 		if s.json && req.Load != "" {
 			return printJSON(plain(res.ProtoReflect()))
 		}
-		if err := list(s, res.Loads, []string{"LOAD", "SITE", "BEGAN", "FILES", "ROWS", "BYTES", "PARTITIONS", "NOTE"}, loadRows); err != nil || len(res.Readers) == 0 {
+		if err := list(s, res.Loads, []string{"LOAD", "SITE", "BEGAN", "FILES", "ROWS", "BYTES", "PARTITIONS", "NOTE"}, loadRows); err != nil {
 			return err
 		}
-		_, err = fmt.Print("\n", describeReaders(res.Readers))
+		if req.Lost {
+			adviseDrops(req.Table, res.Loads)
+		}
+		if len(res.Readers) > 0 {
+			_, err = fmt.Print("\n", describeReaders(res.Readers))
+		}
 		return err
 	})
+}
+
+// adviseDrops spells out how to give up just what is lost, since a load's id alone would take its sound partitions too.
+func adviseDrops(table string, lost []*api.TableLoad) {
+	var commands []string
+	for _, load := range lost {
+		partitions := load.Partitions
+		if load.Attached {
+			continue
+		} else if len(partitions) == 0 {
+			partitions = []string{""}
+		}
+		for _, name := range partitions {
+			commands = append(commands, ledger.DropCommand(table, ledger.LoadPartition{Load: piece.Owner(load.Id), Partition: name}))
+		}
+	}
+	if len(commands) > 0 {
+		fmt.Fprintf(os.Stderr, "\nbring the nodes back, or load these files again. If both are gone, this drops all the rows listed, for good:\n  %s\n", strings.Join(commands, "\n  "))
+	}
 }
 
 func loadRows(load *api.TableLoad) [][]string {

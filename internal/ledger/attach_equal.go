@@ -146,7 +146,7 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 		}
 		remedy := "move one of them away"
 		if f.load != own {
-			undo := fmt.Sprintf("braid drop --table %s --load %s", t.Name, f.load.ID)
+			undo := DropCommand(t.Name, f.unit())
 			if f.load.isAttached() {
 				undo = fmt.Sprintf("braid detach %s --site %s", t.Name, f.load.Site)
 			}

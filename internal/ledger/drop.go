@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -62,11 +64,22 @@ func (t Table) checkHandedOver(s Selection, isFirstTry bool) error {
 	return nil
 }
 
-// dropCommand is the command line that drops one partition of one load.
-func dropCommand(table string, unit LoadPartition) string {
-	command := fmt.Sprintf("braid drop --table %s --load %s", table, unit.Load)
-	if unit.Partition != "" {
-		command += " --partition " + unit.Partition
+// DropCommand is the command line that drops one partition of one load. Advice to drop rows should name no more than that.
+func DropCommand(table string, unit LoadPartition) string {
+	return Selection{Load: unit.Load, Partition: unit.Partition}.dropCommand(table)
+}
+
+var plainWord = regexp.MustCompile(`^[\pL\pN_=/.,:%+@-]+$`)
+
+// dropCommand quotes its words, since a shell would make dept=R of dept=R&D.
+func (s Selection) dropCommand(table string) string {
+	command := "braid drop"
+	for _, flag := range [][2]string{{"table", table}, {"site", string(s.Site)}, {"load", string(s.Load)}, {"partition", s.Partition}} {
+		if name, value := flag[0], flag[1]; plainWord.MatchString(value) {
+			command += fmt.Sprintf(" --%s %s", name, value)
+		} else if value != "" {
+			command += fmt.Sprintf(" --%s '%s'", name, strings.ReplaceAll(value, "'", `'\''`))
+		}
 	}
 	return command
 }
@@ -150,7 +163,7 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 // that earlier one. Most versions come of other things, such as a load that has only begun, and must not disturb a drop.
 func (t *txn) lastVersionAlike(h history, s Selection, version int64) (int64, error) {
 	for _, load := range h.latest().Loads {
-		if slices.ContainsFunc(load.Partitions, func(p Partition) bool { return load.entered(p) > version && s.takes(load, p) }) {
+		if slices.ContainsFunc(load.Partitions, func(p Partition) bool { return load.entered() > version && s.takes(load, p) }) {
 			return version, nil
 		}
 	}
@@ -168,8 +181,8 @@ func (t *txn) lastVersionAlike(h history, s Selection, version int64) (int64, er
 	return h.Version, err
 }
 
-// entered is the version in which a partition's rows came into the table. Rows that were healed, moved or listed again later are still those rows.
-func (l Load) entered(p Partition) int64 { return max(cmp.Or(l.Attached, l.first()), p.Since) }
+// entered is the version in which a load's rows came into the table. Rows that were healed, moved, listed again or brought back by a revert are still those rows.
+func (l Load) entered() int64 { return cmp.Or(l.Attached, l.first()) }
 
 func (s Selection) names(seal Seal) bool {
 	return s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && selects(s.Partition, seal.Partition)
@@ -179,13 +192,13 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	lost := losses{}
 	for load := range h.all {
 		t.rewrite(load, func(p Partition) Partition {
-			if load.Since == 0 || load.entered(p) > upTo || !s.takes(load, p) {
+			if load.Since == 0 || load.entered() > upTo || !s.takes(load, p) {
 				return p
 			}
 			if p.Until == 0 {
 				p.Until, dropped = h.Version+1, dropped.plus(p)
 				lost.add(load, p.Name)
-			} else if s.Load == "" { // or else a revert would bring back only some of what was replaced
+			} else { // or a revert would bring them back
 				h.head, p.Replaced = h.withReleased(load, p), nil
 			}
 			return p

@@ -108,7 +108,7 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h history) (begun Loading
 		r := repairs[0]
 		return begun, nil, fmt.Errorf("%w: no live node has all the rows that %s loaded into %s, and only %d of those %d files are here, unchanged.\n"+
 			"  To heal it: bring the site's nodes back, or load all of those files together.\n"+
-			"  If the others are gone for good: %s", ErrInvalid, r.unit.Load, partitionWords(r.unit.Partition), r.offered, r.files, c.howToGiveUp(r))
+			"  If the others are gone for good: %s", ErrInvalid, r.unit.Load, partitionWords(r.unit.Partition), r.offered, r.files, c.howToGiveUp(r, h.latest()))
 	} else if first < 0 {
 		return begun, nil, nil
 	}
@@ -161,9 +161,10 @@ func (c *comparison) healableAlone(repairs []*repair) map[LoadPartition]bool {
 	return alone
 }
 
-func (c *comparison) howToGiveUp(r *repair) string {
-	if r.load.Origin() != c.site {
-		return fmt.Sprintf("`%s`, and load what is left of them", dropCommand(c.table, r.unit))
+// howToGiveUp advises a replacement only if that would take out just the lost rows.
+func (c *comparison) howToGiveUp(r *repair, t Table) string {
+	if own := t.within(c.site, scope{r.unit.Partition: true}); len(own) != 1 || own[0].ID != r.unit.Load {
+		return fmt.Sprintf("`%s`, and load what is left of them", DropCommand(c.table, r.unit))
 	}
 	return "load what is left of the partition with --replace --drop-unmatched"
 }

@@ -120,6 +120,6 @@ func (c *comparison) lookalikes(sources []Source) (found []Lookalike, err error)
 func (c *comparison) misplaced(s Source, f *loadedFile, sign string) string {
 	return fmt.Sprintf("%s has rows in common with %s, %s.\n"+
 		"  If it corrects that file: put it in a folder %s with the other files of that partition, and load that with --replace.\n"+
-		"  If that file was in the wrong partition: first `braid drop --table %s --load %s --partition %[4]s`, which drops all the files that this load put there; load those again that did belong.\n"+
-		"  If its rows are new, as a daily snapshot's are: add --append.", s.Path, f.describe(), sign, f.Partition, c.table, f.load.ID)
+		"  If that file was in the wrong partition: first `%s`, which drops all the files that this load put there; load those again that did belong.\n"+
+		"  If its rows are new, as a daily snapshot's are: add --append.", s.Path, f.describe(), sign, f.Partition, DropCommand(c.table, f.unit()))
 }

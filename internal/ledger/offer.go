@@ -465,7 +465,7 @@ func (c *comparison) shorterVersion(s *Source) *loadedFile {
 
 func (c *comparison) howToReplace(f *loadedFile) string {
 	if f.load.Origin() != c.site {
-		return fmt.Sprintf("`%s` and load those files again, since --replace leaves the rows that %s loaded", dropCommand(c.table, f.unit()), f.load.Origin())
+		return fmt.Sprintf("`%s` and load those files again, since --replace leaves the rows that %s loaded", DropCommand(c.table, f.unit()), f.load.Origin())
 	}
 	if f.Partition == "" {
 		return fmt.Sprintf("`braid drop --table %s --load %s` and load that load's files again; or load all of this site's files of the table with --replace", c.table, f.load.ID)
@@ -558,7 +558,7 @@ func (c *comparison) equalBytes(s *Source, f *loadedFile) string {
 		"  If its rows are new, and only equal: load with --append.", s.Path, f.describe())
 	if !f.load.knownAt(c.site) || f.Partition != s.Partition {
 		doubt += fmt.Sprintf("\n  If that load was the mistake: first `%s`, which drops all the files that it put there; load those again that did belong.\n"+
-			"  If that load is lost: heal it at its own site, from folders that name its own partition.", dropCommand(c.table, f.unit()))
+			"  If that load is lost: heal it at its own site, from folders that name its own partition.", DropCommand(c.table, f.unit()))
 	}
 	return doubt
 }
@@ -583,15 +583,34 @@ func (t Table) checkPaths(site piece.Site, sources []Source) error {
 	return nil
 }
 
-// LoadedFrom finds a source from whose path, in any partition, a site has loaded rows that the table still has.
-func (l *Ledger) LoadedFrom(ctx context.Context, table Table, site piece.Site, sources []Source) (found *Source, err error) {
+// LoadedFrom finds a source from whose path, in any partition, a site has loaded rows that the table still has. It also gives the
+// command that drops those rows. That takes all of the site's only if the sources have a path for each of its files.
+func (l *Ledger) LoadedFrom(ctx context.Context, table Table, site piece.Site, sources []Source) (found *Source, drop string, err error) {
 	c, err := l.compareWith(ctx, table.Loads, site, Offer{Sources: sources, nearby: true})
-	for i := 0; err == nil && i < len(sources); i++ {
-		if slices.ContainsFunc(sources[i].Fingerprint.Paths, func(path uint64) bool { return len(c.byPath[path]) > 0 }) {
-			return &sources[i], nil
+	if err != nil {
+		return nil, "", err
+	}
+	others := 0
+	for _, load := range table.Loads {
+		if load.Origin() == site {
+			others += load.Sum().Files
 		}
 	}
-	return nil, err
+	for i, s := range sources {
+		if j := slices.IndexFunc(s.Fingerprint.Paths, func(path uint64) bool { return len(c.byPath[path]) > 0 }); j >= 0 {
+			f := c.byPath[s.Fingerprint.Paths[j]][0]
+			if found == nil {
+				found, drop = &sources[i], DropCommand(table.Name, f.unit())
+			}
+			if f.load.Origin() == site {
+				others--
+			}
+		}
+	}
+	if found != nil && others == 0 && !slices.ContainsFunc(table.Loads, func(load Load) bool { return load.inheritedBy(site) }) {
+		drop = Selection{Site: site}.dropCommand(table.Name)
+	}
+	return found, drop, nil
 }
 
 // distinct lists each source once.

@@ -221,9 +221,9 @@ func (t Table) refuseEmpty(load Load, replaced scope) error {
 	if !empty {
 		return nil
 	}
-	drop := fmt.Sprintf("braid drop --table %s --site %s", t.Name, load.Site)
-	if name != "" {
-		drop += " --partition " + name
+	drop := Selection{Site: load.Site, Partition: name}.dropCommand(t.Name)
+	if top := t.within(load.Site, scope{"": true}); name == "" && len(top) > 0 && len(t.partitionColumns()) > 0 { // no flag names the top level alone
+		drop = DropCommand(t.Name, LoadPartition{Load: top[0].ID})
 	}
 	return fmt.Errorf("%w: the replacement for %s has no rows; if the old ones are to go, `%s`", ErrInvalid, partitionWords(name), drop)
 }
@@ -499,7 +499,7 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 		for _, p := range later.Partitions {
 			if later.Origin() == site && !later.isPartOf(id) && p.Rows > 0 && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
 				return fmt.Errorf("%w: %s has added to %s since; first revert that load if it was a replacement, or else `%s`",
-					ErrInvalid, later.ID, partitionWords(p.Name), dropCommand(h.Name, LoadPartition{later.ID, p.Name}))
+					ErrInvalid, later.ID, partitionWords(p.Name), DropCommand(h.Name, LoadPartition{later.ID, p.Name}))
 			}
 		}
 	}
@@ -532,7 +532,7 @@ func (t *txn) refuseLoadedSince(h history, id piece.Owner, old []Load) error {
 		if f = cmp.Or(f, c.versionElsewhere(&s)); f == nil {
 			continue
 		}
-		remedy := "first `" + dropCommand(h.Name, f.unit()) + "`"
+		remedy := "first `" + DropCommand(h.Name, f.unit()) + "`"
 		if f.load.isAttached() {
 			remedy = "first move it away, and repeat `braid attach`"
 		}

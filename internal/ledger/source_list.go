@@ -113,5 +113,5 @@ type unreadSources struct {
 func (u unreadSources) Unwrap() error { return u.error }
 
 func (u unreadSources) Error() string {
-	return fmt.Sprintf("%v; bring back the nodes or sites that are down or, if they are gone for good, `braid drop --table TABLE --load %s` and load its files again", u.error, u.load)
+	return fmt.Sprintf("%v; bring back the nodes or sites that are down or, if they are gone for good and you still have all of that load's files, `braid drop --table TABLE --load %s` and load them again", u.error, u.load)
 }

@@ -1,17 +1,21 @@
 # P4: `revert` brings back rows of a load that was dropped
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
-The tester who checked a record of clients' requests against the promises found it at `571efa79`. This is that report, so the paths and the promises' numbers are of that time.
+The tester who checked a record of clients' requests found it at 571efa79. One of a load's two days had been replaced. `drop --load` took only the other, and reverting the replacement brought the dropped load's day back.
+`txn.drop` released replaced rows unless a load was named, so that a revert would never bring back only some.
 
-Wrong answer; plain use. Breaks 38c, and "a drop cannot be undone". A load has two days, one of which is replaced. `drop --load` says "dropped", with exit code 0, and takes only the other day.
-Reverting the replacement then brings the dropped load's rows back, and jobs count them. R50 is the same mistake for a load that was wholly replaced, where the drop is at least refused.
-Repeated: 3 of 3 times, and twice in the record. Cause: `txn.drop` (internal/ledger/drop.go) releases replaced partitions only if `s.Load == ""`.
-Fix: release them for a load too, and refuse the revert, as `checkRevert` does for rows that a site no longer keeps. `--load` with `--partition` has the same fault (seen once).
+## The fix
 
-## What has been done
+A drop releases the replaced rows that it selects, however it selects them. A later revert brings back the others, just as if it had come before the drop. It is refused if none is left.
 
-No fix has been tried yet. `check/bugs/P4_revert_brings_back_a_dropped_load.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+## What it cost
+
+Dropping a load that was replaced ends its day of grace.
+
+## The test
+
+`TestADroppedLoadsReplacedRowsNeverReturn` in `internal/ledger`, which failed without the fix. `check/bugs` has the tester's script.

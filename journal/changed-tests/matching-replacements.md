@@ -7,4 +7,7 @@ Both follow from [M2260](../bugs/M2260.md): one new folder no longer stands for 
 | `TestAReplacementSparesThePartitionsFilesInAFolderThatItWasNotGiven` in `internal/ledger`, its last line | A file in a third folder, which resembles nothing, replaces north's and south's files. That was the limit itself | That offer is refused, and passes with `DropUnmatched`. `TestAReplacementTakesOutOnlyWhatItMatchesOneToOne` checks that a file which does have both folders' rows needs no flag |
 | `amend` in `check/meters.py` | Gave `--replace` for a day that may have several lots, each from its own folder | Adds `--drop-unmatched`. The draws and the expected rows are the same |
 
+The testers' scripts for Y22, X2 and Y36 slept for some seconds after one table had expired. They now wait for a second round of expiry, which they have run every 2 s.
+Those three, and the scripts for Y10, Y37, X8 and Z5, now report a query that gave no answer as a broken script, and not as the bug. X8's query has the usual 40 s, where it had 20.
+
 Not yet checked.

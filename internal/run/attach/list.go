@@ -197,9 +197,9 @@ func (l *lister) refuseLoaded(ctx context.Context, table ledger.Table, listed []
 	for i, f := range listed {
 		sources[i] = ledger.Source{Partition: f.Partition, Path: f.Name, Fingerprint: ledger.Fingerprint{Paths: []uint64{load.PathHash(f.Name)}}}
 	}
-	loaded, err := l.Ledger.LoadedFrom(ctx, table, l.site, sources)
+	loaded, drop, err := l.Ledger.LoadedFrom(ctx, table, l.site, sources)
 	if loaded != nil {
-		return refusal{fmt.Errorf("%s has loaded %s into table %s, and its rows would count twice; first drop that load, or all of the site's with `braid drop --table %[3]s --site %[1]s`", l.site, loaded.Path, table.Name)}
+		return refusal{fmt.Errorf("%s has loaded %s into table %s, and its rows would count twice; first drop what was loaded from this folder, as with `%s`", l.site, loaded.Path, table.Name, drop)}
 	}
 	return err
 }

@@ -204,7 +204,8 @@ func (p Picture) checkCopies(tell tell) string {
 	for _, s := range p.lit() {
 		for _, table := range slices.Sorted(maps.Keys(s.Checkup.Lost)) {
 			advice := fmt.Sprintf("bring the site's nodes back; if their disks are lost, `braid loads %s --lost` lists the loads: heal them by loading "+
-				"their files again at %s, or, if those are gone, `braid drop --table %[1]s --load LOAD`", table, s.Name)
+				"their files again at %s. If those are gone, it prints a command for each lost partition, such as "+
+				"`braid drop --table %[1]s --load LOAD --partition PARTITION`; only a table without partitions takes `braid drop --table %[1]s --load LOAD`", table, s.Name)
 			tell(Failure, unlessMismatched(p.hasMismatchAt(s.Name), advice), "no live node has %s of table %s at %s, or the list that names them", some(s.Checkup.Lost[table], "split", "splits"), table, s.Name)
 		}
 		if short := max(s.Short, s.Checkup.Short); short > 0 {
