@@ -31,7 +31,7 @@ def play(fault):
         c.start("b/1")
         c.start("c/1")
         assert c.until(lambda: c.sql("SELECT sum(k) FROM other")[1] == ["1"], PATIENCE)
-        rows = rows_unless_waiting(c, "SELECT sum(k) FROM t WHERE day = '2027-01-04'", "loader .* owes")
+        rows = rows_unless_waiting(c, "SELECT sum(k) FROM t WHERE day = '2027-01-04'")
         return rows, c.run("seal", "t", "day=2027-01-04", site="a", limit=PATIENCE)[0]
 
 

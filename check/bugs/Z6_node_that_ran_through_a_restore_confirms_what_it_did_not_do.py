@@ -50,7 +50,7 @@ def play(restarted):
 
         reverted, sealed, declared = (c.run(*command, site="c")[0] == 0 for command in commands)
         c.must("declare", "sealed", "--sites", "c", "--seal-by", "day")
-        total = lambda table: rows_unless_waiting(c, f"SELECT sum(k) FROM {table} WHERE day = '2027-01-04'", f"[Ww]aiting.* {table}")
+        total = lambda table: rows_unless_waiting(c, f"SELECT sum(k) FROM {table} WHERE day = '2027-01-04'")
         return [what for what, shows in [
             ("`revert` exits with 0, and the table keeps the bad rows", reverted and total("reverted") != ["1"]),
             ("`seal` exits with 0, and a job still waits for that seal", sealed and total("sealed") != ["1"]),

@@ -7,7 +7,7 @@ import subprocess
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from plain import Plain
+from plain import LACKS_INPUT, Plain
 from trial import BRAID
 
 # No reproduction that comes out right waits this long.
@@ -72,16 +72,8 @@ def answer_of_old_disk(c: Plain, node: str, *words: str) -> str | None:
     return outputs[0] if outputs else None
 
 
-def rows_unless_waiting(c: Plain, query: str, reason: str) -> list[str] | None:
-    """A query's rows, or None as soon as it gives a reason for waiting that matches a pattern."""
-    command = [BRAID, "sql", "--format", "csv", "--profile", c.root / "admin.yaml", query]
-    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
-        assert client.stdout and client.stderr
-        said = ""
-        for line in client.stderr:
-            said += line
-            if re.search(reason, line):
-                client.kill()
-                return None
-        assert client.wait() == 0, said
-        return client.stdout.read().splitlines()[1:]
+def rows_unless_waiting(c: Plain, query: str) -> list[str] | None:
+    """A query's rows, or None if it says that it lacks input."""
+    code, out, reason = c.answer_or_wait(query)
+    assert code == 0 or LACKS_INPUT.search(reason), reason
+    return None if code else out.splitlines()[1:]

@@ -7,6 +7,7 @@ Status: fixed
 
 It was found by reading, while checking the fix of [Z6](Z6.md). A restore adds 2^32 to the backup's revision. So a second restore, of the same backup or an older one, uses the first one's revisions again.
 A running node orders everything that it remembers by revision: its cached tables, grants and definitions, and its watches of jobs and users. It would take a record of the first ledger for the second's, or miss the second's changes.
+On real processes, a `seal` through such a node exited with 0 and wrote nothing.
 A node could also reconnect to a member of a restored ledger before it had heard of the restore, which the day of grace relies on.
 
 ## The fix

@@ -70,8 +70,11 @@ func TestADiskThatWasCopiedJustBeforeAStopIsOld(t *testing.T) {
 	c := startAlone(t)
 	rewind := c.copyDisk("a/0")
 	c.write("a/0", "last")
-	c.kill("a/0")
+	_, held := c.voters["a/0"].known()
+	latest := marks{held.seat: held.mark()}
+	c.voters["a/0"].Close()
 	rewind()
+	c.check(writeMarks(filepath.Join(c.data("a/0"), marksFile), latest)) // as if the copy and the write had taken no time
 	c.start("a/0")
 	c.mustNotServe("a/0")
 }
