@@ -34,6 +34,8 @@ type logHead struct {
 	Lineage Lineage `cbor:"8,keyasint"`
 	// Order keeps a statement from undoing a later one.
 	Order writeOrder `cbor:"9,keyasint,omitzero"`
+	// Partial has the statements that ran without some input, and have not been made good.
+	Partial partialWrites `cbor:"10,keyasint,omitempty"`
 
 	table JobID
 }
@@ -193,13 +195,14 @@ func (s Segments) CreatedBy(ctx context.Context, j Job) (*TableSnapshot, error) 
 	return s.Latest(ctx, j.ID)
 }
 
-// WithSizes gives definitions with the Rows and Bytes that their tables have by now.
+// WithSizes gives definitions with the Rows, Bytes and Partial that their tables have by now.
 func (s Segments) WithSizes(ctx context.Context, definitions []Definition) ([]Definition, error) {
 	heads, err := view(ctx, s.l, s.l.logs.heads.read)
 	definitions = slices.Clone(definitions)
 	for i, d := range definitions {
 		if at, found := slices.BinarySearchFunc(heads, d.Job, func(h logHead, id JobID) int { return cmp.Compare(h.table, id) }); found {
 			definitions[i].Rows, definitions[i].Bytes = heads[at].Rows, heads[at].Bytes
+			definitions[i].Partial = d.Partial || len(heads[at].Partial) > 0
 		}
 	}
 	return definitions, err

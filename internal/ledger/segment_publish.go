@@ -114,7 +114,7 @@ func begin(t *txn, creator Job, d Definition, first stagedCommit) (g tableLog, e
 	if err := g.noteWrite(t, creator.Seq, *first.Edit); err != nil {
 		return g, err
 	}
-	g.Seq = creator.Seq
+	g.Seq, g.Partial = creator.Seq, g.Partial.after(creator, *first.Edit)
 	if g.PartitionBy, err = piece.PartitionColumns(d.Columns, d.PartitionBy); err != nil {
 		return g, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -186,7 +186,8 @@ func (w *tableWrite) apply(t *txn, j *Job) (reason string, err error) {
 	} else if j.Does(Rewrite) {
 		g.Order.Rewritten = max(g.Order.Rewritten, j.Seq)
 	}
-	if len(w.Adds)+len(w.Replaces)+len(w.Absorbs) > 0 {
+	if len(w.Adds)+len(w.Replaces)+len(w.Absorbs)+len(j.Partial) > 0 {
+		g.Partial = g.Partial.after(*j, w.Edit)
 		g = w.own.appendTo(t, g)
 		if j.Output.Commit, j.Output.Changed = g.Version, w.Changed; j.Writes.Mode != Compact {
 			lineage, err := newTracer(t).lineageOf(*j)

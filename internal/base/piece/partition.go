@@ -54,6 +54,9 @@ func PartitionColumns(columns []Column, names []string) (by []Column, _ error) {
 	return by, nil
 }
 
+// PartitionTermPrefix is what precedes the value in a column's term.
+func PartitionTermPrefix(c Column) string { return separators.Replace(c.Name) + "=" }
+
 // PartitionTermSQL is SQL for one column's term in a partition's name, such as day=2027-01-04. The value is SQL, and is cast to the column's type.
 func PartitionTermSQL(c Column, value string) string {
 	form := "CAST(%s AS VARCHAR)"
@@ -66,7 +69,7 @@ func PartitionTermSQL(c Column, value string) string {
 		form = "CASE WHEN isfinite(CAST(%s AS TIMESTAMPTZ)) THEN CAST(make_timestamp_ns(epoch_ns(%[1]s)) AS VARCHAR) || '+00' ELSE CAST(%[1]s AS VARCHAR) END"
 	}
 	text := fmt.Sprintf(form, "CAST("+value+" AS "+c.Type+")")
-	return fmt.Sprintf("%s || coalesce(%s, '%s')", sqltext.Quote(separators.Replace(c.Name)+"="), text, NullInPartition)
+	return fmt.Sprintf("%s || coalesce(%s, '%s')", sqltext.Quote(PartitionTermPrefix(c)), text, NullInPartition)
 }
 
 // PartitionSQL is SQL for the name of a row's partition. A table that is not partitioned has one, with an empty name.

@@ -45,7 +45,8 @@ func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool,
 		if table.Snapshot == nil {
 			continue
 		}
-		places, err := table.Snapshot.Passing(ctx, filtersOn(pool, stages, table.Name)...)
+		filters := filtersOn(pool, stages, table.Name)
+		places, err := table.Snapshot.Passing(ctx, filters...)
 		if err != nil {
 			return nil, nil, err
 		} else if spec.Does(ledger.Compact) {
@@ -56,6 +57,12 @@ func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool,
 			return nil, nil, err
 		}
 		tables[i], warnings = located.AsTable(table.Name, toAvoid(located.Sites(), flaws...)), append(warnings, DoubtsOf(located.Jobs...)...)
+		if spec.Does(ledger.Compact) { // it would pass the table's marks on to rows that outlast them
+			continue
+		}
+		if tables[i].Partial, err = table.Snapshot.Lacking(ctx, tables[i].Partial, filters...); err != nil {
+			return nil, nil, err
+		}
 	}
 	return tables, warnings, nil
 }

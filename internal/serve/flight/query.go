@@ -107,7 +107,7 @@ func (s *server) answer(ctx context.Context, sql string, a *answer) error {
 		if err != nil {
 			return err
 		} else if job.Statement != "" {
-			a.schema <- arrow.NewSchema(nil, nil)
+			a.schema <- withWarnings(arrow.NewSchema(nil, nil), job)
 			return nil
 		}
 		defer func() { go c.Discard(job) }()

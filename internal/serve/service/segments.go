@@ -52,7 +52,16 @@ func (s *source) isAsCreated() bool { return s.snapshot == nil || s.snapshot.IsA
 func (s *source) parts(ctx context.Context, from *ledger.Ledger, filters ...ledger.Filter) ([]*api.Part, error) {
 	if s.snapshot == nil {
 		return each(s.manifest.Parts, partOf), nil
-	} else if len(s.snapshot.Segments) == 0 {
+	}
+	parts, err := s.segments(ctx, from, filters)
+	if err == nil {
+		s.job.Partial, err = s.snapshot.Lacking(ctx, s.job.Partial, filters...)
+	}
+	return parts, err
+}
+
+func (s *source) segments(ctx context.Context, from *ledger.Ledger, filters []ledger.Filter) ([]*api.Part, error) {
+	if len(s.snapshot.Segments) == 0 {
 		return blankOf(ctx, from, s.snapshot.Blank())
 	}
 	places, err := s.snapshot.Passing(ctx, filters...)
