@@ -131,7 +131,9 @@ func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(
 	ended, err := c.Wait(ctx, job.Id, progress)
 	switch {
 	case err == nil:
-		ended.ReplacedInput, ended.RemovedInput = job.ReplacedInput, job.RemovedInput // only the submission is told these
+		// Only the submission is told these.
+		ended.ReplacedInput, ended.RemovedInput = job.ReplacedInput, job.RemovedInput
+		ended.ChangedInput, ended.NameTakenBy = job.ChangedInput, job.NameTakenBy
 		return ended, nil
 	case job.State == api.State_FINISHED:
 		return job, nil

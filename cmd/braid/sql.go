@@ -198,6 +198,10 @@ func (q *querier) runJob(ctx context.Context, req *api.SubmitRequest) error {
 	defer warnIfPartial(job) // last, so that it does not scroll away
 	if job.Statement != "" {
 		return q.reportStatement(job)
+	} else if q.requestID != "" && job.ChangedInput+job.NameTakenBy != "" {
+		if err := checkFound(job, req, true); err != nil {
+			return err
+		}
 	}
 	var d *download
 	out, err := q.FindOutput(ctx, &api.OutputRequest{Job: job.Id, JustRun: q.requestID == ""})

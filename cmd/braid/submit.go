@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -168,5 +169,9 @@ func (c chain) checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error
 			return nil
 		}
 	}
-	return fmt.Errorf("the request id %s belongs to %s, which %s; %s", req.RequestId, label(job), why, c.advice("to run it again, use a new request id"))
+	remedy := "to run it again, use a new request id"
+	if job.State == api.State_FINISHED && job.Table != "" && !strings.HasPrefix(job.Statement, "CREATE") {
+		remedy = fmt.Sprintf("it has changed the table %s, so undo that if it must not count twice; then, %s", job.Table, remedy)
+	}
+	return fmt.Errorf("the request id %s belongs to %s, which %s; %s", req.RequestId, label(job), why, c.advice(remedy))
 }

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -18,6 +20,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 )
 
@@ -91,6 +94,21 @@ func arrowType(typ string) string {
 	})
 }
 
+// arrowHours is the first count of hours that may not fit Arrow's 64 bits of nanoseconds. DuckDB lets a longer interval wrap around.
+const arrowHours = math.MaxInt64 / int64(time.Hour)
+
+// refusingLongIntervals searches the text of each value that has an interval, so that it finds nested ones too.
+func refusingLongIntervals(columns []piece.Column, rows string) string {
+	for _, c := range columns {
+		if sqltext.Has(c.Type, "INTERVAL") {
+			refusal := fmt.Sprintf("column %s has an interval of %d hours or more, which Arrow cannot hold; select its epoch(), or cast it to VARCHAR", c.Name, arrowHours)
+			rows = fmt.Sprintf(`FROM (%s) WHERE CASE WHEN list_max(regexp_extract_all(%s::VARCHAR, '(\d+):\d\d:\d\d', 1)::DOUBLE[]) >= %d THEN error(%s) ELSE true END`,
+				rows, sqltext.Name(c.Name), arrowHours, sqltext.Quote(refusal))
+		}
+	}
+	return rows
+}
+
 func spoolArrow(e *engine, x *export) ([]arrowBatch, error) {
 	as, names := slices.Clone(x.Columns), make([]string, len(x.Columns))
 	for i, c := range x.Columns {
@@ -121,7 +139,7 @@ func spoolArrow(e *engine, x *export) ([]arrowBatch, error) {
 	}
 	defer w.file.Close()
 	defer w.release()
-	if err = duck.StreamArrow(e.db, shaped(as, rows), w.schema, w.add); err == nil {
+	if err = duck.StreamArrow(e.db, refusingLongIntervals(as, shaped(as, rows)), w.schema, w.add); err == nil {
 		err = w.finish()
 	}
 	return w.batches, err

@@ -207,7 +207,8 @@ func (c *changer) oneOutcomeEach(tried string) string {
 			outcome = append(outcome, c.spelling(newValue(i), i))
 		}
 	}
-	values := each(c.assigns, func(i int) string { return fmt.Sprintf("first(%s) AS %[1]s", newValue(i)) })
+	// A group's values are all alike. The planner computes first() inside a struct, where DuckDB drops the sign of a zero.
+	values := each(c.assigns, func(i int) string { return fmt.Sprintf("any_value(%s) AS %[1]s", newValue(i)) })
 	distinct := grouped(keys, outcome, append(each(c.assigns, func(i int) string {
 		if c.needsSpelling(i) { // a key of GROUP BY may come out as any value that equals it
 			return values[slices.Index(c.assigns, i)]
