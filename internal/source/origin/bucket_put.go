@@ -1,7 +1,7 @@
 package origin
 
 // This file writes an output to a store. Every object of a folder carries the output's id, and is written only if its key
-// is free. An object that is there already counts as written if it has that id, and stops the writer otherwise. Nothing is
+// is free. An object that is there already counts as written if it has that id, and stops the writer otherwise. No part is
 // ever deleted, since another writer of the same output may have counted on it. See journal/bugs/M1061.md.
 
 import (
@@ -12,7 +12,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,25 +62,27 @@ func (b *Bucket) PutFolder(ctx context.Context, id string, paths []string) error
 	for i, path := range paths {
 		u.names[u.nameOf(path)] = i
 	}
-	list := func() ([]File, error) { return b.listBelow(ctx, b.top, func(string) bool { return false }) }
-	there, err := list()
-	if err != nil {
-		return fmt.Errorf("list %s: %w", b.top, err)
+	u.list = func() ([]File, error) { return b.listBelow(ctx, b.top, func(string) bool { return false }) }
+	err := u.whileClaimed(ctx, func(there []File) error { return u.write(ctx, paths, there) })
+	if err != nil && !errors.Is(err, errMixing) {
+		return fmt.Errorf("write to %s: %w", b.top, err)
 	}
+	return err
+}
+
+// write adds the parts that are not there, and then the marker.
+func (u upload) write(ctx context.Context, paths []string, there []File) error {
 	versions, err := u.adopt(ctx, there)
 	if err == nil {
 		err = u.putParts(ctx, paths, versions)
 	}
 	if err == nil {
-		if there, err = list(); err == nil {
-			err = u.checkWhole(there, versions)
+		if there, err = u.list(); err == nil {
+			err = u.checkWhole(u.withoutClaims(there), versions)
 		}
 	}
 	if err == nil {
-		_, err = u.put(ctx, u.nameOf(successMarker), io.NewSectionReader(strings.NewReader(""), 0, 0))
-	}
-	if err != nil && !errors.Is(err, errMixing) {
-		return fmt.Errorf("write to %s: %w", b.top, err)
+		_, err = u.put(ctx, u.nameOf(successMarker), emptyBody())
 	}
 	return err
 }
@@ -90,6 +91,7 @@ func (b *Bucket) PutFolder(ctx context.Context, id string, paths []string) error
 type upload struct {
 	store   storeClient
 	top, id string
+	list    func() ([]File, error)
 	// names gives each part's place by its full name.
 	names map[string]int
 }
@@ -189,7 +191,10 @@ func (u upload) checkWhole(there []File, versions []string) error {
 func (u upload) put(ctx context.Context, name string, body *io.SectionReader) (string, error) {
 	bucket, key := bucketAndKey(name)
 	written, failure := u.store.put(ctx, bucket, key, u.id, body)
-	if failure == nil {
+	if failure == nil && written == "" { // the store has not named the version, which checkWhole needs
+		object, err := u.store.head(ctx, bucket, key)
+		return object.ETag, err
+	} else if failure == nil {
 		return written, nil
 	}
 	// A write may have landed though it was answered with an error, or another writer of this output was sooner.

@@ -130,6 +130,10 @@ func (c s3Client) put(ctx context.Context, bucket, key, output string, body *io.
 	return written.ETag, err
 }
 
+func (c s3Client) remove(ctx context.Context, bucket, key string) error {
+	return c.RemoveObject(ctx, bucket, key, minio.RemoveObjectOptions{})
+}
+
 // putIfAbsent sends a large object in chunks by itself. The library's PutObject would put the condition on the
 // request that begins such an upload, and a store heeds it only on the one that completes it.
 func (c s3Client) putIfAbsent(ctx context.Context, bucket, key, output string, body *io.SectionReader) (_ minio.UploadInfo, err error) {
