@@ -55,7 +55,10 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	var claims []claim
+	claims, err := backupClaims(ctx, d, p)
+	if err != nil {
+		return nil, err
+	}
 	for _, load := range loads {
 		claims = append(claims, claim{fmt.Sprint(load, p.down), "table " + load.Table, func(ctx context.Context) ([]string, bool) { return d.checkLoad(ctx, p, load) }})
 	}

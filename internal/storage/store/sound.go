@@ -3,12 +3,14 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"braid/internal/base/piece"
 	"braid/internal/mesh"
 )
 
-const soundMethod, keptMethod = "store.Sound", "store.Kept"
+const soundMethod, keptMethod, ownersMethod = "store.Sound", "store.Kept", "store.Owners"
 
 // Sound has a node of this site read files from its present disk, and says for each whether
 // it is there and matches its hash. The node drops those that do not. It fails if the
@@ -34,6 +36,15 @@ func Kept(ctx context.Context, m *mesh.Mesh, node piece.Node, owner piece.Owner)
 	return *files, nil
 }
 
+// Owners lists those for whom a node of this site holds any file.
+func Owners(ctx context.Context, m *mesh.Mesh, node piece.Node) ([]piece.Owner, error) {
+	owners, err := mesh.Call[struct{}, []piece.Owner](ctx, m, node, ownersMethod, &struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	return *owners, nil
+}
+
 func serveSound(m *mesh.Mesh, s *Store) {
 	mesh.Serve(m, soundMethod, func(ctx context.Context, files *[]piece.Hash) (*[]bool, error) {
 		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
@@ -54,6 +65,14 @@ func serveSound(m *mesh.Mesh, s *Store) {
 			}
 		}
 		return &sound, nil
+	})
+	mesh.Serve(m, ownersMethod, func(ctx context.Context, _ *struct{}) (*[]piece.Owner, error) {
+		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
+			return nil, fmt.Errorf("%s may have owners listed only inside its own site", caller)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return new(slices.Collect(maps.Keys(s.owned))), nil
 	})
 	mesh.Serve(m, keptMethod, func(ctx context.Context, owner *piece.Owner) (*[]piece.Hash, error) {
 		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
