@@ -4,11 +4,9 @@ night's statement runs, and then the ledger's disks are lost. No stored file is 
 "Tables and outputs that the backup names can be read again", so the table should have the backup's rows, or the newer ones.
 The control is a second table, which was not replaced. The policy only shortens the minute for which a replaced table is kept.
 """
-import shutil
-import time
-
 from plain import plain
-from trial import verdict
+from restoring import answer, await_sweeps, restore_backup
+from trial import eventually, verdict
 
 with plain("a/1", "b/1", "c/1") as c:
     c.must("policy", "--replaced", "2s")
@@ -20,16 +18,11 @@ with plain("a/1", "b/1", "c/1") as c:
 
     c.load("a", "tonight", [1_000_000])
     c.must("sql", "CREATE OR REPLACE TABLE history AS SELECT k FROM history UNION ALL SELECT k FROM tonight")
-    assert c.sql("SELECT sum(k) FROM history")[1] == ["1004950"]
-    c.until(lambda: "replaced or dropped" in c.must("jobs"), 30)
-    time.sleep(8)  # the sites' sweeps come every 2 s
+    assert answer(c, "SELECT sum(k) FROM history")[1] == ["1004950"]
+    eventually(lambda: "replaced or dropped" in c.must("jobs"), "the replaced table was dropped")
+    await_sweeps(c)
 
-    c.stop()
-    for node in c.nodes:
-        shutil.rmtree(c.folder(node) / "data" / "ledger")
-    c.must("restore", c.root / "backup", "--config", c.folder("a/1") / "node.yaml")
-    for node in c.nodes:
-        c.start(node)
-    assert c.sql("SELECT sum(k) FROM control", limit=60)[1] == ["5050"], "the control failed"
-    code, rows, error = c.sql("SELECT sum(k) FROM history", limit=60)
+    restore_backup(c)
+    assert answer(c, "SELECT sum(k) FROM control")[1] == ["5050"], "the control failed"
+    code, rows, error = answer(c, "SELECT sum(k) FROM history")
     verdict(rows in (["4950"], ["1004950"]), f"after the restore the table gave {code} {rows} {error}")

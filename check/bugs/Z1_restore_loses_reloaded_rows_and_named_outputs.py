@@ -4,11 +4,9 @@ After a backup, a day is dropped and loaded again from the same file, and a nigh
 no stored file. After the restore each should have the backup's rows, or the newer ones. The controls are a day that was corrected with --replace, and
 an output whose job did not run again. The policy only shortens the minute for which a replaced output is kept.
 """
-import shutil
-import time
-
 from plain import plain
-from trial import verdict
+from restoring import answer, await_sweeps, restore_backup
+from trial import eventually, verdict
 
 DAY = "day=2027-01-04"
 
@@ -26,16 +24,11 @@ with plain("a/1", "b/1", "c/1") as c:
     c.must("load", "reloaded", path.parents[1], site="a")
     c.load("a", "corrected", [700, 800], DAY, "--replace")
     c.must("submit", "--wait", "--name", "report", "SELECT k + 1 AS k FROM corrected")
-    c.until(lambda: "took the name" in c.must("jobs"), 30)
-    time.sleep(8)  # the sites' sweeps come every 2 s
+    eventually(lambda: "took the name" in c.must("jobs"), "the replaced output was dropped")
+    await_sweeps(c)
 
-    c.stop()
-    for node in c.nodes:
-        shutil.rmtree(c.folder(node) / "data" / "ledger")
-    c.must("restore", c.root / "backup", "--config", c.folder("a/1") / "node.yaml")
-    for node in c.nodes:
-        c.start(node)
-    total = lambda name: c.sql(f"SELECT sum(k + 0) FROM {name}", limit=60)
+    restore_backup(c)
+    total = lambda name: answer(c, f"SELECT sum(k + 0) FROM {name}")
     assert (total("corrected")[1], total("once")[1]) == (["150"], ["154"]), "a control failed"
     table, output = total("reloaded"), total("report")
 verdict(table[1] == ["15"] and output[1] in (["152"], ["1502"]), f"after the restore the table gives {table}, and the output {output}")

@@ -30,3 +30,4 @@ Time for which a node is down does not count, and a restart forgets up to a minu
 
 `TestAClockThatIsSetForwardAfterARestoreTakesNoneOfTheDay` in `internal/ledger/voter` gives a real member the disk that a restore under a slow clock leaves. It fails at 571efa79.
 `TestTheDayAfterARestoreIsTheSumOfANodesRunningTimes` plays restarts and unfit files in virtual time. No machine's clock was stepped, and the deletion itself was not played on whole nodes.
+The tests were run again once backups held files, and pass. [M2277](M2277.md) is about the day itself.

@@ -95,6 +95,51 @@ Someone who wrote none of them searched the changes since this audit in the same
 | A restore's folder `restoring` | It has only copies, and a folder that was set aside is put back first | Nothing |
 | A task's folder of splits, a local copy of a table's log, a program's judged scripts | They are made for one task, under its own folder or inside its box | Nothing |
 
+## Segments, slices and restores
+
+The same search was made of all Go code at disk format 8, by the engineer who mended [X1](X1.md). The tables above asked only whether the present ledger needs a file.
+Each was now also asked of the copies that a restore may use ([the design](../backup-holds.md)). The calls that are new since the audits above were read, except where a row says otherwise. The older ones were matched to their rows, and not read again.
+
+### Synced files
+
+| What | On what proof | Found |
+|---|---|---|
+| An output's parts, a SQL table's segments, a large manifest | `Fate`: the output is dropped, no backup that holds files lists it, and the second site of two has that revision | [X1](X1.md), [T4](T4.md) |
+| A load's splits, and its lists of splits and sources, after a drop, a replacement, retention, a heal or a move | The same, by its partitions. No pin has them, and they can no longer be reverted to | [Z1](Z1.md), [Z9](Z9.md) |
+| A manifest's file that another has replaced, and a surplus copy at a third site | The same. A backup lists an output with its manifest, so any change of that holds all its files | [X1](X1.md) |
+| A copy that is set aside | As above, and its fate is the same `Fate` | Nothing |
+| A slice's parts | Its record is gone. Nothing confirmed is in a slice alone, and a job that finds one gone reads the rows | Nothing |
+| The files of an attempt that began ahead of its record (`Disown`) | One write guards that its job has no record, and only the ledger that it was submitted to may make that write | Nothing |
+| A removed node's disk | Its files are read back from the nodes that stay, also those that only the newest backup names | [M2276](M2276.md) |
+
+### Records
+
+A backup and the second site have their own records, so deleting one here takes nothing from them.
+
+| What | On what proof | Found |
+|---|---|---|
+| A segment's output, after a compaction or an overwrite (`releaseCommit`) | No version that is the latest, is pinned, or is the base of a running write has it. That write and each pin guard each other's key. An open job that cannot be decoded refuses it | Nothing |
+| A commit, and a whole log (`tidyLog`) | It has no files and hides no rows of one that has, under the same guards. A log goes once its table is undefined and no open job has to do with it | Nothing |
+| A commit's list of segments (`dropBounds`), and an attachment's list of lost files | The write that stores its successor | Nothing |
+| A slice, a series, their homes | They can be made again. These were judged by that alone | Nothing |
+| A command's debt, and a loader's (`debt_store.go`) | The command has no open load left, or the debt has no part left. They hold no rows | Nothing |
+| A schema with all that is in it | A user's statement. Without CASCADE, the write guards that nothing has been put there | Nothing |
+| A seal | The write that takes out rows which it covered, or a user's word. A missing seal only makes jobs wait | Nothing |
+| A backup's entry, and its list | A later backup's client has saved it, or the agreed time has passed its age, or its copy was never finished | Nothing |
+| Old revisions (`Compact`) | A read of one begins again, and a watch that has missed one has every fate asked again | Nothing |
+
+### Other files
+
+| What | Why it is safe | Found |
+|---|---|---|
+| What a download's folder has besides its parts | The folder is braid's own, locked, and of this user | Nothing |
+| A claim on a prefix in a store | Its writer has written nothing else, or the marker is there. No part is ever deleted | [M2275](M2275.md) |
+| A loader's notice | The ledger has recorded it, or has refused it for good | Nothing |
+| The folders of `lab get` and `lab chaos` | The same command has just made them | Nothing |
+| Working files of the kernel, of direct reads, of Iceberg and Delta, and of the upgrade from format 3 | They are temporary copies. These were judged by their paths alone | Nothing |
+
 ## What is left
 
+- A site's removal, and that of a node which is down, do not check the files that only a backup names. The guide asks for a new backup after a site has left.
+- With three sites or more, a member that has stalled may name deleted files. Its copy is needed only once two sites are lost.
 - A cluster of one machine has only its own clock.

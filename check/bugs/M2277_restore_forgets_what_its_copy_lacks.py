@@ -1,0 +1,13 @@
+"""A load is confirmed after the backup, and then every copy of the ledger is lost. The restored table has only the backup's rows."""
+from plain import plain
+from restoring import answer, restore_backup
+from trial import verdict
+
+with plain("a/1") as c:
+    c.load("a", "t", [1])
+    c.must("backup", c.root / "backup")
+    c.load("a", "t", [20])
+    restore_backup(c)
+    rows = answer(c, "SELECT sum(k) FROM t")[1]
+    assert rows in (["1"], ["21"]), rows
+verdict(rows == ["21"], f"after the restore the sum is {rows}")
