@@ -17,6 +17,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"braid/internal/base/ctxtime"
 )
 
@@ -68,7 +70,7 @@ func (u upload) whileClaimed(ctx context.Context, write func(there []File) error
 			}
 		}
 	}()
-	if _, err := u.put(ctx, claims[0], emptyBody()); err != nil {
+	if _, err := u.put(ctx, claims[0], emptyBody()); err != nil && !errors.Is(err, errMixing) { // whatever has that name is this writer's
 		return err
 	}
 	there, err := u.awaitRivals(ctx)
@@ -76,7 +78,9 @@ func (u upload) whileClaimed(ctx context.Context, write func(there []File) error
 		return err
 	}
 	if err := write(u.withoutClaims(there)); err != nil {
-		if !errors.Is(err, errMixing) { // a write that was given up may yet land, so the claim stays
+		var answer minio.ErrorResponse
+		refused := errors.Is(err, errMixing) || errors.As(err, &answer) && answer.StatusCode/100 == 4
+		if !refused { // a write that was given up may yet land, so the claim stays
 			claims = nil
 		}
 		return err
