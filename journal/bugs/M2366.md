@@ -1,0 +1,18 @@
+# M2366: Without a residency rule, a load and a failed cast put a site's values on other sites' disks
+
+Kind: security
+Status: open
+
+## How it showed, and its cause
+
+[The review of 571efa79](review-of-571efa79.md) listed it under R21 and R23.
+The README says that only partial results, and the rows that a join or a sort needs, leave a site. But the ledger has each column's least and greatest value in each load, and each job's error with any value that it quotes.
+An output's second copy also goes to another site, even for `CREATE TABLE ... AS FROM t` over one site's rows. [The design](../../docs/design.md#what-leaves-a-site) says all this.
+
+## What has been done
+
+A [residency rule](../../docs/residency.md) now keeps bounds, errors and outputs in a region, but a table has none by default.
+
+## The test
+
+`check/bugs/M2366_values_leave_their_site_without_a_query_that_sends_them.py` is expected to fail.
