@@ -1,12 +1,9 @@
 """The nodes have been upgraded, and one loader's machine has not.
 
 That loader must be refused by name, and its load must hold the jobs that may read its day, until it is repeated with the nodes' release.
-The control is a load with that release. $OLD_BRAID may name an earlier release. Otherwise the old loader is a copy of
-this one that names no version, as no earlier one does.
+The control is a load with that release.
 """
 import datetime
-import os
-from pathlib import Path
 
 import plain
 import trial
@@ -14,20 +11,13 @@ from trial import verdict
 
 DAY = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
 
-
-def without_version(c):
-    (path := c.root / "old-braid").write_bytes(trial.BRAID.read_bytes().replace(b"Braid-Version", b"Braid-Unknown"))
-    path.chmod(0o755)
-    return path
-
-
 with plain.plain("a/1", "b/1", "c/1") as c:
     day = c.root / "files" / f"day={DAY}"
     day.mkdir(parents=True)
     (day / "early.csv").write_text("k\n1\n2\n")
     c.must("load", "t", day.parent, site="a")
     (day / "late.csv").write_text("k\n100\n200\n")
-    plain.BRAID = Path(os.environ.get("OLD_BRAID") or without_version(c))
+    plain.BRAID = plain.old_release(c)
     code, _, said = c.run("load", "t", day.parent, site="a", limit=120)
     plain.BRAID = trial.BRAID
     assert code is not None, said

@@ -4,17 +4,9 @@ A backup is taken while site b drains. The drain is undone, and that backup is r
 drained and removed, without --force. Then a is lost, and the output is fetched at b. The control restores a backup from after the undoing.
 """
 import json
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from trial import *
-
-
-def await_that(holds):
-    end = time.time() + 180
-    while not holds():
-        assert time.time() < end
-        time.sleep(0.5)
 
 
 def play(backup):
@@ -32,12 +24,12 @@ def play(backup):
         files = list((c.root / "disk").glob("*/nodes/**/peers.json"))
         assert len(files) >= 3
         for saved in files:  # each node has saved the undoing
-            await_that(lambda saved=saved: [d["Standing"] for d in json.loads(saved.read_text())["Decrees"] or []] == [0])
+            eventually(lambda saved=saved: [d["Standing"] for d in json.loads(saved.read_text())["Decrees"] or []] == [0], "the undoing is saved")
         for site in "cba":
             c.event(f"kill: {site}, for: 40s")  # the lab cannot start a node on demand, and the restore takes about a second
         [config] = (c.root / "disk").glob("*/nodes/a/0/node.yaml")
         c.must("a", "restore", c.root / backup, "--config", config)
-        await_that(lambda: "3 of 3 voters" in c.at("a", "doctor")[1])
+        eventually(lambda: "3 of 3 voters" in c.at("a", "doctor")[1], "the ledger has its voters")
 
         links_of_b(2)
         if c.lab("exec", "a", "--", "timeout", "20", BRAID, "drain", "c")[0] != 0:  # it rightly waits for the copy

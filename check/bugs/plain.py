@@ -123,3 +123,12 @@ def with_clock(c, days):
     (path := c.root / f"braid{days}").write_bytes(image.replace(epoch.to_bytes(4, "little"), (epoch + int(days * 86400)).to_bytes(4, "little")))
     path.chmod(0o755)
     return (path,)
+
+
+def old_release(c: Plain) -> Path:
+    """The program that $OLD_BRAID names, or else a copy of the binary that names no version to a node, as none before wire version 14 does."""
+    if given := os.environ.get("OLD_BRAID"):
+        return Path(given)
+    (path := c.root / "old-braid").write_bytes(BRAID.read_bytes().replace(b"Braid-Version", b"Braid-Unknown"))
+    path.chmod(0o755)
+    return path
