@@ -19,7 +19,7 @@ class Plain:
         try:
             done = subprocess.run([BRAID, *map(str, words)], env=env, text=True, capture_output=True, timeout=limit, stdin=subprocess.DEVNULL)
         except subprocess.TimeoutExpired as late:
-            return None, "", (late.stderr or b"").decode()[-400:].strip()
+            return None, "", (late.stderr or b"").decode()[-2000:].strip()
         return done.returncode, done.stdout.strip(), done.stderr.strip()
 
     def must(self, *words, site=None, limit=90):
