@@ -35,5 +35,33 @@ A held node goes on answering its peers.
 - `TestOnePauseStopsEveryThread...` finds its command by name, and has an hour's patience.
 - `TestACostlyConditionOnAThousandDaysIsPlannedInFiveSeconds` takes 0.21 s of its 5 s of CPU time under the race detector on crowded cores.
   The planner no longer scans any day for that condition, so there are no days to count, and the time is all that the test checks.
+- `TestAnOlderListingDoesNotUndoARepeatedAttach` fails if listing one file takes 10 s. Without its deadline it would miss a job that is held for a while.
+- `TestAPinStaysProvisionalWhile...` still needs one call on loopback to be answered within the product's 3 s.
+- `TestAMemberWhosePagesLeadInACircle...` sleeps 2 s and relies on no later commit. The two tests beside it take 2 s of serving for a member at rest.
+
+None of these was seen to fail.
+
+## What was read and run
+
+All runs were under the race detector, on four cores, and each was made once. That finds a likely failure, and not a rare one.
+
+**Late on purpose.** The seven tests that use a hold passed with each fault 20 s late, and with the cheap scan 60 s late.
+
+**Read.** Every line that tests and their scripts have gained since 571efa79 was searched for sleeps, clocks, timeouts and deadlines.
+Most of the new tests of real clusters were read: those of `cmd/braid`, `lab`, `lab/residency`, `plan/dml`, `run/compact`, `run/driver`, `run/slicer`, `serve/direct`, and the folders below `serve/service`.
+So were those of `run/wan`, the mesh's versions, the voter's memory and steward, and `confine`'s exit statuses.
+
+| The new tests of | How they ran | Outcome |
+|---|---|---|
+| `kernel`, `kernel/confine`, `mesh`, `run/wan`, `run/site`, `ledger/voter`, `serve/survey`, `storage/outbox`, `source/origin` | Each on one core, beside two busy loops | 95 of 95 passed |
+| `run/compact`, `run/slicer`, `serve/direct`, `serve/flight`, `serve/web`, `egress`, `monitoring` | The test's process was stopped for 1.5 s again and again | 22 of 25 passed. Three of `compact` ended with no verdict, as a killed process does |
+| `run/driver`, `run/attach` | Four at once | 63 of 63 passed |
+| `lab/residency`, `cmd/braid`, `nights`, `rights` | Four at once | 12 of 16 passed, and two need an earlier release. `TestNoPlanSendsAMarkedValueOut` and `TestNoCommandShowsAMarkedValueOutside` were cut off after ten minutes |
+
+The three are `TestATableSurvivesADrain`, `TestATableSurvivesALostSite` and `TestAReaderMovesToTheOtherCopies...`. The shell that had started them ended at about that time,
+and Linux hangs up an orphaned process group that has a stopped member. That cause is a guess. They passed in the same mode under a shell that stayed.
+
+**Only searched, and not run under stress:** the other new tests of `base`, `decide`, `ledger`, `plan`, `sim`, `run/load`, `serve/pgwire`, `serve/membership`, `source/lake`, `storage/keep`, the client and the dbt adapter.
+The tests that came with disk format 9 were not looked at.
 
 Not yet checked.
