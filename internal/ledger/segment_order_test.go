@@ -75,3 +75,15 @@ func TestALaterStatementIsSafeThoughItsPartitionsAreTooManyToRemember(t *testing
 	d.same(d.isOvertaken(late, adding(nil, "day=0")), true)
 	d.same(d.isOvertaken(d.waiting(ledger.OverwriteNamed), adding(nil, "day=0")), false)
 }
+
+func TestAnAbridgedWriteStillMeetsAnOverwriteByAnotherColumn(t *testing.T) {
+	d := createDaily(setUp(t), days{"day=1/hour=1": 1})
+	byHour, byDay, hours := d.waiting(ledger.OverwriteNamed), d.waiting(ledger.OverwriteNamed), days{}
+	for hour := range 100 {
+		hours[fmt.Sprint("day=2/hour=", hour)] = 1
+	}
+	d.insert(hours)
+
+	d.same(d.isOvertaken(byHour, adding(nil, "hour=1")), true)
+	d.same(d.isOvertaken(byDay, adding(nil, "day=1")), false)
+}

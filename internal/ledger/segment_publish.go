@@ -22,6 +22,9 @@ type Written struct {
 	Changed int64
 	// Filters gives those of the job's scans of its own table. It is called only if another statement has come between.
 	Filters func(context.Context) ([]Filter, error)
+	// Scans gives those scans themselves, to be stored, and FilterOf judges by one that another statement has stored.
+	Scans    func(context.Context) ([]*piece.Scan, error)
+	FilterOf func(*piece.Scan) Filter
 }
 
 // A stagedCommit has stored all of a large edit but what the last writes add.
@@ -111,8 +114,10 @@ func (s Segments) stageFirst(ctx context.Context, table JobID) (*stagedCommit, e
 // begin starts the log of a table with its creator's commit.
 func begin(t *txn, creator Job, d Definition, first stagedCommit) (g tableLog, err error) {
 	g.logHead = logHead{table: d.Job, Columns: d.Columns, Changed: firstVersion}
-	if err := g.noteWrite(t, creator.Seq, *first.Edit); err != nil {
+	if err := g.noteWrite(t, first.Edit.writeSet(creator.Seq)); err != nil {
 		return g, err
+	} else if creator.Creates.Replace {
+		g.Order.Forgotten = creator.Seq
 	}
 	g.Seq, g.Partial = creator.Seq, g.Partial.after(creator, *first.Edit)
 	if g.PartitionBy, err = piece.PartitionColumns(d.Columns, d.PartitionBy); err != nil {
@@ -181,10 +186,8 @@ func (w *tableWrite) apply(t *txn, j *Job) (reason string, err error) {
 		j.Lineage = j.Lineage.alsoFrom(g.Lineage.Sources) // the reason may name a partition that came from any of them
 		return reason, err
 	}
-	if reason, err := g.overtaken(t, *j, w.Edit); reason != "" || err != nil {
+	if reason, err := g.keepOrder(t, *j, w.Written); reason != "" || err != nil {
 		return reason, err
-	} else if j.Does(Rewrite) {
-		g.Order.Rewritten = max(g.Order.Rewritten, j.Seq)
 	}
 	if len(w.Adds)+len(w.Replaces)+len(w.Absorbs)+len(j.Partial) > 0 {
 		g.Partial = g.Partial.after(*j, w.Edit)
@@ -192,9 +195,6 @@ func (w *tableWrite) apply(t *txn, j *Job) (reason string, err error) {
 		if j.Output.Commit, j.Output.Changed = g.Version, w.Changed; j.Writes.Mode != Compact {
 			lineage, err := newTracer(t).lineageOf(*j)
 			if err != nil {
-				return "", err
-			}
-			if err := g.noteWrite(t, j.Seq, w.Edit); err != nil {
 				return "", err
 			}
 			g.Changed, g.Seq, g.Lineage = g.Version, max(g.Seq, j.Seq), g.Lineage.union(lineage, g.Columns)

@@ -35,7 +35,7 @@ It has the cause and the fix of [M2220](M2220.md).
 
 ## What it cost
 
-The retry of an insert also fails after a later `DELETE`, `UPDATE` or `MERGE` on its table, even one that found no rows. Which rows that would have taken is not known, and the first version, which passed over such a statement, left the script's bug.
+The retry of an insert also fails after a later `DELETE`, `UPDATE` or `MERGE` on its table, even one that found no rows. The first version passed over such a statement, and left the script's bug. [M2400](M2400.md) has since narrowed this to the partitions that its filter may pass.
 
 ## The test
 

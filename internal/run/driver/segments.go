@@ -80,15 +80,26 @@ func DoubtsOf(jobs ...ledger.Job) (doubts []string) {
 }
 
 // filtersOn gives those of all scans of a table.
-func filtersOn(pool *kernel.Pool, stages []piece.Stage, table string) (filters []ledger.Filter) {
+func filtersOn(pool *kernel.Pool, stages []piece.Stage, table string) []ledger.Filter {
+	return filtersOf(pool, scansOn(stages, table)...)
+}
+
+func filtersOf(pool *kernel.Pool, scans ...*piece.Scan) (filters []ledger.Filter) {
+	for _, scan := range scans {
+		filters = append(filters, plan.NewPruner(pool, scan))
+	}
+	return filters
+}
+
+func scansOn(stages []piece.Stage, table string) (scans []*piece.Scan) {
 	for _, stage := range stages {
 		for _, side := range stage.Sides {
 			if side.Scan != nil && sqltext.SameName(side.Scan.Table, table) {
-				filters = append(filters, plan.NewPruner(pool, side.Scan))
+				scans = append(scans, side.Scan)
 			}
 		}
 	}
-	return filters
+	return scans
 }
 
 // written describes the attempt's output as segments. It gives a refusal if that can be none.
@@ -120,7 +131,8 @@ func (a *attempt) written(m piece.Manifest) (ledger.Written, error) {
 		return ledger.Written{}, err
 	}
 	w, err := writtenBy(a.record.Spec, m.Parts, censuses)
-	w.Filters = a.ownFilters
+	w.Filters, w.Scans = a.ownFilters, a.ownScans
+	w.FilterOf = func(scan *piece.Scan) ledger.Filter { return plan.NewPruner(a.term.Pool, scan) }
 	return w, err
 }
 
@@ -198,16 +210,21 @@ func writtenBy(spec ledger.Spec, parts []piece.Part, censuses []piece.Census) (w
 }
 
 // ownFilters gives those of the job's scans of the table that it writes to.
-func (a *attempt) ownFilters(ctx context.Context) (filters []ledger.Filter, _ error) {
+func (a *attempt) ownFilters(ctx context.Context) ([]ledger.Filter, error) {
+	scans, err := a.ownScans(ctx)
+	return filtersOf(a.term.Pool, scans...), err
+}
+
+func (a *attempt) ownScans(ctx context.Context) (scans []*piece.Scan, _ error) {
 	var query plan.Query
 	a.term.with(func() { query = a.query })
 	p, err := plan.Make(ctx, a.term.Pool, query)
 	for name, id := range a.record.Inputs {
 		if err == nil && id == a.record.TableID() {
-			filters = append(filters, filtersOn(a.term.Pool, p.Stages, name)...)
+			scans = append(scans, scansOn(p.Stages, name)...)
 		}
 	}
-	return filters, err
+	return scans, err
 }
 
 // writer gives the write that publishes a manifest. If a large output's census outlasts the sites' confirmation, the next try has it already.
