@@ -90,6 +90,8 @@ type Listing struct {
 	// New has the files that must not repeat rows which the table has, and Old the others that the
 	// location still has. Both have their paths.
 	New, Old []Source
+	// Rewritten has those of New whose paths the last listing had too.
+	Rewritten []Source
 
 	lost *intact.Record // from SetLost
 }

@@ -2,6 +2,7 @@ package ledger
 
 // This file keeps a file's rows from counting both as an attached one's and in some other way. A listing is treated as a
 // load is: its new files are compared with those that the table has, and with each other only for being equal.
+// A file that has changed in place counts as both.
 
 import (
 	"cmp"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 )
 
@@ -45,7 +47,10 @@ func (s Source) plainly() Source {
 	return s
 }
 
-const sameBytes = "has the same bytes as"
+const (
+	sameBytes   = "has the same bytes as"
+	otherFormat = "may be another format of"
+)
 
 // find looks in the source's partition and, if anywhere is set, for its bytes in any other.
 // A name counts only between a loaded file and an attached one: two that lie in one location are two files.
@@ -67,7 +72,7 @@ func (k likeness) find(s Source, attached, anywhere bool) (_ *loadedFile, how st
 			} else if s.Partition != "" && f.load.isAttached() != attached && f.Fingerprint.Name == s.Fingerprint.Name && clue.hash == s.Fingerprint.Name {
 				return f, sameName
 			} else if f.Path != "" && isConversion(s.Path, f.Path) {
-				return f, "may be another format of"
+				return f, otherFormat
 			}
 		}
 	}
@@ -136,8 +141,12 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 			"  If both should count: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, one, other, site)
 	}
 	has, copyOf := newLikeness(site, files), copiesAmong(files[len(files)-len(listing.Old):], site)
+	originalOf := originalsAmong(listing.Rewritten, own)
 	for _, s := range listing.New {
 		f, how := has.find(s, true, listing.Since == 0)
+		if f == nil {
+			f, how = originalOf(s)
+		}
 		if f == nil {
 			f, how = copyOf(s), sameBytes
 		}
@@ -157,6 +166,26 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 			"  If all its rows are new: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, s.Path, how, t.describeFile(f), remedy, site)
 	}
 	return err
+}
+
+// originalsAmong gives the search, among files that have changed in place, for the one that a file at a new path repeats.
+func originalsAmong(rewritten []Source, own *Load) func(Source) (_ *loadedFile, how string) {
+	var files []*loadedFile
+	isRewritten := map[piece.ID]bool{}
+	for _, s := range rewritten {
+		files, isRewritten[s.ID] = append(files, &loadedFile{Source: s, load: own}), true
+	}
+	index := newLikeness(own.Site, files)
+	return func(s Source) (*loadedFile, string) {
+		f, how := index.find(s, true, false)
+		isRotated := how == otherFormat && fileformat.UncompressedName(s.Path) == f.Path // it shares only its name with the new log
+		// What is left of a file that was cut may be among a large one's rows by chance.
+		isRemnant := f != nil && !f.Fingerprint.hasManyRows() && s.Fingerprint.hasManyRows()
+		if isRewritten[s.ID] || isRotated || isRemnant {
+			return nil, ""
+		}
+		return f, how
+	}
 }
 
 // habitFrom is how many partitions of any kind show that a location's files do not usually come again.

@@ -25,7 +25,6 @@ type Source struct {
 // A Fingerprint recognises a file that has been moved, recompressed, corrected or
 // extended. It holds only hashes, because it is copied to every site.
 type Fingerprint struct {
-	_ struct{} `retired:"10"`
 	// Content is a hash of the bytes, after decompression.
 	Content piece.ID `cbor:"1,keyasint,omitzero"`
 	// Paths has a hash of the file's real path, less any .gz or .zst. Healing adds the path of the copy that it read.
@@ -46,6 +45,8 @@ type Fingerprint struct {
 	Branch uint32 `cbor:"11,keyasint,omitempty"`
 	// MarkedIn is a hash of the nearest folder above an attached file that has a _SUCCESS file.
 	MarkedIn uint64 `cbor:"12,keyasint,omitempty"`
+	// Markers counts such folders. It is only read from old records, of which those of disk format 3 have no MarkedIn.
+	Markers uint8 `cbor:"10,keyasint,omitempty"`
 	// Stamp is a hash of the path, size, ctime and inode that the file had when it was found.
 	Stamp uint64 `cbor:"13,keyasint,omitempty"`
 	// Place is a hash of an attached file's path. Size is as it was last listed.

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
+	"braid/internal/decide/intact"
 	"braid/internal/ledger"
 	"braid/internal/run/load"
 	"braid/internal/source/origin"
@@ -31,7 +32,7 @@ func (f file) source() ledger.Source {
 
 // asListed joins what a file's bytes gave with what a listing says of it.
 func asListed(content, listed ledger.Fingerprint) ledger.Fingerprint {
-	content.Place, content.Size, content.MarkedIn = listed.Place, listed.Size, listed.MarkedIn
+	content.Place, content.Size, content.MarkedIn, content.Markers = listed.Place, listed.Size, listed.MarkedIn, 0
 	return content
 }
 
@@ -45,6 +46,20 @@ func knownIDs(records []record) map[piece.ID]bool {
 		}
 	}
 	return known
+}
+
+// knownPlaces has the keys of the last listing's paths. An old record has none, but its audit has found them.
+func knownPlaces(records []record, audited []intact.File) map[uint64]bool {
+	places := map[uint64]bool{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			places[s.Fingerprint.Place] = true
+		}
+	}
+	for _, f := range audited {
+		places[f.Place] = true
+	}
+	return places
 }
 
 // sourceOf finds a split's source. That of an Iceberg or Delta table's file has the split's own name for its version.
@@ -72,17 +87,17 @@ func topOf(location string) string {
 
 // refuseDoubles is called once the unread files have been read. It leaves the ledger to compare the new ones
 // with the rest of the table. A file that was only read again, for its splits were lost, is not new.
-func (l *lister) refuseDoubles(listed []file, records []record) error {
+func (l *lister) refuseDoubles(listed []file, records []record, before []intact.File) error {
 	sources := l.withContents(listed, records)
 	if err := refuseTwins(sources); err != nil || l.Append {
 		return err
 	}
-	known := knownIDs(records)
+	known, places := knownIDs(records), knownPlaces(records, before)
 	for _, s := range sources {
 		if known[s.ID] {
 			l.Old = append(l.Old, s)
-		} else {
-			l.New = append(l.New, s)
+		} else if l.New = append(l.New, s); places[intact.Key(s.Path)] {
+			l.Rewritten = append(l.Rewritten, s)
 		}
 	}
 	if one, other := ledger.EqualFiles(l.New); other != "" {

@@ -94,10 +94,12 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	if err != nil {
 		return Answer{}, err
 	}
+	found.keepRecordedVersions(records)
 	last := found
 	if found.files, err = settle(at.Location, found.files, records, func() (_ []file, err error) {
 		found.markers = last.markers // of the listing that counts, which is the one before the last
 		last, err = l.survey(ctx, at)
+		last.keepRecordedVersions(records)
 		return last.files, err
 	}); err != nil {
 		return Answer{}, err
@@ -128,7 +130,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		at, err = l.record(ctx, q.Table, unread, func() error {
 			listed = l.leaveOutArchived(audit, listed)
 			audit.judge(&l.Listing, l.contents) // only now is it known what the new files hold
-			return l.refuseDoubles(listed, records)
+			return l.refuseDoubles(listed, records, audit.Before)
 		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}

@@ -42,6 +42,9 @@ func (l *lister) newAudit(ctx context.Context, at ledger.Attachment, records []r
 	if accepted {
 		return a, nil
 	}
+	if err := found.checkCountedMarkers(at, records); err != nil {
+		return nil, err
+	}
 	if a.lost, err = at.ReadLost(ctx, l.Ledger); err != nil {
 		return nil, err
 	}

@@ -45,6 +45,15 @@ func stamp(file *os.File) (File, error) {
 // inodeMark follows the stamp in the version of a listed file.
 const inodeMark = "#"
 
+// VersionWithoutInode is the version that a listing of disk format 3 gave the file. It can be read by that too.
+func (f File) VersionWithoutInode() string {
+	if InStore(f.Name) {
+		return f.Version
+	}
+	version, _, _ := strings.Cut(f.Version, inodeMark)
+	return version
+}
+
 // inodeOf tells apart two files that were written within one tick of the clock, and have changed places by the
 // renaming of a folder. It is empty where each machine may make up its own numbers.
 func inodeOf(file *os.File) (string, error) {
