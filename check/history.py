@@ -208,9 +208,9 @@ class History:
         """When the first call that may have removed a site began."""
         return earliest([call for call in self.removals() if call["sent"][1] == site], "began")
 
-    def released_from(self, site: str, table: str) -> float:
-        """When the operator first forwent all that a site owed to a table, in order to remove the site."""
-        calls = self.all("forgo for a removal", site=site)
+    def released_from(self, site: str, table: str, since: float) -> float:
+        """When the operator may first have forgone a debt that a site has had since that time, in order to remove the site."""
+        calls = [call for call in self.all("forgo for a removal", site=site) if call["exit"] != 3 and call["ended"] >= since]
         return earliest([call for call in calls if call["sent"][1] == table], "began")
 
     def may_be_draining(self, site, began, ended):

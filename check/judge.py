@@ -265,7 +265,7 @@ def failed_loads_hold_jobs(history, oracle):
             given_up = min(
                 earliest(history.all("give up", lot=load["lot"]), "began"),
                 history.removed_from(load["site"]),
-                history.released_from(load["site"], "cargo"),
+                history.released_from(load["site"], "cargo", earliest(history.all("haul", lot=load["lot"]), "began")),
             )
             if load["ended"] < job.submitted and load["lot"] not in seen and given_up > job.pinned_by:
                 yield f"job {job.id} finished without lot {load['lot']}, whose load had failed at {load['site']}"

@@ -16,5 +16,5 @@ with plain("a/1") as c:
     c.must("load", "t", c.root / "t")
     control = c.answer_or_wait(f"SELECT count(*) FROM t WHERE day = '{day(2)}'")
     assert control[0] and "has not loaded" in control[2], control
-    billed = c.answer_or_wait(f"SELECT count(*) FROM t WHERE billed = '{day(1)}'")
+    billed = c.answer_or_wait(f"SELECT count(*) FROM t WHERE billed = '{day(1)}'", lasting=20)
     verdict(billed[0] and "has not loaded" in billed[2], billed)

@@ -1,7 +1,7 @@
 """Two lookups by range, one of an address's country and one of a time's tariff, must end about as soon as either alone.
 
 The tables have 200,000, 30,000 and 30,000 rows, and DuckDB needs well under a second. The control is the same query with
-LEFT JOINs, which braid does not reorder; every click has both partners, so its answer is the same. Each job may run for 60 s, and spill 1 GB.
+LEFT JOINs, which braid does not reorder; every click has both partners, so its answer is the same. The job may run for 60 s, and spill 1 GB.
 """
 import time
 
@@ -23,13 +23,13 @@ with cluster("ab") as t:
     for name, rows in TABLES.items():
         t.table(name, rows)
 
-    def ask(join):
+    def ask(join, max_time):
         began = time.time()
-        code, out, error = t.at("a", "sql", "--format", "csv", "--max-time", "240s", "--max-spill", "1GB", QUERY.format(join), limit=300)
+        code, out, error = t.at("a", "sql", "--format", "csv", "--max-time", max_time, "--max-spill", "1GB", QUERY.format(join), limit=300)
         print(f"{join} took {time.time() - began:.1f} s")
         return out.splitlines()[1:] if code == 0 else error
 
-    control = ask("LEFT JOIN")
+    control = ask("LEFT JOIN", "240s")
     assert control == want, control
-    got = ask("JOIN")
+    got = ask("JOIN", "60s")
     verdict(got == want, got)

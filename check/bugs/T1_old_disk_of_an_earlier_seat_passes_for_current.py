@@ -7,11 +7,10 @@ and confirm no write until the others are back. The control is the same without 
 import json
 import shutil
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
-from signs import PATIENCE, answer_of_old_disk
+from signs import PATIENCE, answer_of_old_disk, await_mark
 from trial import verdict
 
 
@@ -36,7 +35,7 @@ def play(new_seat):
             shutil.rmtree(data)
             c.start("a/1")
             assert c.until(lambda: (data / "ledger/seat.json").exists() and seat() != first and "3 of 3 voters" in c.run("doctor")[1], PATIENCE)
-        time.sleep(2)
+        await_mark(c, "a/1")
 
         c.stop()
         shutil.rmtree(data)

@@ -13,7 +13,7 @@ from trial import files_under, verdict
 SITES = "abcde"
 
 
-def play(columns):
+def play(columns, limit):
     with plain(*(f"{site}/1" for site in SITES)) as c:
         assert c.until(lambda: "5 of 5 voters" in c.run("doctor")[1])
         submit = lambda *words, site: json.loads(c.must("submit", "--json", *words, site=site).splitlines()[0])["id"]
@@ -33,12 +33,12 @@ def play(columns):
         job = submit("--deadline", "25s", "SELECT count(*) FROM wide, t WHERE levenshtein(repeat(k::VARCHAR, 800), repeat('x', 4000)) > 0", site=driver)
         assert c.until(lambda: "running" in c.must("status", job, site=driver))
         c.stop(f"{driver}/1", f"{needed}/1")
-        code = c.run("wait", job, site=asker, limit=100)[0]
+        code = c.run("wait", job, site=asker, limit=limit)[0]
         said = c.run("status", job, site=asker)[1].splitlines()[0]
-        return code == 1, f"with a deadline of 25 s, `wait` {'is still waiting after 100 s' if code is None else f'exits with {code}'}, and `status` says: {said}"
+        return code == 1, f"with a deadline of 25 s, `wait` {f'is still waiting after {limit} s' if code is None else f'exits with {code}'}, and `status` says: {said}"
 
 
 with ThreadPoolExecutor() as both:
-    control, seen = both.map(play, [2, 400])
+    control, seen = both.map(play, [2, 400], [100, 60])
 assert control[0], control
 verdict(*seen)

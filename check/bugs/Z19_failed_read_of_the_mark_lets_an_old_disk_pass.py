@@ -5,11 +5,10 @@ reads well a moment later. A query must not answer without the load that the cop
 """
 import shutil
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
-from signs import answer_of_old_disk, restart_through_failed_read
+from signs import answer_of_old_disk, await_mark, restart_through_failed_read
 from trial import verdict
 
 
@@ -21,7 +20,7 @@ def play(fault):
         subprocess.run(["cp", "-a", data, c.root / "copy"], check=True)
         c.start("a/1")
         c.load("a", "t", [1000], "p=2")
-        time.sleep(2)
+        await_mark(c, "a/1")
         c.stop()
         shutil.rmtree(data)
         subprocess.run(["cp", "-a", c.root / "copy", data], check=True)

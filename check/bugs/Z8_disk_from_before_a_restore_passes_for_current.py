@@ -5,11 +5,10 @@ Later the old copy is put back. A query must not answer without that load. The c
 """
 import shutil
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain
-from signs import answer_of_old_disk
+from signs import answer_of_old_disk, await_mark
 from trial import verdict
 
 
@@ -23,7 +22,7 @@ def play(restored):
             c.must("restore", "--own-copy", "--config", c.folder("a/1") / "node.yaml")
         c.start("a/1")
         c.load("a", "t", [1000], "p=2")
-        time.sleep(2)
+        await_mark(c, "a/1")
         c.stop()
         shutil.rmtree(data)
         subprocess.run(["cp", "-a", c.root / "copy", data], check=True)

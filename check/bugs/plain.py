@@ -79,8 +79,11 @@ class Plain:
             assert self.run("submit", "--wait", "--name", marker, "SELECT error('a marker')")[0] == 1
             eventually(lambda: marker not in self.must("jobs"), "a job's record was forgotten")
 
-    def answer_or_wait(self, *words: str) -> tuple[int | None, str, str]:
-        """Like `run("sql", ...)`, but a query that says that it waits for input is cancelled, and gives the code 1 with that reason."""
+    def answer_or_wait(self, *words: str, lasting: float = 10) -> tuple[int | None, str, str]:
+        """Like `run("sql", ...)`, but a query that says that it waits for input is cancelled, and gives the code 1 with that reason.
+
+        It must still say so after `lasting` seconds, so that a job which waits only for a moment gives its answer.
+        """
         code, out, error = self.run("submit", "--json", *words, limit=180)
         assert code is not None, error
         if code:
@@ -93,6 +96,8 @@ class Plain:
             return job["state"] in ("finished", "failed") or bool(LACKS_INPUT.search(job["reason"]))
 
         eventually(has_decided, f"the job of {words} ended or named what it lacks")
+        self.until(lambda: has_decided() and job["state"] in ("finished", "failed"), lasting)
+        eventually(has_decided, f"the job of {words} ended or still lacked its input")
         if job["state"] == "finished":
             answer = self.run("sql", *words, limit=180)
             assert answer[0] == 0, answer

@@ -57,6 +57,17 @@ def restart_through_failed_read(c: Plain, node: str, paths: Sequence[Path]) -> N
         c.start(node)
 
 
+def await_mark(c: Plain, node: str) -> None:
+    """Waits until a node's `ledger-mark` is later than all that it has confirmed. The first change may have been under way already."""
+    mark, seen = c.folder(node) / "ledger-mark", set()
+
+    def has_changed_twice() -> bool:
+        seen.add(mark.read_bytes())
+        return len(seen - {b""}) > 2
+
+    assert c.until(has_changed_twice, PATIENCE), "the node wrote no new mark"
+
+
 def answer_of_old_disk(c: Plain, node: str, *words: str) -> str | None:
     """Repeats a command until it succeeds, and gives its output; or None once the node has said that its disk is old, and the command still fails."""
     outputs = []
@@ -74,6 +85,6 @@ def answer_of_old_disk(c: Plain, node: str, *words: str) -> str | None:
 
 def rows_unless_waiting(c: Plain, query: str) -> list[str] | None:
     """A query's rows, or None if it says that it lacks input."""
-    code, out, reason = c.answer_or_wait(query)
+    code, out, reason = c.answer_or_wait(query, lasting=17)
     assert code == 0 or LACKS_INPUT.search(reason), reason
     return None if code else out.splitlines()[1:]
