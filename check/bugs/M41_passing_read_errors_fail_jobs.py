@@ -24,8 +24,7 @@ with cluster(nodes={"a": 2, "b": 1, "c": 1}) as c:
         assert all(tracer.poll() is None for tracer in tracers), "strace could not attach"
     finally:
         for tracer in tracers:
-            tracer.terminate()
-            tracer.wait()
+            detach(tracer)
     code, _, error = c.at("b", "wait", "total", limit=90)
     if code == 1:
         time.sleep(30)  # for the nodes to try their files again

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from plain import LACKS_INPUT, Plain
-from trial import BRAID
+from trial import BRAID, detach
 
 # No reproduction that comes out right waits this long.
 PATIENCE = 180
@@ -43,8 +43,7 @@ def started_with_fault(c: Plain, node: str, paths: Sequence[Path], calls: str = 
         os.kill(pid, signal.SIGCONT)
         yield lambda: bool(re.search("INJECTED|DELAYED", trace.read_text()))
     finally:
-        tracer.terminate()
-        tracer.wait()
+        detach(tracer)
 
 
 def restart_through_failed_read(c: Plain, node: str, paths: Sequence[Path]) -> None:
