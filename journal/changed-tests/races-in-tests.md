@@ -64,4 +64,12 @@ and Linux hangs up an orphaned process group that has a stopped member. That cau
 **Only searched, and not run under stress:** the other new tests of `base`, `decide`, `ledger`, `plan`, `sim`, `run/load`, `serve/pgwire`, `serve/membership`, `source/lake`, `storage/keep`, the client and the dbt adapter.
 The tests that came with disk format 9 were not looked at.
 
-Not yet checked.
+## The check
+
+A second reader (a model) read each change, `labtest.Hold`, and the tests that took over a part of an old one. The holds keep every assertion, and fail if their step is never reached.
+
+- **`TestATableOfManyLoadsCanBeDropped` had lost its bound on work.** Its two commands now also have 30 s of CPU time together, in the test and its member.
+- `TestAThousandTablesAreListed...` is three times as strict about round trips, which were its bug. It no longer bounds other work.
+- The pause and the query that fills the memory are each checked in parts now, and no longer from end to end. Together the parts have each old assertion.
+
+It ran `TestATableOfManyLoadsCanBeDropped` and `TestAPauseIsNotACommandsSilence`, without the race detector, and both pass. The others were only read.

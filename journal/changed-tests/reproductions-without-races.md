@@ -26,4 +26,16 @@ Two are left as they were. D8 aims its cut by a sleep, so it can miss, but canno
 
 The tests of a newer disk format now take 10 for it, since this release writes 9.
 
-Not yet checked.
+## The check
+
+A second reader (a model) read each script beside its original. Four changes had made them weaker, and are repaired:
+
+- **`answer_or_wait` stopped at a job's first word of waiting.** One that waited for a moment and then finished short would have passed, where the old scripts watched it for 5 to 20 s.
+  It must now still wait after 10 s, and in M930 after 20. A slow machine cannot fail that.
+- **Q3 had 240 s for the very query that it judges.** That has 60 s again, and only the control has more.
+- **T5 had 100 s for the deadline that it judges.** That has 60 s again, likewise.
+- **Y19 accepted a refusal, and looked no further.** It now follows the refusal's remedy, and demands all three rows. It shows its bug at 571efa79.
+
+The rest are as strict. G18 now lets a client wait for up to two minutes if the node is idle meanwhile; its promise is one of CPU time. Y23 no longer plays a new table.
+
+After the repairs, M884, M930, M2305 and Y19 were right on today's build. Q3, T5, W9, W13, Y1, Y33, Y34, M2350, M2351, M2353 to M2356 and M2358 showed their bugs, as they should. The others were only read.

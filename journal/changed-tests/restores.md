@@ -12,4 +12,6 @@ Their faults and their verdicts are the testers'. Their waits have changed, and 
 
 All four still show their bugs on the build before the fix.
 
-Not yet checked.
+## The check
+
+A second reader (a model) read the four scripts beside their originals, and found them as strict: the verdicts are the same, and none accepts a refusal. It saw all four show their bugs at 0e9a68e2, and did not run them on today's build.

@@ -11,4 +11,13 @@
 | `check/bugs/X7_*.py` | Accepted any warning, and so passed without a fix once jobs warned of being stale | It demands all rows, and that the doctor names the site |
 | `check/bugs/X6_*.py`, `X9_*.py`, `X10_*.py`, `Z18_*.py` | Slept, and had short limits | They wait for exits, for `peers.json` or for the doctor. Limits on steps that must succeed are longer. X10 also runs the doctor's remedy |
 
-Not yet checked.
+## The check
+
+A second reader (a model) read each change. They are as strict or stricter, after one repair: **the check excused too much.** One `forgo` excused every failed load of that site, also one that began later, and also if it was refused.
+It now excuses only loads that it may have reached. The judge's own tests of lots and failures pass, and the recorded check was not run.
+
+X4 and X7 show their bugs at 0e9a68e2. The refusals lose nothing, since X3 and X4 demand every row after the remedy. A patched copy of the binary is no real earlier release,
+so X3 was also run with the loader of 99beb76, and M2245 with the client of 571efa79. Both were right. The testers' originals of X6, X9 and Z18 are right with their short limits.
+The ledger's test passes. X5, X10 and the other Go tests were only read.
+
+X7 also repeats its forced removal until that is accepted, where it slept 6 s first. It does not judge that step. Z18 still needs its restore to fit in a kill of 40 s.

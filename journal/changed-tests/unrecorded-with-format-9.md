@@ -1,0 +1,26 @@
+# Changes that came with disk format 9, and that their authors did not record
+
+A second reader (a model) compared the tests with those of 0e9a68e2, and the testers' scripts with their originals. These verdicts are from reading.
+
+| Test | The change | Verdict |
+|---|---|---|
+| `TestEveryOpenBugIsAKnownIssueWithAReproduction` | It looks for open bugs in the README, where their list now is | As strict |
+| The layers in `internal/house`, and `TestDefinitions` | They gain the package `look` and the script `circles` | Additions |
+| `check/bugs/seeds.py` | Running dbt became a function of its own | It has the same assertions |
+| `check/bugs/run`, `plain.py` | Scripts get a store on loopback, and more of the errors of a command that ran out of time | As strict |
+| V10 | It catches only DuckDB's errors | Stricter |
+| Q4, W3, W6, and the imports of most scripts | The linter's style | The same |
+
+## A hang in the reproductions
+
+The tester's Z14 hung when it was played again. `strace` had been told to end while a thread of the node was in vfork. It waited for that thread, which waited for its child, which `strace` held.
+H10, M41, Z2, Z4, Z14 and Z19 ended `strace` in the same way. They now call `detach`, which kills it after 5 s, as `check/ailments.py` already did. Killing it freed the script that hung.
+
+## New tests that still depend on time
+
+They were searched for sleeps and limits, and most of those that start nodes were read. None of these was seen to fail.
+
+- `TestAMemberWhoseProcessIsPausedIsSilentAndThenStartedAgain` must see a state that lasts about 5 s. It looks every 50 ms.
+- P3 must pause a loader before that has converted three million rows.
+
+Nobody else has checked the second reader's own repairs, here and in the other accounts. They add assertions, put limits back, or wait for a sign in place of a sleep.
