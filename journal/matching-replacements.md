@@ -23,6 +23,12 @@ A file that merges several stands for them all if its sampled rows show each, an
 A spool of `part-` files looks just like a folder that Spark overwrites. Only the earlier `--append` tells them apart, so a load now records that it needed that flag (`Load.Appended`).
 Loads of earlier releases lack it, and their `part-` files are treated as they were.
 
+## What a tester then broke
+
+Two guesses were wrong. A name was taken for no sign in a table without partitions ([M2402](bugs/M2402.md)), and a typed path for one folder ([M2403](bugs/M2403.md)).
+One rule for both was considered, that a folder never stands for the files of several loads. It would miss M2402 if the nights came in one load, and would refuse a Spark rerun of a folder that was loaded twice, as in `reload.txtar`.
+So each guess was taken back, and three more signs that a folder is not whole now count ([M2265](bugs/M2265.md)).
+
 ## What remains
 
 One folder's files, none of which shares a name or rows with an old file, replace one old folder's files in their partition. If the user meant a second depot, or one file of several, those rows go, and `revert` has them for a day.

@@ -30,6 +30,8 @@ type matching struct {
 	correctedLoads map[piece.Owner]bool
 	// unlike counts the old files that none resembles.
 	unlike int
+	// emptied has, by partition, how many more files without rows are offered than were loaded.
+	emptied map[string]int
 }
 
 // unmatched counts the files to be replaced that no offered file resembles, and refuses the replacement if one may not go.
@@ -75,10 +77,9 @@ func (c *comparison) matchFiles() *matching {
 	m.pair(rows, hasLikeRows)
 	m.pair(paths, always)
 	m.pairMerged()
-	m.noteCorrected(func(*loadedFile) bool { return true })
 	m.pair(name, m.ownsItsName())
-	// Without partitions, a name is no sign of a correction: each night's folder may have a scans.csv.
-	m.noteCorrected(func(f *loadedFile) bool { return f.Partition != "" || m.correctedLoads[f.load.ID] })
+	m.noteCorrected()
+	m.noteEmptied()
 	return m
 }
 
@@ -171,12 +172,32 @@ func (m *matching) ownsItsName() func(*loadedFile, *Source) bool {
 	}
 }
 
-func (m *matching) noteCorrected(counts func(*loadedFile) bool) {
+func (m *matching) noteCorrected() {
 	m.unlike = len(m.old)
 	for _, f := range m.old {
-		if m.version[f] != nil && counts(f) {
+		if m.version[f] != nil {
 			m.corrected[m.namedFor(f.Partition)], m.correctedLoads[f.load.ID] = true, true
 			m.unlike--
+		}
+	}
+}
+
+// noteEmptied allows for one part file in each partition, since Spark's first task writes its file even if it has no rows.
+func (m *matching) noteEmptied() {
+	m.emptied = map[string]int{}
+	allowed := map[string]bool{}
+	for _, s := range m.Sources {
+		switch {
+		case !s.Fingerprint.Empty:
+		case !allowed[s.Partition] && strings.HasPrefix(path.Base(s.Path), "part-"):
+			allowed[s.Partition] = true
+		default:
+			m.emptied[s.Partition]++
+		}
+	}
+	for _, f := range m.replacing {
+		if f.Fingerprint.Empty {
+			m.emptied[f.Partition]--
 		}
 	}
 }
@@ -222,9 +243,30 @@ type sourceFolder struct {
 	standsFor *sourceFolder
 }
 
+// linkTargets tells apart the real folders that one path has named, as a link such as "latest" does. It numbers them
+// within each partition, since the hours of a day have different real folders without any link.
+type linkTargets map[clue]map[uint64]int
+
+// number is 0 for the first real folder of a file's path, and for a file whose real folder is not recorded.
+func (t linkTargets) number(s *Source) int {
+	typed, target := clue{s.Partition, uint64(s.Fingerprint.Branch)}, s.Fingerprint.Folder
+	if t[typed] == nil {
+		t[typed] = map[uint64]int{}
+	}
+	if _, seen := t[typed][target]; !seen && target != 0 {
+		t[typed][target] = len(t[typed])
+	}
+	return t[typed][target]
+}
+
 // folders groups the files by partition and folder. A partition with files takes in those below it, so that a day can give way to its hours.
 func (m *matching) folders() (byPartition [][]*sourceFolder) {
-	hasFiles, places, known := scope{}, map[string]int{}, map[clue]*sourceFolder{}
+	type folderKey struct {
+		partition string
+		branch    uint32
+		target    int
+	}
+	hasFiles, places, known, targets := scope{}, map[string]int{}, map[folderKey]*sourceFolder{}, linkTargets{}
 	for _, f := range m.old {
 		hasFiles[f.Partition] = true
 	}
@@ -232,7 +274,7 @@ func (m *matching) folders() (byPartition [][]*sourceFolder) {
 		hasFiles[s.Partition] = true
 	}
 	folderOf := func(s *Source) *sourceFolder {
-		key := clue{widest(s.Partition, hasFiles.has), uint64(s.Fingerprint.Branch)}
+		key := folderKey{widest(s.Partition, hasFiles.has), s.Fingerprint.Branch, targets.number(s)}
 		if _, found := places[key.partition]; !found {
 			places[key.partition], byPartition = len(byPartition), append(byPartition, nil)
 		}
@@ -265,10 +307,7 @@ func (m *matching) leftByFolders() *loadedFile {
 	for _, s := range m.Sources {
 		names[clue{s.Partition, s.Fingerprint.Name}] = s.Fingerprint.Name != 0
 	}
-	keepsName := func(f *loadedFile) bool {
-		isNextNights := m.version[f] != nil && !m.correctedLoads[f.load.ID] // see matchFiles
-		return names[clue{f.Partition, f.Fingerprint.Name}] && !isNextNights
-	}
+	keepsName := func(f *loadedFile) bool { return names[clue{f.Partition, f.Fingerprint.Name}] }
 	for _, folders := range m.folders() {
 		for _, was := range folders {
 			left := m.left(was.old)
@@ -290,15 +329,19 @@ func (m *matching) leftByFolders() *loadedFile {
 // isWrittenAgain reports whether one folder's files, whose names are all new, stand for all that another gave, or that it gave itself.
 //
 // They do not if some files are being corrected, since their user may take the flag to replace only those. But a job such as Spark's
-// writes its folder whole, and its files resemble old ones only by chance. A folder whose files were appended may hold only the latest of them.
+// writes its folder whole, and its files resemble old ones only by chance, unless every one of them does and the old ones came in several loads.
+// A folder whose files were appended may hold only the latest of them. And if files without rows make up the number, their export may have failed.
 func (m *matching) isWrittenAgain(was, is *sourceFolder) bool {
 	enough, oldest := len(is.fresh) >= len(was.old), was.old[len(was.old)-1].load.ID
 	appended := slices.ContainsFunc(was.old, func(f *loadedFile) bool { return f.load.Appended && f.load.ID != oldest })
+	severalLoads := slices.ContainsFunc(was.old, func(f *loadedFile) bool { return f.load.ID != oldest })
 	switch {
-	case len(is.fresh) == 0:
+	case len(is.fresh) == 0, appended, !enough && m.emptied[is.fresh[0].Partition] > 0:
 		return false
 	case !m.corrected[m.namedFor(was.old[0].Partition)]:
-		return enough || !appended
+		return true
+	case !enough && severalLoads && !slices.ContainsFunc(is.fresh, func(s *Source) bool { return m.taken[s] == nil }):
+		return false
 	}
-	return (is == was || enough) && !appended && !slices.ContainsFunc(is.fresh, func(s *Source) bool { return s.Fingerprint.Folder == 0 })
+	return (is == was || enough) && !slices.ContainsFunc(is.fresh, func(s *Source) bool { return s.Fingerprint.Folder == 0 })
 }

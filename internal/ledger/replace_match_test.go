@@ -62,9 +62,10 @@ func TestAReplacementTakesOutOnlyWhatItMatchesOneToOne(t *testing.T) {
 		"one depot under new names":         {depots, "fixed/day=1/x:500-600 fixed/day=1/y:600-700", refused},
 		"one depot's Spark job":             {"north/day=1/part-a:0-100 south/day=1/part-b:100-200", "fixed/day=1/part-c:0-50 fixed/day=1/part-d:50-100", refused},
 		"a reused name, and then a new one": {"today:0-100, today:100-200", "fixed:500-600", refused},
+		"one old name in a new folder":      {"n1/s:0-100 n1/x:100-200", "n2/s:500-600 n2/y:600-700", refused},
 
 		"a snapshot":                      {"today:0-100", "today:500-600", passes},
-		"a snapshot under a new name":     {"n1/s:0-100 n1/x:100-200", "n2/s:500-600 n2/y:600-700", passes},
+		"a snapshot under a new name":     {"n1/s:0-100 n1/x:100-200", "n2/t:500-600 n2/y:600-700", passes},
 		"a folder with fewer files":       {"l/day=1/a:0-100, l/day=1/b:100-200", "l/day=1/c:500-700", passes},
 		"every night of a reused name":    {"today:0-100, today:100-200", "today:101-201 saved:0-100", passes},
 		"every hour":                      {hours, "fixed/day=1/hour=0/s:1-101 fixed/day=1/hour=1/s:500-600 fixed/day=1/hour=2/s:0-0", passes},

@@ -15,7 +15,7 @@ It goes by the revision at which the announcement was written. The version in it
 
 Two like gaps were found by reading. Rows that a revert brings back during a replacement are now matched before they go. And a command's second run, which makes good another's failure, may replace nothing.
 
-A site that is cut off writes an announcement only once it is back. A load that is committed there between the link's return and that write still counts as earlier.
+A site that is cut off writes an announcement only once it is back. For a load that is committed there between the link's return and that write, see [M2268](M2268.md).
 
 ## What it cost
 

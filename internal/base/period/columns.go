@@ -154,10 +154,12 @@ func (p Period) endInAnyCalendar(terms []term) time.Time {
 	has := func(name *regexp.Regexp) bool {
 		return slices.ContainsFunc(terms, func(t term) bool { return name.MatchString(t.column) })
 	}
+	// Whatever its column is called, such a number may be that of the week which runs into the next year.
+	mayBeLastWeek := p.End.YearDay() == 1 && slices.ContainsFunc(terms, func(t term) bool { return lastWeek.MatchString(t.value) })
 	switch {
 	case slices.ContainsFunc(p.terms, isShifted), p.unit == year && has(namesFiscal):
 		return p.End.AddDate(1, 0, 0)
-	case p.unit < day && (has(namesWeek) || has(namesISOYear)):
+	case p.unit < day && (has(namesWeek) || has(namesISOYear) || mayBeLastWeek):
 		return p.End.AddDate(0, 0, 6)
 	}
 	return p.End
@@ -166,7 +168,8 @@ func (p Period) endInAnyCalendar(terms []term) time.Time {
 var (
 	never = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
 
-	namesWeek      = regexp.MustCompile(`(?i)week|wk`)
+	namesWeek      = regexp.MustCompile(`(?i)week|wk|woche|semaine|semana|settimana|(^|_)[ckw]?w$`)
+	lastWeek       = regexp.MustCompile(`^\pL{0,2}5[2-4]$`)
 	namesMonth     = regexp.MustCompile(`(?i)month|mth|(^|_)(mon|ym|yyyymm)(_|$)`)
 	namesQuarter   = regexp.MustCompile(`(?i)quarter|qtr`)
 	namesYear      = regexp.MustCompile(`(?i)year|(^|_)(yr|fy)(_|$)`)
