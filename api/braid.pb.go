@@ -6316,7 +6316,9 @@ type Fingerprint struct {
 	// For Parquet with more rows than are sampled, a hash of their number and of each column's bounds.
 	Outline uint64 `protobuf:"fixed64,9,opt,name=outline,proto3" json:"outline,omitempty"`
 	// A hash of the path, size, ctime and inode that it had when it was found.
-	Stamp         uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The low half of the hash of its folder's real path, for a file of any kind.
+	RealFolder    uint32 `protobuf:"fixed32,12,opt,name=real_folder,json=realFolder,proto3" json:"real_folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6421,6 +6423,13 @@ func (x *Fingerprint) GetStamp() uint64 {
 	return 0
 }
 
+func (x *Fingerprint) GetRealFolder() uint32 {
+	if x != nil {
+		return x.RealFolder
+	}
+	return 0
+}
+
 type AnnounceLoadRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Table   string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -6518,7 +6527,9 @@ type LoadCommand struct {
 	// It replaces the partitions that it loads.
 	Replaces bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// Other bytes at a path are new rows.
-	Appends       bool `protobuf:"varint,11,opt,name=appends,proto3" json:"appends,omitempty"`
+	Appends bool `protobuf:"varint,11,opt,name=appends,proto3" json:"appends,omitempty"`
+	// As AnnounceLoad gave it with the id. A replacement spares rows that were committed later.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6579,6 +6590,13 @@ func (x *LoadCommand) GetAppends() bool {
 		return x.Appends
 	}
 	return false
+}
+
+func (x *LoadCommand) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
 }
 
 // A FoundPartition is what a loader knows of a partition.
@@ -7275,7 +7293,9 @@ type Load struct {
 	// These two answer a command that has LOADED. The notes are sentences for the user, on failed loads that still hold its partitions.
 	Notes []string `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
 	// Its loader has a failure that was recorded too late for this command to make good. Run the command once more, with this id.
-	Again         string `protobuf:"bytes,8,opt,name=again,proto3" json:"again,omitempty"`
+	Again string `protobuf:"bytes,8,opt,name=again,proto3" json:"again,omitempty"`
+	// When the site gave a command this id.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7350,6 +7370,13 @@ func (x *Load) GetAgain() string {
 		return x.Again
 	}
 	return ""
+}
+
+func (x *Load) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
 }
 
 type PutSplitRequest struct {
@@ -10460,7 +10487,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\x84\x02\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xa5\x02\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -10471,7 +10498,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
 	"\bnarrower\x18\b \x03(\x06R\bnarrower\x12\x18\n" +
 	"\aoutline\x18\t \x01(\x06R\aoutline\x12\x14\n" +
-	"\x05stamp\x18\v \x01(\x06R\x05stampJ\x04\b\n" +
+	"\x05stamp\x18\v \x01(\x06R\x05stamp\x12\x1f\n" +
+	"\vreal_folder\x18\f \x01(\aR\n" +
+	"realFolderJ\x04\b\n" +
 	"\x10\v\"\x83\x02\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
@@ -10481,13 +10510,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x18\n" +
 	"\acovered\x18\v \x03(\x06R\acoveredJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"}\n" +
+	"\x10\v\"\xb3\x01\n" +
 	"\vLoadCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06loader\x18\n" +
 	" \x01(\tR\x06loader\x12\x1a\n" +
 	"\breplaces\x18\a \x01(\bR\breplaces\x12\x18\n" +
-	"\aappends\x18\v \x01(\bR\aappendsJ\x04\b\x02\x10\aJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\aappends\x18\v \x01(\bR\aappends\x124\n" +
+	"\astarted\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\astartedJ\x04\b\x02\x10\aJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xbf\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -10556,14 +10586,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\x06R\x05paths\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"\x9b\x01\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"\xd1\x01\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12!\n" +
 	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\x12\x14\n" +
 	"\x05notes\x18\a \x03(\tR\x05notes\x12\x14\n" +
-	"\x05again\x18\b \x01(\tR\x05againJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x01\n" +
+	"\x05again\x18\b \x01(\tR\x05again\x124\n" +
+	"\astarted\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\astartedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x01\n" +
 	"\x0fPutSplitRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
 	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
@@ -11064,166 +11095,168 @@ var file_braid_proto_depIdxs = []int32{
 	80,  // 83: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
 	1,   // 84: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
 	81,  // 85: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
-	82,  // 86: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
-	83,  // 87: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
-	77,  // 88: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	80,  // 89: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	88,  // 90: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	77,  // 91: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	40,  // 92: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	77,  // 93: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	87,  // 94: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	88,  // 95: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	43,  // 96: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	88,  // 97: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	40,  // 98: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	103, // 99: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	88,  // 100: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	40,  // 101: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	43,  // 102: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	103, // 103: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	88,  // 104: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	88,  // 105: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	43,  // 106: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	98,  // 107: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	61,  // 108: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	100, // 109: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	88,  // 110: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	40,  // 111: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	102, // 112: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	103, // 113: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	78,  // 114: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	43,  // 115: braid.v1.Split.file:type_name -> braid.v1.File
-	104, // 116: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	108, // 117: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
-	105, // 118: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	105, // 119: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	115, // 120: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	120, // 121: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	136, // 122: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	135, // 123: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	136, // 124: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	136, // 125: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	136, // 126: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	136, // 127: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	136, // 128: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	136, // 129: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	136, // 130: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	136, // 131: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	136, // 132: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
-	8,   // 133: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	134, // 134: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
-	6,   // 135: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	11,  // 136: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	10,  // 137: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	10,  // 138: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	12,  // 139: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18,  // 140: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
-	19,  // 141: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
-	33,  // 142: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	34,  // 143: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	13,  // 144: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	13,  // 145: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	41,  // 146: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	46,  // 147: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	47,  // 148: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
-	50,  // 149: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
-	56,  // 150: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	53,  // 151: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	106, // 152: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
-	64,  // 153: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	66,  // 154: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
-	68,  // 155: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
-	69,  // 156: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	70,  // 157: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	71,  // 158: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	72,  // 159: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	75,  // 160: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	60,  // 161: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	63,  // 162: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	79,  // 163: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	84,  // 164: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	85,  // 165: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	89,  // 166: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	94,  // 167: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	96,  // 168: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	99,  // 169: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	91,  // 170: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	92,  // 171: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	88,  // 172: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	93,  // 173: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	127, // 174: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	128, // 175: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	129, // 176: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
-	111, // 177: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	113, // 178: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	114, // 179: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	109, // 180: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	110, // 181: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	116, // 182: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	118, // 183: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	121, // 184: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	123, // 185: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	126, // 186: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	125, // 187: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 188: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 189: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 190: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	15,  // 191: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	15,  // 192: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15,  // 193: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
-	20,  // 194: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
-	36,  // 195: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	35,  // 196: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	14,  // 197: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	14,  // 198: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	42,  // 199: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	52,  // 200: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	48,  // 201: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
-	51,  // 202: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
-	57,  // 203: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	54,  // 204: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	107, // 205: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
-	3,   // 206: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	67,  // 207: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
-	3,   // 208: braid.v1.Braid.Release:output_type -> braid.v1.Done
-	3,   // 209: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 210: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 211: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	73,  // 212: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	76,  // 213: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	62,  // 214: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 215: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	88,  // 216: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 217: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	86,  // 218: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	90,  // 219: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	95,  // 220: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	97,  // 221: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	101, // 222: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	43,  // 223: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 224: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 225: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 226: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	127, // 227: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	52,  // 228: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	3,   // 229: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
-	112, // 230: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 231: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 232: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 233: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 234: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	117, // 235: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	119, // 236: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	122, // 237: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	124, // 238: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 239: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 240: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	188, // [188:241] is the sub-list for method output_type
-	135, // [135:188] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	135, // 86: braid.v1.LoadCommand.started:type_name -> google.protobuf.Timestamp
+	82,  // 87: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
+	83,  // 88: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
+	77,  // 89: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	80,  // 90: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
+	88,  // 91: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	77,  // 92: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	40,  // 93: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	77,  // 94: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	87,  // 95: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	135, // 96: braid.v1.Load.started:type_name -> google.protobuf.Timestamp
+	88,  // 97: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	43,  // 98: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	88,  // 99: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	40,  // 100: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	103, // 101: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	88,  // 102: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	40,  // 103: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	43,  // 104: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	103, // 105: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	88,  // 106: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	88,  // 107: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	43,  // 108: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	98,  // 109: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	61,  // 110: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	100, // 111: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	88,  // 112: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	40,  // 113: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	102, // 114: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	103, // 115: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	78,  // 116: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	43,  // 117: braid.v1.Split.file:type_name -> braid.v1.File
+	104, // 118: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	108, // 119: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
+	105, // 120: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	105, // 121: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	115, // 122: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	120, // 123: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	136, // 124: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	135, // 125: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	136, // 126: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	136, // 127: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	136, // 128: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	136, // 129: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	136, // 130: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	136, // 131: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	136, // 132: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	136, // 133: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	136, // 134: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
+	8,   // 135: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	134, // 136: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	6,   // 137: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	11,  // 138: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	10,  // 139: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	10,  // 140: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	12,  // 141: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18,  // 142: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
+	19,  // 143: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
+	33,  // 144: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	34,  // 145: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	13,  // 146: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	13,  // 147: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	41,  // 148: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	46,  // 149: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	47,  // 150: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
+	50,  // 151: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
+	56,  // 152: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	53,  // 153: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	106, // 154: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	64,  // 155: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	66,  // 156: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	68,  // 157: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	69,  // 158: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	70,  // 159: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	71,  // 160: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	72,  // 161: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	75,  // 162: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 163: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 164: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	79,  // 165: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	84,  // 166: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	85,  // 167: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	89,  // 168: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	94,  // 169: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	96,  // 170: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	99,  // 171: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	91,  // 172: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	92,  // 173: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	88,  // 174: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	93,  // 175: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	127, // 176: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	128, // 177: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	129, // 178: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
+	111, // 179: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	113, // 180: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	114, // 181: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	109, // 182: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	110, // 183: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	116, // 184: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	118, // 185: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	121, // 186: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	123, // 187: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	126, // 188: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	125, // 189: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 190: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 191: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 192: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 193: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 194: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 195: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 196: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 197: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 198: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 199: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 200: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 201: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 202: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 203: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 204: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 205: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 206: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	107, // 207: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 208: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	67,  // 209: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 210: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 211: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 212: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 213: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	73,  // 214: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	76,  // 215: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 216: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 217: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	88,  // 218: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 219: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	86,  // 220: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	90,  // 221: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	95,  // 222: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	97,  // 223: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	101, // 224: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 225: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 226: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 227: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 228: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	127, // 229: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 230: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	3,   // 231: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
+	112, // 232: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 233: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 234: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 235: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 236: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	117, // 237: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	119, // 238: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	122, // 239: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	124, // 240: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 241: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 242: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	190, // [190:243] is the sub-list for method output_type
+	137, // [137:190] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }

@@ -45,6 +45,8 @@ type Run struct {
 	// Appends and Replaces say that it was given --append and --replace.
 	Appends  bool `cbor:"33,keyasint,omitempty"`
 	Replaces bool `cbor:"Replaces,omitempty"`
+	// Started is when its site gave it the id, if the loader says. It comes with each request, and is not stored.
+	Started time.Time `cbor:"-"`
 }
 
 // longestLoaderName, in bytes, allows the longest name of a host, and a token.

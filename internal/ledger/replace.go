@@ -128,12 +128,17 @@ func (c *comparison) refuseNewerRows(h history) error {
 		return nil
 	}
 	// An id may have a version from well before its command, since it is made without the leader.
-	began := versionIn(c.Run.Announcement)
+	seen := versionIn(c.Run.Announcement)
+	announced := seen
 	if announcement, open := h.load(c.Run.Announcement); open {
-		began = announcement.created
+		announced = announcement.created
+	}
+	// And after an outage, the announcement may be written long after the command began. Between the two, the site's clock decides.
+	isNewer := func(load *Load) bool {
+		return load.first() > announced || load.first() > seen && !c.Run.Started.IsZero() && load.Committed.After(c.Run.Started)
 	}
 	for _, f := range c.replacing {
-		if f.load.first() > began && !f.Fingerprint.Empty && (f.offered == nil || !c.readAlike(f)) {
+		if isNewer(f.load) && !f.Fingerprint.Empty && (f.offered == nil || !c.readAlike(f)) {
 			return addedMeanwhile(f.unit())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"braid/internal/ledger"
 )
@@ -61,5 +62,31 @@ func TestAFolderStandsOnlyForOneThatItWritesAgain(t *testing.T) {
 		if _, err := offer(c.offer, intent); err != nil {
 			t.Errorf("%s, with --drop-unmatched: %v", name, err)
 		}
+	}
+}
+
+func TestAReplacementTellsTextFilesBehindALinkApart(t *testing.T) {
+	f := setUp(t)
+	in := func(folder uint32, file string) ledger.Source {
+		s := exported("latest/day=1/" + file)[0]
+		s.Fingerprint.RealFolder = folder
+		return s
+	}
+	replace := ledger.Intent{Replace: []string{"day=1"}}
+	f.add("a", plainly, in(1, "a:0-100"))
+	f.add("a", replace, in(2, "b:100-200"))
+	f.add("a", plainly, in(3, "c:200-300"))
+	f.is(errOf(f.offer("a", replace, in(3, "d:300-400"))), ledger.ErrInvalid)
+}
+
+func TestAReplacementThatIsAnnouncedLateSparesOnlyNewerRows(t *testing.T) {
+	f := setUp(t)
+	command := f.command(1)
+	other := f.add("a", plainly, at(2, "day=1", "other"))
+	command.tell(ledger.Searching, "day=1")
+	for after, want := range map[time.Duration]error{-time.Second: ledger.ErrFenced, time.Second: nil} {
+		run := command.notice.Run
+		run.Started = other.Committed.Add(after)
+		f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Run: run, Intent: replacing, Sources: []ledger.Source{at(1, "day=1", "slow")}})), want)
 	}
 }

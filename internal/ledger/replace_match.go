@@ -245,13 +245,13 @@ type sourceFolder struct {
 
 // linkTargets tells apart the real folders that one path has named, as a link such as "latest" does. It numbers them
 // within each partition, since the hours of a day have different real folders without any link.
-type linkTargets map[clue]map[uint64]int
+type linkTargets map[clue]map[uint32]int
 
 // number is 0 for the first real folder of a file's path, and for a file whose real folder is not recorded.
 func (t linkTargets) number(s *Source) int {
-	typed, target := clue{s.Partition, uint64(s.Fingerprint.Branch)}, s.Fingerprint.Folder
+	typed, target := clue{s.Partition, uint64(s.Fingerprint.Branch)}, cmp.Or(s.Fingerprint.RealFolder, uint32(s.Fingerprint.Folder))
 	if t[typed] == nil {
-		t[typed] = map[uint64]int{}
+		t[typed] = map[uint32]int{}
 	}
 	if _, seen := t[typed][target]; !seen && target != 0 {
 		t[typed][target] = len(t[typed])

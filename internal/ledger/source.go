@@ -41,6 +41,8 @@ type Fingerprint struct {
 	Outline uint64 `cbor:"9,keyasint,omitempty"`
 	// Folder is a hash of its folder's real path, if that is one which writers overwrite whole.
 	Folder uint64 `cbor:"8,keyasint,omitempty"`
+	// RealFolder is the low half of that hash, for a file of any kind. Loads from before disk format 9 lack it.
+	RealFolder uint32 `cbor:"18,keyasint,omitempty"`
 	// Branch is a hash of the folders of its path that name no partition. It tells north/day=1 from south/day=1. BeginLoad sets it.
 	Branch uint32 `cbor:"11,keyasint,omitempty"`
 	// MarkedIn is a hash of the nearest folder above an attached file that has a _SUCCESS file.

@@ -54,7 +54,7 @@ func announce(ctx context.Context, c *client.Client, spec Spec, id string) (n *n
 	var open *client.Load
 	if id == "" {
 		if open, err = c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table}); err == nil {
-			n.command.Id = open.Load.Id
+			n.command.Id, n.command.Started = open.Load.Id, open.Load.Started
 		}
 	}
 	if err == nil {

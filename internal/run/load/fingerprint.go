@@ -38,6 +38,7 @@ func (s *source) identify(ctx context.Context, pool *kernel.Pool, text textfile.
 // name gives the source its id and its fingerprint, from what its bytes gave.
 func (s *source) name(hash []byte, f *api.Fingerprint) {
 	f.Path, f.Stamp, f.Name, f.Folder = PathHash(s.real), s.metadata(), s.nameInPartition(), s.overwrittenFolder()
+	f.RealFolder = uint32(s.realFolder())
 	s.hash, s.id, s.fingerprint = hash, piece.Name([]byte(s.real), hash), f
 }
 
@@ -136,8 +137,10 @@ func (s *source) overwrittenFolder() uint64 {
 	if !strings.HasPrefix(filepath.Base(s.path), "part-") && !(!s.format.IsText() && IsPartition(filepath.Base(filepath.Dir(s.path)))) {
 		return 0
 	}
-	return xxh3.HashString(filepath.Dir(s.real))
+	return s.realFolder()
 }
+
+func (s *source) realFolder() uint64 { return xxh3.HashString(filepath.Dir(s.real)) }
 
 // presentBeside hashes the paths of all that is in the sources' overwritten folders.
 func presentBeside(sources []*source) (present []uint64, err error) {

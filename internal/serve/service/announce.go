@@ -38,7 +38,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if run.Announcement == "" {
 		briefly, cancel := context.WithTimeout(ctx, idPatience)
 		defer cancel()
-		return &api.Load{Id: string(s.Ledger.NewRun(briefly, req.Table)), Table: req.Table, Site: req.Site}, nil
+		return &api.Load{Id: string(s.Ledger.NewRun(briefly, req.Table)), Table: req.Table, Site: req.Site, Started: timeOf(time.Now())}, nil
 	}
 	patience := cmp.Or(s.AnnouncePatience, announcePatience)
 	if req.Stage == api.LoadStage_LOADED {
@@ -100,6 +100,9 @@ func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
 	run := ledger.Run{Announcement: piece.Owner(command.GetId()), LoaderName: command.GetLoader(), Appends: command.GetAppends(), Replaces: command.GetReplaces()}
 	if run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
 		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table")
+	}
+	if started := command.GetStarted(); started != nil {
+		run.Started = started.AsTime()
 	}
 	return run, ledger.CheckLoaderName(run.LoaderName)
 }

@@ -283,7 +283,7 @@ func parseSource(s *api.Source) (ledger.Source, error) {
 		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > ledger.SampleRows {
 			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), ledger.SampleRows)
 		}
-		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp}
+		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, RealFolder: f.RealFolder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp}
 	}
 	return source, checkPartition(s.Partition)
 }
