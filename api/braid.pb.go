@@ -4411,7 +4411,11 @@ type Relation struct {
 	// The caller owns it, but may not read it. Other relations that the caller may not read are not listed.
 	Closed bool `protobuf:"varint,210,opt,name=closed,proto3" json:"closed,omitempty"`
 	// It has been revoked from PUBLIC.
-	Revoked       bool `protobuf:"varint,211,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,211,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The partition columns of a created table.
+	PartitionBy []string `protobuf:"bytes,11,rep,name=partition_by,json=partitionBy,proto3" json:"partition_by,omitempty"`
+	// How many statements have written to a created table since its job.
+	Writes        int64 `protobuf:"varint,12,opt,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4528,6 +4532,20 @@ func (x *Relation) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Relation) GetPartitionBy() []string {
+	if x != nil {
+		return x.PartitionBy
+	}
+	return nil
+}
+
+func (x *Relation) GetWrites() int64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
 }
 
 type TablesRequest struct {
@@ -10309,7 +10327,7 @@ const file_braid_proto_rawDesc = "" +
 	"\fdefined_only\x18\x05 \x01(\bR\vdefinedOnly\"U\n" +
 	"\x0fCatalogResponse\x120\n" +
 	"\trelations\x18\x01 \x03(\v2\x12.braid.v1.RelationR\trelations\x12\x10\n" +
-	"\x03sql\x18\x02 \x01(\tR\x03sql\"\xb2\x03\n" +
+	"\x03sql\x18\x02 \x01(\tR\x03sql\"\xed\x03\n" +
 	"\bRelation\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\tR\x06schema\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -10325,7 +10343,9 @@ const file_braid_proto_rawDesc = "" +
 	"\apartial\x18\n" +
 	" \x01(\bR\apartial\x12\x17\n" +
 	"\x06closed\x18\xd2\x01 \x01(\bR\x06closed\x12\x19\n" +
-	"\arevoked\x18\xd3\x01 \x01(\bR\arevoked\"a\n" +
+	"\arevoked\x18\xd3\x01 \x01(\bR\arevoked\x12!\n" +
+	"\fpartition_by\x18\v \x03(\tR\vpartitionBy\x12\x16\n" +
+	"\x06writes\x18\f \x01(\x03R\x06writes\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05TABLE\x10\x01\x12\n" +

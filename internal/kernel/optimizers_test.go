@@ -37,7 +37,7 @@ func TestAFilterOnAPartOfANanosecondTimeKeepsItsRows(t *testing.T) {
 
 var countInSession = Define("count by a part of a time", func(db *Database, sql string) ([][]string, error) { return db.Query(sql) })
 
-// A session prunes splits by the user's filter, and answers a Postgres client's queries that read no table.
+// A session prunes splits by the user's filter.
 func TestASessionKeepsTheRowsOfAPartOfANanosecondTime(t *testing.T) {
 	rows, err := countInSession.Call(t.Context(), newRig(t, Config{}).pool, countChosen)
 	if err != nil || rows[0][0] != "9" {

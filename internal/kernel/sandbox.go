@@ -13,7 +13,7 @@ type Sandbox struct{ db *duck.DB }
 
 // NewSandbox opens a sandbox, which the caller keeps in a variable of the child process.
 func (db *Database) NewSandbox() (*Sandbox, error) {
-	opened, err := duck.Open(db.worker.settings("") + lockDown)
+	opened, err := db.worker.openLocked()
 	return &Sandbox{opened}, err
 }
 

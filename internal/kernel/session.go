@@ -78,8 +78,13 @@ func (w *worker) needSession() error {
 }
 
 func (w *worker) openSession() (err error) {
-	w.session, err = duck.Open(w.settings("") + disabling(boundsOptimizer) + lockDown)
+	w.session, err = w.openLocked()
 	return err
+}
+
+// openLocked opens an instance for a user's SQL that reads no file.
+func (w *worker) openLocked() (*duck.DB, error) {
+	return duck.Open(w.settings("") + disabling(boundsOptimizer) + lockDown)
 }
 
 // renewSession empties the instance for the next session, while nobody waits for it.

@@ -47,11 +47,15 @@ type Definition struct {
 	// PartitionBy names the columns by which a table is partitioned.
 	PartitionBy []string `cbor:"180,keyasint,omitempty"`
 
+	writes   int64 // set by Segments.WithSizes
 	revision int64 // 0 if there is no such definition
 }
 
 // Exists is false for what Find gives in place of a definition that is not there.
 func (d Definition) Exists() bool { return d.revision != 0 }
+
+// Writes counts the statements that have written to a table since it was created, apart from compactions.
+func (d Definition) Writes() int64 { return d.writes }
 
 // A Use is one version of a definition, or its absence.
 type Use struct {

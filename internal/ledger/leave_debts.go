@@ -32,7 +32,7 @@ func checkOwesNothing(t *txn, site piece.Site) error {
 		return err
 	}
 	slices.Sort(commands)
-	return fmt.Errorf("%w: jobs wait for loads that have failed or not ended at site %s, and would go on without those files: load them at another site, and then run %s at %[1]s; "+
+	return fmt.Errorf("%w: jobs wait for loads that have failed or not ended at site %s, and would go on without those files: load them at another site, and then run %s at %[2]s; "+
 		"or, if it has been switched off, use --force", ErrInvalid, site, strings.Join(commands[:min(len(commands), owedTablesNamed)], " and "))
 }
 

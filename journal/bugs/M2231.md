@@ -32,7 +32,7 @@ A backup that lacks a partition column is put back without partitions.
 
 ## What it cost
 
-The model is then unpartitioned until its next full refresh, since the catalog does not show a table's old partition columns.
+The model was then unpartitioned, which was [M2422](M2422.md). That fix has replaced this one.
 
 ## The test
 

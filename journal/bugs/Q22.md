@@ -12,7 +12,7 @@ Files of Iceberg and Delta tables are read without one, and lost every row in a 
 
 ## The fix
 
-A task whose SQL calls `date_part` runs without the optimizer `statistics_propagation`, and so does every session, since those prune splits and answer queries without tables (`kernel/optimizers.go`).
+A task whose SQL calls `date_part` runs without the optimizer `statistics_propagation`, and so does every session, since those prune splits. Queries without tables were missed, as [M2420](M2420.md) (`kernel/optimizers.go`).
 Rewriting the call was rejected: `year(ts)` rounds to microseconds first, and any other form would hide the date from the rules for waiting.
 
 DuckDB also uses those bounds for a filter that it pushes into a scan. It pushes none that may fail through a projection, and the planner always writes one above a scan. The test has that shape.

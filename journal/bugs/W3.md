@@ -16,6 +16,8 @@ Otherwise the table stays, and the backup goes.
 Three other designs were weighed and not built. Dropping the backup after a known failure leaves the case of a kill. Never putting a backup over a table would let an incremental model build on rows that no hook has passed ([M254](M254.md)).
 Recording the table's version after the main statement misses a kill during that statement, which is the likeliest moment.
 
+A tester then broke this in three ways, and [M2421](M2421.md) has the rule as it is now. What follows was written before that.
+
 Some cases remain. If a hook has several statements and a later one writes to its model, that counts as someone else's, so after a kill the unchecked rows stay. So do they once the job has left the history.
 A view that someone replaces after a killed change of kind still gives way to the backup; it has no rows. A write by someone else while a run's hooks are failing is undone with that run's own.
 

@@ -31,7 +31,8 @@ class TestAfterAKill:
             for statement in [f"alter table MODEL_kept rename to {name}__dbt_backup", *statements]:
                 project.run_sql(statement.replace("MODEL", f"{project.test_schema}.{name}"))
         failures = run_dbt(["run", "--vars", "k: typo"], expect_pass=False)
-        assert all("typo" in failure.message for failure in failures)
+        for failure in failures:
+            assert ("others have written" if failure.node.name in ("added_to", "emptied") else "typo") in failure.message
         for name, (_, want) in AFTERWARDS.items():
             got = project.run_sql(f"select k from {project.test_schema}.{name} order by k", fetch="all")
             assert (name, [k for (k,) in got]) == (name, want)

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"braid/api"
 	"braid/client"
@@ -24,6 +25,7 @@ func WithRelations(ctx context.Context, c *client.Client, q catalog.Query, sourc
 		shown := catalog.Relation{Schema: r.Schema, Name: r.Name, Kind: cmp.Or(kinds[r.Kind], catalog.Table), Owner: r.Owner, Definition: r.Definition, Columns: api.Columns(r.Columns)}
 		if source == catalog.Catalog { // a description is cached, and does not depend on these
 			shown.Rows, shown.Bytes, shown.Closed, shown.Revoked = r.Rows, r.Bytes, r.Closed, r.Revoked
+			shown.Options = optionsOf(r)
 		}
 		if r.Job != "" {
 			shown.Comment = "The output of job " + r.Job
@@ -40,6 +42,17 @@ func WithRelations(ctx context.Context, c *client.Client, q catalog.Query, sourc
 		q.Relations = catalog.Shown(q.Relations)
 	}
 	return q, nil
+}
+
+// optionsOf gives a relation's reloptions. dbt needs them to put a table back as it was, and to see whether others have written to it.
+func optionsOf(r *api.Relation) (options []string) {
+	for _, column := range r.PartitionBy {
+		options = append(options, "partition_by="+column)
+	}
+	if r.Writes > 0 {
+		options = append(options, fmt.Sprint("writes=", r.Writes))
+	}
+	return options
 }
 
 // WithHistory gives a query the tables of jobs' history that it reads, as the client's user may see them.

@@ -37,6 +37,7 @@ type Relation struct {
 	Definition   string // of a view
 	Columns      []piece.Column
 	Rows, Bytes  int64
+	Options      []string
 	Closed       bool // to the session's user
 	Revoked      bool // from PUBLIC
 }

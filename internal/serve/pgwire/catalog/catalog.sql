@@ -7,7 +7,7 @@ CREATE SCHEMA given;
 CREATE TYPE letter AS ENUM (SELECT '' UNION ALL SELECT chr(range::INTEGER) FROM range(42, 123) ORDER BY 1);
 
 CREATE MACRO given.types_shape() AS '[{"OID": "UINTEGER", "ArrayOID": "UINTEGER", "Name": "VARCHAR", "SQLName": "VARCHAR", "Category": "VARCHAR", "Size": "SMALLINT"}]';
-CREATE MACRO given.relations_shape() AS '[{"OID": "UINTEGER", "Schema": "VARCHAR", "Name": "VARCHAR", "Kind": "VARCHAR", "Owner": "VARCHAR",
+CREATE MACRO given.relations_shape() AS '[{"OID": "UINTEGER", "Schema": "VARCHAR", "Name": "VARCHAR", "Kind": "VARCHAR", "Owner": "VARCHAR", "Options": ["VARCHAR"],
     "Comment": "VARCHAR", "Definition": "VARCHAR", "Columns": "SMALLINT", "Rows": "BIGINT", "Bytes": "BIGINT", "Closed": "BOOLEAN", "Revoked": "BOOLEAN"}]';
 CREATE MACRO given.columns_shape() AS '[{"Relation": "UINTEGER", "Type": "UINTEGER", "Number": "SMALLINT", "Name": "VARCHAR", "Comment": "VARCHAR", "Modifier": "INTEGER"}]';
 

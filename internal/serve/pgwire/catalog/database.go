@@ -90,7 +90,7 @@ func open(db *kernel.Database, q Query, withCatalog bool) (d *database, err erro
 func (r Relation) equal(o Relation) bool {
 	return r.Schema == o.Schema && r.Name == o.Name && r.Kind == o.Kind && r.Owner == o.Owner && r.Comment == o.Comment &&
 		r.Definition == o.Definition && r.Rows == o.Rows && r.Bytes == o.Bytes && r.Closed == o.Closed && r.Revoked == o.Revoked &&
-		slices.Equal(r.Columns, o.Columns)
+		slices.Equal(r.Columns, o.Columns) && slices.Equal(r.Options, o.Options)
 }
 
 func (d *database) define() error {

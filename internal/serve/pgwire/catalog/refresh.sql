@@ -24,9 +24,9 @@ SET VARIABLE searched = (SELECT list(nspname ORDER BY place)
     FROM (SELECT nspname, list_position(getvariable('search_path'), lower(nspname)) AS place FROM pg.pg_namespace) WHERE place IS NOT NULL);
 INSERT INTO given.macros SELECT r.oid, r.name, n.oid, o.oid
     FROM given.relations r JOIN pg.pg_namespace n ON n.nspname = r."Schema" JOIN given.owners o ON o.name = r.owner WHERE kind = 'macro';
-INSERT INTO pg.pg_class (oid, relname, relnamespace, relowner, relam, relpages, reltuples, relkind, relnatts, relacl)
+INSERT INTO pg.pg_class (oid, relname, relnamespace, relowner, relam, relpages, reltuples, relkind, relnatts, relacl, reloptions)
     SELECT r.oid, r.name, n.oid, coalesce(o.oid, 10), if(kind = 'r', 2, 0), least(bytes // 8192, 2147483647), "Rows", kind, "Columns",
-        if(closed OR revoked, [], ['=r/braid'])
+        if(closed OR revoked, [], ['=r/braid']), "Options"
     FROM given.relations r JOIN pg.pg_namespace n ON n.nspname = r."Schema" LEFT JOIN given.owners o ON o.name = r.owner
     WHERE kind IN ('r', 'v') ORDER BY r."Schema", r.name;
 INSERT INTO pg.pg_attribute (attrelid, attname, atttypid, attlen, attnum, attndims, atttypmod)

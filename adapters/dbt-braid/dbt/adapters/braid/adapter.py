@@ -41,6 +41,13 @@ class BraidAdapter(SQLAdapter):
         return self.connections.signature()
 
     @available
+    def takes_rows_from(self, sql: str, relation: BaseRelation) -> bool:
+        """Says whether some SQL deletes, changes or overwrites rows of a table."""
+        verb = r"delete\s+from|update|merge\s+into|(?:truncate|insert\s+overwrite)(?:\s+table)?"
+        name = rf"(?:(?:\w+\.)?{re.escape(relation.schema)}\.)?{re.escape(relation.identifier)}"
+        return re.search(rf"\b(?:{verb})\s+{name}(?![\w.])", sql.replace('"', ""), re.IGNORECASE) is not None
+
+    @available
     def fold(self, name: str) -> str:
         """Names that differ only in the case of ASCII letters are one name to DuckDB, though dbt compares them exactly."""
         return name.encode().lower().decode()

@@ -11,8 +11,7 @@
   {% endif %}
 
   {% do braid_check_config() %}
-  {{ run_hooks(pre_hooks, inside_transaction=False) }}
-  {{ run_hooks(pre_hooks, inside_transaction=True) }}
+  {% do braid_run_pre_hooks() %}
   {% do braid_revoke_others(relation) %}
   {% set columns, undo = braid_apply_schema_changes(existing, relation, sql) %}
   {% call adapter.undo_on_failure(undo) %}

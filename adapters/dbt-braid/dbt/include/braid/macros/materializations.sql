@@ -9,14 +9,29 @@
   {% endif %}
 {% endmacro %}
 
+{# A hook is rendered only once, since its macros may send statements of their own. #}
+{% macro braid_run_pre_hooks() %}
+  {{ run_hooks(pre_hooks, inside_transaction=false) }}
+  {% for hook in pre_hooks if hook.transaction %}
+    {% set rendered = render(hook.sql) | trim %}
+    {% if adapter.takes_rows_from(rendered, this) %}
+      {{ exceptions.raise_compiler_error(
+        'a pre-hook takes rows out of ' ~ this ~ ', and braid has no transaction that would bring them back if the model failed; '
+        ~ 'use the strategy delete+insert or insert_overwrite, or give the hook transaction: false'
+      ) }}
+    {% elif rendered %}
+      {% call statement() %}{{ rendered }}{% endcall %}
+    {% endif %}
+  {% endfor %}
+{% endmacro %}
+
 {% macro braid_replace(kind, query) %}
   {% do braid_check_config() %}
   {% set relation = this.incorporate(type=kind) %}
   {% do braid_recover(relation) %}
   {% set existing = load_cached_relation(this) %}
 
-  {{ run_hooks(pre_hooks, inside_transaction=False) }}
-  {{ run_hooks(pre_hooks, inside_transaction=True) }}
+  {% do braid_run_pre_hooks() %}
   {% do braid_drop_leftover(make_intermediate_relation(relation)) %}
   {% do braid_revoke_others(relation) %}
   {% if existing is not none and existing.type != kind %}
@@ -53,65 +68,6 @@
   {{ return(braid_put_back(old, relation)) }}
 {% endmacro %}
 
-{# Gives the statements that undo a model's replacement. A table is copied and not renamed, so that its readers never miss it. #}
-{% macro braid_way_back(existing, relation) %}
-  {% if existing is none %}
-    {{ return([get_drop_sql(relation)]) }}
-  {% elif existing.is_view %}
-    {% set query = run_query("select pg_get_viewdef('" ~ existing ~ "')")[0][0] %}
-    {% if not query %}
-      {{ exceptions.raise_compiler_error('the catalog is too large to show ' ~ existing ~ ', so a failed post-hook could not be undone; drop that view first') }}
-    {% endif %}
-    {{ return(['create or replace view ' ~ relation ~ ' as ' ~ query]) }}
-  {% endif %}
-  {% set old = make_backup_relation(relation, 'table') %}
-  {% do braid_drop_leftover(old) %}
-  {% do run_query('create or replace table ' ~ old ~ ' as from ' ~ existing) %}
-  {% do adapter.cache_added(old) %}
-  {{ return(braid_put_back(old, relation)) }}
-{% endmacro %}
-
-{# Gives the statements that put a backup in its model's place. The first fails if another run has dropped the backup, so that the model stays. #}
-{% macro braid_put_back(old, relation) %}
-  {% if old.is_table and relation.is_table %}
-    {% set layout = braid_partitioned_by() if config.get('materialized') == 'incremental' and braid_has_partition_columns(old) else '' %}
-    {{ return(['create or replace table ' ~ relation ~ ' ' ~ layout ~ ' as from ' ~ old, get_drop_sql(old)]) }}
-  {% endif %}
-  {{ return(["select error('its backup is gone') where to_regclass('" ~ old ~ "') is null", get_drop_sql(relation), braid_rename(old, relation)]) }}
-{% endmacro %}
-
-{# A backup is left by a run that did not succeed. Its model is then missing, or may have rows that no hook has passed.
-   But whatever someone else has written since is newer than the backup, and stays. #}
-{% macro braid_recover(relation) %}
-  {% set old = load_cached_relation(make_backup_relation(relation, relation.type)) %}
-  {% set unchecked = load_cached_relation(relation) %}
-  {% if old is not none and unchecked is not none and unchecked.is_table and not braid_is_models_own(unchecked) %}
-    {% do braid_drop_leftover(old) %}
-  {% elif old is not none %}
-    {% for step in ([braid_rename(old, relation)] if unchecked is none else braid_put_back(old, unchecked)) %}
-      {% do run_query(step) %}
-    {% endfor %}
-    {% do adapter.cache_dropped(old) %}
-    {% do adapter.cache_dropped(relation) %}
-    {% do adapter.cache_added(relation.incorporate(type=old.type)) %}
-  {% endif %}
-{% endmacro %}
-
-{# Says whether this model's runs have sent the statement that made a table, and every one that has written to it since. #}
-{% macro braid_is_models_own(relation) %}
-  {% set query %}
-    with made as (
-      select job_id, ended from information_schema.jobs where contains(obj_description(to_regclass('{{ relation }}')), job_id)
-    )
-    select bool_and(coalesce(contains(query, {{ dbt.string_literal(adapter.signature()) }}), false))
-    from information_schema.jobs, made
-    where jobs.job_id = made.job_id
-      or state = 'finished' and jobs.ended >= made.ended and coalesce(query, '') not like 'COMPACT %'
-        and lower('{{ relation.schema }}.{{ relation.identifier }}') in (lower(table_name), 'public.' || lower(table_name))
-  {% endset %}
-  {{ return(run_query(query)[0][0]) }}
-{% endmacro %}
-
 {% macro braid_drop_leftover(relation) %}
   {% do drop_relation_if_exists(load_cached_relation(relation)) %}
 {% endmacro %}
@@ -142,15 +98,6 @@
     {{ exceptions.raise_compiler_error("partition_by takes a column or a list of columns, such as ['day']") }}
   {% endif %}
   {{ return(columns if columns is string else columns | join(', ')) }}
-{% endmacro %}
-
-{# A backup lacks a partition column that the failed run has added. #}
-{% macro braid_has_partition_columns(relation) %}
-  {% set named = [] %}
-  {% for name in braid_partition_columns().split(',') %}
-    {% do named.append(api.Column(name.strip(' "'), '')) %}
-  {% endfor %}
-  {{ return(not adapter.columns_not_in(named, adapter.get_columns_in_relation(relation))) }}
 {% endmacro %}
 
 {% materialization table, adapter='braid' %}
