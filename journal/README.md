@@ -107,6 +107,10 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Parting a job's router from its rules](router-boundary.md): facts first, then proposals; traces did not change, and a random router found a missing check
 - [Parting a site's scheduler from its rules](scheduler-boundary.md): a view, checked proposals and a verifier of every task; traces did not change, and a random scheduler gives right answers
 - [Fewer statements in the deciders](fewer-statements.md): 240 more than before remain; what else was switched off, and where each earns its place
+- [Files that another copy of the ledger names](backup-holds.md): the newest backup and the second site keep files from being deleted
+- [Old disks](old-disks.md): a disk is current only on proof, by seat and by era
+- [Who belongs to the cluster](who-belongs.md): sites are records of the ledger, and a removal is one guarded write
+- [What a replacement may take out](matching-replacements.md): files and folders match one to one
 
 ## Users and operators
 
@@ -152,6 +156,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The security claims, one by one](security-claims.md): what was run against each, and the four that were false
 - [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
 - [Tidying](tidying.md): what was redesigned on reading it all again, and the bugs that reading found
+- [Testers' reports](testers): what independent testers (models) tried after 0e9a68e2, what held, and their untried leads
+- [Runs of CI](ci-runs.md): every full run since 0e9a68e2, and the cause of each failure
 
 ## Measuring
 

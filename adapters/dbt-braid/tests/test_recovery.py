@@ -15,7 +15,7 @@ AFTERWARDS = {
 # can leave just what a kill during the hooks leaves.
 MODEL = """{{ config(materialized='table', post_hook=[
   "insert into {{ this }} select 20 where {{ var('k') }} = 2",
-  "{% if var('k') == 2 %} create table {{ this.schema }}.{{ this.name }}_kept as from {{ this.schema }}.{{ this.name }}__dbt_backup {% endif %}",
+  "{% if var('k') == 2 %} alter table {{ this.schema }}.{{ this.name }}__dbt_backup rename to {{ this.name }}_kept {% endif %}",
 ]) }} select {{ var('k') }} as k"""
 
 
