@@ -8,6 +8,7 @@ A second reader (a model) compared the tests with those of 0e9a68e2, and the tes
 | The layers in `internal/house`, and `TestDefinitions` | They gain the package `look` and the script `circles` | Additions |
 | `check/bugs/seeds.py` | Running dbt became a function of its own | It has the same assertions |
 | `check/bugs/run`, `plain.py` | Scripts get a store on loopback, and more of the errors of a command that ran out of time | As strict |
+| `test_only_the_killed_runs_own_rows_are_undone`, of the dbt adapter | It hides the backup by a rename and not a copy, so that keeps its age. The two models that others have written to must now fail with that reason | As strict. It demands the same rows of all five models, so the refusal loses none. It does not follow the refusal's remedy |
 | V10 | It catches only DuckDB's errors | Stricter |
 | Q4, W3, W6, and the imports of most scripts | The linter's style | The same |
 
