@@ -139,10 +139,15 @@ func TestAMemberThatDiffersFromTheOthersCostsTheSeat(t *testing.T) {
 	// The record passes its checksum, and no earlier scrub has seen it.
 	c.changeDatabase("a/0", func(tx backend.BatchTx) {
 		places, entries := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+		// A write whose answer is late is made again, and digests leave out an entry that has been replaced.
 		var pair mvccpb.KeyValue
-		c.check(proto.Unmarshal(entries[0], &pair))
+		current := len(entries)
+		for !bytes.HasSuffix(pair.Key, []byte("/note")) {
+			current--
+			c.check(proto.Unmarshal(entries[current], &pair))
+		}
 		pair.Value = []byte(kv.Stored(string(pair.Key), []byte("something else")))
-		tx.UnsafePut(schema.Key, bytes.Clone(places[0]), must(proto.Marshal(&pair)))
+		tx.UnsafePut(schema.Key, bytes.Clone(places[current]), must(proto.Marshal(&pair)))
 	})
 	if err := os.Remove(filepath.Join(c.data("a/0"), digestFile)); !errors.Is(err, os.ErrNotExist) {
 		c.check(err)

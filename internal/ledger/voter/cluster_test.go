@@ -98,6 +98,10 @@ func (c *cluster) until(what string, holds func() bool) {
 	c.t.Helper()
 	for !holds() {
 		if ctxtime.Sleep(c.ctx, 50*time.Millisecond); c.ctx.Err() != nil {
+			for node := range c.voters {
+				a := c.status(node)
+				c.t.Logf("%s is %v in seat %v; it has a leader: %v", node, a.Phase, a.Seat, a.Led)
+			}
 			c.t.Fatalf("it never came true that %s", what)
 		}
 	}

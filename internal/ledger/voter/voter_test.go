@@ -3,6 +3,7 @@ package voter
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -261,6 +262,7 @@ func TestTheAlarmOfAFullDatabaseIsCleared(t *testing.T) {
 func (c *cluster) awaitDatabase(node piece.Node) string {
 	path := filepath.Join(c.data(node), etcdDir, "member", "snap", "db")
 	for _, key := range []string{"begins a commit", "shows that it ended"} {
+		key += " " + rand.Text() // an earlier call's key is in every member's database already
 		c.write(node, key)
 		c.until("a write is in the database", func() bool { return bytes.Contains(must(os.ReadFile(path)), []byte(key)) })
 	}
