@@ -52,7 +52,7 @@ func startUpgrade(t *testing.T, sample string, beforeStart func(node.Prepared)) 
 	u, s3 := &upgrade{files: t.TempDir(), holds: map[string]bool{}}, s3test.Start(t)
 	var format int
 	_, _ = fmt.Sscanf(filepath.Base(sample+*sampleTo), "format%d", &format) // it stays 0 without a sample
-	u.holds["segments"] = format >= 7
+	u.holds["segments"], u.holds["backups"] = format >= 7, format >= 9
 	if *sampleTo != "" { // the ledger keeps a failed load's paths, and a sample must not tell of its maker's folders
 		var err error
 		if u.files, err = os.MkdirTemp("/tmp", "braid-sample-"); err != nil {

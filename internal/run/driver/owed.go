@@ -119,7 +119,7 @@ func (a *attempt) inquire(j ledger.Job, pinned []ledger.Table) *inquiry {
 	for _, site := range q.sites {
 		a.term.work.Go(func() { a.ask(q, site, answered) })
 	}
-	a.term.work.Go(func() { a.followUp(q, answered) })
+	a.term.work.Go(func() { a.followUp(q, j.Pin, answered) })
 	a.term.work.Go(func() { a.remember(q, j.Provisional) })
 	return q
 }
@@ -176,11 +176,12 @@ func (a *attempt) ask(q *inquiry, site piece.Site, answered chan<- piece.Site) {
 }
 
 // followUp looks for delayed notices and failed loads after each answer, or once for several, and only then counts those sites as heard.
-func (a *attempt) followUp(q *inquiry, answered chan piece.Site) {
+func (a *attempt) followUp(q *inquiry, pin []ledger.Pin, answered chan piece.Site) {
 	record, ok := a.awaitRecord(a.ctx)
 	if !ok {
 		return
 	}
+	record.Pin = pin // the record of a job that has waited at the gate is from before its pin
 	for left := cap(answered); left > 0; {
 		var sites []piece.Site
 		select {
