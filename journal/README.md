@@ -161,6 +161,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 ## Measuring
 
+- [What the fixes of disk format 9 cost](cost-of-format-9.md): small writes to SQL tables are about 8% slower
 - [The baseline](baseline.md): the first whole version, and its figures
 - [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
 - [Against Spark](spark.md): one command plays the benchmark on Spark; braid is 9 to 14 times faster, but only 1.2 to 3.6 on a starved machine

@@ -47,6 +47,26 @@ func (o operator) holdLoad(traps string, at crash.Point, table, folder string) h
 	return load
 }
 
+// lease stops whoever opens a file, until the result is closed.
+func (o operator) lease(name string) *os.File {
+	leased, err := os.OpenFile(o.dir+"/"+name, os.O_RDWR, 0)
+	o.Must(err)
+	labtest.Eventually(o.t, func() error { // it is refused while another process has the file open
+		_, err := unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		return err
+	})
+	return leased
+}
+
+func (o operator) awaitOpener(leased *os.File) {
+	labtest.Eventually(o.t, func() error {
+		if lease, _ := unix.FcntlInt(leased.Fd(), unix.F_GETLEASE, 0); lease == unix.F_WRLCK {
+			return errors.New("the loader has not come to the file")
+		}
+		return nil
+	})
+}
+
 func (l heldLoad) failsWith(t *testing.T, remedy string) {
 	t.Helper()
 	if err := l.Wait(); err == nil || !strings.Contains(l.said.String(), remedy) {
@@ -78,11 +98,22 @@ func TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays(t *testing.T) {
 	o.write("before/day=2024-03-01/x.csv", "n\n5\n")
 	o.says("load dated ./before", "^loaded 1 row")
 	load = o.holdLoad(traps, crash.LoadBegun, "dated", "slow")
-	o.Must(errors.Join(load.Process.Signal(syscall.SIGSTOP), syscall.Kill(load.node, syscall.SIGCONT)))
+	// It must be stopped between two calls. One that it wakes up in may have timed out, and it would then rightly begin another load.
+	leased := o.lease("slow/day=2024-03-01/y.csv")
+	o.Must(syscall.Kill(load.node, syscall.SIGCONT))
+	o.awaitOpener(leased)
+	o.Must(errors.Join(load.Process.Signal(syscall.SIGSTOP), leased.Close()))
 	job := o.Submit("a", "SELECT count(*), sum(n) FROM dated")
 	o.awaitStatus(job.Id, "is still loading")
 	o.Do("a", "policy", "--idle-load", "10s")
 	o.awaitStatus(job.Id, "gave up a load")
+	labtest.Eventually(t, func() error { // the command's announcement and its load are given up one by one
+		log, err := os.ReadFile(o.Nodes("c")[0].Log())
+		if status := o.Do("a", "status", job.Id); bytes.Count(log, []byte("giving up a load")) < 2 || strings.Contains(status, "is still loading") {
+			return errors.Join(err, errors.New(status))
+		}
+		return nil
+	})
 	o.Do("a", "policy", "--idle-load", "1m")
 	o.Must(load.Process.Signal(syscall.SIGCONT))
 	load.failsWith(t, "it was given up, load the files again")
@@ -108,21 +139,12 @@ func TestAJobWaitsForALoadThatIsStillReadingItsFiles(t *testing.T) {
 	for i := range 600 { // enough files to be announced
 		o.write(fmt.Sprintf("many/day=2024-03-01/%d.csv", i), fmt.Sprintf("n\n%d\n", 1000+i))
 	}
-	// A lease on the file stops whoever opens it, until it is given up.
 	start := func() (heldLoad, *os.File) {
-		leased, err := os.OpenFile(o.dir+"/many/day=2024-03-01/0.csv", os.O_RDWR, 0)
-		o.Must(err)
-		_, err = unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
-		o.Must(err)
+		leased := o.lease("many/day=2024-03-01/0.csv")
 		load := heldLoad{Cmd: o.Command(o.Context(), "c", "load", "t", o.dir+"/many"), said: new(bytes.Buffer)}
 		load.Stdout, load.Stderr = load.said, load.said
 		o.Must(o.Within("c", load.Start))
-		labtest.Eventually(t, func() error {
-			if lease, _ := unix.FcntlInt(leased.Fd(), unix.F_GETLEASE, 0); lease == unix.F_WRLCK {
-				return errors.New("the loader has not come to the file")
-			}
-			return nil
-		})
+		o.awaitOpener(leased)
 		return load, leased
 	}
 	load, leased := start()

@@ -46,7 +46,7 @@ The first version kept a map from partitions to statements in the table's head. 
 
 ## What it cost
 
-Each write reads and stores one more record, of under 1 kB. A statement that has been forgotten, or wrote more than about thirty partitions, counts as having written everywhere. One that it has overtaken then fails, perhaps needlessly.
+Each write reads and stores one more record. Small writes were [about 8% slower](../cost-of-format-9.md). A statement that has been forgotten, or wrote more than about thirty partitions, counts as having written everywhere. One that it has overtaken then fails, perhaps needlessly.
 A statement that waited now fails where it used to overwrite.
 
 ## The test

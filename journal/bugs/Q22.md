@@ -19,7 +19,7 @@ DuckDB also uses those bounds for a filter that it pushes into a scan. It pushes
 
 ## What it cost
 
-Such a task loses the simplifications that bounds allow. That was not timed.
+Such a task loses the simplifications that bounds allow. On loaded files that is [within the noise](../cost-of-format-9.md). Iceberg and Delta tables were not timed.
 
 ## The test
 
