@@ -8,4 +8,8 @@
 | `awaitDatabase` looked for two fixed keys, which an earlier call may have written | It writes and looks for keys of its own, so every call waits |
 | A wait that ran out said only what it had waited for | It also logs each node's phase and seat, and whether it has a leader |
 
-Not yet checked.
+## The check
+
+A second reader (a model) found all three as strict or stricter. It only read them, and ran nothing.
+The damage is the same, and the member must still lose its seat while a sound one keeps its own. If the record is missing, the search panics, so the test cannot pass without damage.
+`awaitDatabase` now waits where it could return at once, and a wait that runs out still fails.

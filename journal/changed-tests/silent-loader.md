@@ -8,4 +8,10 @@ The first guess was a regression, but it also failed at 0e9a68e2, and passed at 
 
 The test now stops the loader at a lease on its file, after that call, and waits until both records are given up. Every assertion is as it was.
 
-Not yet checked.
+## The check
+
+A second reader (a model) found it as strict. It only read the change, and ran nothing.
+The loader must still fail with the same remedy, and the job must have each row once after the repeat. The limits are the same, and each new wait fails the test if its sign never comes.
+The test no longer plays a loader that wakes inside `BeginLoad`, which has two right outcomes.
+
+`TestAJobWaitsForALoadThatIsStillReadingItsFiles` now shares the code that takes the lease, which tries again while the file is open elsewhere. That is setup, and its assertions are unchanged.

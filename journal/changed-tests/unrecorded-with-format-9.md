@@ -24,4 +24,20 @@ They were searched for sleeps and limits, and most of those that start nodes wer
 - `TestAMemberWhoseProcessIsPausedIsSilentAndThenStartedAgain` must see a state that lasts about 5 s. It looks every 50 ms.
 - P3 must pause a loader before that has converted three million rows.
 
-Nobody else has checked the second reader's own repairs, here and in the other accounts. They add assertions, put limits back, or wait for a sign in place of a sleep.
+## The check of the reader's own repairs
+
+Another second reader (a model), which wrote none of them, checked the repairs here and in the other accounts: 93d40d6d, a217a83c and ead01eed. It only read them, and ran nothing. No repair made a test weaker.
+
+| Repair | Verdict |
+|---|---|
+| `answer_or_wait`, `rows_unless_waiting` and M930 demand that a wait lasts | Stricter |
+| Q3 and T5 have 60 s for the step that they judge | Stricter. These are the testers' limits |
+| Y19 follows the refusal's remedy | Stricter. It demands all three rows. Unlike the tester's original, it lets the first night be refused too |
+| T1, Z8 and Z19 wait for the node's mark | The verdicts are the same, and a mark that never comes breaks the script. They no longer imply that it comes within 2 s, which is not what they judge |
+| `detach` | As strict. It changes only how a fault ends |
+| `released_from`, in the recorded check | Stricter. It counts only some of the calls that it counted before |
+| `TestATableOfManyLoadsCanBeDropped` bounds CPU time | Stricter. The bound on requests stays |
+| T3 has 40 s again | Stricter than before the repair, but see below |
+
+**T3 is still looser about time than the tester's original.** That stopped site c 40 s after the pause, and demanded an answer within 45 s more.
+Now the 40 s are met as soon as the paused process has gone. Its successor then has 180 s to vote, and the query another 180 s. A member that is never ended still fails the script, but a slow successor would pass.
