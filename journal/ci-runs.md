@@ -1,1 +1,18 @@
 # Runs of CI
+
+Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run that tests it, so the newest run may be missing.
+
+| Commit | Beside | Result |
+|---|---|---|
+| 114da1e8 | Other builds and tests, at a load average of up to 200 | Two tests failed, and the run ended after 40 minutes, before the reproductions |
+
+`TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
+`TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
+
+## Failures outside a full run
+
+- `TestAMemberThatDiffersFromTheOthersCostsTheSeat` timed out once. [M2312](bugs/M2312.md) has the likely cause.
+- The tests of `run/compact` once never began. Their source was rebased between the build of the tests and that of the nodes, across the commit that refuses older clients. That is the likely cause; they passed from one commit.
+- Three tests of `run/compact` died without a verdict while their process was being paused on purpose, probably from a hang-up signal when their shell ended. That was not confirmed.
+- Two seeds of the recorded check were stopped after nine minutes on crowded cores, and have no verdict. One had given up waiting for two sorts, which was not traced.
+  So the operator's new `braid forgo` before a site's removal, in `check/upkeep.py`, has not been played.
