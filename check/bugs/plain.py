@@ -114,6 +114,9 @@ def plain(*nodes):
         try:
             for node in nodes:
                 cluster.add(node)
+            sites = {node.split("/")[0] for node in nodes}
+            if len(nodes) >= 3 and len(sites) != 2:  # the doctor can pass while the first node is still the only voter
+                eventually(lambda: cluster.run("nodes")[1].count("voter") >= 3, "three nodes voted")
             cluster.settle()
             yield cluster
         finally:
