@@ -14,6 +14,7 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 - `TestAMemberThatDiffersFromTheOthersCostsTheSeat` timed out once. [M2312](bugs/M2312.md) has the likely cause.
 - In a run of all reproductions at 775773e2, that of M2268 broke. It stopped two nodes to end the quorum while they were still learners, as it then did in five of ten tries.
   `plain()` now waits until three nodes vote, in every cluster that gets three. That only adds a wait to the set-up, and nobody else has checked it.
+- In that run of 434, the only other failure was that of [M2247](bugs/M2247.md), which showed a backup that never ended.
 - The tests of `run/compact` once never began. Their source was rebased between the build of the tests and that of the nodes, across the commit that refuses older clients. That is the likely cause; they passed from one commit.
 - Three tests of `run/compact` died without a verdict while their process was being paused on purpose, probably from a hang-up signal when their shell ended. That was not confirmed.
 - Two seeds of the recorded check were stopped after nine minutes on crowded cores, and have no verdict. One had given up waiting for two sorts, which was not traced.

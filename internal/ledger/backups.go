@@ -141,7 +141,12 @@ func changeBackups(change func(*txn, *backupRecord) error) func(*txn) error {
 	}
 }
 
+// beginPatience hands a backup that finds no quorum back to its client, which knows how long to go on trying.
+const beginPatience = 15 * time.Second
+
 func (bs Backups) begin(ctx context.Context, id piece.Owner) (revision int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, beginPatience)
+	defer cancel()
 	err = bs.l.update(ctx, changeBackups(func(t *txn, r *backupRecord) error {
 		now, err := t.stamp(time.Now())
 		if revision = t.Revision; r.index(id) < 0 {

@@ -115,14 +115,22 @@ func (h *logHead) noteWrite(t *txn, set writeSet) error {
 	return nil
 }
 
-// abridged cuts the last column off the names until they fit, so that a day's hours become that day.
+// abridged takes columns out of the names until they fit, so that a day's hours or depots become that day. Each time, it takes the one that leaves the fewest.
 func abridged(names []string) []string {
 	for len(strings.Join(names, "/")) > writeSetBytes {
-		shorter := map[string]bool{}
-		for _, name := range names {
-			shorter[name[:max(0, strings.LastIndexByte(name, '/'))]] = true
+		var fewest []string
+		for column := range strings.Count(names[0], "/") + 1 {
+			shorter := map[string]bool{}
+			for _, name := range names {
+				terms := strings.Split(name, "/")
+				at := min(column, len(terms)-1)
+				shorter[strings.Join(slices.Delete(terms, at, at+1), "/")] = true
+			}
+			if fewest == nil || len(shorter) <= len(fewest) {
+				fewest = slices.Sorted(maps.Keys(shorter))
+			}
 		}
-		names = slices.Sorted(maps.Keys(shorter))
+		names = fewest
 	}
 	return names
 }

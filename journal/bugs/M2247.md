@@ -1,7 +1,7 @@
 # M2247: Without a quorum, `braid backup` takes a minute whatever its `--patience`
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,3 +22,15 @@ docs/commands.md says that `--patience` is how long a command keeps trying while
 ## The proposed fix
 
 Give that search the limit which other calls have for the ledger. The client tries again for as long as its patience lasts.
+
+## The fix
+
+The fix of [X1](X1.md) first made this worse: a backup began with a write that had no limit, and so never ended. This script showed that. The write now has 15 s, as other calls have. A quorum that is lost in the middle of a backup still holds it until that returns.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`check/bugs/M2247_backup_without_a_quorum_ignores_its_patience.py`, which shows the bug without the fix.

@@ -53,13 +53,17 @@
   {{ return(run_query(query)[0][0] > 0) }}
 {% endmacro %}
 
-{# Gives a statement that fails unless this model's own statements account for all the writes that the catalog counts for a table. #}
+{# Gives a statement that fails unless this model's own statements account for all the writes that the catalog counts for a table,
+   and for the table itself if that is newer than its backup. #}
 {% macro braid_refuse_others_writes(old, relation) -%}
   select error('others have written to {{ relation }} since it was backed up; keep the rows that you want in it, and then drop {{ old }}')
   where coalesce((select max(value::bigint) from ({{ braid_option(relation, 'writes') }})), 0) > (
     select count(*) from information_schema.jobs as own, ({{ braid_job_of(relation) }}) as made
     where {{ braid_is_signed('own') }} and own.state = 'finished' and own.job_id <> made.job_id and own.ended >= made.ended
       and lower('{{ relation.schema }}.{{ relation.identifier }}') in (lower(own.table_name), 'public.' || lower(own.table_name))
+  ) or not exists (
+    from ({{ braid_job_of(relation) }}) as made
+    where {{ braid_is_signed('made') }} or made.ended < (select max(ended) from ({{ braid_job_of(old) }}))
   )
 {%- endmacro %}
 
