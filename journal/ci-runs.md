@@ -5,9 +5,13 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 | Commit | Beside | Result |
 |---|---|---|
 | 114da1e8 | Other builds and tests, at a load average of up to 200 | Two tests failed, and the run ended after 40 minutes, before the reproductions |
+| 274adc0b | Nothing | One reproduction of 440 broke, and all else passed, in 41 minutes |
 
 `TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
+
+The reproduction was Z3's. It ran the checkout's binary as another user, and that clone lay in a folder which only root could enter. It now runs a copy, and asserts what it did.
+Nobody else has checked that change.
 
 ## Failures outside a full run
 

@@ -3,6 +3,7 @@
 A Spark job has crashed with one part in place and one still in `_temporary`. The loader runs as another user, who may not look into that folder.
 The load must be refused. In the control it may look.
 """
+import shutil
 import subprocess
 
 from plain import plain
@@ -16,10 +17,12 @@ with plain("a/1") as c:
     (c.root / "spark/part-0.csv").write_text("k\n1\n")
     (c.root / "spark/_SUCCESS").touch()  # of an earlier job, so that only the attempt shows this one
     (c.root / "a.yaml").chmod(0o644)
+    program = shutil.copy(BRAID, c.root)  # the checkout may be closed to other users
+    (c.root / BRAID.name).chmod(0o755)
 
     def load(table, mode):
         (c.root / "spark/_temporary").chmod(mode)
-        return subprocess.run([BRAID, "load", table, c.root / "spark", "--profile", c.root / "a.yaml"], user=LOADER, group=LOADER, extra_groups=[],
+        return subprocess.run([program, "load", table, c.root / "spark", "--profile", c.root / "a.yaml"], user=LOADER, group=LOADER, extra_groups=[],
                               cwd=c.root, env={"TMPDIR": c.root, "HOME": c.root}, capture_output=True, text=True, check=False)
 
     assert "still writing, or has crashed" in (control := load("control", 0o755)).stderr, control
