@@ -30,13 +30,13 @@ var layers = [][]string{
 	{"mesh", "homes", "client", "render"},
 	{"slicing", "order", "replica", "splitlist", "permit", "access", "await", "waves", "intact", "gauge", "place", "sample", "forecast"},
 	{"pki", "api"},
-	{"piece", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile", "fileformat", "drift"},
+	{"piece", "partition", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile", "fileformat", "drift"},
 	{"ctxtime", "readsum", "codec", "running", "host", "look"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,
 // so that the simulator can replay them.
-var pure = []string{"slicing", "sqltext", "piece", "period", "permit", "access", "await", "waves", "intact", "sample", "order", "place", "homes", "gauge", "job", "lead", "replica", "forecast"}
+var pure = []string{"slicing", "sqltext", "piece", "partition", "period", "permit", "access", "await", "waves", "intact", "sample", "order", "place", "homes", "gauge", "job", "lead", "replica", "forecast"}
 
 var (
 	impureImports = []string{"context", "crypto/rand", "io/fs", "log", "math/rand", "net", "os", "runtime", "sync", "syscall"}
