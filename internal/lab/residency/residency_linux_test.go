@@ -319,7 +319,10 @@ func withoutTheRule(w world) {
 		// The matching might keep the marked keys at home by itself, since they all lie there.
 		w.Do("e", "sql", "--placement", "hash,no-copies,no-sieves", "SELECT count(*) FROM customers JOIN visits USING (email) WHERE account > page")
 	})
-	finds("(Parquet)", func() { w.Wait(w.Submit("e", "SELECT email FROM customers WHERE id % 1000 = 1")) })
+	// An output's two sites are chosen by the links' measured rates, so only another rule makes sure that one is outside.
+	w.ask("declare", "emigrants", "--stay-in", "a,d", "--columns", "email,account")
+	w.load("a", "emigrants", customers(true, 0, 70))
+	finds("(Parquet)", func() { w.Wait(w.Submit("e", "SELECT email FROM emigrants")) })
 	w.load("a", "customers", customers(true, 70000, 70010))
 	finds("ledger", func() {})
 	finds(".log", func() { w.Wait(w.Submit("e", "SELECT email::INT FROM customers WHERE id < 60000")) })
