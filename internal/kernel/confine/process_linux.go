@@ -25,14 +25,15 @@ var (
 type process struct {
 	line       string // its command line, or empty until it has run a program of its own
 	isShell    bool
+	isFind     bool // like a shell, it forgets the statuses of what it starts
 	isQuestion bool
 	isCommand  bool // it is the command line, whose own status is the keeper's to report
-	checked    bool // it is or was a shell, or a shell started it
+	checked    bool // it is or was a shell, or a shell or find started it
 	exempt     bool // it runs under unchecked
 }
 
 func (p process) child() process {
-	return process{isShell: p.isShell, checked: p.isShell, exempt: p.exempt}
+	return process{isShell: p.isShell, checked: p.isShell || p.isFind, exempt: p.exempt}
 }
 
 // running gives the process as it is after an exec.
@@ -46,6 +47,7 @@ func (p process) running(pid int) process {
 	p.isShell = err != nil || slices.Contains(shells, name) || slices.Contains(shells, path.Base(file))
 	// A shell may become its last command, and a caller such as awk or find ignores the status.
 	p.checked = p.checked || p.isShell
+	p.isFind = name == "find"
 	p.isQuestion = slices.Contains(questions, name) && !strings.HasPrefix(file, inner+workDir+"/")
 	p.exempt = p.exempt || len(words) > 1 && words[1] == unchecked
 	p.line = fmt.Sprintf("%.80q", strings.Replace(strings.Join(words, " "), bashAsSh, "sh", 1))

@@ -54,6 +54,13 @@ func TestAFailureThatTheScriptGoesOnFromFailsTheCommand(t *testing.T) {
 	requireFailure(t, "exit status 1", "cat < missing; :", "(cd missing && cat); :")
 }
 
+func TestAFailureUnderFindFailsTheCommand(t *testing.T) {
+	requireFailure(t, "exit status 3", `find step -exec awk 'BEGIN {exit 3}' \;`)
+	requireOutput(t, map[string]string{
+		`find step -exec grep -q nothing-has-this {} \; -print; echo end`: "end\n", `find step -exec unchecked awk 'BEGIN {exit 3}' \; -o -print`: "step\n",
+	})
+}
+
 func TestFailureInAnyPipelineFailsTheCommand(t *testing.T) {
 	requireFailure(t, "exit status 3",
 		"@ | sort > f && cat f", "@ | sort > f; cat f", "(@ | sort)", "{ @ | sort; echo end; } | cat", "cat | @ > f; cat f", "@ | sort; exit 0",
