@@ -21,10 +21,10 @@ class BraidAdapter(SQLAdapter):
 
     @classmethod
     def convert_number_type(cls, agate_table: agate.Table, col_idx: int) -> str:
-        """dbt takes every column of whole numbers for an integer, however long they are."""
-        if (guess := super().convert_number_type(agate_table, col_idx)) != "integer":
-            return guess
+        """dbt takes every column of whole numbers for an integer, however long they are, and any other for a double, which rounds long ones."""
         values = agate_table.columns[col_idx].values_without_nulls()
+        if (guess := super().convert_number_type(agate_table, col_idx)) != "integer":
+            return guess if all(abs(value) < 10**12 or Decimal(repr(float(value))) == value for value in values) else "numeric"
         fitting = (name for name, bits in [("integer", 31), ("bigint", 63), ("hugeint", 127)] if all(-(2**bits) <= value < 2**bits for value in values))
         return next(fitting, "bignum")
 
