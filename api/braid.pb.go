@@ -4272,7 +4272,7 @@ type CatalogRequest struct {
 	// jobs that have not finished, and a name that is unknown is an error.
 	Sql        string   `protobuf:"bytes,2,opt,name=sql,proto3" json:"sql,omitempty"`
 	SearchPath []string `protobuf:"bytes,3,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
-	// Have the nearest voter catch up first, unless the ledger's leader is out of reach.
+	// Have the nearest voter catch up first. If the ledger's leader is out of reach, a listing goes on, and a query fails.
 	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	// List only what SQL statements have made.
 	DefinedOnly   bool `protobuf:"varint,5,opt,name=defined_only,json=definedOnly,proto3" json:"defined_only,omitempty"`

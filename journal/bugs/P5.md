@@ -1,7 +1,7 @@
 # P5: A Postgres query uses a macro that has been replaced
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ The manual admits that the catalog's list is old at such a site, but not that va
 Cause: `session.query` (internal/pgwire/query.go) expands a query without tables through `Catalog`, which goes by the nearest voter, and `catchUp` (internal/service/catalog.go) ignores its own failure.
 Fix: look macros up through the leader, or run such a query as a job. By reading, an open connection (`caughtUp`) does not even try to catch up.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/P5_postgres_query_uses_a_macro_that_was_replaced.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A query without tables that calls a macro has it looked up by a voter that has caught up with the leader, every time. If the leader is out of reach, the query fails. Listings still go on at a site that is cut off.
+
+## What it cost
+
+One read by the leader for each such query. A connection's first description of a query on tables also needs the leader.
+
+## The test
+
+`check/bugs/P5_postgres_query_uses_a_macro_that_was_replaced.py`, which shows the bug without the fix.

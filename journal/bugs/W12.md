@@ -1,7 +1,7 @@
 # W12: psql cuts text at a NUL
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Wrong answer; plain use, with rare data. Promise 29.
 
 Cause: `verbatim` in pgwire/value/encode.go. Fix: fail with 22021, and advise `replace` or a cast to `BLOB`. That would also stop the clients that now read it well, so a warning is a sound fix too, and the script accepts one.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W12_psql_cuts_text_at_a_nul.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A value in the text format that has a NUL fails the statement with 22021. Binary results and `COPY` carry lengths that clients heed, so they keep every byte.
+
+## What it cost
+
+psycopg and JDBC, which read such text well, get the error too. The node cannot tell them from psql.
+
+## The test
+
+`check/bugs/W12_psql_cuts_text_at_a_nul.py`, which shows the bug without the fix. `TestAValueCrossesTheWireWholeOrTheStatementFails` has more forms.

@@ -1,7 +1,7 @@
 # W17: JDBC finds no table by an escaped name
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Wrong answer, from the catalog; plain use. Promise 39a; docs/analysts.md lists `
 
 Cause: Postgres's `LIKE` has the backslash as its escape, and DuckDB's has none. `translateNode` in pgwire/catalog/translate.go leaves it as it is. Fix: in queries on the catalog, give `LIKE`, `ILIKE` and their negations that escape. By reading, ADBC's filters and any `NOT LIKE 'pg\_%'` are wrong too.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W17_jdbc_finds_no_table_by_an_escaped_name.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+In a query on the catalog, `LIKE`, `ILIKE` and their negations have the backslash as their escape.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`check/bugs/W17_jdbc_finds_no_table_by_an_escaped_name.py`, which shows the bug without the fix. `TestAValueCrossesTheWireWholeOrTheStatementFails` has more forms.

@@ -1,7 +1,7 @@
 # W19: psycopg2 cannot send an empty list
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Other promise; plain use. Promise 39a.
 
 Cause: psycopg2 writes `'{}'` into the SQL, and `withDuckLiterals` in pgwire/literals.go does not know Postgres's arrays. Fix: rewrite such a string inside `ANY` or `ALL`, or before a cast to an array. `'{NULL}'` and `'{}'::text[]` fail too.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W19_psycopg2_cannot_send_an_empty_list.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A string in Postgres's form of an array becomes a list inside `ANY` or `ALL`, and before a cast to an array.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`check/bugs/W19_psycopg2_cannot_send_an_empty_list.py`, which shows the bug without the fix. `TestAValueCrossesTheWireWholeOrTheStatementFails` has more forms.

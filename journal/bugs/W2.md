@@ -1,7 +1,7 @@
 # W2: `k IN $1` with a list matches nothing
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,15 @@ With psycopg and a list of strings, `IN %s` counts 0 for 2, and `NOT IN %s` 3 fo
 
 Cause: `sqltext.Bind` and `BindText` put brackets round each value, so the query becomes `k IN ('{HAM,LOS}')`, a list of one string. Fix: after `IN`, write the value in a form that cannot be taken for IN's own brackets, or refuse it and advise `= ANY($1)`. Look for other places where a bracket changes the grammar, such as a parameter straight after a name.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W2_list_after_in_matches_nothing.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A parameter straight after `IN` is refused, with the advice to write `= ANY`, for Postgres clients and for `--param`. `position(a IN $x)` and `[a FOR a IN $x]` are left alone.
+Leaving out the brackets was tried in DuckDB, and is worse: `k IN '{HAM,LOS}'` looks for a substring.
+
+## What it cost
+
+`k IN $one` with a single value worked by accident, and is refused too.
+
+## The test
+
+`check/bugs/W2_list_after_in_matches_nothing.py`, which shows the bug without the fix. `TestAValueIsRefusedWhereItWouldLoseItsMeaning` has more forms.

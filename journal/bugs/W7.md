@@ -1,7 +1,7 @@
 # W7: SQLAlchemy's `//` does not round down, and its division by a function's result rounds the divisor
 
 Kind: wrong answer
-Status: open
+Status: a limit
 
 ## How it showed, and its cause
 
@@ -11,4 +11,8 @@ A second reader judged that neither breaks a promise, since the manual says that
 ## What has been done
 
 No fix of the first half is possible: braid gets a plain `a / b`, cannot tell it from one that a user typed, and promises DuckDB's answer for that.
-The second half could be mended, by a wider cast or a refusal, and that has not been tried. Its script in `check/bugs` is expected to fail.
+So its script in `check/bugs` is expected to fail.
+
+The second half is mended. A cast to `numeric` that is one side of a division becomes a cast to `DOUBLE`, in which DuckDB divides anyway. The same mistake made `round(1.2346::double::numeric, 2)` give 1.24,
+so a cast directly inside `round` keeps seven more places than it is rounded to. `TestAValueCrossesTheWireWholeOrTheStatementFails` shows both.
+Any other cast of a column still has three places. More would change the values that clients are shown, and make products overflow.

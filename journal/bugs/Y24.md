@@ -1,7 +1,7 @@
 # Y24: A `--param` loses its offset
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,15 @@ and the job counts 1 row for 2. Beside a `DATE`, a parameter's time of day goes 
 Cause: `typed` in `internal/sqltext/params.go` passes it as plain text.
 Fix: refuse a time with an offset other than zero unless it is in single quotes or is cast, or bind it as `TIMESTAMPTZ`.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y24_parameter_loses_its_offset.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A time with an offset other than zero, or with any word after it but UTC, is refused unless the SQL casts it to `TIMESTAMPTZ` or the value is in single quotes.
+Binding it as a `TIMESTAMPTZ` was rejected: `day = $since` would then match nothing, in silence. A time of day beside a `DATE` is still dropped, as in Postgres.
+
+## What it cost
+
+A job that compared such a parameter with a `TIMESTAMPTZ` was right, and now needs the cast. The command has no types to tell that by.
+
+## The test
+
+`check/bugs/Y24_parameter_loses_its_offset.py`, which shows the bug without the fix. `TestAValueIsRefusedWhereItWouldLoseItsMeaning` has more forms.

@@ -1,7 +1,7 @@
 # Z7: An open Postgres connection uses an old macro, with no fault
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Sites lie 300 ms apart. `CREATE OR REPLACE MACRO` has ended at the site of the l
 
 Cause: `session.localQuery` in pgwire/query.go asks for a current catalog only once (`caughtUp`). Fix: P5's, for every query that may call a macro. To report the failure of `catchUp` would mend P5 and not this.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Z7_open_connection_uses_an_old_macro_with_no_fault.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+That of [P5](P5.md).
+
+## What it cost
+
+See P5.
+
+## The test
+
+`check/bugs/Z7_open_connection_uses_an_old_macro_with_no_fault.py`, which shows the bug without the fix.

@@ -16,10 +16,14 @@ var (
 // BindText replaces each $name with a value that a user has typed, and so has no type.
 // A value is text if it is in single quotes or is not written as a number.
 func BindText(sql string, values map[string]string) (string, error) {
+	if name := ParameterAfterIn(sql); name != "" {
+		return "", fmt.Errorf("IN takes no parameter as its list; write = ANY(%s::VARCHAR[]), or <> ALL(%[1]s::VARCHAR[]) for NOT IN, with the type of its elements", name)
+	}
 	var bound strings.Builder
+	rest := sql
 	for k, token := range tokens(sql) {
-		if k == parameter {
-			value, err := typed(token[1:], values)
+		if rest = rest[len(token):]; k == parameter {
+			value, err := typed(token[1:], values, rest)
 			if err != nil {
 				return "", err
 			}
@@ -32,8 +36,38 @@ func BindText(sql string, values map[string]string) (string, error) {
 	return KeepSpaces(bound.String()), nil
 }
 
-// typed is the literal for a parameter's value.
-func typed(name string, values map[string]string) (string, error) {
+// ParameterAfterIn finds the $x of k IN $x. Values are bound in brackets, which IN would take for a list of one.
+// The IN of position(a IN $x) and of [a FOR a IN $x] takes any expression.
+func ParameterAfterIn(sql string) string {
+	var previous string
+	open := []string{""} // what each open bracket is: "(", "[", or "any" until the IN of those two forms
+	for k, token := range tokens(sql) {
+		if k == blank {
+			continue
+		}
+		inside := &open[len(open)-1]
+		if previous == "in" && *inside == "any" {
+			*inside = "("
+		} else if previous == "in" && k == parameter {
+			return token
+		}
+		switch token = Fold(token); {
+		case token == "for" && *inside == "[":
+			*inside = "any"
+		case token == "(" && previous == "position":
+			open = append(open, "any")
+		case token == "(" || token == "[":
+			open = append(open, token)
+		case (token == ")" || token == "]") && len(open) > 1:
+			open = open[:len(open)-1]
+		}
+		previous = token
+	}
+	return ""
+}
+
+// typed is the literal for a parameter's value. The SQL after the parameter may begin with a cast.
+func typed(name string, values map[string]string, after string) (string, error) {
 	switch value, given := values[name]; {
 	case !given:
 		return "", fmt.Errorf("the SQL uses $%s; pass --param %[1]s=VALUE", name)
@@ -45,9 +79,24 @@ func typed(name string, values map[string]string) (string, error) {
 		return "", fmt.Errorf(`$%s is %q, which may be a number or text; write a number without leading zeros, spaces or underscores, and text as --param "%[1]s='VALUE'"`, name, value)
 	case isNestedFraction(value):
 		return "", fmt.Errorf(`$%s is %.80q, whose numbers DuckDB could round if it read a list or a struct; pass each by itself, as in [$a, $b], or pass text as --param "%[1]s='VALUE'"`, name, value)
+	case hasOtherZone(value) && !zonedCast.MatchString(after):
+		return "", fmt.Errorf(`$%s is %q, and DuckDB would drop what follows that time beside a TIMESTAMP or a DATE; write $%[1]s::TIMESTAMPTZ in the SQL, `+
+			`or pass the time alone on a 24-hour clock, or pass text as --param "%[1]s='VALUE'"`, name, value)
 	default:
 		return Guess(value), nil
 	}
+}
+
+var (
+	afterTime = regexp.MustCompile(`^\s*\d{4,}[-/]\d\d?[-/]\d\d?[ T]+\d\d?:[\d:.]+\s*(\S*)\s*$`)
+	noShift   = regexp.MustCompile(`(?i)^(Z|(Etc/)?(UTC|GMT)|[+-][0:]+)?$`)
+	zonedCast = regexp.MustCompile(`(?i)^\s*(::|AS\s)\s*(TIMESTAMPTZ|TIMESTAMP\s+WITH\s)`)
+)
+
+// hasOtherZone reports whether a value is a time with an offset, a zone other than UTC, or another word such as PM.
+func hasOtherZone(value string) bool {
+	found := afterTime.FindStringSubmatch(value)
+	return found != nil && !noShift.MatchString(found[1])
 }
 
 // isNestedFraction reports whether a value is written as a list, a struct or a map, and has a roundable element.

@@ -27,6 +27,20 @@ func TestTypedValuesTakeTheTypeThatTheirUserMeans(t *testing.T) {
 	}
 }
 
+func TestAValueIsRefusedWhereItWouldLoseItsMeaning(t *testing.T) {
+	values := map[string]string{"l": "[a, b]", "osaka": "2027-01-05T00:00:00+09:00", "utc": "2027-01-05T00:00:00+00:00", "late": "2027-01-05 03:00:00 PM"}
+	for sql, isRefused := range map[string]bool{
+		"k IN $l": true, "k NOT in /* all */ $l": true, "[k IN $l]": true, "[x FOR x IN l IF x IN $l]": true, "position(if(k IN $l, a, b) IN c)": true,
+		"k IN ($l)": false, "position('a' IN $l)": false, "[x FOR x IN $l::VARCHAR[]]": false, "k = ANY($l::VARCHAR[])": false,
+		"ts >= $osaka": true, "ts >= $osaka::TIMESTAMP": true, "ts >= $osaka::TIMESTAMP WITHOUT TIME ZONE": true, "ts >= $late": true,
+		"ts >= $osaka::timestamptz": false, "CAST($osaka AS TIMESTAMP WITH TIME ZONE)": false, "ts >= $utc": false,
+	} {
+		if got, err := BindText(sql, values); (err != nil) != isRefused {
+			t.Errorf("%s gives %q, %v", sql, got, err)
+		}
+	}
+}
+
 // As text, each of these would be rounded to the type of whatever it is compared with.
 func TestAValueWithAFractionIsANumberOrIsRefused(t *testing.T) {
 	for want, values := range map[string][]string{

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/lane"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/pgwire/value"
@@ -30,7 +31,8 @@ func parseCopy(p *parser) command {
 	if p.take("binary") {
 		f.format = "binary"
 	}
-	query := queryCommand(p.copySource())
+	source := p.copySource()
+	query := queryCommand(source)
 	if p.take("from") {
 		p.fail(unsupported, "COPY ... FROM is not supported; add rows with `braid load`, at the site where they are to lie")
 	}
@@ -54,14 +56,42 @@ func parseCopy(p *parser) command {
 		p.fail(badSetting, "COPY needs one byte each for DELIMITER, QUOTE and ESCAPE, and a delimiter that cannot be taken for part of a value")
 	}
 	return command{query: query.query, run: func(s *session, ctx context.Context) (*result, error) {
+		told, err := s.descriptionFor(ctx, source, f)
+		if err != nil {
+			return nil, err
+		}
 		r, err := query.run(s, ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer r.rows.close()
+		if told != nil {
+			if err := s.checkColumns(ctx, told, query, r.rows.columns); err != nil {
+				return nil, err
+			}
+		}
 		sent, err := s.copyOut(ctx, r.rows, f)
 		return &result{tag: fmt.Sprint("COPY ", sent)}, err
 	}}
+}
+
+// descriptionFor gives the description by which a client will read a binary COPY, which carries no types. That is the
+// session's last one if it is of this query, or else the one that the client would just have got on another connection.
+func (s *session) descriptionFor(ctx context.Context, query string, f copyFormat) (told *statement, err error) {
+	if f.format != "binary" {
+		return nil, nil
+	}
+	if s.described != nil && sqltext.OneLine(s.described.sql) == sqltext.OneLine(query) {
+		return s.described, nil
+	}
+	told = &statement{sql: query, foretold: true}
+	if err := told.countParameters(); err != nil {
+		return nil, err
+	}
+	if told.columns, err = s.infer(ctx, told, queryCommand(query)); isUsers(err) { // as for a table that has yet to be loaded
+		return nil, nil
+	}
+	return told, err
 }
 
 // copySource reads a query in brackets, or a table and perhaps its columns.
@@ -150,9 +180,10 @@ func (s *session) copyOut(ctx context.Context, rows *rows, f copyFormat) (int64,
 		w.send(&pgproto3.CopyData{Data: append(names[:len(names)-1], '\n')})
 	}
 	sent, err := rows.take(ctx, all, func(b *lane.Block, row int) error {
-		start := w.begin('d')
-		w.out, head = appendRow(append(w.out, head...), b, row), ""
-		return w.end(start)
+		return w.sendRow('d', func(out []byte) ([]byte, error) {
+			out, head = append(out, head...), ""
+			return appendRow(out, b, row)
+		})
 	})
 	if err != nil {
 		return sent, err
@@ -165,13 +196,13 @@ func (s *session) copyOut(ctx context.Context, rows *rows, f copyFormat) (int64,
 }
 
 // textRows gives the function that appends one line of text or CSV.
-func (f copyFormat) textRows(columns []value.Column, encoder *value.Encoder) func([]byte, *lane.Block, int) []byte {
+func (f copyFormat) textRows(columns []value.Column, encoder *value.Encoder) func([]byte, *lane.Block, int) ([]byte, error) {
 	forced := make([]bool, len(columns))
 	for i, c := range columns {
 		forced[i] = slices.ContainsFunc(f.quoted, func(name string) bool { return name == "*" || strings.EqualFold(name, c.Name) })
 	}
 	var text []byte
-	return func(out []byte, b *lane.Block, row int) []byte {
+	return func(out []byte, b *lane.Block, row int) ([]byte, error) {
 		for i := range columns {
 			var isNull bool
 			if text, isNull = encoder.Value(text[:0], b, row, i); isNull {
@@ -182,7 +213,7 @@ func (f copyFormat) textRows(columns []value.Column, encoder *value.Encoder) fun
 			out = append(out, f.delimiter[0])
 		}
 		out[len(out)-1] = '\n'
-		return out
+		return out, nil
 	}
 }
 

@@ -24,11 +24,12 @@ func withDuckLiterals(sql string) (string, error) {
 	var out strings.Builder
 	copied := 0
 	for p := newParser(sql); !p.done(); {
-		words := p.words
-		literal := blobLiteral(p)
-		if literal == "" {
+		words, literal := p.words, ""
+		for _, read := range []func(*parser) string{blobLiteral, timeLiteral, arrayLiteral} {
 			p.words = words
-			literal = timeLiteral(p)
+			if literal = read(p); literal != "" {
+				break
+			}
 		}
 		if literal == "" {
 			p.words = words[1:]
@@ -47,6 +48,24 @@ func blobLiteral(p *parser) string {
 	text, _ := p.text()
 	if digits, isHex := strings.CutPrefix(text, `\x`); isHex && p.take(": : bytea") {
 		return "from_hex(" + sqltext.Quote(digits) + ")"
+	}
+	return ""
+}
+
+var arrayCast = regexp.MustCompile(`^(?i)::\s*[\w.]+( precision| varying)?(\([\d, ]*\))?\s*\[\s*\]`)
+
+// arrayLiteral reads a string such as '{a,b}' inside ANY or ALL, or before a cast to an array. psycopg2 writes an empty list so.
+func arrayLiteral(p *parser) string {
+	opening, literal := "", sqltext.Quote
+	if first := p.words[0].text; p.take("any (", "all (") {
+		opening, literal = first+"(", sqltext.Guess
+	}
+	text, isText := p.text()
+	if !isText || p.done() || opening != "" && p.words[0].text != ")" || opening == "" && !arrayCast.MatchString(p.sql[p.words[0].offset:]) {
+		return ""
+	}
+	if list, err := value.List(text, literal); err == nil {
+		return opening + "(" + list + ")"
 	}
 	return ""
 }

@@ -38,6 +38,7 @@ func withNumericWidths(sql string) (string, error) {
 			continue
 		}
 		if isName(w.text) && numericName.MatchString(w.text) && next != "(" {
+			use := read.useOfCast(words[i+1:])
 			scale, known := read.foldOperand()
 			if nested.depth > 0 && (next == "," || next == ")" || next == "[") { // otherwise it is a field's name
 				scale, known = nested.scale, nested.known
@@ -45,7 +46,9 @@ func withNumericWidths(sql string) (string, error) {
 			if !known {
 				return sql, errorf(unsupported, "a cast to numeric would round a computed fraction to three places; state a width, as in numeric(38, 10), or cast to double precision")
 			}
-			if scale = max(scale, placesOf(unquoted(next))); scale > places { // as in numeric '0.2514'
+			if scale = max(scale, use.places, placesOf(unquoted(next))); use.divides { // the last is for numeric '0.2514'
+				types, forms = append(types, w), append(forms, "DOUBLE")
+			} else if scale > places {
 				types, forms = append(types, w), append(forms, fmt.Sprintf("DECIMAL(%d,%d)", min(maxDigits, wholeDigits+scale), scale))
 			}
 		}

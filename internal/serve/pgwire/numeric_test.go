@@ -66,13 +66,25 @@ func TestWhatOnlyLooksLikeAConditionIsNotRoundedByACastToNumeric(t *testing.T) {
 
 func TestTheCastsToNumericThatReportsCommonlyHaveAreLeftAlone(t *testing.T) {
 	for _, items := range []string{
-		"round(percentile_cont(0.95) WITHIN GROUP (ORDER BY kg)::numeric, 2)", "CAST(percentile_disc(0.5) WITHIN GROUP (ORDER BY kg DESC) AS numeric)",
-		"round(avg(kg)::numeric, 2)", "0.5 * sum(kg) OVER (PARTITION BY a, b * 0.5 ORDER BY c RANGE 0.5 PRECEDING)::numeric", "0.5, t.kg::numeric / 2.5", "(count(*) / 2)::numeric",
+		"percentile_cont(0.95) WITHIN GROUP (ORDER BY kg)::numeric", "CAST(percentile_disc(0.5) WITHIN GROUP (ORDER BY kg DESC) AS numeric)",
+		"avg(kg)::numeric", "0.5 * sum(kg) OVER (PARTITION BY a, b * 0.5 ORDER BY c RANGE 0.5 PRECEDING)::numeric", "0.5, t.kg::numeric * 2.5", "(count(*) / 2)::numeric",
 		"CASE WHEN a > 0.5 THEN b::numeric ELSE 0.5 END", "a > 0.5 AND b::numeric > 0.5 OR NOT c::numeric BETWEEN 0.5 AND d::numeric", "((s).a / 100)::numeric",
 		"(j ->> 'a')::numeric", "extract(epoch FROM b - a)::numeric", "sum((rate > '0.25'::double)::int)::numeric", "count(*) FILTER (WHERE a IS NULL AND b::float > 0.5)::numeric",
 		"sum(CASE WHEN a IN (1) AND b::float > 0.5 THEN 1 END)::numeric", "0.5 AS a FROM t WHERE b::numeric > 0.5 GROUP BY c::numeric HAVING d::numeric > 0.5 ORDER BY e::numeric",
 	} {
 		if got, err := withNumericWidths("SELECT " + items); got != "SELECT "+items || err != nil {
+			t.Errorf("%s became %s, %v", items, got, err)
+		}
+	}
+}
+
+func TestACastWhoseTypeNobodySeesKeepsMorePlaces(t *testing.T) {
+	for items, typ := range map[string]string{
+		"round(percentile_cont(0.95) WITHIN GROUP (ORDER BY kg)::numeric, 2)": "DECIMAL(24,9)", "round(avg(kg)::numeric, 2)": "DECIMAL(24,9)",
+		"round(CAST(kg AS numeric))": "DECIMAL(22,7)", "0.5, t.kg::numeric / 2.5": "DOUBLE", "a / CAST(nullif(b, 0) AS numeric)": "DOUBLE",
+		"a // b::numeric": "numeric", "a / b::numeric::int": "numeric", "a / numeric": "numeric",
+	} {
+		if got, err := withNumericWidths("SELECT " + items); got != "SELECT "+strings.Replace(items, "numeric", typ, 1) || err != nil {
 			t.Errorf("%s became %s, %v", items, got, err)
 		}
 	}

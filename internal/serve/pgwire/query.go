@@ -102,6 +102,7 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	case !mayCallMacro(err):
 		return nil, err
 	}
+	s.caughtUp = false // no job will check that the macros are the newest
 	expanded, failure := s.localQuery(ctx, sql, catalog.Reads{Source: catalog.Tables})
 	if failure == nil {
 		failure = s.refuseRounding(ctx, expanded.SQL)

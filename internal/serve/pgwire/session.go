@@ -24,6 +24,7 @@ type session struct {
 	decoder     value.Decoder
 
 	statements map[string]*statement
+	described  *statement         // the last one whose columns the client asked for
 	portals    map[string]*portal // cursors too
 	// settings are those in force, defaults those that the connection began with, and reported those that the client was last told.
 	settings, defaults, reported settings
@@ -323,7 +324,11 @@ func (s *session) execute(ctx context.Context, p *portal, most int64) error {
 	}
 	// A client that has not asked for this portal's columns reads the rows by those that it was told before.
 	if st := p.statement; !p.described && st != nil && st.columns != nil {
-		if err := s.checkColumns(ctx, st, r.rows.columns); err != nil {
+		unbound, err := parseCommand(st.sql)
+		if err != nil {
+			return err
+		}
+		if err := s.checkColumns(ctx, st, unbound, r.rows.columns); err != nil {
 			return err
 		}
 		p.described = true
@@ -333,9 +338,7 @@ func (s *session) execute(ctx context.Context, p *portal, most int64) error {
 	}
 	encoder := value.NewEncoder(r.rows.columns, func(i int) bool { return isBinary(p.formats, i) }, s.settings.location())
 	sent, err := r.rows.take(ctx, most, func(b *lane.Block, row int) error {
-		start := s.wire.begin('D')
-		s.wire.out = encoder.Row(s.wire.out, b, row)
-		return s.wire.end(start)
+		return s.wire.sendRow('D', func(out []byte) ([]byte, error) { return encoder.Row(out, b, row) })
 	})
 	if r.left -= sent; err != nil {
 		return err

@@ -58,15 +58,7 @@ func (s *session) parse(m *pgproto3.Parse) error {
 	if err := s.account(); err != nil && m.Name != "" {
 		return err
 	}
-	_, err := sqltext.Bind(st.sql, func(name string) (string, error) {
-		n, err := strconv.Atoi(name)
-		if err != nil || n < 1 || n > maxParameters {
-			return "", errorf(badSyntax, "$%s is not a parameter; number them from $1", name)
-		}
-		st.declared = append(st.declared, make([]uint32, max(0, n-len(st.declared)))...)
-		return "", nil
-	})
-	if err != nil {
+	if err := st.countParameters(); err != nil {
 		return err
 	}
 	for i, oid := range st.declared {
@@ -79,6 +71,22 @@ func (s *session) parse(m *pgproto3.Parse) error {
 	s.statements[m.Name] = st
 	s.wire.send(&pgproto3.ParseComplete{})
 	return nil
+}
+
+// countParameters gives each of them a place in declared.
+func (st *statement) countParameters() error {
+	if name := sqltext.ParameterAfterIn(st.sql); name != "" {
+		return errorf(badSyntax, "IN takes no parameter as its list; write = ANY(%s), or <> ALL(%[1]s) for NOT IN", name)
+	}
+	_, err := sqltext.Bind(st.sql, func(name string) (string, error) {
+		n, err := strconv.Atoi(name)
+		if err != nil || n < 1 || n > maxParameters {
+			return "", errorf(badSyntax, "$%s is not a parameter; number them from $1", name)
+		}
+		st.declared = append(st.declared, make([]uint32, max(0, n-len(st.declared)))...)
+		return "", nil
+	})
+	return err
 }
 
 func (s *session) statement(name string) (*statement, error) {
@@ -124,7 +132,7 @@ func (s *session) describeStatement(ctx context.Context, name string) error {
 		oids[i] = st.kind(i).OID()
 	}
 	if s.wire.send(&pgproto3.ParameterDescription{ParameterOIDs: oids}); c.givesRows {
-		st.columns, st.foretold = columns, true
+		st.columns, st.foretold, s.described = columns, true, st
 		s.wire.send(rowDescription(columns, nil))
 	} else {
 		s.wire.send(&pgproto3.NoData{})
@@ -136,16 +144,12 @@ func (s *session) describeStatement(ctx context.Context, name string) error {
 //
 // A name or a width may differ harmlessly, since that of an expression can have a parameter's value in it. A new
 // description has no values, so it tells the two apart: it agrees with the run on a column that a table gives.
-func (s *session) checkColumns(ctx context.Context, st *statement, run []value.Column) error {
+func (s *session) checkColumns(ctx context.Context, st *statement, c command, run []value.Column) error {
 	if slices.Equal(st.columns, run) {
 		return nil
 	}
 	if !slices.EqualFunc(st.columns, run, func(a, b value.Column) bool { return a.Kind == b.Kind }) {
 		return errChangedColumns
-	}
-	c, err := parseCommand(st.sql)
-	if err != nil {
-		return err
 	}
 	now, err := s.infer(ctx, st, c)
 	if err != nil {

@@ -62,14 +62,15 @@ func (w *wire) send(message pgproto3.BackendMessage) {
 	}
 }
 
-// begin starts a message whose body the caller appends to out. End must follow, with what this returns.
-func (w *wire) begin(kind byte) (start int) {
-	w.out = append(w.out, kind, 0, 0, 0, 0)
-	return len(w.out) - 4
-}
-
-func (w *wire) end(start int) error {
-	binary.BigEndian.PutUint32(w.out[start:], uint32(len(w.out)-start))
+// sendRow sends a message whose body is appended straight to the buffer, or nothing if that fails.
+func (w *wire) sendRow(kind byte, appendBody func([]byte) ([]byte, error)) error {
+	start := len(w.out) + 1
+	out, err := appendBody(append(w.out, kind, 0, 0, 0, 0))
+	if err != nil {
+		return errorf(badCharacter, "%v", err)
+	}
+	binary.BigEndian.PutUint32(out[start:], uint32(len(out)-start))
+	w.out = out
 	return w.flushIfFull()
 }
 
@@ -112,6 +113,7 @@ const (
 	protocolError   = "08P01"
 	unsupported     = "0A000"
 	badData         = "22000"
+	badCharacter    = "22021"
 	badSetting      = "22023"
 	inTransaction   = "25001"
 	readOnly        = "25006"

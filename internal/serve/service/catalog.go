@@ -24,11 +24,11 @@ const cachedOutputs = 20_000
 // Catalog lists what a query can read. It asks only the nearest voter, because a BI tool
 // asks dozens of times for one page, and a round trip to the ledger's leader may take 200 ms.
 func (s *Service) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.CatalogResponse, error) {
+	if req.Sql != "" {
+		return s.lookUp(ctx, ledger.Spec{SQL: req.Sql, SearchPath: req.SearchPath}, req.Current)
+	}
 	if req.Current {
 		catchUp(ctx, s.Ledger)
-	}
-	if req.Sql != "" {
-		return s.lookUp(ctx, ledger.Spec{SQL: req.Sql, SearchPath: req.SearchPath})
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
@@ -176,8 +176,17 @@ func (s *Service) outputRelation(ctx context.Context, name string, id ledger.Job
 }
 
 // lookUp finds a query's tables as its submission would. The query may have parameters.
-func (s *Service) lookUp(ctx context.Context, spec ledger.Spec) (*api.CatalogResponse, error) {
-	query, err := withPreparer(ctx, s, &spec, func(p *preparer) (prepared, error) {
+// Values are computed from the macros that it writes out, so an answer that must be current never comes from a voter that is behind.
+func (s *Service) lookUp(ctx context.Context, spec ledger.Spec, current bool) (_ *api.CatalogResponse, err error) {
+	from := s.Ledger.Local()
+	if current {
+		limited, cancel := patiently(ctx)
+		defer cancel()
+		if from, err = ledger.CaughtUp(limited, s.Ledger); err != nil {
+			return nil, err
+		}
+	}
+	query, err := withPreparer(ctx, s, from, &spec, func(p *preparer) (prepared, error) {
 		if err := expandStatement(ctx, p, &spec); err != nil {
 			return prepared{}, err
 		}

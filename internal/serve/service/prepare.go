@@ -49,7 +49,7 @@ type preparer struct {
 
 // prepare checks a job's query. A new job's spec is given what the query's names stand for, and one that has been recorded keeps that.
 func (s *Service) prepare(ctx context.Context, spec *ledger.Spec, isNew bool) (prepared, error) {
-	return withPreparer(ctx, s, spec, func(p *preparer) (prepared, error) {
+	return withPreparer(ctx, s, s.Ledger.Local(), spec, func(p *preparer) (prepared, error) {
 		if isNew {
 			if err := expandStatement(ctx, p, spec); err != nil {
 				return prepared{}, err
@@ -61,12 +61,12 @@ func (s *Service) prepare(ctx context.Context, spec *ledger.Spec, isNew bool) (p
 
 // withPreparer takes a step by what the nearest voter knows. If the step is refused it is taken again by
 // what the leader knows, since a column or a definition may be newer than that voter.
-func withPreparer(ctx context.Context, s *Service, spec *ledger.Spec, step func(*preparer) (prepared, error)) (prepared, error) {
+func withPreparer(ctx context.Context, s *Service, nearest *ledger.Ledger, spec *ledger.Spec, step func(*preparer) (prepared, error)) (prepared, error) {
 	if err := checkLength(spec.SQL); err != nil {
 		return prepared{}, err
 	}
 	given := *spec
-	query, err := step(&preparer{s, s.Ledger.Local(), maxForesight})
+	query, err := step(&preparer{s, nearest, maxForesight})
 	if isRefusal(err) && len(query.tables)+len(spec.Consulted) > 0 && !errors.As(err, new(*plan.Breakdown)) && ctx.Err() == nil {
 		*spec = given
 		return step(&preparer{s, s.Ledger, maxForesight})

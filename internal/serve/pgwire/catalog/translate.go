@@ -17,8 +17,9 @@ var (
 	keywords = syntax.Set("current_user session_user current_role user current_schema current_catalog")
 	// synonyms gives DuckDB's names for functions that take any number of arguments, which a macro cannot.
 	synonyms = map[string]string{"json_build_object": "json_object", "json_build_array": "json_array"}
-	// patterns gives the meaning of OPERATOR(pg_catalog.~) and its like.
+	// patterns gives the meaning of OPERATOR(pg_catalog.~) and its like. LIKE is ~~, and only Postgres's has an escape by default.
 	patterns = map[string]string{
+		"~~": `a LIKE b ESCAPE '\'`, "!~~": `a NOT LIKE b ESCAPE '\'`, "~~*": `a ILIKE b ESCAPE '\'`, "!~~*": `a NOT ILIKE b ESCAPE '\'`,
 		"~": "regexp_matches(a, b)", "!~": "NOT regexp_matches(a, b)", "~*": "regexp_matches(a, b, 'i')", "!~*": "NOT regexp_matches(a, b, 'i')",
 	}
 	// typeNames gives DuckDB's types for those of Postgres that it lacks.
@@ -253,17 +254,11 @@ func (d *database) translateArray(n syntax.Node) error {
 	if !strings.HasPrefix(constant(n), "{") {
 		return nil
 	}
-	elements, err := value.SplitArray([]byte(constant(n)))
+	literal, err := value.List(constant(n), sqltext.Guess)
 	if err != nil {
 		return refuse("%.80q: %v", constant(n), err)
 	}
-	literals := make([]string, len(elements))
-	for i, element := range elements {
-		if literals[i] = sqltext.Guess(string(element)); element == nil {
-			literals[i] = "NULL"
-		}
-	}
-	list, err := parseExpression(d.Query, "["+strings.Join(literals, ", ")+"]")
+	list, err := parseExpression(d.Query, literal)
 	if err == nil {
 		become(n, list)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math"
 	"strconv"
 	"time"
@@ -53,8 +54,8 @@ func NewEncoder(columns []Column, isBinary func(int) bool, zone *time.Location) 
 }
 
 // Row appends the count of values, and each with its length. That is both the body of a
-// DataRow message and a row of a binary COPY.
-func (e *Encoder) Row(out []byte, b *lane.Block, row int) []byte {
+// DataRow message and a row of a binary COPY. A value in text may have no NUL, since psql and others would end it there.
+func (e *Encoder) Row(out []byte, b *lane.Block, row int) ([]byte, error) {
 	out = network.AppendUint16(out, uint16(len(e.columns)))
 	for column := range e.columns {
 		start := len(out)
@@ -63,8 +64,12 @@ func (e *Encoder) Row(out []byte, b *lane.Block, row int) []byte {
 		if out, isNull = e.Value(out, b, row, column); !isNull {
 			network.PutUint32(out[start:], uint32(len(out)-start-4))
 		}
+		if c := &e.columns[column]; !c.isBinary && bytes.IndexByte(out[start+4:], 0) >= 0 {
+			return nil, fmt.Errorf("a value of the column %s has a NUL, which Postgres's text cannot hold; "+
+				"select replace(..., chr(0), '') or encode(...), or ask for binary results", c.Name)
+		}
 	}
-	return out
+	return out, nil
 }
 
 // Value appends one value, unless it is NULL.

@@ -18,9 +18,13 @@ var (
 	// withOffset is a date, a time or both, and an offset from UTC. JDBC sends all of these
 	// so, without a type, and counts on the server to ignore the offset where the type has none.
 	withOffset = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d|(?:\d{4,}-\d\d-\d\d[ T])?\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})$`)
-	decimal    = regexp.MustCompile(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
-	fraction   = regexp.MustCompile(`^\s*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?\d{1,3})?|\d[\d_]*[eE][+-]?\d{1,3})\s*$`)
-	hexBytes   = regexp.MustCompile(`^\\x([[:xdigit:]]{2})*$`)
+	// withEra is any of those that has a date, with BC after its date or at its end.
+	withEra  = regexp.MustCompile(`^(?i)(\d{4,}-\d\d-\d\d)(.*) BC(.*)$`)
+	onlyDate = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d) ?(Z|[+-][\d:]+)$`)
+	halfDay  = regexp.MustCompile(`(?i)\d:\d\d(\.\d+)? ?[AP]M$`)
+	decimal  = regexp.MustCompile(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
+	fraction = regexp.MustCompile(`^\s*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?\d{1,3})?|\d[\d_]*[eE][+-]?\d{1,3})\s*$`)
+	hexBytes = regexp.MustCompile(`^\\x([[:xdigit:]]{2})*$`)
 )
 
 // MayChange reports whether DuckDB, unlike Postgres, might change a string's value as it converts it to
@@ -82,7 +86,7 @@ func Scale(text string) int {
 // NeedsType reports whether DuckDB might read a text of no stated type otherwise than Postgres.
 // Any other can be left as a string, which takes whatever type the query needs; but see MayChange.
 func NeedsType(text []byte) bool {
-	return len(text) > 1 && (text[0] == '{' || text[0] == '\\') || withOffset.Match(text)
+	return len(text) > 1 && (text[0] == '{' || text[0] == '\\') || withOffset.Match(text) || withEra.Match(text) || halfDay.Match(text)
 }
 
 // SQL is the DuckDB type of the literals of a kind.
@@ -176,13 +180,37 @@ func (d *Decoder) scalar(t *Type, value []byte, isBinary bool) (_ string, err er
 			return "", errors.New(`write a bytea in hex, as in \x00ff`)
 		}
 		return "encode(" + sqltext.Quote(text) + ")", nil
-	case pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID:
-		text = withOffset.ReplaceAllString(text, "$1")
+	case pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
+		if text, err = duckTime(text, t.OID == pgtype.TimestamptzOID); err != nil {
+			return "", err
+		}
+	case pgtype.IntervalOID: // Postgres shows the sign of a part that follows a negative one
+		text = strings.ReplaceAll(text, " +", " ")
 	}
 	if k.IsText() {
 		return sqltext.Quote(text), nil
 	}
 	return sqltext.Quote(text) + "::" + k.SQL(), nil
+}
+
+// duckTime spells one of Postgres's dates or times for DuckDB, which takes any word after a time for a zone that it may ignore.
+func duckTime(text string, hasZone bool) (string, error) {
+	if halfDay.MatchString(text) {
+		return "", errors.New("write the time on a 24-hour clock")
+	}
+	era := withEra.FindStringSubmatch(text)
+	if era != nil {
+		text = era[1] + era[2] + era[3]
+	}
+	if hasZone {
+		text = onlyDate.ReplaceAllString(text, "$1 00:00:00$2")
+	} else {
+		text = withOffset.ReplaceAllString(text, "$1")
+	}
+	if era != nil {
+		text = era[1] + " (BC)" + text[len(era[1]):]
+	}
+	return text, nil
 }
 
 // isWhole is false for a number that has a fraction. Text that is no number is left for DuckDB to refuse.
@@ -244,6 +272,18 @@ var (
 	arrayElement = regexp.MustCompile(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^"\\{},\s](?:[^"\\{},]*[^"\\{},\s])?))\s*([,}])`)
 	escaped      = regexp.MustCompile(`(?s)\\(.)`)
 )
+
+// List writes an array in Postgres's text as a list of DuckDB's, given the literal for each element's text.
+func List(text string, literal func(string) string) (string, error) {
+	elements, err := SplitArray([]byte(text))
+	literals := make([]string, len(elements))
+	for i, element := range elements {
+		if literals[i] = literal(string(element)); element == nil {
+			literals[i] = "NULL"
+		}
+	}
+	return "[" + strings.Join(literals, ", ") + "]", err
+}
 
 // SplitArray gives the elements of an array in Postgres's text, such as {1,"a b",NULL}. NULL is nil.
 func SplitArray(text []byte) (elements [][]byte, err error) {
