@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/base/drift"
 	"braid/internal/base/fileformat"
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
@@ -48,7 +49,7 @@ func (v *Conversion) declares(column string) bool {
 // forgives reports whether values that a folder gives a column may change as a declared type allows. The fields of a date or
 // a time are usually padded, as in hour=07, and mean the same number either way. A postcode does not.
 func (v *Conversion) forgives(column piece.Column) bool {
-	return v.declares(column.Name) || timeField.MatchString(column.Name) && integerType.MatchString(column.Type)
+	return v.declares(column.Name) || partition.IsTimeField(column.Name) && integerType.MatchString(column.Type)
 }
 
 // A Converted is one split, not yet stored.

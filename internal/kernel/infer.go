@@ -234,7 +234,7 @@ func (c clerk) infer(all *inference) (_ *Inference, err error) {
 		}
 	}
 	widenFloats(result.Columns, all.Found)
-	if err := c.partitionColumns(all.Sources, &result); err != nil {
+	if err := partitionColumns(all.Sources, &result); err != nil {
 		return nil, err
 	}
 	for _, column := range result.Partitions {

@@ -1,136 +1,144 @@
 package kernel
 
+// This file gives the columns of a file's folders their types and values. DuckDB's hive_partitioning is never used for that: it
+// takes every folder of a path that is named column=value, even one above the table's, and its types depend on a value's escapes.
+
 import (
+	"cmp"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
 )
 
-// readPartitions is a query with a row for each partition. It reads made-up
-// files in folders of those names, so that types and escapes are DuckDB's own.
-func (c clerk) readPartitions(partitions []string, options string) (string, error) {
-	var paths []string
-	for _, partition := range partitions {
-		if !filepath.IsLocal(partition) {
-			return "", errorf(Input, "%q is no partition; keep all of a table's files in folders named column=value, or none", partition)
+// foldersOf reads a source's partition.
+func foldersOf(source Source, types partition.Types) (partition.Partition, error) {
+	p := types.Parse(source.Partition)
+	for i, term := range p {
+		if _, repeated := p[:i].Term(term.Column); repeated || term.Column == "" || strings.Count(term.Spelled, "=") != 1 {
+			return nil, errorf(Input, "%s: the folders %s do not each give one column a value; rename or move them", source.Path, source.Partition)
+		} else if !utf8.ValidString(term.Text()) {
+			return nil, errorf(Input, "%s: the value in the folder %q is not UTF-8; rename or move it", source.Path, term.Spelled)
 		}
-		// DuckDB would take a backslash for the end of the folder's name.
-		path := filepath.Join(c.dir, strings.ReplaceAll(partition, `\`, "%5C"), "row.csv")
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-			return "", err
-		}
-		if err := os.WriteFile(path, []byte("1\n"), 0o600); err != nil {
-			return "", err
-		}
-		paths = append(paths, path)
 	}
-	return fmt.Sprintf("SELECT * EXCLUDE (braid_row) FROM read_csv(%s, columns = {braid_row: 'INT'}, auto_detect = false, hive_partitioning = true%s)",
-		sqltext.List(literally(paths)), options), nil
+	return p, nil
 }
 
-func (c clerk) partitionColumns(sources []Source, into *Inference) error {
-	partitions := map[string]bool{}
-	for _, source := range sources {
-		partitions[source.Partition] = true
+// partitionColumns lists the columns in the order of their names, as DuckDB does.
+func partitionColumns(sources []Source, into *Inference) error {
+	examples, terms := map[string]Source{}, map[string][]partition.Term{}
+	for _, source := range slices.Backward(sources) {
+		examples[source.Partition] = source
 	}
-	if len(partitions) == 1 && partitions[""] {
-		return nil
-	}
-	query, err := c.readPartitions(slices.Sorted(maps.Keys(partitions)), "")
-	if err != nil {
-		return err
-	}
-	if into.Partitions, err = c.describe(query); err != nil {
-		complaint, _, _ := strings.Cut(err.Error(), "\n")
-		return errorf(Input, "%s; give every file's folders the same columns", strings.ReplaceAll(complaint, c.dir+"/", ""))
-	}
-	return c.retype(into, slices.Sorted(maps.Keys(partitions)))
-}
-
-// retype corrects the types that DuckDB gives to folders. It calls a column VARCHAR if it is NULL in all the partitions, or is a
-// padded field of a time, as in hour=07. Numbers that came later would then be text, and would be numbers had they come first.
-// It also calls a time with a zone a TIMESTAMP.
-func (c clerk) retype(found *Inference, partitions []string) error {
-	columns := found.Partitions
-	query, err := c.readPartitions(partitions, ", hive_types_autocast = false")
-	if err != nil {
-		return err
-	}
-	rows, err := c.db.Script(`SELECT CASE WHEN count(COLUMNS(*)) = 0 THEN 'null' WHEN bool_and(COLUMNS(*) ILIKE 'null') THEN 'word'
-		WHEN bool_and(COLUMNS(*) SIMILAR TO '\d{1,18}|(?i:null)') THEN 'digits'
-		WHEN bool_or(COLUMNS(*) SIMILAR TO '.*:[\d.]+(Z| UTC|[+-][\d:]+)') THEN 'zoned' ELSE 'other' END FROM (` + query + ")")
-	for i, values := range slices.Concat(rows...) {
+	var first partition.Partition
+	for i, name := range slices.Sorted(maps.Keys(examples)) {
+		p, err := foldersOf(examples[name], nil)
 		switch {
-		case values == "null":
-			columns[i].Type = textfile.NoType
-		case values == "word":
-			columns[i].Type, found.OnlyNullWord = textfile.NoType, append(found.OnlyNullWord, columns[i].Name)
-		case values == "digits" && timeField.MatchString(columns[i].Name):
-			columns[i].Type = "BIGINT"
-		case values == "zoned" && columns[i].Type == "TIMESTAMP":
-			columns[i].Type = withZone
+		case err != nil:
+			return err
+		case name == "" && len(examples) > 1:
+			return errorf(Input, "%s is in no partition; keep all of a table's files in folders named column=value, or none", examples[name].Path)
+		case i == 0:
+			first = p
+		case len(p) != len(first) || len(p.In(first)) != len(p):
+			return errorf(Input, "the partitions %s and %s differ in their columns; give every file's folders the same columns", first, p)
+		}
+		for _, term := range p {
+			terms[term.Column] = append(terms[term.Column], term)
 		}
 	}
-	return err
+	slices.SortFunc(first, func(a, b partition.Term) int { return cmp.Compare(a.Name(), b.Name()) })
+	for _, column := range first {
+		typ, hasNullWord := textfile.NoType, false
+		for _, term := range terms[column.Column] {
+			if strings.EqualFold(term.Text(), "NULL") {
+				hasNullWord = true
+			} else if term.Value.Kind != partition.Null {
+				typ = holdingBoth(typ, typeOfFolder(term))
+			}
+		}
+		if into.Partitions = append(into.Partitions, piece.Column{Name: column.Name(), Type: typ}); hasNullWord && typ == textfile.NoType {
+			into.OnlyNullWord = append(into.OnlyNullWord, column.Name())
+		}
+	}
+	return nil
+}
+
+var endsWithZone = regexp.MustCompile(`:[\d.]+ ?(Z|UTC|[+-][\d:]+)$`)
+
+// typeOfFolder takes a padded number for a code, unless it is a field of a time, as in hour=07.
+func typeOfFolder(term partition.Term) string {
+	text := term.Text()
+	n, err := strconv.ParseInt(text, 10, 64)
+	_, isTime := partition.Guess(term.Spelled)[0].Value.Time()
+	switch {
+	case err == nil && (strconv.FormatInt(n, 10) == text || text[0] == '0' && partition.IsTimeField(term.Name())):
+		return "BIGINT"
+	case !isTime || strings.Contains(text, "/"):
+		return "VARCHAR"
+	case !strings.Contains(text, ":"):
+		return "DATE"
+	case endsWithZone.MatchString(text):
+		return withZone
+	}
+	return "TIMESTAMP"
+}
+
+func holdingBoth(a, b string) string {
+	times := []string{"DATE", "TIMESTAMP", withZone}
+	if i, j := slices.Index(times, a), slices.Index(times, b); i >= 0 && j >= 0 {
+		return times[max(i, j)]
+	} else if a == b || a == textfile.NoType {
+		return b
+	}
+	return "VARCHAR"
 }
 
 // partitionValues gives SQL for each of the partition's columns, by its name in lower case.
 func (c clerk) partitionValues(v *Conversion) (map[string]string, error) {
-	sources, columns := v.Sources, v.Columns
-	partition := sources[0].Partition
-	if slices.ContainsFunc(sources, func(s Source) bool { return s.Partition != partition }) {
-		return nil, errorf(Input, "convert %s: its batch spans several partitions", sources[0].Path)
+	source := v.Sources[0]
+	if slices.ContainsFunc(v.Sources, func(s Source) bool { return s.Partition != source.Partition }) {
+		return nil, errorf(Input, "convert %s: its batch spans several partitions", source.Path)
 	}
-	if partition == "" {
-		return nil, nil
-	}
-	query, err := c.readPartitions([]string{partition}, ", hive_types_autocast = false")
-	if err != nil {
+	p, err := foldersOf(source, partition.TypesOf(v.Columns))
+	if len(p) == 0 {
 		return nil, err
 	}
-	rows, err := c.db.Select("SELECT lower(name), value IS NULL, value FROM (" + query + ") UNPIVOT INCLUDE NULLS (value FOR name IN (COLUMNS(*)))")
 	values := map[string]string{}
-	for _, row := range rows {
-		i := find(columns, row[0])
-		isNull := row[1] == "true" || i >= 0 && columns[i].Type != "VARCHAR" && strings.EqualFold(row[2], "NULL") // as in DuckDB
-		if values[row[0]] = sqltext.Quote(row[2]); isNull {
-			values[row[0]] = "NULL"
+	for _, term := range p {
+		name, i := strings.ToLower(term.Column), find(v.Columns, term.Column)
+		if values[name] = sqltext.Quote(term.Text()); term.Value.Kind == partition.Null {
+			values[name] = "NULL"
 		} else if i >= 0 {
-			if err := checkPartitionValue(row[2], columns[i], v.forgives(columns[i])); err != nil {
-				return nil, errorf(Input, "%s: in the folder %s, %v", sources[0].Path, partition, err)
+			if err := checkPartitionValue(term.Text(), v.Columns[i], v.forgives(v.Columns[i])); err != nil {
+				return nil, errorf(Input, "%s: in the folder %s, %v", source.Path, source.Partition, err)
 			}
-			if columns[i].Type == "TIMESTAMP WITH TIME ZONE" { // spell out its zone, or a job would read it in its own
-				exact, err := c.db.Texts("SELECT " + cast(values[row[0]], columns[i].Type))
+			if v.Columns[i].Type == withZone { // spell out its zone, or a job would read it in its own
+				exact, err := c.db.Texts("SELECT " + cast(values[name], withZone))
 				if err != nil {
 					return nil, err
 				}
-				values[row[0]] = sqltext.Quote(exact[0][0])
+				values[name] = sqltext.Quote(exact[0][0])
 			}
 		}
 	}
-	if err == nil && len(values) != strings.Count(partition, "/")+1 {
-		return nil, errorf(Input, "%s: the folders %s do not each give one column a value; rename or move them", sources[0].Path, partition)
-	}
-	return values, err
+	return values, nil
 }
-
-// timeField matches the names of columns that hold one field of a date or a time, such as hour, event_month or hh.
-var timeField = regexp.MustCompile(`(?i)(^|[^a-z])(year|yyyy|yy|yr|y|quarter|qtr|month|mon|mm|m|week|wk|ww|day|dd|d|doy|hour|hr|hh|h|minute|min|mi|second|sec|ss|time|hhmm)$|[a-z](?-i:Month|Week|Day|Hour|Minute)$`)
 
 // plainInteger leaves out 1e3 and 1.0, which are more likely codes than other ways to write a number.
 var plainInteger = regexp.MustCompile(`^-?\d+$`)
 
 // checkPartitionValue refuses a value that its column would change. It also refuses a second way to write a date, since
-// seals, drops and replacements go by a partition's name, and would miss one of the two.
+// DuckDB reads more of those than package partition does.
 func checkPartitionValue(value string, column piece.Column, declared bool) error {
 	if err := (textfile.Column{Name: column.Name, Type: column.Type, Declared: declared}).Checker()([]byte(value)); err != nil {
 		return err
@@ -145,11 +153,12 @@ func checkPartitionValue(value string, column piece.Column, declared bool) error
 }
 
 // differsFromFolder is SQL that is true where a file gives a partition's column another value than its folder does.
-// The number 7 agrees with the folder hour=07.
+// Even as text, the number 7 agrees with the folder hour=07, and a time with a folder that spells out its fraction.
 func differsFromFolder(value, folder, typ string) string {
 	if folder == "NULL" {
 		return value + " IS NOT NULL"
 	}
-	return fmt.Sprintf("%s IS NOT NULL AND TRY_CAST(%[1]s AS %[3]s) IS DISTINCT FROM CAST(%[2]s AS %[3]s) AND NOT coalesce(CAST(%[1]s AS VARCHAR) = ltrim(%[2]s, '0') OR CAST(%[1]s AS VARCHAR) = '0' AND %[2]s SIMILAR TO '0+', false)",
+	return fmt.Sprintf("%s IS NOT NULL AND TRY_CAST(%[1]s AS %[3]s) IS DISTINCT FROM CAST(%[2]s AS %[3]s) AND NOT coalesce(CAST(%[1]s AS VARCHAR) = ltrim(%[2]s, '0') OR CAST(%[1]s AS VARCHAR) = '0' AND %[2]s SIMILAR TO '0+'"+
+		" OR typeof(%[1]s) LIKE 'TIMESTAMP%%' AND TRY_CAST(CAST(%[1]s AS VARCHAR) AS TIMESTAMPTZ_NS) = TRY_CAST(%[2]s AS TIMESTAMPTZ_NS), false)",
 		value, folder, typ)
 }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -61,6 +62,9 @@ func drain(pipe *os.File, to string, sum hash.Hash) (size int64, err error) {
 
 // receiveSplits empties a folder, and stores there the files 0.parquet, 1.parquet and so on that write puts into a folder of pipes.
 func receiveSplits(dir string, write func(pipes string) error) (splits []Converted, err error) {
+	if strings.Contains(dir, `\`) { // DuckDB would make it a slash, and write to another folder
+		return nil, fmt.Errorf("files cannot be converted in %s, because its path has a backslash; choose another TMPDIR or data folder", dir)
+	}
 	r := &splitReceiver{dir: dir, pipes: filepath.Join(dir, "pipes")}
 	if err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(r.pipes, 0o700), syscall.Mkfifo(r.pipe(0), 0o600)); err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func (c clerk) measure(path string, columns []piece.Column, fixed map[string]str
 // measureBy adds what a file's footer says to the statistics of its values.
 func (c clerk) measureBy(path string, columns []piece.Column, fixed map[string]string, ofValues func(rows int64) ([]piece.Stats, error)) (Converted, error) {
 	paths := literally([]string{path})
-	count, err := c.db.Script("SELECT count(*)::VARCHAR FROM read_parquet(" + sqltext.List(paths) + ")")
+	count, err := c.db.Script("SELECT count(*)::VARCHAR FROM read_parquet(" + sqltext.List(paths) + ", hive_partitioning = false)")
 	if err != nil {
 		return Converted{}, err
 	}

@@ -326,9 +326,9 @@ func (n Notice) recordSuccess(t *txn, paid payment) (left Balance, err error) {
 
 // othersIn reads a site's other open commands that may have files of some partitions.
 func othersIn(t *txn, h history, site piece.Site, own piece.Owner, partitions []string) (runs []*openRun, err error) {
-	read := map[piece.Owner]bool{own: true}
+	read, overlaps := map[piece.Owner]bool{own: true}, overlapsAny(partitions)
 	for _, open := range h.latest().Loading {
-		if open.Site != site || !open.Listed || read[open.run()] || !slices.ContainsFunc(open.Partitions, func(p Partition) bool { return overlapsAny(partitions, p.Name) }) {
+		if open.Site != site || !open.Listed || read[open.run()] || !slices.ContainsFunc(open.Partitions, func(p Partition) bool { return overlaps(p.Name) }) {
 			continue
 		}
 		r, err := readRun(t, h, open.run())

@@ -207,7 +207,7 @@ func (t *txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.O
 // vouched for those files, and would now say that the site has nothing.
 func (t *txn) unsealEmptied(h history, listing Listing, load Load) {
 	for _, seal := range h.seals {
-		covers := sealedBy(h.Declaration, []Seal{seal}, listing.Site)
+		covers := sealedBy(h.Declaration, h.types(), []Seal{seal}, listing.Site)
 		keepsRows := func(l Load) bool {
 			return l.Site == listing.Site && slices.ContainsFunc(l.Partitions, func(p Partition) bool {
 				return p.Rows > 0 && covers(p.Name) && !slices.Contains(listing.Retired[l.ID], p.Name)

@@ -9,9 +9,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"braid/internal/base/fileformat"
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 )
 
@@ -41,9 +41,7 @@ func newLikeness(site piece.Site, files []*loadedFile) likeness {
 
 // plainly spells the partition so that hour=05 and hour=5 are one.
 func (s Source) plainly() Source {
-	if s.Partition != "" {
-		s.Partition = plainSpelling(s.Partition)
-	}
+	s.Partition = partition.Guess(s.Partition).Key()
 	return s
 }
 
@@ -93,7 +91,7 @@ func (t Table) describeFile(f *loadedFile) string {
 func (l *Ledger) apartFromAttached(ctx context.Context, t Table, c *comparison, begun *Loading) error {
 	site, intent := c.site, c.Intent
 	loads := slices.DeleteFunc(slices.Clone(loadsMarked(t, attachedMark)), func(l Load) bool { return !l.isAttached() })
-	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: begun.Sources})
+	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: begun.Sources, types: typesOf(t)})
 	if err != nil {
 		return err
 	}
@@ -130,7 +128,7 @@ func (l *Ledger) apartFromAttached(ctx context.Context, t Table, c *comparison, 
 // the same every day, and its rows still differ by that day. See copiesAmong for the exception.
 func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listing Listing) error {
 	site := listing.Site
-	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: listing.New, nearby: listing.Since != 0})
+	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: listing.New, nearby: listing.Since != 0, types: typesOf(t)})
 	own := &Load{Site: site, Attached: listing.Since}
 	for _, s := range listing.Old {
 		files = append(files, &loadedFile{Source: s, load: own})
@@ -216,10 +214,10 @@ func copiesAmong(old []*loadedFile, site piece.Site) func(Source) *loadedFile {
 
 // differingColumns lists the columns of one partition that do not have the same value in another.
 func differingColumns(one, other string) (columns []string) {
-	others := strings.Split(other, "/")
-	for term := range strings.SplitSeq(one, "/") {
-		if column, _, _ := strings.Cut(term, "="); !slices.Contains(others, term) {
-			columns = append(columns, column)
+	others := partition.Guess(other)
+	for _, term := range partition.Guess(one) {
+		if !(partition.Partition{term}).Contains(others) {
+			columns = append(columns, term.Column)
 		}
 	}
 	return columns
@@ -256,7 +254,9 @@ func (listing Listing) uncompared(loads []Load, compared map[piece.Owner]int64) 
 // mayRepeat reports whether checkListing could find one of the listing's new files in a load. A first listing is compared with
 // all partitions, and a later one with those of its new files.
 func (listing Listing) mayRepeat(load Load) bool {
-	return listing.Since == 0 || slices.ContainsFunc(load.Partitions, func(p Partition) bool {
-		return slices.ContainsFunc(listing.New, func(s Source) bool { return s.Partition == p.Name })
-	})
+	offered := scope{}
+	for _, p := range partitionsOf(listing.New, nil) {
+		offered[partition.Guess(p.Name).Key()] = true
+	}
+	return listing.Since == 0 || slices.ContainsFunc(load.Partitions, func(p Partition) bool { return offered[partition.Guess(p.Name).Key()] })
 }

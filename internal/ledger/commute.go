@@ -75,7 +75,9 @@ func (l *Ledger) rivalsOf(ctx context.Context, h history, load Load, sources []S
 	if len(files) == 0 {
 		return rivals
 	}
-	if fresh, _, _ := compare(Offer{Sources: sources, Intent: load.Pending.Intent}, load.Site, files).fresh(); len(fresh) != len(sources) {
+	offer := Offer{Sources: sources, Intent: load.Pending.Intent, types: h.types()}
+	offer.respell(files)
+	if fresh, _, _ := compare(offer, load.Site, files).fresh(); len(fresh) != len(sources) {
 		return append(rivals, compared...)
 	}
 	return rivals

@@ -16,6 +16,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
 )
@@ -96,9 +97,9 @@ func (r *openRun) end() {
 // narrow leaves the command a smaller debt, and leaves its loads only the partitions of that. Its announcement ends with the last
 // of them. A real load stays open, since its loader may only be slow, and can still commit.
 func (r *openRun) narrow(left Debt) {
-	changed, owed := left.size() < r.size(), brief(left.partitions())
+	changed, owed := left.size() < r.size(), overlapsAny(brief(left.partitions()))
 	for _, load := range r.loads {
-		narrower := load.Only(func(p Partition) bool { return overlapsAny(owed, p.Name) })
+		narrower := load.Only(func(p Partition) bool { return owed(p.Name) })
 		if !load.Listed || len(narrower.Partitions) == len(load.Partitions) {
 			continue
 		}
@@ -115,8 +116,13 @@ func (r *openRun) narrow(left Debt) {
 	}
 }
 
-func overlapsAny(partitions []string, name string) bool {
-	return slices.ContainsFunc(partitions, func(other string) bool { return Overlap(other, name) })
+// overlapsAny gives the test of whether a partition has an Overlap with one of some others.
+func overlapsAny(names []string) func(name string) bool {
+	var all []partition.Partition
+	for _, name := range names {
+		all = append(all, partition.Guess(name))
+	}
+	return func(name string) bool { return slices.ContainsFunc(all, partition.Guess(name).Overlaps) }
 }
 
 // An account has the debts of one site's loaders to one table, as one transaction changes them.
@@ -191,8 +197,7 @@ func (a *account) add(run piece.Owner, d Debt) error {
 		checked = min(checked, part.Checked)
 	}
 	owed := brief(d.partitions())
-	gained, err := inventoryOf(a.t.Ctx, a.t.Ledger, except(now.Loads, func(l Load) bool { return l.first() <= checked }), a.site,
-		func(partition string) bool { return overlapsAny(owed, partition) })
+	gained, err := inventoryOf(a.t.Ctx, a.t.Ledger, except(now.Loads, func(l Load) bool { return l.first() <= checked }), a.site, overlapsAny(owed))
 	if err != nil {
 		return kv.Unanswered{Err: err}
 	}

@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 )
 
@@ -22,10 +23,28 @@ type Selection struct {
 	Site piece.Site
 	// Load also selects the loads that stand for it since it was moved or healed.
 	Load piece.Owner
+
+	types *partition.Types // a pointer, so that selections can be compared
+}
+
+// In gives the selection that compares partitions by a table's types. Otherwise their values are compared as text.
+func (s Selection) In(t Table) Selection {
+	if s.Partition != "" {
+		s.types = new(typesOf(t))
+	}
+	return s
+}
+
+func (s Selection) contains(name string) bool {
+	types := *cmp.Or(s.types, new(partition.Types))
+	return s.Partition == "" || types.Parse(s.Partition).Contains(types.Parse(name))
 }
 
 func (s Selection) selects(load Load, p Partition) bool {
-	return cmp.Or(s.Site, load.Site) == load.Site && load.AnswersTo(cmp.Or(s.Load, load.ID)) && selects(s.Partition, p.Name)
+	if s.Load != "" && load.has(s.Partition) && p.Name != s.Partition && strings.Count(p.Name, "/") == strings.Count(s.Partition, "/") {
+		return false // a load may have two spellings, of which advice names only the one that is lost
+	}
+	return cmp.Or(s.Site, load.Site) == load.Site && load.AnswersTo(cmp.Or(s.Load, load.ID)) && s.contains(p.Name)
 }
 
 // takes is selects for a drop. An heir's operator who drops a day to load it again does not mean the inherited rows, whose
@@ -45,7 +64,7 @@ func (t Table) checkHandedOver(s Selection, isFirstTry bool) error {
 		return nil
 	}
 	var kept, handed, inherited *Load
-	for _, load := range (Selection{Partition: s.Partition}).Select(t.Loads) {
+	for _, load := range (Selection{Partition: s.Partition}).In(t).Select(t.Loads) {
 		switch made, held := load.Origin() == s.Site, load.Site == s.Site; {
 		case made && held:
 			kept = &load
@@ -60,6 +79,20 @@ func (t Table) checkHandedOver(s Selection, isFirstTry bool) error {
 		return fmt.Errorf("%w: %s has handed some of these rows to %s, and holds others; drop them with --load, as `braid loads %s` lists them", ErrInvalid, s.Site, handed.Site, t.Name)
 	case kept == nil && handed == nil && inherited != nil && isFirstTry:
 		return fmt.Errorf("%w: %s holds these rows for %s, which loaded them; if they are to go, drop them with --site %[3]s", ErrInvalid, s.Site, inherited.Origin())
+	}
+	return nil
+}
+
+// checkMeant refuses a drop that would take a partition which has the selected value, but may not be the one that its user means.
+func checkMeant(t Table, s Selection) error {
+	mayDiffer := mayDifferIn(t)
+	for _, load := range t.Loads {
+		for _, p := range load.Partitions {
+			if s.Partition != "" && s.takes(load, p) && mayDiffer(s.Partition, p.Name) {
+				return fmt.Errorf("%w: table %s has rows in %s, which %s may or may not mean; spell the partition as `braid loads %[2]s` lists it, and name the load if there are both, as in `%[5]s`",
+					ErrInvalid, t.Name, p.Name, s.Partition, DropCommand(t.Name, LoadPartition{load.ID, p.Name}))
+			}
+		}
 	}
 	return nil
 }
@@ -126,11 +159,12 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		if h.Version < upTo { // this voter is behind, or the caller is wrong
 			return fmt.Errorf("version %d of table %s: %w", upTo, table, ErrNotFound)
 		}
+		s := s.In(h.latest())
 		whole := s == Selection{}
 		if whole && h.DroppedAt > upTo {
 			return nil // this is a repeat, or another drop has done its work
 		}
-		if err := cmp.Or(h.refuseAttached(s), h.latest().checkHandedOver(s, upTo == h.Version)); err != nil {
+		if err := cmp.Or(h.refuseAttached(s), checkMeant(h.latest(), s), h.latest().checkHandedOver(s, upTo == h.Version)); err != nil {
 			return err
 		}
 		asOf, err := t.lastVersionAlike(h, s, upTo)
@@ -185,7 +219,7 @@ func (t *txn) lastVersionAlike(h history, s Selection, version int64) (int64, er
 func (l Load) entered() int64 { return cmp.Or(l.Attached, l.first()) }
 
 func (s Selection) names(seal Seal) bool {
-	return s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && selects(s.Partition, seal.Partition)
+	return s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && s.contains(seal.Partition)
 }
 
 func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {

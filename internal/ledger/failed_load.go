@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 )
@@ -151,12 +152,13 @@ func (o *Owing) add(part OwedPart) {
 
 // OwingIn tells of a failure in some partitions. It gives one without details if the record has none for those.
 func (s FailedLoad) OwingIn(partitions []string) (owing []Owing) {
-	i := slices.IndexFunc(s.Partitions, func(name string) bool { return overlapsAny(partitions, name) })
+	asked, failed := overlapsAny(partitions), overlapsAny(s.Partitions)
+	i := slices.IndexFunc(s.Partitions, asked)
 	if s.Dropped || i < 0 {
 		return nil
 	}
 	if owing = except(s.Owing, func(o Owing) bool {
-		return !overlapsAny(partitions, o.Partition) || !overlapsAny(s.Partitions, o.Partition)
+		return !asked(o.Partition) || !failed(o.Partition)
 	}); len(owing) == 0 {
 		return []Owing{{Partition: s.Partitions[i]}}
 	}
@@ -179,17 +181,7 @@ func dateOf(partition string) string {
 }
 
 // Overlap reports whether a row could be in both of two partitions, each of which may lack some columns.
-func Overlap(a, b string) bool {
-	for own := range strings.SplitSeq(a, "/") {
-		column, value, _ := strings.Cut(own, "=")
-		for other := range strings.SplitSeq(b, "/") {
-			if c, v, _ := strings.Cut(other, "="); strings.EqualFold(c, column) && v != value {
-				return false
-			}
-		}
-	}
-	return true
-}
+func Overlap(a, b string) bool { return partition.Guess(a).Overlaps(partition.Guess(b)) }
 
 // withDrop adds the record of a drop to those that are open.
 func (h history) withDrop(s FailedLoad) head {
@@ -285,11 +277,12 @@ func (t Table) unsettled() (open []FailedLoad) {
 // by any later rows, but a failed load is not: the next hour's files say nothing of those that failed.
 func (t Table) settles(s FailedLoad) func(partition string) bool {
 	expired, sealed, sealedByHeir := t.OwedInVain(), t.SealedAt(s.Site), t.SealedAt(s.Heir)
+	types := typesOf(t)
 	reloads := !s.Dropped && t.Retention.Reopened && s.Since > t.Retention.Advanced // it was bringing expired dates back
 	return func(partition string) bool {
 		refills := func(l Load) bool {
 			return (l.Origin() == s.Site || l.Origin() == s.Heir) && s.Since != 0 && s.Since <= l.first() &&
-				slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && selects(partition, p.Name) })
+				slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && types.Parse(partition).Contains(types.Parse(p.Name)) })
 		}
 		return !reloads && expired(partition) || sealed(partition) || sealedByHeir(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
 	}

@@ -28,7 +28,7 @@ func (c *comparison) findLost(ctx context.Context) (map[LoadPartition]bool, erro
 	}
 	var loads []Load
 	for _, f := range c.loaded {
-		if f.load.Site == c.site && !f.Fingerprint.Empty && (f.offered != nil || offered[placeOf(f.Source)]) {
+		if f.load.Site == c.site && f.storedAs == "" && !f.Fingerprint.Empty && (f.offered != nil || offered[placeOf(f.Source)]) {
 			if asked[f.unit()] = true; len(loads) == 0 || loads[len(loads)-1].ID != f.load.ID {
 				loads = append(loads, *f.load)
 			}
@@ -163,7 +163,7 @@ func (c *comparison) healableAlone(repairs []*repair) map[LoadPartition]bool {
 
 // howToGiveUp advises a replacement only if that would take out just the lost rows.
 func (c *comparison) howToGiveUp(r *repair, t Table) string {
-	if own := t.within(c.site, scope{r.unit.Partition: true}); len(own) != 1 || own[0].ID != r.unit.Load {
+	if own := t.within(c.site, r.unit.Partition); len(own) != 1 || own[0].ID != r.unit.Load {
 		return fmt.Sprintf("`%s`, and load what is left of them", DropCommand(c.table, r.unit))
 	}
 	return "load what is left of the partition with --replace --drop-unmatched"

@@ -78,7 +78,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 
 func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader piece.Node, offer Offer) (_ Loading, err error) {
 	id, site, now := tableID(table), loader.Site(), h.latest()
-	offer.Sources, offer.table = distinct(offer.Sources), table
+	offer.Sources, offer.table, offer.types = distinct(offer.Sources), table, typesOf(now)
 	for i, s := range offer.Sources {
 		offer.Sources[i].Fingerprint.Branch = branchOf(s.Path)
 	}
@@ -147,7 +147,10 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 
 // foresee checks where a load's new files would go, and what they would replace, before they are converted.
 func (t Table) foresee(begun *Loading, load Load, c *comparison) (err error) {
-	if err := t.checkNames(load, len(c.Replace) > 0); err != nil && !c.Append {
+	if err := t.checkNames(load, c.Replace); err != nil && !c.Append {
+		if len(c.Replace) > 0 { // its own refusal has the better remedy
+			err = cmp.Or(t.checkReplace(foreseen(load, begun.Sources), c.Replace), err)
+		}
 		return err
 	}
 	if begun.Lookalikes, err = c.lookalikes(begun.Sources); err != nil || len(c.Replace) == 0 {
@@ -304,9 +307,9 @@ func (h history) accepts(load Load) error {
 	if len(h.Sites) > 0 && !slices.Contains(h.Sites, load.Site) {
 		return fmt.Errorf("%w: table %s is declared for %v; declare %s too, to load it there", ErrInvalid, h.Name, h.Sites, load.Site)
 	}
-	touched := slices.Clone(load.Partitions)
+	touched, sealed := slices.Clone(load.Partitions), sealedBy(h.Declaration, h.types(), h.seals, load.Site)
 	if len(p.Replace) > 0 {
-		for _, old := range h.latest().within(load.Site, scopeOf(p.Replace)) {
+		for _, old := range h.latest().within(load.Site, p.Replace...) {
 			touched = append(touched, old.Partitions...)
 		}
 	}
@@ -314,7 +317,7 @@ func (h history) accepts(load Load) error {
 		switch _, ok := h.sealName(partition.Name); {
 		case len(h.SealBy) > 0 && !ok && i < len(load.Partitions):
 			return fmt.Errorf("%w: table %s is sealed by %v; put its files in folders such as %s=VALUE", ErrInvalid, h.Name, h.SealBy, h.SealBy[0])
-		case !h.sealed(load.Site, partition.Name):
+		case !sealed(partition.Name):
 		case len(p.Replace) == 0:
 			return fmt.Errorf("%w: %s has sealed %s of table %s; to change it, an administrator loads all of its files with --replace", ErrInvalid, load.Site, partition.Name, h.Name)
 		case !p.Administrator:
@@ -390,8 +393,8 @@ func (l *Ledger) sourcesToRecord(ctx context.Context, h history, open Load, sour
 		}
 		return l.healedSources(ctx, lost, sources)
 	case len(open.Pending.Replace) > 0:
-		replaced := scopeOf(open.Pending.Replace)
-		notes, err := l.tombstonesOf(ctx, h.latest().within(open.Site, replaced), sources, replaced)
+		named := open.Pending.Replace
+		notes, err := l.tombstonesOf(ctx, h.latest().within(open.Site, named...), sources, h.types(), named)
 		return slices.Concat(sources, notes), err
 	}
 	return sources, nil
@@ -482,18 +485,18 @@ type earlierRows struct {
 }
 
 func (t Table) earlierRows(load Load, version int64) (rows earlierRows) {
-	tops := scope{}
+	tops := typesOf(t).Set()
 	for _, p := range load.Partitions {
 		top, _, _ := strings.Cut(p.Name, "/")
-		tops[top] = true
+		tops.Add(top)
 	}
 	var name string
-	beside := tops.covers(name)
+	beside := tops.Covers(name)
 	for i := range t.Loads {
 		if old := &t.Loads[i]; old.knownAt(load.Site) && old.first() <= version {
 			for _, p := range old.Partitions {
 				if p.Name != name { // loads in a row mostly have the same
-					name, beside = p.Name, tops.covers(p.Name)
+					name, beside = p.Name, tops.Covers(p.Name)
 				}
 				if rows.All += p.Rows; beside {
 					rows.Beside += p.Rows
@@ -518,7 +521,7 @@ func (t Table) checkMeanwhile(load Load, p *pending) error {
 	if len(p.Replace) == 0 {
 		return nil
 	}
-	for _, other := range t.within(load.Site, scopeOf(p.Replace)) {
+	for _, other := range t.within(load.Site, p.Replace...) {
 		switch {
 		case slices.ContainsFunc(other.Partitions, func(back Partition) bool { return back.Since > p.Checked }): // its files were not matched with these
 			return fmt.Errorf("a revert brought back rows of these partitions while this load ran: table %s %w", t.Name, ErrChanged)
@@ -551,7 +554,7 @@ func (t *txn) stillNew(h history, begun Loading, p *pending) error {
 	if since.Loads = since.gainedSince(p.Checked); len(since.Loads) == 0 {
 		return nil
 	}
-	c, err := t.compareWith(t.Ctx, since.Loads, begun.Site, Offer{Sources: begun.Sources, Intent: p.Intent})
+	c, err := t.compareWith(t.Ctx, since.Loads, begun.Site, Offer{Sources: begun.Sources, Intent: p.Intent, types: h.types()})
 	if err != nil {
 		return unansweredUnlessForged(err)
 	}

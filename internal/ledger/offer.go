@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"braid/internal/base/fileformat"
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 )
 
@@ -52,6 +53,7 @@ type Offer struct {
 	Lost func(context.Context, []Load) ([]LoadPartition, error)
 
 	table string // for errors
+	types partition.Types
 	// nearby says that equal bytes in other partitions do not matter.
 	nearby bool
 }
@@ -80,15 +82,41 @@ type LoadPartition struct {
 
 // A loadedFile is a source that the table has.
 type loadedFile struct {
+	// Source has its partition in the offer's spelling. If the load has another, that is storedAs.
 	Source
-	load *Load
+	storedAs string
+	load     *Load
 	// offered is the offered file that is taken to be this one, if any.
 	offered *Source
 	// hasNamesake says that it is inherited, and that the heir has a file of its own with its name or path.
 	hasNamesake bool
 }
 
-func (f *loadedFile) unit() LoadPartition { return LoadPartition{f.load.ID, f.Partition} }
+func (f *loadedFile) unit() LoadPartition {
+	return LoadPartition{f.load.ID, cmp.Or(f.storedAs, f.Partition)}
+}
+
+// partitions has those of the offer's files.
+func (o Offer) partitions() partition.Set {
+	all := o.types.Set()
+	for _, s := range o.Sources {
+		all.Add(s.Partition)
+	}
+	return all
+}
+
+// respell gives loaded files the offer's names for their partitions, so that files can then be compared by those names.
+func (o Offer) respell(files []*loadedFile) {
+	partitions, names := o.partitions(), scope{}
+	for _, s := range o.Sources {
+		names[s.Partition] = true
+	}
+	for _, f := range files {
+		if name, offered := partitions.Find(f.Partition); offered && !names[f.Partition] {
+			f.Partition, f.storedAs = name, f.Partition
+		}
+	}
+}
 
 const (
 	// Loads of other partitions and sites are searched for changed files, newest first, for this many files
@@ -107,16 +135,16 @@ const (
 // others too would cost ninety nights' lists on the ninetieth, so they are searched for changed versions of a file only
 // if their marks or rows match or, where the marks are only a sample, if they are recent.
 func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site, offer Offer) (files []*loadedFile, err error) {
-	partitions, contents, paths := map[string]bool{}, map[uint32]bool{}, map[uint32]bool{}
+	partitions, contents, paths := offer.partitions(), map[uint32]bool{}, map[uint32]bool{}
 	for _, s := range offer.Sources {
-		partitions[s.Partition], contents[s.contentMark()] = true, true
+		contents[s.contentMark()] = true
 		for _, path := range s.Fingerprint.Paths {
 			paths[uint32(path)] = true
 		}
 	}
-	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
+	replaced, budget := offer.types.Set(offer.Replace...), searchedFiles+len(offer.Sources)
 	names, forAlike := lowest(namesOf(offer.Sources)), budget
-	isBeside := func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) }
+	isBeside := func(p Partition) bool { return partitions.Has(p.Name) || replaced.Covers(p.Name) }
 	withBytes, alike := l.searchHistory(ctx, loads, site, offer, isBeside)
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
@@ -126,7 +154,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
 		related := here && (beside || samePath) || withBytes[load.ID] || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
 		sharesName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
-		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sharesName || len(replaced) > 0)
+		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sharesName || len(offer.Replace) > 0)
 		switch cost := max(load.Sum().Files, filesPerRead); {
 		case related:
 		case alike[load.ID] && (beside || here) && forAlike > 0:
@@ -158,6 +186,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 			files = append(files, &loadedFile{Source: s, load: &chosen[i]})
 		}
 	}
+	offer.respell(files)
 	markNamesakes(files, site)
 	return files, nil
 }
@@ -539,7 +568,7 @@ func isConversion(a, b string) bool {
 }
 
 func (f *loadedFile) describe() string {
-	return fmt.Sprintf("a file that site %s loaded into %s at %s (%s)", f.load.Origin(), partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)
+	return fmt.Sprintf("a file that site %s loaded into %s at %s (%s)", f.load.Origin(), partitionWords(f.unit().Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)
 }
 
 func partitionWords(name string) string { return cmp.Or(name, "the table's top level") }
@@ -556,7 +585,7 @@ func (c *comparison) equalBytes(s *Source, f *loadedFile) string {
 	doubt := fmt.Sprintf("%s has the same bytes as %s.\n"+
 		"  If it is that file, moved or copied: load with --skip-loaded.\n"+
 		"  If its rows are new, and only equal: load with --append.", s.Path, f.describe())
-	if !f.load.knownAt(c.site) || f.Partition != s.Partition {
+	if !f.load.knownAt(c.site) || f.unit().Partition != s.Partition {
 		doubt += fmt.Sprintf("\n  If that load was the mistake: first `%s`, which drops all the files that it put there; load those again that did belong.\n"+
 			"  If that load is lost: heal it at its own site, from folders that name its own partition.", DropCommand(c.table, f.unit()))
 	}

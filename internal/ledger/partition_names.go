@@ -1,16 +1,17 @@
 package ledger
 
-// This file refuses a new partition that queries would confuse with one that the table has. Files
-// are compared, replaced and dropped by their partition's name, so the two would escape all three.
+// This file refuses a new partition whose rows the table may have under another name, or that queries would tell from one which
+// is meant to be the same. It also finds the names that are too doubtful to delete rows by.
 
 import (
 	"cmp"
 	"fmt"
-	"net/url"
+	"maps"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 )
@@ -31,13 +32,15 @@ func (t Table) partitionNames(site piece.Site) (own, others scope) {
 }
 
 // checkNames looks at the partitions that are new to the load's site.
-func (t Table) checkNames(load Load, replacing bool) error {
+func (t Table) checkNames(load Load, replace []string) error {
 	own, others := t.partitionNames(load.Site)
-	load = load.Only(func(p Partition) bool { return !own[p.Name] })
-	if err := cmp.Or(checkValues(load), checkSpelling(load, own, others, t.Columns)); err != nil || replacing { // checkReplace knows what a replacement leaves
-		return err
+	if load = load.Only(func(p Partition) bool { return !own[p.Name] }); len(load.Partitions) == 0 {
+		return nil
 	}
-	return checkNesting(load, own)
+	types, staying := typesOf(t), maps.Clone(own)
+	replaced := types.Set(replace...)
+	maps.DeleteFunc(staying, func(name string, _ bool) bool { return replaced.Covers(name) })
+	return cmp.Or(checkValues(load), checkSpelling(load, staying, types), checkTerms(load, spellingsOf(own, types), spellingsOf(others, types), types), checkNesting(load, staying))
 }
 
 // checkValues refuses a folder such as "day=", from a variable that was not set, and one such as "day=2027-01-04.bak"
@@ -55,38 +58,87 @@ func checkValues(load Load) error {
 		switch date := dates[layout(p.Name)]; {
 		case strings.Contains(p.Name+"/", "=/"):
 			return fmt.Errorf("%w: the partition %s has an empty value; %s", ErrInvalid, p.Name, remedy)
-		case !dated && date != "" && !slices.ContainsFunc(strings.Split(p.Name, "/"), mayBeNull):
+		case !dated && date != "" && !slices.ContainsFunc(partition.Guess(p.Name), isNull):
 			return fmt.Errorf("%w: the partition %s has no date, though others such as %s do; %s", ErrInvalid, p.Name, date, remedy)
 		}
 	}
 	return nil
 }
 
-// checkSpelling refuses a second spelling of one of the site's partitions, and a number that another site
-// pads otherwise: as text hour=05 and hour=5 are two hours, and as numbers shop=007 and shop=7 are one shop.
-func checkSpelling(load Load, own, others scope, columns []piece.Column) error {
-	spelled, ownTerms, padded := map[string]string{}, scope{}, map[string]string{}
+func isNull(t partition.Term) bool { return t.Value.Kind == partition.Null }
+
+// looksOf is the same for names that are probably meant as one partition. In a text column, the word NULL is a value of its own.
+func looksOf(name string, types partition.Types) string {
+	p := partition.Guess(name)
+	for i, term := range p {
+		if kind, known := types[term.Column]; known && (kind != partition.Text || isNull(term)) {
+			p[i] = types.Parse(term.Spelled)[0]
+		}
+	}
+	return p.Key()
+}
+
+const renameOrAppend = "rename the folders to match, or load with --append if their rows are new and the spelling is meant"
+
+// checkSpelling refuses a second spelling of one of the site's partitions. Another tool has then written it, probably with the same rows.
+func checkSpelling(load Load, own scope, types partition.Types) error {
+	spelled := map[string]string{}
 	for name := range own {
-		spelled[plainSpelling(withOneNull(name, columns))] = name
-		for term := range strings.SplitSeq(name, "/") {
-			ownTerms[term] = true
-		}
+		spelled[looksOf(name, types)] = name
 	}
-	for name := range others {
-		for term := range strings.SplitSeq(name, "/") {
-			padded[plainSpelling(term)] = max(padded[plainSpelling(term)], term)
-		}
-	}
-	const remedy = "rename the folders to match, or load with --append if they are meant to differ"
 	for _, p := range load.Partitions {
-		if first, found := spelled[plainSpelling(withOneNull(p.Name, columns))]; found {
-			return fmt.Errorf("%w: %s has spelled the partition %s as %s; %s", ErrInvalid, load.Site, p.Name, first, remedy)
+		if first, found := spelled[looksOf(p.Name, types)]; found {
+			return fmt.Errorf("%w: %s has spelled the partition %s as %s; %s", ErrInvalid, load.Site, p.Name, first, renameOrAppend)
 		}
-		for term := range strings.SplitSeq(p.Name, "/") {
-			_, value, _ := strings.Cut(term, "=")
-			_, notNumber := strconv.ParseInt(value, 10, 64)
-			if other := padded[plainSpelling(term)]; notNumber == nil && !ownTerms[term] && other != "" && !strings.HasSuffix(other, "="+value) {
-				return fmt.Errorf("%w: another site has spelled %s as %s; %s", ErrInvalid, term, other, remedy)
+	}
+	return nil
+}
+
+// spellings has the distinct terms of some partitions, by what they must be spelled like.
+type spellings map[string][]partition.Term
+
+func spellingsOf(names scope, types partition.Types) spellings {
+	distinct, all := scope{}, spellings{}
+	for name := range names {
+		for spelled := range strings.SplitSeq(name, "/") {
+			distinct[spelled] = true
+		}
+	}
+	for _, spelled := range slices.Sorted(maps.Keys(distinct)) {
+		for _, term := range types.Parse(spelled) {
+			group, _ := styleOf(term, types)
+			all[group] = append(all[group], term)
+		}
+	}
+	return all
+}
+
+// styleOf gives the group of terms that should have one style, and this term's style. A group is those that look like one value.
+// But as text, all the months or hours below 10 must be padded alike, or a filter such as month = '02' would miss month=2.
+func styleOf(term partition.Term, types partition.Types) (group, style string) {
+	group, style = looksOf(term.Spelled, types), term.Text()
+	kind, known := types[term.Column]
+	if digit := strings.TrimPrefix(group, term.Column+"="); known && kind == partition.Text && len(digit) == 1 && "0" <= digit && digit <= "9" && partition.IsTimeField(term.Name()) {
+		return term.Column, strings.TrimSuffix(style, digit)
+	}
+	return group, style
+}
+
+// checkTerms refuses a value that is new to the site, and that the table has in another style. As text hour=05 and hour=5 are two
+// hours, at any site. And as numbers, two sites' shop=007 and shop=7 are one shop.
+func checkTerms(load Load, own, others spellings, types partition.Types) error {
+	for _, p := range load.Partitions {
+		for _, term := range types.Parse(p.Name) {
+			group, style := styleOf(term, types)
+			isAlike := func(other partition.Term) bool { _, its := styleOf(other, types); return its == style }
+			switch kind := term.Value.Kind; {
+			case slices.ContainsFunc(own[group], isAlike):
+			case kind == partition.Text && len(own[group]) > 0:
+				return fmt.Errorf("%w: %s has spelled %s as %s; %s", ErrInvalid, load.Site, term.Spelled, own[group][0].Spelled, renameOrAppend)
+			case kind == partition.Text || kind == partition.Number:
+				if unlike := except(others[group], isAlike); len(unlike) > 0 {
+					return fmt.Errorf("%w: another site has spelled %s as %s; %s", ErrInvalid, term.Spelled, unlike[0].Spelled, renameOrAppend)
+				}
 			}
 		}
 	}
@@ -96,56 +148,98 @@ func checkSpelling(load Load, own, others scope, columns []piece.Column) error {
 // checkNesting refuses a partition that lies inside one of the site's, or around one. Files without
 // a partition lie around all of them; but a table that began without partitions may go on with them.
 func checkNesting(load Load, own scope) error {
-	inside := map[string]string{}
-	for name := range own {
-		for _, above := range append(lineage(name)[1:], "") {
-			inside[above] = max(inside[above], name)
-		}
-	}
+	shared := indexOverlaps(partition.Guess, own)
 	for _, p := range load.Partitions {
-		other := inside[p.Name]
-		if i := slices.IndexFunc(lineage(p.Name), own.has); i >= 0 {
-			other = lineage(p.Name)[i]
+		other := shared.with(p.Name)
+		if p.Name == "" && len(own) > 0 {
+			other = slices.Max(slices.Collect(maps.Keys(own)))
 		}
-		if other != "" {
+		if other != "" && !slices.Equal(columnsOf(partition.Guess(other)), columnsOf(partition.Guess(p.Name))) {
 			return fmt.Errorf("%w: these files are in %s, and %s has rows in %s, which they would not be compared, replaced or dropped with; "+
-				"put them in folders like those, or load with --append if all their rows are new", ErrInvalid, partitionWords(p.Name), load.Site, other)
+				"put them in folders like those, or first drop those rows if these stand for them, or load with --append if all their rows are new", ErrInvalid, partitionWords(p.Name), load.Site, other)
 		}
 	}
 	return nil
 }
 
-func mayBeNull(term string) bool {
-	_, value, _ := strings.Cut(term, "=")
-	return strings.EqualFold(value, "NULL") || value == "__HIVE_DEFAULT_PARTITION__"
+func columnsOf(p partition.Partition) (columns []string) {
+	for _, term := range p {
+		columns = append(columns, term.Column)
+	}
+	slices.Sort(columns)
+	return columns
 }
 
-// withOneNull spells each NULL in a partition's name alike. In a text column, the word is a value of its own.
-func withOneNull(partition string, columns []piece.Column) string {
-	terms := strings.Split(partition, "/")
-	for i, term := range terms {
-		column, _, _ := strings.Cut(term, "=")
-		isText := func(c piece.Column) bool { return strings.EqualFold(c.Name, column) && c.Type == "VARCHAR" }
-		if mayBeNull(term) && !slices.ContainsFunc(columns, isText) {
-			terms[i] = column + "=NULL"
-		}
-	}
-	return strings.Join(terms, "/")
+// overlaps finds, among some partitions, one that may have another's rows.
+type overlaps struct {
+	read     func(string) partition.Partition
+	byLayout map[string][]string
+	// byShared has, for each pair of layouts, the names of the first by their values in the columns that both have.
+	byShared map[[2]string]map[string]string
 }
 
-// plainSpelling does away with the order and the case of a partition's columns, with escapes, and with a number's leading zeros.
-func plainSpelling(partition string) string {
-	terms := strings.Split(partition, "/")
-	for i, term := range terms {
-		column, value, _ := strings.Cut(term, "=")
-		if plain, err := url.PathUnescape(value); err == nil {
-			value = plain
-		}
-		if n, err := strconv.ParseInt(value, 10, 64); err == nil {
-			value = strconv.FormatInt(n, 10)
-		}
-		terms[i] = strings.ToLower(column) + "=" + value
+func indexOverlaps(read func(string) partition.Partition, names scope) overlaps {
+	o := overlaps{read, map[string][]string{}, map[[2]string]map[string]string{}}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		o.byLayout[layout(name)] = append(o.byLayout[layout(name)], name)
 	}
-	slices.Sort(terms)
-	return strings.Join(terms, "/")
+	return o
+}
+
+// with finds one that lies inside a partition or around it, whatever the order of their folders, or that divides the same day
+// by other columns. Failing that, it finds an equal one.
+func (o overlaps) with(name string) (equal string) {
+	p := o.read(name)
+	for _, each := range slices.Sorted(maps.Keys(o.byLayout)) {
+		example, pair := o.read(o.byLayout[each][0]), [2]string{each, layout(name)}
+		shared := p.In(example)
+		if len(shared) == 0 || len(shared) < min(len(p), len(example)) && !isWithinADay(shared) {
+			continue
+		}
+		if o.byShared[pair] == nil {
+			o.byShared[pair] = map[string]string{}
+			for _, other := range o.byLayout[each] {
+				o.byShared[pair][o.read(other).In(p).Key()] = other
+			}
+		}
+		if other := o.byShared[pair][shared.Key()]; other != "" && len(shared) < max(len(p), len(example)) {
+			return other
+		} else if other != "" {
+			equal = other
+		}
+	}
+	return equal
+}
+
+func isWithinADay(p partition.Partition) bool {
+	at, dated := period.Parse(p.String())
+	return dated && at.End.Sub(at.Start) <= wholeDay
+}
+
+// mayDifferIn gives the test of whether a user who names one partition may not mean another that has its values. A number that is
+// written otherwise may be another code, as in shop=007 and shop=7. And among hours, a date may mean more than its midnight.
+func mayDifferIn(t Table) func(named, stored string) bool {
+	types := typesOf(t)
+	withHours := sync.OnceValue(func() scope {
+		columns := scope{}
+		for _, load := range typicalLoads(t) {
+			for _, p := range load.Partitions {
+				for _, term := range types.Parse(p.Name) {
+					if at, isTime := term.Value.Time(); isTime && !at.Truncate(wholeDay).Equal(at) {
+						columns[term.Column] = true
+					}
+				}
+			}
+		}
+		return columns
+	})
+	return func(named, stored string) bool {
+		return slices.ContainsFunc(types.Parse(named), func(term partition.Term) bool {
+			its, _ := types.Parse(stored).Term(term.Column)
+			if _, isTime := term.Value.Time(); isTime {
+				return strings.Contains(term.Text(), ":") != strings.Contains(its.Text(), ":") && withHours()[term.Column]
+			}
+			return term.Value.Kind == partition.Number && term.Text() != its.Text() && !partition.IsTimeField(its.Name())
+		})
+	}
 }

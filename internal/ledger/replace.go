@@ -19,6 +19,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 )
 
@@ -36,8 +37,7 @@ type Replacement struct {
 	Holders int `cbor:"Holders,omitempty"`
 }
 
-// A scope is a set of partitions, each with those below it: day=1 covers day=1/hour=5.
-// The partition without a name covers only itself.
+// A scope is a set of partitions' names, as they are spelled. To compare partitions, use a partition.Set.
 type scope map[string]bool
 
 func scopeOf(partitions []string) scope {
@@ -48,20 +48,7 @@ func scopeOf(partitions []string) scope {
 	return s
 }
 
-func (s scope) covers(partition string) bool { return slices.ContainsFunc(lineage(partition), s.has) }
-
 func (s scope) has(partition string) bool { return s[partition] }
-
-// lineage lists a partition and those above it.
-func lineage(partition string) []string {
-	all := []string{partition}
-	for i := range partition {
-		if partition[i] == '/' {
-			all = append(all, partition[:i])
-		}
-	}
-	return all
-}
 
 // layout reduces "day=4/region=eu" to "day/region".
 func layout(partition string) string {
@@ -72,10 +59,11 @@ func layout(partition string) string {
 	return strings.Join(terms, "/")
 }
 
-// within lists the loads that a site has made, with only their partitions that the scope covers.
-func (t Table) within(site piece.Site, s scope) (loads []Load) {
+// within lists the loads that a site has made, with only their partitions that some named ones cover.
+func (t Table) within(site piece.Site, named ...string) (loads []Load) {
+	s := typesOf(t).Set(named...)
 	for _, load := range t.Loads {
-		if load = load.Only(func(p Partition) bool { return s.covers(p.Name) }); load.Origin() == site && len(load.Partitions) > 0 {
+		if load = load.Only(func(p Partition) bool { return s.Covers(p.Name) }); load.Origin() == site && len(load.Partitions) > 0 {
 			loads = append(loads, load)
 		}
 	}
@@ -86,10 +74,10 @@ func (t Table) within(site piece.Site, s scope) (loads []Load) {
 // these files, read just so, it is a repeat: that must not replace anything, or there would be no
 // way back to the rows from before the first run.
 func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
-	replaced := scopeOf(offer.Replace)
+	replaced := offer.types.Set(offer.Replace...)
 	var going, inherited, staying []*loadedFile
 	for _, f := range loaded {
-		switch covered := replaced.covers(f.Partition); {
+		switch covered := replaced.Covers(f.Partition); {
 		case covered && f.load.Origin() == site:
 			going = append(going, f)
 		case covered && f.load.inheritedBy(site):
@@ -159,7 +147,7 @@ func (t Table) foreseeReplacement(begun *Loading, load Load, c *comparison) (err
 	for _, old := range t.Loads {
 		all = all.plus(old.Sum())
 	}
-	for _, old := range t.within(load.Site, scopeOf(c.Replace)) {
+	for _, old := range t.within(load.Site, c.Replace...) {
 		begun.Replaces = begun.Replaces.plus(old.Sum())
 		begun.ReadsAnew = begun.ReadsAnew || old.Sum().Rows > 0 && old.Options != c.Options
 	}
@@ -173,52 +161,60 @@ func (t Table) checkReplace(load Load, replace []string) error {
 	if len(load.Partitions) == 0 {
 		return fmt.Errorf("%w: a replacement needs files", ErrInvalid)
 	}
-	replaced, above, layouts := scopeOf(replace), scope{}, map[string]string{}
+	types := typesOf(t)
+	replaced, above, layouts := types.Set(replace...), types.Set(), map[string]string{}
 	for _, p := range load.Partitions {
-		if !replaced.covers(p.Name) {
+		if !replaced.Covers(p.Name) {
 			return fmt.Errorf("%w: a replacement must name the partition of each of its files, and does not name %q", ErrInvalid, p.Name)
 		}
-		for _, name := range lineage(p.Name)[1:] {
-			above[name] = true
+		for _, name := range types.Lineage(p.Name)[1:] {
+			above.Add(name)
 		}
 	}
-	some, found := "", false
+	some, found, mayDiffer := "", false, mayDifferIn(t)
 	for _, old := range t.Loads {
 		for _, p := range old.Partitions {
 			switch {
 			case old.Origin() != load.Site:
 				continue
-			case old.Attached != 0 && replaced.covers(p.Name):
+			case old.Attached != 0 && replaced.Covers(p.Name):
 				return fmt.Errorf("%w: %s has attached %s of table %s; change the attached files instead", ErrInvalid, old.Site, partitionWords(p.Name), t.Name)
-			case above[p.Name] && !replaced.covers(p.Name):
+			case replaced.Covers(p.Name) && !load.has(p.Name) && mayDiffer(replaced.Widest(p.Name), p.Name):
+				return fmt.Errorf("%w: %s has rows in %s, which %s may or may not mean; to replace them, rename the folder to match, or first `%s`",
+					ErrInvalid, load.Site, p.Name, replaced.Widest(p.Name), DropCommand(t.Name, LoadPartition{old.ID, p.Name}))
+			case above.Has(p.Name) && !replaced.Covers(p.Name):
 				return fmt.Errorf("%w: these files are in partitions below %s, which has rows of its own; to replace all of it, name its folder", ErrInvalid, p.Name)
 			}
-			some, found, layouts[layout(p.Name)] = p.Name, found || replaced.covers(p.Name), p.Name
+			some, found, layouts[layout(p.Name)] = p.Name, found || replaced.Covers(p.Name), p.Name
 		}
 	}
 	if _, known := layouts[layout(load.Partitions[0].Name)]; !found && !known && len(layouts) > 0 {
 		return fmt.Errorf("%w: nothing would be replaced: these files are in partition %q, and %s has partitions such as %q; put them in folders like those, and name such a folder",
 			ErrInvalid, load.Partitions[0].Name, load.Site, some)
 	}
-	return t.refuseEmpty(load, replaced)
+	return t.refuseEmpty(load, replace)
 }
 
 // refuseEmpty refuses a replacement that has no rows, or none for a partition which it names and which has some. Without DropUnmatched, that
 // goes for a partition below those too. A file may turn out to have no rows only when it is converted, so the commit asks again.
-func (t Table) refuseEmpty(load Load, replaced scope) error {
-	hasRows, filled := scope{}, scope{}
+func (t Table) refuseEmpty(load Load, replace []string) error {
+	types := typesOf(t)
+	replaced, offered, hasRows, filled := types.Set(replace...), types.Set(), types.Set(), types.Set()
 	for _, p := range load.Partitions {
-		for _, name := range lineage(p.Name) {
-			hasRows[name] = hasRows[name] || p.Rows > 0
-			filled[name] = replaced[name] && hasRows[name]
+		for _, name := range types.Lineage(p.Name) {
+			if offered.Add(name); p.Rows > 0 {
+				hasRows.Add(name)
+			}
+			if p.Rows > 0 && replaced.Has(name) {
+				filled.Add(name)
+			}
 		}
 	}
 	isEmptied := func(p Partition) bool {
-		has, offered := hasRows[p.Name]
-		return p.Rows > 0 && (!filled.covers(p.Name) || offered && !has && !load.Pending.DropUnmatched)
+		return p.Rows > 0 && (!filled.Covers(p.Name) || offered.Has(p.Name) && !hasRows.Has(p.Name) && !load.Pending.DropUnmatched)
 	}
 	name, empty := load.Partitions[0].Name, load.Sum().Rows == 0
-	for _, old := range t.within(load.Site, replaced) {
+	for _, old := range t.within(load.Site, replace...) {
 		if i := slices.IndexFunc(old.Partitions, isEmptied); i >= 0 {
 			name, empty = old.Partitions[i].Name, true
 		}
@@ -227,7 +223,7 @@ func (t Table) refuseEmpty(load Load, replaced scope) error {
 		return nil
 	}
 	drop := Selection{Site: load.Site, Partition: name}.dropCommand(t.Name)
-	if top := t.within(load.Site, scope{"": true}); name == "" && len(top) > 0 && len(t.partitionColumns()) > 0 { // no flag names the top level alone
+	if top := t.within(load.Site, ""); name == "" && len(top) > 0 && len(t.partitionColumns()) > 0 { // no flag names the top level alone
 		drop = DropCommand(t.Name, LoadPartition{Load: top[0].ID})
 	}
 	return fmt.Errorf("%w: the replacement for %s has no rows; if the old ones are to go, `%s`", ErrInvalid, partitionWords(name), drop)
@@ -247,13 +243,13 @@ func foreseen(load Load, sources []Source) Load {
 // tombstonesOf gives, for a replacement's sources, a note of each file that it takes out, and of those
 // that these had replaced. The old files usually still lie where a nightly load finds them, and need not look like
 // the new ones. The notes last as long as the new rows do, and each goes with the nearest partition that has some.
-func (l *Ledger) tombstonesOf(ctx context.Context, old []Load, sources []Source, replaced scope) (notes []Source, err error) {
-	noted, nearest := map[piece.ID]bool{}, map[string]string{}
+func (l *Ledger) tombstonesOf(ctx context.Context, old []Load, sources []Source, types partition.Types, replace []string) (notes []Source, err error) {
+	noted, nearest, replaced := map[piece.ID]bool{}, map[string]string{}, types.Set(replace...)
 	for _, s := range sources {
-		noted[tombstoneID(s)], nearest[s.Partition] = true, s.Partition
-		for _, name := range lineage(s.Partition) {
-			if _, has := nearest[name]; !has && replaced[name] {
-				nearest[name] = s.Partition
+		noted[tombstoneID(s)] = true
+		for i, key := range types.Lineage(s.Partition) {
+			if _, has := nearest[key]; i == 0 || !has && replaced.Has(key) {
+				nearest[key] = s.Partition
 			}
 		}
 	}
@@ -263,7 +259,7 @@ func (l *Ledger) tombstonesOf(ctx context.Context, old []Load, sources []Source,
 			return nil, err
 		}
 		for _, s := range files {
-			id, above := tombstoneID(s), lineage(s.Partition)
+			id, above := tombstoneID(s), types.Lineage(s.Partition)
 			i := slices.IndexFunc(above, func(name string) bool { _, has := nearest[name]; return has })
 			if i >= 0 && !noted[id] && !s.Fingerprint.Empty {
 				note := Fingerprint{Content: s.Fingerprint.Content, Paths: s.Fingerprint.Paths, Tombstone: true}
@@ -284,7 +280,7 @@ func tombstoneID(s Source) piece.ID {
 
 // swapReplaced takes the rows that a load replaces out of the table's next version.
 func (t *txn) swapReplaced(h history, load Load, replace []string) error {
-	now, replaced := h.latest(), scopeOf(replace)
+	now, replaced := h.latest(), h.types().Set(replace...)
 	if err := now.checkReplace(load, replace); err != nil {
 		return err
 	}
@@ -292,14 +288,13 @@ func (t *txn) swapReplaced(h history, load Load, replace []string) error {
 	if err != nil {
 		return err
 	}
-	going := now.within(load.Site, replaced)
+	going := now.within(load.Site, replace...)
 	holders := holdersOf(going)
 	for _, old := range going {
 		record, _ := h.load(old.ID)
 		t.rewrite(record, func(p Partition) Partition {
-			names := lineage(p.Name)
-			if i := slices.IndexFunc(names, replaced.has); p.Until == 0 && i >= 0 {
-				p.Until, p.Replaced = h.Version+1, &Replacement{By: load.ID, At: at, Named: names[i], Holders: holders}
+			if names := replaced.Covering(p.Name); p.Until == 0 && len(names) > 0 {
+				p.Until, p.Replaced = h.Version+1, &Replacement{By: load.ID, At: at, Named: names[0], Holders: holders}
 			}
 			return p
 		})
@@ -399,7 +394,7 @@ func (h history) revertedBy(id piece.Owner) (back Partition, found bool) {
 // revertedFiles gives the tombstones that a replacement's files need once it is reverted.
 func (l *Ledger) revertedFiles(ctx context.Context, table Table, id piece.Owner) ([]Source, error) {
 	var returning []Source
-	named := scope{}
+	var named []string
 	for _, load := range table.ReplacedBy(id) {
 		sources, err := l.Sources(ctx, load)
 		if err != nil {
@@ -407,11 +402,11 @@ func (l *Ledger) revertedFiles(ctx context.Context, table Table, id piece.Owner)
 		}
 		returning = append(returning, sources...)
 		for _, p := range load.Partitions {
-			named[p.Replaced.Named] = true
+			named = append(named, p.Replaced.Named)
 		}
 	}
 	going := slices.DeleteFunc(slices.Clone(table.Loads), func(load Load) bool { return !load.isPartOf(id) })
-	return l.tombstonesOf(ctx, going, returning, named)
+	return l.tombstonesOf(ctx, going, returning, typesOf(table), named)
 }
 
 func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.Op, administrator bool) (back Partition, err error) {
@@ -454,15 +449,18 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 
 // addedBy gives what a replacement had added beside the rows that it replaced. Nothing comes back there, so to revert it is to drop those.
 func (h history) addedBy(id piece.Owner, old []Load) losses {
-	added, returning := losses{}, map[string]int64{}
+	added, returning, types := losses{}, map[string]int64{}, h.types()
 	for _, load := range old {
 		for _, p := range load.Partitions {
-			returning[p.Name] += p.Rows
+			returning[types.Key(p.Name)] += p.Rows
 		}
 	}
 	for _, load := range h.latest().Loads {
+		if !load.isPartOf(id) {
+			continue
+		}
 		for _, p := range load.Partitions {
-			if rows, returns := returning[p.Name]; load.isPartOf(id) && (!returns || rows == 0 && p.Rows > 0) {
+			if rows, returns := returning[types.Key(p.Name)]; !returns || rows == 0 && p.Rows > 0 {
 				added.add(load, p.Name)
 			}
 		}
@@ -483,26 +481,21 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 		return fmt.Errorf("%w: some of the rows that %s replaced were at a site that no longer keeps them; load the old files again with --replace", ErrInvalid, id)
 	}
 	replacing := slices.DeleteFunc(slices.Collect(h.all), func(load Load) bool { return !load.isPartOf(id) })
-	touched, version := scope{}, old[0].Partitions[0].Until
+	touched, version, sealed := scope{}, old[0].Partitions[0].Until, h.latest().SealedAt(site)
 	for _, load := range slices.Concat(old, replacing) {
 		for _, p := range load.Partitions {
 			if p.isReplaced() {
 				touched[p.Replaced.Named] = true
 			}
-			if touched[p.Name] = true; !administrator && h.sealed(site, p.Name) {
+			if touched[p.Name] = true; !administrator && sealed(p.Name) {
 				return h.needsAdministrator(site, p.Name)
 			}
 		}
 	}
-	above := scope{}
-	for name := range touched {
-		for _, name := range lineage(name) {
-			above[name] = true
-		}
-	}
+	shared := indexOverlaps(h.types().Parse, touched)
 	for _, later := range h.latest().Loads {
 		for _, p := range later.Partitions {
-			if later.Origin() == site && !later.isPartOf(id) && p.Rows > 0 && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
+			if later.Origin() == site && !later.isPartOf(id) && p.Rows > 0 && max(later.Since, p.Since) > version && (touched[p.Name] || shared.with(p.Name) != "") {
 				return fmt.Errorf("%w: %s has added to %s since; first revert that load if it was a replacement, or else `%s`",
 					ErrInvalid, later.ID, partitionWords(p.Name), DropCommand(h.Name, LoadPartition{later.ID, p.Name}))
 			}
@@ -527,11 +520,11 @@ func (t *txn) refuseLoadedSince(h history, id piece.Owner, old []Load) error {
 		return unansweredUnlessForged(err)
 	}
 	returning := slices.DeleteFunc(slices.Concat(lists...), func(s Source) bool { return s.Fingerprint.Tombstone })
-	files, err := t.relatedFiles(t.Ctx, gained, site, Offer{Sources: returning})
+	files, err := t.relatedFiles(t.Ctx, gained, site, Offer{Sources: returning, types: typesOf(now)})
 	if err != nil {
 		return unansweredUnlessForged(err)
 	}
-	has, c := newLikeness(site, files), compare(Offer{Sources: returning}, site, files)
+	has, c := newLikeness(site, files), compare(Offer{Sources: returning, types: typesOf(now)}, site, files)
 	for _, s := range returning {
 		f, _ := has.find(s, false, true)
 		if f = cmp.Or(f, c.versionElsewhere(&s)); f == nil {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 )
 
@@ -22,6 +23,8 @@ type matching struct {
 	*comparison
 	old   []*loadedFile
 	fresh []*Source
+	// named has the partitions that the replacement names.
+	named partition.Set
 	// version has the offered file that stands for an old one, and taken the first old file for which an offered one stands.
 	version map[*loadedFile]*Source
 	taken   map[*Source]*loadedFile
@@ -52,11 +55,12 @@ func (c *comparison) unmatched() (files int, err error) {
 	}
 	return 0, fmt.Errorf("%w: --replace swaps all of this site's rows in %s, and nothing here stands for %s. A file stands for one loaded file, and for none if it has no rows.\n"+
 		"  To correct only some files: give all the files of the partition, the unchanged ones too, from all of its folders.\n"+
-		"  If the other files' rows are to go: add --drop-unmatched", ErrInvalid, c.namedFor(f.Partition), f.describe())
+		"  If the other files' rows are to go: add --drop-unmatched", ErrInvalid, m.named.Widest(f.Partition), f.describe())
 }
 
 func (c *comparison) matchFiles() *matching {
 	m := &matching{comparison: c, version: map[*loadedFile]*Source{}, taken: map[*Source]*loadedFile{}, corrected: map[string]bool{}, correctedLoads: map[piece.Owner]bool{}}
+	m.named = c.types.Set(c.Replace...)
 	m.old = except(c.replacing, func(f *loadedFile) bool { return f.Fingerprint.Empty })
 	for i := range c.Sources {
 		if s := &c.Sources[i]; !s.Fingerprint.Empty {
@@ -176,7 +180,7 @@ func (m *matching) noteCorrected() {
 	m.unlike = len(m.old)
 	for _, f := range m.old {
 		if m.version[f] != nil {
-			m.corrected[m.namedFor(f.Partition)], m.correctedLoads[f.load.ID] = true, true
+			m.corrected[m.named.Widest(f.Partition)], m.correctedLoads[f.load.ID] = true, true
 			m.unlike--
 		}
 	}
@@ -200,20 +204,6 @@ func (m *matching) noteEmptied() {
 			m.emptied[f.Partition]--
 		}
 	}
-}
-
-// namedFor gives the widest of the partitions that a replacement names which covers one.
-func (c *comparison) namedFor(partition string) string {
-	return widest(partition, func(name string) bool { _, named := slices.BinarySearch(c.Replace, name); return named })
-}
-
-// widest gives the first partition above one, from the top, that passes a test; or else that one.
-func widest(partition string, passes func(string) bool) string {
-	above := lineage(partition)[1:]
-	if i := slices.IndexFunc(above, passes); i >= 0 {
-		return above[i]
-	}
-	return partition
 }
 
 // ofAnotherLoad finds, in a table without partitions, a file of a load that has no correction although another has.
@@ -266,15 +256,15 @@ func (m *matching) folders() (byPartition [][]*sourceFolder) {
 		branch    uint32
 		target    int
 	}
-	hasFiles, places, known, targets := scope{}, map[string]int{}, map[folderKey]*sourceFolder{}, linkTargets{}
+	hasFiles, places, known, targets := m.types.Set(), map[string]int{}, map[folderKey]*sourceFolder{}, linkTargets{}
 	for _, f := range m.old {
-		hasFiles[f.Partition] = true
+		hasFiles.Add(f.Partition)
 	}
 	for _, s := range m.fresh {
-		hasFiles[s.Partition] = true
+		hasFiles.Add(s.Partition)
 	}
 	folderOf := func(s *Source) *sourceFolder {
-		key := folderKey{widest(s.Partition, hasFiles.has), s.Fingerprint.Branch, targets.number(s)}
+		key := folderKey{hasFiles.Widest(s.Partition), s.Fingerprint.Branch, targets.number(s)}
 		if _, found := places[key.partition]; !found {
 			places[key.partition], byPartition = len(byPartition), append(byPartition, nil)
 		}
@@ -338,7 +328,7 @@ func (m *matching) isWrittenAgain(was, is *sourceFolder) bool {
 	switch {
 	case len(is.fresh) == 0, appended, !enough && m.emptied[is.fresh[0].Partition] > 0:
 		return false
-	case !m.corrected[m.namedFor(was.old[0].Partition)]:
+	case !m.corrected[m.named.Widest(was.old[0].Partition)]:
 		return true
 	case !enough && severalLoads && !slices.ContainsFunc(is.fresh, func(s *Source) bool { return m.taken[s] == nil }):
 		return false

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 )
@@ -103,7 +104,7 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 
 // shutOutBy gives the test of whether files that are owed to a partition, which may be known only in part, could fall under a seal.
 func (t Table) shutOutBy(seal Seal) func(partition string) bool {
-	sealed := sealedBy(t.Declaration, []Seal{seal}, seal.Site)
+	sealed := sealedBy(t.Declaration, typesOf(t), []Seal{seal}, seal.Site)
 	return func(partition string) bool { return sealed(partition) || Overlap(seal.Partition, partition) }
 }
 
@@ -172,17 +173,18 @@ func (t Table) checkSeal(partition string) (string, error) {
 	return partition, nil
 }
 
-// sealed reports whether a site has sealed a partition.
-func (h history) sealed(site piece.Site, partition string) bool {
-	return sealedBy(h.Declaration, h.seals, site)(partition)
-}
-
 // sealedBy gives the test of whether a site has sealed a partition.
-func sealedBy(d Declaration, seals []Seal, site piece.Site) func(partition string) bool {
+func sealedBy(d Declaration, types partition.Types, seals []Seal, site piece.Site) func(partition string) bool {
 	if len(d.SealBy) > 0 {
+		sealed := types.Set()
+		for _, seal := range seals {
+			if seal.Site == site {
+				sealed.Add(seal.Partition)
+			}
+		}
 		return func(partition string) bool {
 			name, ok := d.sealName(partition)
-			return ok && slices.Contains(seals, Seal{site, name})
+			return ok && sealed.Has(name)
 		}
 	}
 	var periods []period.Period
@@ -208,16 +210,16 @@ func sealedBy(d Declaration, seals []Seal, site piece.Site) func(partition strin
 
 // coversAny gives the test of whether a seal covers one of the partitions that are listed for its site. It is sealedBy for many
 // seals, and reads each name once for those that are spelled alike.
-func (d Declaration) coversAny(partitions map[piece.Site][]string) func(Seal) bool {
-	if len(d.SealBy) > 0 {
-		covering := map[Seal]bool{}
+func (h head) coversAny(partitions map[piece.Site][]string) func(Seal) bool {
+	if len(h.SealBy) > 0 {
+		covering, types := map[Seal]bool{}, h.types()
 		for site, names := range partitions {
 			for _, partition := range names {
-				name, ok := d.sealName(partition)
-				covering[Seal{site, name}] = ok
+				name, ok := h.sealName(partition)
+				covering[Seal{site, types.Key(name)}] = ok
 			}
 		}
-		return func(seal Seal) bool { return covering[seal] }
+		return func(seal Seal) bool { return covering[Seal{seal.Site, types.Key(seal.Partition)}] }
 	}
 	var site piece.Site
 	var like period.Period
@@ -236,5 +238,5 @@ func (d Declaration) coversAny(partitions map[piece.Site][]string) func(Seal) bo
 
 // SealedAt gives the test of whether a site has sealed one of the table's partitions.
 func (t Table) SealedAt(site piece.Site) func(partition string) bool {
-	return sealedBy(t.Declaration, t.Seals, site)
+	return sealedBy(t.Declaration, typesOf(t), t.Seals, site)
 }

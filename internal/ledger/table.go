@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"braid/internal/base/drift"
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 )
@@ -240,16 +241,24 @@ func (t Table) Begun() []string {
 		begun = append(begun, seal.Partition)
 	}
 	slices.Sort(begun)
-	return slices.Compact(begun)
+	seen := typesOf(t).Set()
+	return slices.DeleteFunc(begun, func(name string) bool {
+		defer seen.Add(name)
+		return seen.Has(name)
+	})
 }
 
 // Unsealed lists the seals that are still missing for the given partitions.
 func (t Table) Unsealed(partitions []string) (missing []Seal) {
+	sealed := map[piece.Site]func(string) bool{}
+	for _, site := range t.Sites {
+		sealed[site] = t.SealedAt(site)
+	}
 	for _, p := range partitions {
 		name, ok := t.sealName(p)
 		for _, site := range t.Sites {
-			if seal := (Seal{site, name}); ok && !slices.Contains(t.Seals, seal) {
-				missing = append(missing, seal)
+			if ok && !sealed[site](name) {
+				missing = append(missing, Seal{site, name})
 			}
 		}
 	}
@@ -270,16 +279,16 @@ func (d Declaration) sealName(partition string) (name string, ok bool) {
 	return strings.Join(kept, "/"), len(kept) > 0 && len(kept) == len(d.SealBy)
 }
 
-// selects reports whether every column=value of the selector is in the partition.
-func selects(selector, partition string) bool {
-	for want := range strings.SplitSeq(selector, "/") {
-		// The first test is only quicker, and most names fail it.
-		if want != "" && (!strings.Contains(partition, want) || !slices.Contains(strings.Split(partition, "/"), want)) {
-			return false
-		}
-	}
-	return true
+// selects reports whether every column=value of the selector is in a partition, whatever the columns' types.
+func selects(selector, name string) bool {
+	var asText partition.Types
+	return asText.Parse(selector).Contains(asText.Parse(name))
 }
+
+// typesOf gives the types by which a table's partitions are compared.
+func typesOf(t Table) partition.Types { return partition.TypesOf(t.Columns) }
+
+func (h head) types() partition.Types { return partition.TypesOf(h.columnsAt(h.Version)) }
 
 // head is the record of all that a table has besides its loads and seals.
 type head struct {

@@ -159,17 +159,17 @@ func loadsIn(t Table, partitions scope) []Load {
 func loadsLike(t Table, offer Offer) []Load {
 	marks := []uint32{sampledMark}
 	for _, s := range offer.Sources {
-		marks = append(marks, partitionMark(s.Partition), s.contentMark())
+		marks = append(marks, s.contentMark())
 		for _, hash := range slices.Concat(s.Fingerprint.Paths, s.Fingerprint.Sample) {
 			marks = append(marks, uint32(hash))
 		}
 	}
-	if replaced := scopeOf(offer.Replace); len(replaced) > 0 {
-		for _, load := range typicalLoads(t) {
-			for _, p := range load.Partitions {
-				if replaced.covers(p.Name) {
-					marks = append(marks, partitionMark(p.Name))
-				}
+	offer.types = typesOf(t)
+	offered, replaced := offer.partitions(), offer.types.Set(offer.Replace...)
+	for _, load := range typicalLoads(t) {
+		for _, p := range load.Partitions {
+			if offered.Has(p.Name) || replaced.Covers(p.Name) {
+				marks = append(marks, partitionMark(p.Name))
 			}
 		}
 	}

@@ -1,7 +1,7 @@
 # V5: A temporary folder's name gives rows another partition's value
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,6 +16,18 @@ Cause: `readPartitions` in kernel/partition.go makes folders below the child's o
 Fix: parse a partition's name in Go, and give DuckDB only the values to type. At the least, show DuckDB a path with nothing above the partition.
 Elsewhere: a backslash in the data folder's path fails an attach of CSV, since DuckDB turns it into a slash in `writeSplits`; one in `TMPDIR` fails a load (each seen once). `measure` in kernel/stats.go also lacks `hive_partitioning = false`, but only counts rows.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/V5_temporary_folder_gives_rows_its_own_day.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`kernel/partition.go` reads names with package `partition`, and gives DuckDB no path at all. `measure` turns `hive_partitioning` off, as every other reader does.
+Loads and attachments of CSV and Parquet were then run with the data folder, the temporary folder and the files below `disk=1/day=2027-01-09`, `a[1] b` and `q?*`. All gave the right rows.
+
+DuckDB still turns a backslash into a slash in the name of a folder that it writes to. A conversion in such a folder now fails with that reason and its remedy, where it used to blame the user's file.
+A Parquet file whose path has both a backslash and one of `*?[` is still refused, as not found.
+
+## What it cost
+
+Values that only DuckDB took for numbers or dates, such as `0x10` and `epoch`, are now text in a new table. They used to be refused.
+
+## The test
+
+`check/bugs/V5_temporary_folder_gives_rows_its_own_day.py`, and `TestAFolderHasTheSameTypeHoweverItIsEscaped` in `internal/kernel`.

@@ -1,7 +1,7 @@
 # Y14: `region=eu/day=D` is not seen to lie inside `day=D`
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,6 +11,14 @@ Wrong answer; promise 59. History is exported again with one more partition colu
 Cause: `checkNesting` in `internal/ledger/partition_names.go` goes by `lineage`, which has only prefixes.
 Fix: one partition is inside another if it has all of its terms, in any order, as `selects` has it. `scope.covers` and `checkReplace` have the same prefixes, so by reading `--replace` misses such rows too.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y14_partition_inside_another_under_a_new_top_folder.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A new partition is refused if it has all the columns and values of one of the site's, or the other way round, in any order. So is one that divides the same day by other columns. That also holds for what a replacement would leave. [The design](../partition-values.md) has the rule and its options.
+
+## What it cost
+
+A site that means to add rows to one day in two layouts needs `--append`.
+
+## The test
+
+`TestAPartitionThatTheSiteMayHaveUnderAnotherNameIsRefused` and `TestAReplacementInANewLayoutDoesNotLeaveTheOldRowsBesideIt` in `internal/ledger`. The script in `check/bugs` plays it on real nodes.

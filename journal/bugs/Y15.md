@@ -1,7 +1,7 @@
 # Y15: A drop "at every site" leaves a site that spells the partition otherwise
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ So it is with `Day=` beside `day=`, where jobs then wait for the site that did l
 Cause: `selects` and `sealName` in `internal/ledger/table.go` compare text, and `checkSpelling` refuses only other sites' padded numbers.
 Fix: compare `plainSpelling`s.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y15_drop_at_every_site_misses_another_spelling.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Drops, `braid loads --partition` and seals compare columns and values. [The design](../partition-values.md) has the rule and its options.
+
+## What it cost
+
+Nothing that was measured.
+
+## The test
+
+`TestCommandsActOnValuesHoweverTheyAreSpelled` in `internal/ledger`. The script in `check/bugs` plays it on real nodes.

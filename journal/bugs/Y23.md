@@ -1,7 +1,7 @@
 # Y23: A site that stops padding splits its own months
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ The column is text, so `month = '01'` leaves out the new days, and `GROUP BY mon
 Cause: `checkSpelling` in `internal/ledger/partition_names.go` fills `padded` from other sites alone, and compares the site's own only as whole names.
 Fix: put the site's own terms there too. Better, make `month`, `day` and `hour` integers however they are padded; now the first load decides.
 
-## What has been done
+## The fix
 
-A new table now reads padded months as integers, and is safe. A table whose month is text, as 571efa79 made them, still has the bug, and no fix has been tried for that. `check/bugs/Y23_site_that_stops_padding_splits_its_months.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+In a text column, a value that looks like one which the table has, and is spelled otherwise, is refused at any site. So is `month=2` after `month=01`, which a filter on `'02'` would miss. [The design](../partition-values.md) has the rule and its options.
+
+## What it cost
+
+Text labels such as `007` and `7` need `--append` once, if they come in different loads.
+
+## The test
+
+`TestAPartitionThatTheSiteMayHaveUnderAnotherNameIsRefused` in `internal/ledger`. The script in `check/bugs` plays it on real nodes.

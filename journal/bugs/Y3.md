@@ -1,7 +1,7 @@
 # Y3: A second spelling of a time is a second partition
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ So does `day=2027-01-05 00:00:00` after `day=2027-01-05`: the column widens to `
 Cause: `plainSpelling` in `internal/ledger/partition_names.go` knows only escapes and integers; `checkPartitionValue` in `internal/kernel/partition.go` only `DATE`.
 Fix: compare by the period that `period.Parse` gives. `sealName` and `selects` compare text too.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y3_second_spelling_of_a_time_doubles_its_partition.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A folder's value is typed after its escapes are undone, so both spellings are one `TIMESTAMP`. Loads, replacements and seals compare that value. Where the column is text, as in an older table, the second spelling is refused. [The design](../partition-values.md) has the rule and its options.
+
+## What it cost
+
+A new table's column of escaped times is a `TIMESTAMP`, where it was text. `--type ts=VARCHAR` keeps it text.
+
+## The test
+
+`TestCommandsActOnValuesHoweverTheyAreSpelled` and `TestAPartitionThatTheSiteMayHaveUnderAnotherNameIsRefused` in `internal/ledger`. The script in `check/bugs` plays it on real nodes.

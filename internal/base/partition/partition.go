@@ -9,6 +9,7 @@
 package partition
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -67,6 +68,24 @@ func parse(name string, read func(column, spelled string) Value) Partition {
 	return p
 }
 
+// Text is the value as the name has it, without its escapes.
+func (t Term) Text() string {
+	_, value, _ := strings.Cut(t.Spelled, "=")
+	return Unescape(value)
+}
+
+var timeField = regexp.MustCompile(`(?i)(^|[^a-z])(year|yyyy|yy|yr|y|quarter|qtr|month|mon|mm|m|week|wk|ww|day|dd|d|doy|hour|hr|hh|h|minute|min|mi|second|sec|ss|time|hhmm)$|[a-z](?-i:Month|Week|Day|Hour|Minute)$`)
+
+// IsTimeField reports whether a column is named for one field of a date or a time, as hour, event_month and hh are.
+// There 07 is surely the number 7, where in another column it may be a code.
+func IsTimeField(column string) bool { return timeField.MatchString(column) }
+
+// Name is the term's column as the name has it.
+func (t Term) Name() string {
+	name, _, _ := strings.Cut(t.Spelled, "=")
+	return name
+}
+
 // Key is the term in its one plain spelling.
 func (t Term) Key() string { return t.Column + "=" + t.Value.spell() }
 
@@ -89,6 +108,20 @@ func (p Partition) Term(column string) (Term, bool) {
 		}
 	}
 	return Term{}, false
+}
+
+// String is the name as it was spelled.
+func (p Partition) String() string {
+	terms := make([]string, len(p))
+	for i, t := range p {
+		terms[i] = t.Spelled
+	}
+	return strings.Join(terms, "/")
+}
+
+// In keeps the terms whose columns another partition has too.
+func (p Partition) In(other Partition) Partition {
+	return slices.DeleteFunc(slices.Clone(p), func(t Term) bool { _, has := other.Term(t.Column); return !has })
 }
 
 // Contains reports whether another partition has all of this one's terms, in any order. So day=4

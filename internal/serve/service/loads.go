@@ -29,7 +29,7 @@ func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsR
 	}
 	ctx, cancel = context.WithTimeout(ctx, surveyFor)
 	defer cancel()
-	selection := ledger.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}
+	selection := ledger.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}.In(table)
 	res, loads, replaced := new(api.LoadsResponse), selection.Select(table.Loads), selection.Select(table.Replaced)
 	switch displaced := table.ReplacedBy(selection.Load); {
 	case req.Lost:
