@@ -114,17 +114,26 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 // that lacks the column, or was written before the STRUCT gained a field, or has the fields in another order, it fails or
 // gives another field's values. Such a column is put into a list and taken out again, which makes DuckDB read it whole,
 // by name. Where every file has the table's very type, the quick way is right, and stays.
+//
+// A VARIANT is always read whole, since DuckDB would skip rows by wrong bounds of its fields.
 func (e *engine) readFields(paths []string, columns []piece.Column, fixed map[string]string) string {
 	rows := readFixed(paths, columns, fixed)
-	alike := slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return !strings.Contains(c.Type, "STRUCT(") })
+	alike := slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool {
+		return !strings.Contains(c.Type, "STRUCT(") || sqltext.Has(c.Type, "VARIANT")
+	})
 	var whole []string
+	for _, c := range columns {
+		if sqltext.Has(c.Type, "VARIANT") {
+			whole = append(whole, readWhole(c))
+		}
+	}
 	for i := 0; i < len(paths) && len(alike) > 0; i++ {
 		own, _ := described(e.db.Script("DESCRIBE " + ownRows(paths[i]))) // if that fails, so will the query
 		alike = slices.DeleteFunc(alike, func(c piece.Column) bool {
 			j := find(own, c.Name)
 			differs := j < 0 || own[j].Type != c.Type
 			if differs {
-				whole = append(whole, fmt.Sprintf("[%s][1] AS %[1]s", sqltext.Name(c.Name)))
+				whole = append(whole, readWhole(c))
 			}
 			return differs
 		})
@@ -134,3 +143,5 @@ func (e *engine) readFields(paths []string, columns []piece.Column, fixed map[st
 	}
 	return fmt.Sprintf("FROM (SELECT * REPLACE (%s) %s)", strings.Join(whole, ", "), rows)
 }
+
+func readWhole(c piece.Column) string { return fmt.Sprintf("[%s][1] AS %[1]s", sqltext.Name(c.Name)) }

@@ -52,6 +52,6 @@ func TestDuckDBStillBoundsAPartOfANanosecondTimeWrongly(t *testing.T) {
 	}
 	defer db.Close()
 	if rows, err := db.Texts(countChosen); err != nil || rows[0][0] == "9" {
-		t.Errorf("this DuckDB counts %v (%v); if that is 9, boundsOptimizer need not be turned off any more", rows, err)
+		t.Errorf("this DuckDB counts %v (%v); if that is 9, duckbug.Known no longer needs bounds-of-date-part", rows, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
+	"braid/internal/kernel/duckbug"
 )
 
 // A Session is an empty DuckDB that reaches no file. It is for one goroutine.
@@ -84,7 +85,7 @@ func (w *worker) openSession() (err error) {
 
 // openLocked opens an instance for a user's SQL that reads no file.
 func (w *worker) openLocked() (*duck.DB, error) {
-	return duck.Open(w.settings("") + disabling(boundsOptimizer) + lockDown)
+	return duck.Open(w.settings("") + disabling(strings.Join(duckbug.AllOptimizers(), ",")) + lockDown)
 }
 
 // renewSession empties the instance for the next session, while nobody waits for it.

@@ -8,6 +8,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
+	"braid/internal/plan/syntax"
 )
 
 // A Breakdown is the Refusal of a query on which the planner crashed, or passed
@@ -73,6 +74,13 @@ func (d *duck) setTimeZone(zone string) error {
 
 func (d *duck) ask(sql string, args ...string) ([][]string, error) {
 	return d.askAfter("", sql, args...)
+}
+
+// askOver asks with an empty stand-in for each of some tables.
+func (d *duck) askOver(tables []Table) syntax.Ask {
+	return func(sql string, args ...string) ([][]string, error) {
+		return d.askAfter(emptyViews(tables), sql, args...)
+	}
 }
 
 // askAfter asks a question that needs a script to have run first.

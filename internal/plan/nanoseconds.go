@@ -6,7 +6,6 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -26,7 +25,7 @@ func (d *duck) refuseWrongMidnights(sql, zone string, tables []Table) error {
 	hasNanos := func(t Table) bool {
 		return slices.ContainsFunc(t.Columns, func(c piece.Column) bool { return sqltext.Has(c.Type, zonedNanos) })
 	}
-	if zone == "" || strings.EqualFold(strings.TrimPrefix(zone, "Etc/"), "UTC") || !slices.ContainsFunc(tables, hasNanos) {
+	if syntax.IsUTC(zone) || !slices.ContainsFunc(tables, hasNanos) {
 		return nil
 	}
 	bound, err := d.boundPlan(sql, tables)
@@ -37,9 +36,9 @@ func (d *duck) refuseWrongMidnights(sql, zone string, tables []Table) error {
 		return &Refusal{Reason: fmt.Sprintf("braid cannot check how this query treats a %s in the zone %s (%s); run it in UTC", zonedNanos, zone, bound.Text("error_message"))}
 	}
 	if hasCast(bound, func(from, to syntax.Node) bool {
-		gained := countTypes(to, zonedNanos) - countTypes(from, zonedNanos)
-		return gained > 0 && countTypes(from, zonedAsUTC...) > countTypes(to, zonedAsUTC...) ||
-			gained < 0 && countTypes(to, unzonedAsUTC...) > countTypes(from, unzonedAsUTC...)
+		gained := syntax.CountTypes(to, zonedNanos) - syntax.CountTypes(from, zonedNanos)
+		return gained > 0 && syntax.CountTypes(from, zonedAsUTC...) > syntax.CountTypes(to, zonedAsUTC...) ||
+			gained < 0 && syntax.CountTypes(to, unzonedAsUTC...) > syntax.CountTypes(from, unzonedAsUTC...)
 	}) {
 		return &Refusal{Reason: fmt.Sprintf("the query mixes a %s with a date or a time that has no zone, which DuckDB would take to be in UTC and not in %s; "+
 			"cast that value to TIMESTAMPTZ first, as in t >= DATE '2027-01-05'::TIMESTAMPTZ or t::TIMESTAMPTZ::TIMESTAMP_S", zonedNanos, zone)}

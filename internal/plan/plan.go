@@ -31,6 +31,7 @@ import (
 	"braid/internal/plan/lineage"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
+	"braid/internal/plan/workaround"
 )
 
 // A Query is all that a plan is made from.
@@ -158,7 +159,10 @@ func newBuilder(d *duck, q Query) (*builder, error) {
 	if err := d.keepCollations(q, tree, tables, columns); err != nil {
 		return nil, err
 	}
-	b := builder{duck: d, Query: q, tree: tree, columns: columns}
+	b := builder{duck: d, Query: q, written: tree.Clone(), tree: tree, columns: columns}
+	if err := workaround.Apply(d.askOver(tables), tree, q.TimeZone); err != nil {
+		return nil, err
+	}
 	b.Tables = tables // only those that the query names
 	return &b, nil
 }

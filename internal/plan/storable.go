@@ -4,9 +4,6 @@ package plan
 // submission what would otherwise fail when the work is done, or come back as something else.
 
 import (
-	"encoding/json"
-	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -56,24 +53,14 @@ func (d *duck) refuseUnstorableVariants(sql string, tables []Table, columns []pi
 	return nil
 }
 
-// notFinite matches the floats that DuckDB writes although JSON has none such.
-var notFinite = regexp.MustCompile(`"value":(NaN|-?Infinity)`)
-
 // makesUnstorableVariant reports whether a cast has a VARIANT in its result, and loses a type that no VARIANT can store.
 func makesUnstorableVariant(from, to syntax.Node) bool {
-	return countTypes(to, "VARIANT") > 0 && countTypes(from, notInVariants...) > countTypes(to, notInVariants...)
+	return syntax.CountTypes(to, "VARIANT") > 0 && syntax.CountTypes(from, notInVariants...) > syntax.CountTypes(to, notInVariants...)
 }
 
 // boundPlan is DuckDB's plan for a query over empty tables, before it is optimized.
-func (d *duck) boundPlan(sql string, tables []Table) (bound syntax.Node, _ error) {
-	rows, err := d.askAfter(emptyViews(tables), "SELECT json_serialize_plan("+sqltext.Quote(sql)+", optimize := false, skip_null := true)")
-	if err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal([]byte(notFinite.ReplaceAllString(rows[0][0], `"value":0`)), &bound); err != nil {
-		return nil, fmt.Errorf("read the bound plan: %w", err)
-	}
-	return bound, nil
+func (d *duck) boundPlan(sql string, tables []Table) (syntax.Node, error) {
+	return syntax.BoundPlan(d.askOver(tables), sql)
 }
 
 // hasCast reports whether a bound plan has a cast whose two types pass a test.
@@ -83,15 +70,4 @@ func hasCast(bound syntax.Node, test func(from, to syntax.Node) bool) bool {
 			return test(from, n.Child("return_type"))
 		})
 	})
-}
-
-// countTypes counts the parts of a bound plan's type that have one of some names.
-func countTypes(typ syntax.Node, ids ...string) (found int) {
-	typ.Walk(func(n syntax.Node) bool {
-		if slices.Contains(ids, n.Text("id")) {
-			found++
-		}
-		return true
-	})
-	return found
 }

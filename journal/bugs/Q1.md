@@ -1,7 +1,7 @@
 # Q1: EXISTS over a range of times gives garbage for NULLs, or the wrong rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -17,6 +17,19 @@ DuckDB 2.0.0 and 2.0.1 both answer rightly. Every run.
 no equality, a condition that is no plain comparison, and about 1,000 rows a side, that runs as an IEJoin, which has two faults (upstream 896e9932939 and 9bfc45a9d48).
 **2.0.1 has neither fix.** **Fix.** Take the patches, or write such a join as a subquery again (not tried). Raising `merge_join_threshold` does not help. **Also** `> ANY` over a range.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q1_exists_over_a_range_turns_nulls_into_garbage.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A semi or anti join without an equality, and with more than two comparisons or any further condition, is now written as an inner join that finds the numbers of the rows with a partner (`byInnerJoin` in `split/join.go`).
+In a step that is not split, the inequalities of a user's own `SEMI JOIN` are hidden in a `coalesce`.
+
+The same bug had a third way in. DuckDB makes an anti join of `LEFT JOIN ... WHERE x IS NULL`, which kept 9,216 rows for 8,562. Its optimizer `outer_join_simplification` is now off.
+
+Writing `EXISTS` again, as was proposed, is right but tries every pair of rows. For 100,000 and 2,000 rows that took 0.94 s, where the wrong join took 0.09 s.
+
+## What it cost
+
+A task holds its left rows while it joins them, and meets every matching pair. An unsplit `SEMI JOIN` without an equality tries every pair of rows.
+
+## The test
+
+`TestKnownBugsOfDuckDB` in `internal/plan`, under `semi-join-on-ranges` and `outer-join-as-anti-join`. `check/bugs/Q1_exists_over_a_range_turns_nulls_into_garbage.py` shows the bug on real processes without the fix.

@@ -1,7 +1,7 @@
 # Q12: In a step that is not split, IN ignores the job's time zone
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ With `--time-zone Asia/Tokyo`, a TIMESTAMPTZ `IN (SELECT began ...)` of TIMESTAM
 
 **Cause.** DuckDB casts the subquery's column as if in UTC (upstream's test came with 650d355eba1). **2.0.1 is wrong too.** **Fix.** Write the cast out, which is right, or refuse such a step outside UTC.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q12_unsplit_in_ignores_the_jobs_time_zone.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+[The table of DuckDB's bugs](../duckdb-bugs.md) says where queries are rewritten. The bound plan marks a cast that ignores the session. The subquery's column is cast to `TIMESTAMPTZ` wherever that removes such a cast.
+
+## What it cost
+
+If one remains, as inside a list, the query is refused outside UTC.
+
+## The test
+
+`TestKnownBugsOfDuckDB` in `internal/plan`, under `subquery-cast-in-utc`. `check/bugs/Q12_unsplit_in_ignores_the_jobs_time_zone.py` shows the bug on real processes without the fix.

@@ -1,7 +1,7 @@
 # Q13: A filter on `date_trunc('hour', x)` loses rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,6 +14,14 @@ On a DATE column, `= TIMESTAMP '2024-03-02'` counts 0 rows for 4. In the hour th
 **Cause.** DuckDB turns the filter into a wrong range (upstream 8363bc28a41 and 06468032a1d). **2.0.1 lacks both fixes.**
 **Fix.** Hide the call from that rule; comparing `epoch` of both sides is right. Disabling `expression_rewriter` mends the DATE in 2.0.1, but loses all its other rules.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q13_filter_on_date_trunc_by_the_hour_loses_rows.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+[The table of DuckDB's bugs](../duckdb-bugs.md) says where queries are rewritten. The argument becomes `least(x)`, which DuckDB's rule does not see through. Which partitions a filter reaches is still worked out from the query as it was written.
+
+## What it cost
+
+Such a filter skips no row groups, if it is on hours of a `DATE`, or on a `TIMESTAMPTZ` outside UTC.
+
+## The test
+
+`TestKnownBugsOfDuckDB` in `internal/plan`, under `date-trunc-as-range`. `check/bugs/Q13_filter_on_date_trunc_by_the_hour_loses_rows.py` shows the bug on real processes without the fix.

@@ -1,7 +1,7 @@
 # Q15: `strptime` gives a row the offset of the row before
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ With a list of formats, one with `%z` and one without, a plain noon after a row 
 
 **Cause.** DuckDB keeps the offset in its calendar (upstream 3c1e71c80a0). **2.0.1 lacks the fix.** **Fix.** Write a `coalesce` of one call for each format, which is right.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q15_strptime_gives_a_row_the_offset_of_the_row_before.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+[The table of DuckDB's bugs](../duckdb-bugs.md) says where queries are rewritten. A list of formats with `%z` or `%Z` becomes a `coalesce` of one call for each.
+
+## What it cost
+
+One more question to DuckDB while such a query is planned.
+
+## The test
+
+`TestKnownBugsOfDuckDB` in `internal/plan`, under `strptime-keeps-offset`. `check/bugs/Q15_strptime_gives_a_row_the_offset_of_the_row_before.py` shows the bug on real processes without the fix.

@@ -1,7 +1,7 @@
 # Q18: EXISTS that compares durations fails
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Failure; plain use; promise 1a. `Q18_exists_that_compares_durations_fails.py`.
 
 **Cause.** As in Q1, braid writes a SEMI or ANTI JOIN, which lacks INTERVAL (upstream 739d6da4455). **2.0.1 fails on that join too.** **Fix.** Write it as a subquery again.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q18_exists_that_compares_durations_fails.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Such a join is written as an inner join, as for [Q1](Q1.md).
+
+## What it cost
+
+As for Q1.
+
+## The test
+
+`TestKnownBugsOfDuckDB` in `internal/plan`, under `semi-join-on-intervals`. `check/bugs/Q18_exists_that_compares_durations_fails.py` shows the bug on real processes without the fix.

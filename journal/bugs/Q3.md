@@ -1,7 +1,7 @@
 # Q3: Two lookups by range become a cross product
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,6 +16,14 @@ without one. `explain` of such a query gave no warning. Every run.
 **Cause.** `rewrite/joins.go` `cheapestPair` ranks a pair with no condition alike with one that has a range, and then takes the fewer guessed rows. Tasks keep that order.
 **Fix.** Rank pairs with no condition last. **Also,** by reading, two joins by LIKE or OR.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q3_two_range_lookups_become_a_cross_product.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`cheapestPair` ranks two inputs that no condition ties after all others, unless one of them has a single row.
+
+## What it cost
+
+Two small tables that only inequalities tie to a large one no longer meet each other first.
+
+## The test
+
+`check/bugs/Q3_two_range_lookups_become_a_cross_product.py`, which fails without the fix.

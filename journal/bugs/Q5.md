@@ -1,7 +1,7 @@
 # Q5: `age(date)` in a time zone, and `count(t.*)` after a FULL JOIN
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,6 +14,17 @@ a TIMESTAMPTZ. Braid's answer is arguably the better one. **Fix.** Follow the ar
 
 `count(t.*)` leaves out a row of only NULLs, which DuckDB counts over a table, as it does not over a view. `bind/opaque.go` `cut` gives it a view. **Fix.** Refuse it, as `rowid` is.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q5_age_and_count_star_differ_from_duckdb.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`age(x)` follows its argument's type, as DuckDB does: a `TIMESTAMPTZ` counts from the zone's midnight, and any other value from today's date in UTC.
+Postgres would count both from the zone's date, but braid promises DuckDB's dialect, and DuckDB's source shows that it means this. `age(current_date, x)` counts from the zone's date.
+
+After a join, `count(t.*)` counts a column that is added to `t` (`workaround/count.go`). So it is also right over a view or a subquery, where DuckDB is not.
+
+## What it cost
+
+`count(t.*)` after a join is refused beside `COLUMNS('pattern')` or the bare name `t`, which would show the added column.
+
+## The test
+
+`TestKnownBugsOfDuckDB` in `internal/plan`, under `count-of-null-rows`. `check/bugs/Q5_age_and_count_star_differ_from_duckdb.py` shows the bug on real processes without the fix.

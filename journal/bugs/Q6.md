@@ -1,7 +1,7 @@
 # Q6: A filter on a VARIANT's field finds nothing
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -16,6 +16,14 @@ counts 0 rows, while GROUP BY of the same expression shows 10,000, as DuckDB doe
 those forget the values of another type (upstream 816bf8abe88). **2.0.1 lacks the fix.** **Fix.** Read a VARIANT whole, as `readFields` does a changed STRUCT; not tried.
 **Also** loaded Parquet files with such a column. In DuckDB alone, `IS NULL` on the field counted twice its rows.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q6_filter_on_a_variants_field_finds_nothing.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`readFields` reads a `VARIANT` whole, so no filter on a field reaches the reader of Parquet. Iceberg and Delta files with a `VARIANT` were already refused.
+
+## What it cost
+
+A query that picks one field of a `VARIANT` reads all of them.
+
+## The test
+
+`TestAFilterOnAVariantsFieldKeepsItsRows` in `internal/kernel`, and the script in `check/bugs`.

@@ -1,7 +1,7 @@
 # Q8: The first row of each key over a UNION ALL is one with a NULL
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,6 +15,14 @@ It takes a key with only NULLs in the first branch, and one selected column besi
 **Cause.** DuckDB's `top_n_window_elimination` makes it `arg_min_nulls_last`, which merges its states wrongly (upstream ed14bca899e). **2.0.1 lacks the fix.**
 **Fix.** Always disable that optimizer in `kernel/engine.go` `setJoinOrder`, or set `KeepWindows` above a UNION ALL. Refuse `arg_min_nulls_last` and `arg_max_nulls_last`.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Q8_first_row_over_a_union_is_one_with_a_null.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`top_n_window_elimination` is always off, so the hint that turned it off for floats is gone. A user's own `arg_min_nulls_last(v, k)` gets the key `row(k IS NULL, k)`, which is never NULL.
+
+## What it cost
+
+`row_number() = 1` now sorts each task's rows. See [the timings](../duckdb-bugs.md#what-it-costs).
+
+## The test
+
+`TestKnownBugsOfDuckDB` in `internal/plan`, under `first-row-by-aggregate` and `arg-min-nulls-last`. `check/bugs/Q8_first_row_over_a_union_is_one_with_a_null.py` shows the bug on real processes without the fix.

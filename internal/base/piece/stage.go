@@ -234,11 +234,3 @@ const ReorderJoins = "/*+ reorder_joins */"
 // KeepJoinSides is a comment that has a task's DuckDB stream the left side of every join in the Map
 // or Reduce that holds it, and so keep the order of its rows. Otherwise it streams the larger side.
 const KeepJoinSides = "/*+ keep_join_sides */"
-
-// KeepWindows is a comment that has a task's DuckDB compute row_number as a window. Otherwise it may
-// find the first rows of each partition with an aggregate, which is faster but turns -0.0 into 0.0.
-const KeepWindows = "/*+ keep_windows */"
-
-// Try is how the planner spells a try() that the user wrote. A task's DuckDB then computes a repeated
-// expression each time. Otherwise it may compute it once, outside the try(), and fail.
-const Try = "TRY("

@@ -14,14 +14,10 @@ import (
 
 func isCollate(n syntax.Node) bool { return n.Text("class") == "COLLATE" }
 
-func mentionsCollation(n syntax.Node) bool {
-	return isCollate(n) || syntax.Fold(n.Text("alias")) == "collation"
-}
-
 // collations counts those in a tree, but for those of keys of GROUP BY. A query can read such a key only by repeating its COLLATE.
 func collations(n syntax.Node) (count int) {
 	n.Walk(func(m syntax.Node) bool {
-		if mentionsCollation(m) {
+		if syntax.MentionsCollation(m) {
 			count++
 		}
 		count -= len(rel.Keep(m.Children("group_expressions"), isCollate))

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -338,7 +337,7 @@ func (k *block) operator(n syntax.Node) *rel.Expr {
 	case "OPERATOR_COALESCE":
 		return rel.Call("coalesce", args...)
 	case "OPERATOR_TRY":
-		return rel.Form("try", piece.Try+rel.Hole+")", args...)
+		return rel.Form("try", "TRY("+rel.Hole+")", args...)
 	case "COMPARE_IN":
 		return rel.In(args[0], args[1:]...)
 	case "COMPARE_NOT_IN":

@@ -10,6 +10,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
+	"braid/internal/plan/workaround"
 )
 
 // An opaque is a query on its way to being an Opaque node. Its inputs are cut
@@ -40,7 +41,7 @@ func (b *binder) opaque(n syntax.Node, ctes *cte, reason string) relation {
 		o.tree["cte_map"] = map[string]any{"map": []any{}}
 		var conds []syntax.Node
 		if n["sample"] == nil {
-			conds = conjuncts(n.Child("where_clause"))
+			conds = syntax.Conjuncts(n.Child("where_clause"))
 		}
 		o.cutFrom(o.tree.Child("from_table"), conds)
 	}
@@ -171,6 +172,7 @@ func (o *opaque) cutTables(picks func(ref syntax.Node) bool) {
 // finish has DuckDB print the query and type its columns.
 func (o *opaque) finish(reason string) (r relation) {
 	o.cutTables(func(syntax.Node) bool { return true })
+	must(workaround.SemiJoins(o.Ask, o.tree))
 	tree, err := syntax.WithOffsets(o.Ask, o.tree)
 	must(err)
 	sql, err := syntax.Print(o.Ask, tree)
@@ -178,12 +180,6 @@ func (o *opaque) finish(reason string) (r relation) {
 	o.node.SQL, o.node.Reason = sql, reason
 	if o.tree.Any(isJoinWithoutKey) {
 		o.node.SQL = piece.ReorderJoins + " " + sql
-	}
-	// The types within the query are not known, so a float may pass through any row_number.
-	if o.tree.Any(func(n syntax.Node) bool {
-		return n.Text("class") == "WINDOW" && syntax.Fold(n.Text("function_name")) == "row_number"
-	}) {
-		o.node.SQL = piece.KeepWindows + " " + o.node.SQL
 	}
 	if len(o.node.Views) > 0 {
 		sql = o.overStubs()
@@ -208,7 +204,7 @@ func isJoinWithoutKey(n syntax.Node) bool {
 		return false
 	}
 	isColumn := func(m syntax.Node) bool { return m.Text("class") == "COLUMN_REF" }
-	return !slices.ContainsFunc(conjuncts(n.Child("condition")), func(cond syntax.Node) bool {
+	return !slices.ContainsFunc(syntax.Conjuncts(n.Child("condition")), func(cond syntax.Node) bool {
 		return cond.Text("type") == "COMPARE_EQUAL" && cond.Child("left").Any(isColumn) && cond.Child("right").Any(isColumn)
 	})
 }
@@ -224,17 +220,4 @@ func (o *opaque) overStubs() string {
 	sql, err := syntax.Print(o.Ask, tree)
 	must(err)
 	return sql
-}
-
-func conjuncts(n syntax.Node) (conds []syntax.Node) {
-	switch {
-	case n == nil:
-		return nil
-	case n.Text("type") != "CONJUNCTION_AND":
-		return []syntax.Node{n}
-	}
-	for _, child := range n.Children("children") {
-		conds = append(conds, conjuncts(child)...)
-	}
-	return conds
 }

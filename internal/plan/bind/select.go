@@ -108,7 +108,7 @@ func (k *block) star(n syntax.Node) {
 func (k *block) where(clause syntax.Node) {
 	var plain []*rel.Expr
 	var tests []syntax.Node
-	for _, cond := range conjuncts(clause) {
+	for _, cond := range syntax.Conjuncts(clause) {
 		if test, _ := subqueryTest(cond); test != nil {
 			tests = append(tests, cond)
 		} else {

@@ -208,6 +208,7 @@ func (r *region) doubtfulEqualities() (doubtful []*rel.Expr) {
 }
 
 // cheapestPair prefers two leaves that an equality ties, and not only a doubtful one, to all others.
+// Next come two that any other condition ties. Those with none give all pairs of their rows, whatever is guessed of the others.
 func (r *region) cheapestPair(doubtful []*rel.Expr) (first, second int) {
 	type pair struct {
 		i, j, loose int
@@ -225,6 +226,8 @@ func (r *region) cheapestPair(doubtful []*rel.Expr) (first, second int) {
 				return ties && !slices.Contains(doubtful, cond)
 			}) {
 				p.loose = 0
+			} else if len(conds) == 0 && min(left.Size.Rows, right.Size.Rows) > 1 {
+				p.loose = 2
 			}
 			pairs = append(pairs, p)
 		}
@@ -245,6 +248,7 @@ func (w *rewriter) extractJoinKeys() {
 	w.query.Walk(func(n *rel.Node) {
 		if n.Op == rel.Join {
 			w.findKeys(n)
+			n.ByInnerJoin = w.typist.NeedsInnerJoin(n)
 		}
 	})
 }

@@ -79,8 +79,16 @@ func (j join) sql(left, right string, also ...*rel.Expr) string {
 			return nil
 		}) + " FROM " + left
 	}
+	if j.ByInnerJoin {
+		return fmt.Sprintf(byInnerJoin, left, list(j.Out), j.Kind, right, on)
+	}
 	return fmt.Sprintf("SELECT %s FROM %s %s JOIN %s ON %s", list(j.Out), left, j.Kind, right, on)
 }
+
+// byInnerJoin numbers the left rows, finds the numbers that have a partner, and tests for those by equality.
+// DuckDB takes a WITH entry to be empty, and would so try every pair of rows. The range has one row, but makes it expect enough to sort them.
+const byInnerJoin = "WITH probed AS MATERIALIZED (SELECT *, row_number() OVER () AS probed_row FROM %s) SELECT %s FROM probed %s JOIN " +
+	"(SELECT DISTINCT probed_row FROM probed CROSS JOIN (FROM range(2000) WHERE range %% 2000 = 0) JOIN %s ON %s) USING (probed_row)"
 
 // isTotal reports whether a node gives the one row of an aggregate without keys.
 func isTotal(n *rel.Node) bool {

@@ -20,16 +20,7 @@ func (s *splitter) window(n *rel.Node, f flow) flow {
 	} else if !ok {
 		f = s.partition(n, f, step)
 	}
-	return f.doing(step).query(n.Out, computing(n.Out, n.Computed()), keepingZeros(n))
-}
-
-// keepingZeros is the hint, if a Window needs one, that keeps the sign of the zeros that pass through it.
-func keepingZeros(n *rel.Node) string {
-	numbers := slices.ContainsFunc(n.Computed(), func(c *rel.Column) bool { return c.Def.Op == "row_number" })
-	if numbers && slices.ContainsFunc(n.Out, func(c *rel.Column) bool { return rel.HoldsFloat(c.Type) }) {
-		return " " + piece.KeepWindows
-	}
-	return ""
+	return f.doing(step).query(n.Out, computing(n.Out, n.Computed()), "")
 }
 
 var rankLimitPushdown = &rule.Rule{
@@ -46,7 +37,7 @@ func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
 	var combine combiner
 	if n.MaxRank > 0 {
 		s.applied.Add(rankLimitPushdown)
-		first := fmt.Sprintf(" QUALIFY %s <= %d", n.Computed()[0].Def, n.MaxRank) + keepingZeros(n)
+		first := fmt.Sprintf(" QUALIFY %s <= %d", n.Computed()[0].Def, n.MaxRank)
 		f, combine = s.close(f).query(f.columns, list(f.columns), first), combiner{sql: "SELECT * FROM input" + first}
 		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.MaxRank) * float64(s.sites))
 	}

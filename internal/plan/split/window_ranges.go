@@ -92,7 +92,7 @@ func (w rangedWindow) compute(s *splitter, f flow, step string) flow {
 			return rel.Cast(rel.SQL(carries[c.Def.Op].local+" OVER (?)", within), c.Type)
 		}
 		return over(c, within)
-	}), w.keepingZeros()))
+	}), ""))
 	rows := f
 	if w.reach.Before+w.reach.After > 0 {
 		rows = w.redoEdges(s, f)
@@ -106,13 +106,6 @@ func (w rangedWindow) compute(s *splitter, f flow, step string) flow {
 // over is a window column's function and frame, with another partition and order.
 func over(c *rel.Column, clauses *rel.Expr) *rel.Expr {
 	return rel.Over(c.Def.Op, c.Def.Args[0], clauses, c.Def.Args[2])
-}
-
-func (w rangedWindow) keepingZeros() string {
-	if slices.ContainsFunc(slices.Concat(w.Inputs[0].Out, w.Out), func(c *rel.Column) bool { return rel.HoldsFloat(c.Type) }) {
-		return " " + piece.KeepWindows
-	}
-	return ""
 }
 
 // withSpans numbers each row's range. The sample is the keys with the least hashes, so it is the same however the rows are batched.
@@ -191,8 +184,8 @@ var carries = map[string]carrier{
 	"count":        {merge: "sum", final: "%[1]s + coalesce(%[2]s, 0)"},
 	"count_star":   {merge: "sum", final: "%[1]s + coalesce(%[2]s, 0)"},
 	"sum":          {merge: "sum", final: "coalesce(%[1]s + %[2]s, %[1]s, %[2]s)"},
-	"min":          {merge: "min", final: "least(%[2]s, %[1]s)"},
-	"max":          {merge: "max", final: "greatest(%[2]s, %[1]s)"},
+	"min":          {merge: "min", final: "list_min([%[2]s, %[1]s])"}, // least would compare intervals wrongly
+	"max":          {merge: "max", final: "list_max([%[2]s, %[1]s])"},
 	"cume_dist":    {local: "count(*)", final: "(%[1]s + %[3]s) / %[4]s"},
 	"percent_rank": {local: "rank()", final: "(%[1]s + %[3]s - 1) / greatest(%[4]s - 1, 1)"},
 	// The first total % n tiles have one row more than the others.

@@ -66,7 +66,17 @@ func Clock(now time.Time, zone string) Readings {
 		}
 		return values
 	}
-	return Readings{at(clocks), at(clocksOfOne)}
+	r := Readings{at(clocks), at(clocksOfOne)}
+	if !IsUTC(zone) { // DuckDB counts the age of a value without a zone from today's date in UTC
+		r.ofOne["age"] = "CASE WHEN typeof(x) IN ('TIMESTAMP WITH TIME ZONE', 'TIMESTAMPTZ_NS') THEN " + r.ofOne["age"] +
+			" ELSE " + Clock(now, "").ofOne["age"] + " END"
+	}
+	return r
+}
+
+// IsUTC reports whether a job's zone is UTC, by any of its usual names.
+func IsUTC(zone string) bool {
+	return zone == "" || strings.EqualFold(strings.TrimPrefix(zone, "Etc/"), "UTC")
 }
 
 // unknowable stands for the value of a reading that a job may not make.

@@ -1,8 +1,10 @@
 package syntax
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -60,16 +62,30 @@ func (n Node) become(other Node) {
 
 // Replace makes an expression the one that some SQL spells, and keeps its alias. Any column in that SQL stands for the operand.
 func (n Node) Replace(ask Ask, sql string, operand Node) error {
+	return n.fill(ask, sql, "COLUMN_REF", func(Node) Node { return operand })
+}
+
+// Spell is Replace for SQL in which #1, #2 and so on stand for the operands.
+func (n Node) Spell(ask Ask, sql string, operands ...Node) error {
+	return n.fill(ask, sql, "POSITIONAL_REFERENCE", func(hole Node) Node {
+		place, _ := strconv.Atoi(fmt.Sprint(hole["index"]))
+		operand := maps.Clone(operands[place-1])
+		operand["alias"] = ""
+		return operand
+	})
+}
+
+func (n Node) fill(ask Ask, sql, holeClass string, operandOf func(hole Node) Node) error {
 	parsed, err := Parse(ask, "SELECT "+sql)
 	if err != nil {
 		return err
 	}
 	other := parsed.Children("select_list")[0]
 	other.Walk(func(m Node) bool {
-		if m.Text("class") != "COLUMN_REF" {
+		if m.Text("class") != holeClass {
 			return true
 		}
-		m.become(operand.Clone())
+		m.become(operandOf(m).Clone())
 		return false
 	})
 	other["alias"] = n["alias"]

@@ -170,3 +170,22 @@ func Set(words string) map[string]bool {
 	}
 	return set
 }
+
+// Conjuncts breaks a condition, which may be absent, into those that must all hold.
+func Conjuncts(n Node) (conds []Node) {
+	switch {
+	case n == nil:
+		return nil
+	case n.Text("type") != "CONJUNCTION_AND":
+		return []Node{n}
+	}
+	for _, child := range n.Children("children") {
+		conds = append(conds, Conjuncts(child)...)
+	}
+	return conds
+}
+
+// MentionsCollation reports whether a node gives a value or a type a collation.
+func MentionsCollation(n Node) bool {
+	return n.Text("class") == "COLLATE" || Fold(n.Text("alias")) == "collation"
+}

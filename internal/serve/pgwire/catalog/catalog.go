@@ -25,6 +25,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/kernel/lane"
 	"braid/internal/plan/syntax"
+	"braid/internal/plan/workaround"
 	"braid/internal/serve/pgwire/value"
 )
 
@@ -194,6 +195,9 @@ func answer(db *kernel.Database, q Query, readAs func([]piece.Column) []piece.Co
 	written := p.tree.Clone()
 	isReading := func(word syntax.Node) bool { return !syntax.MayName(written, syntax.WordOf(word)) }
 	if err := syntax.Clock(q.Now, q.TimeZone).Fix(p.Query, p.tree, isReading); err != nil {
+		return a, err
+	}
+	if err := workaround.Apply(p.Query, p.tree, q.TimeZone); err != nil {
 		return a, err
 	}
 	sql, err := syntax.Print(p.Query, p.tree)

@@ -1,0 +1,94 @@
+package workaround
+
+// This file rewrites count(t.*).
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+
+	"braid/internal/base/sqltext"
+	"braid/internal/plan/syntax"
+)
+
+// countedTable gives the t of count(t.*), and nothing for any other node.
+func countedTable(n syntax.Node) string {
+	if args := n.Children("arguments"); functionOf(n) == "count" && len(args) == 1 && !n.Flag("distinct") && !args[0].Child("expression").Flag("columns") {
+		return syntax.Fold(args[0].Child("expression").Text("relation_name"))
+	}
+	return ""
+}
+
+// ownNodes lists the nodes of a SELECT, but not those of its subqueries.
+func ownNodes(selection syntax.Node) (nodes []syntax.Node) {
+	selection.Walk(func(n syntax.Node) bool {
+		isOwn := len(nodes) == 0 || n["cte_map"] == nil
+		if isOwn {
+			nodes = append(nodes, n)
+		}
+		return isOwn
+	})
+	return nodes
+}
+
+// markCountedRows has count(t.*) count a column that is added to t, and that only an outer join can make NULL.
+func (q *query) markCountedRows() error {
+	var selections []syntax.Node
+	counts := func(n syntax.Node) bool { return countedTable(n) != "" }
+	if !q.tree.Any(counts) {
+		return nil
+	}
+	err := q.rewrite(func(n syntax.Node) bool {
+		if n.Child("from_table").Text("type") == "JOIN" {
+			selections = append(selections, n)
+		}
+		return counts(n) // so that its column keeps its name
+	}, func(syntax.Node) error { return nil })
+	for _, selection := range selections {
+		for _, n := range ownNodes(selection) {
+			if table := countedTable(n); table != "" && err == nil {
+				err = q.markRows(selection, table)
+			}
+		}
+	}
+	return err
+}
+
+// findTable finds what a FROM has under a name.
+func findTable(ref syntax.Node, name string) syntax.Node {
+	switch {
+	case syntax.Fold(cmp.Or(ref.Text("alias"), ref.Text("table_name"))) == name:
+		return ref
+	case ref.Text("type") != "JOIN":
+		return nil
+	}
+	if found := findTable(ref.Child("left"), name); found != nil {
+		return found
+	}
+	return findTable(ref.Child("right"), name)
+}
+
+func (q *query) markRows(selection syntax.Node, table string) error {
+	ref, mark := findTable(selection.Child("from_table"), table), "braid_row_of_"+table
+	if ref == nil { // it is a struct
+		return nil
+	}
+	holder, err := syntax.Parse(q.ask, fmt.Sprintf("SELECT %s FROM (SELECT *, true AS %[1]s FROM t) AS %s", sqltext.Name(mark), sqltext.Name(table)))
+	if err != nil {
+		return err
+	}
+	for _, n := range ownNodes(selection) {
+		switch of := syntax.Fold(n.Text("relation_name")); {
+		case countedTable(n) == table:
+			recall(n, "count", holder.Children("select_list")[0].Clone())
+		case syntax.WordOf(n) == table, isStar(n) && n["expr"] != nil:
+			return refuse(fmt.Sprintf("count(%s.*) after a join cannot stand beside COLUMNS(...) or the bare name %[1]s; count a column of %[1]s that is never NULL", table))
+		case isStar(n) && (of == "" || of == table):
+			n["exclude_list"] = append(n.List("exclude_list"), mark)
+		}
+	}
+	holder.Child("from_table").Child("subquery").Child("node")["from_table"] = map[string]any(maps.Clone(ref))
+	clear(ref)
+	maps.Copy(ref, holder.Child("from_table"))
+	return nil
+}

@@ -1,0 +1,89 @@
+package workaround
+
+// This file rewrites calls of aggregates, and of functions that compare values or texts.
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"braid/internal/plan/syntax"
+)
+
+// orderNullsByKey gives arg_min_nulls_last a key that is never NULL, and that sorts last where the user's is.
+func (q *query) orderNullsByKey() error {
+	return q.rewriteCalls(syntax.Set("arg_min_nulls_last arg_max_nulls_last"), []string{"arg", "val"}, func(call syntax.Node, args []syntax.Node) error {
+		if len(args) != 2 { // the form that gives a list keeps its rows in a heap, and is right
+			return nil
+		}
+		if functionOf(call) == "arg_min_nulls_last" {
+			return args[1].Spell(q.ask, "row(#1 IS NULL, #1)", args[1])
+		}
+		return args[1].Spell(q.ask, "row(#1 IS NOT NULL, #1)", args[1])
+	})
+}
+
+// aggregateLeast has least and greatest compare as the aggregates min and max do.
+func (q *query) aggregateLeast() error {
+	functions := syntax.Set("least greatest")
+	if !q.mayCall(functions, "INTERVAL", "TIME WITH TIME ZONE") {
+		return nil
+	}
+	return q.rewriteCalls(functions, nil, func(call syntax.Node, args []syntax.Node) error {
+		form := map[string]string{"least": "list_min(#1)", "greatest": "list_max(#1)"}[functionOf(call)]
+		return call.Spell(q.ask, form, recall(call, "list_value", args...))
+	})
+}
+
+// capQuantiles keeps approx_quantile from passing the greatest of its values.
+func (q *query) capQuantiles() error {
+	return q.rewriteCalls(syntax.Set("approx_quantile"), []string{"x", "pos"}, func(call syntax.Node, args []syntax.Node) error {
+		if len(args) != 2 || call.Flag("export_state") {
+			return nil
+		}
+		form := "CASE WHEN #1 IS NOT NULL THEN least(#1, cast_to_type(#2, #1)) END"
+		if slices.Contains(q.evaluate("typeof(#1) LIKE '%]'", args[1]), "true") {
+			// The maximum is zipped in, since a step with an aggregate inside a lambda cannot be split.
+			form = `CASE WHEN #1 IS NOT NULL THEN list_transform(list_zip(#1, list_resize([#2], len(#1), #2)),
+				lambda braid_pair: least(braid_pair[1], cast_to_type(braid_pair[2], braid_pair[1]))) END`
+		}
+		finite := args[0].Clone() // the digest passes over NaN and the infinities
+		if err := finite.Spell(q.ask, "CASE WHEN coalesce(isfinite(TRY_CAST(#1 AS DOUBLE)), true) THEN #1 END", finite); err != nil {
+			return err
+		}
+		return call.Spell(q.ask, form, call, recall(call.Clone(), "max", finite))
+	})
+}
+
+// collateAffixes uses starts_with, which obeys a collation.
+func (q *query) collateAffixes() error {
+	if !q.tree.Any(syntax.MentionsCollation) {
+		return nil
+	}
+	return q.rewriteCalls(syntax.Set("prefix suffix ends_with"), []string{"string", "search_string"}, func(call syntax.Node, args []syntax.Node) error {
+		if functionOf(call) == "prefix" {
+			return call.Spell(q.ask, "starts_with(#1, #2)", args...)
+		}
+		return call.Spell(q.ask, `starts_with("right"(#1, length(#2)), #2)`, args...)
+	})
+}
+
+// matchesNothing finds the parts of a pattern that may stand for the empty text, such as (?:) and (?i:).
+var matchesNothing = regexp.MustCompile(`\(\?[a-zA-Z-]*:\|*\)`)
+
+// keepPatterns begins such a pattern with an empty capture, which keeps DuckDB from turning it into a LIKE.
+func (q *query) keepPatterns() error {
+	isAffected := func(n syntax.Node) bool {
+		return functionOf(n) == "regexp_matches" && n.Any(func(part syntax.Node) bool { return matchesNothing.MatchString(part.Text("text")) })
+	}
+	if !q.tree.Any(isAffected) {
+		return nil
+	}
+	return q.rewriteCalls(syntax.Set("regexp_matches"), []string{"string", "regex", "options"}, func(call syntax.Node, args []syntax.Node) error {
+		isLiteral := len(args) == 3 && strings.Contains(strings.Join(q.evaluate("#1", args[2]), ""), "l")
+		if len(args) < 2 || isLiteral || !isAffected(call) {
+			return nil
+		}
+		return args[1].Spell(q.ask, "'()' || #1", args[1])
+	})
+}
