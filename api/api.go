@@ -6,6 +6,7 @@
 package api
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -43,6 +44,18 @@ func (j *Job) Shortfalls() string {
 		whys = append(whys, s.Why)
 	}
 	return strings.Join(whys, "; ")
+}
+
+// Caveats lists all that a reader of the job's rows must be told.
+func (j *Job) Caveats() []string {
+	caveats := slices.Clone(j.GetWarnings())
+	if len(j.GetPartial()) > 0 {
+		caveats = append(caveats, "this result is partial: "+j.Shortfalls())
+	}
+	if j.GetReplacedInput() != "" {
+		caveats = append(caveats, "it comes from rows of "+j.ReplacedInput+" that have been replaced since")
+	}
+	return caveats
 }
 
 // CallHeader has a random id that all tries at one request share. Once one of them has been

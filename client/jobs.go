@@ -114,7 +114,9 @@ var ErrLeaving = errors.New("the caller is shutting down")
 // A job that finishes first is returned as usual, since it may have changed a table.
 // So the context's error means that the job has changed nothing, and never will.
 func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(*api.JobStatus)) (*api.Job, error) {
-	if ctx.Err() != nil {
+	if ctx.Err() != nil && req.RequestId != "" { // an earlier try may have made the job
+		return nil, fmt.Errorf("%w; if it was sent before, look for it in `braid jobs`: %v", ErrUnknownOutcome, context.Cause(ctx))
+	} else if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 	// The submission is given a little longer, or there would be no id to cancel.

@@ -56,3 +56,16 @@ func TestRunSaysCancelledOnlyOfAJobThatHasChangedNothing(t *testing.T) {
 		c.Close()
 	}
 }
+
+func TestRunDoesNotSayCancelledOfARequestThatMayHaveBeenSentBefore(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	c := must(client.New(serve(t, hastyNode{}), client.Options{}))
+	defer c.Close()
+	if _, err := c.Run(ctx, &api.SubmitRequest{RequestId: "night"}, nil); !errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, context.Canceled) {
+		t.Errorf("with a request id: %v", err)
+	}
+	if _, err := c.Run(ctx, new(api.SubmitRequest), nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("without one: %v", err)
+	}
+}

@@ -13,12 +13,14 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"braid/api"
 	"braid/internal/base/ddl"
 	"braid/internal/base/look"
+	"braid/internal/base/sqltext"
 )
 
 // cancelsAtOnce ends 2,000 jobs in about half a minute, at two round trips of 250 ms each.
@@ -37,7 +39,8 @@ finished job changes nothing, says so, and exits with 3.
 With a folder of .sql files, it stops every waiting or running job that has the
 name or the statement of one of them. --all stops all of yours, and --user all of that
 user's, which needs an administrator. Either flag narrows a folder to that user.
-Jobs that have ended stay as they are, and jobs submitted later are not stopped.`,
+Jobs that have ended stay as they are, and jobs submitted later are not stopped.
+If a job has the folder's name, write the folder as ./NAME, or give the job's id.`,
 		Example: "  braid cancel rollup\n  braid cancel /etc/night\n  braid cancel --all\n  braid cancel --user ivan",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -65,13 +68,18 @@ Jobs that have ended stay as they are, and jobs submitted later are not stopped.
 				return err
 			}
 			return s.sayChange(change)
+		case len(args) == 1 && !byUser:
+			if err := refuseIfAlsoJob(ctx, s, args[0]); err != nil {
+				return err
+			}
 		}
 		jobs, err := s.Jobs(ctx, req)
 		if err != nil {
 			return err
 		}
 		jobs = slices.DeleteFunc(jobs, func(job *api.Job) bool {
-			return *user != "" && job.User != *user || names != nil && !slices.Contains(names, job.Name) && !slices.Contains(names, job.Label)
+			isIts := func(name string) bool { return sqltext.SameName(name, job.Name) || sqltext.SameName(name, job.Label) }
+			return *user != "" && job.User != *user || names != nil && !slices.ContainsFunc(names, isIts)
 		})
 		if len(jobs) > 0 {
 			return s.cancelEach(ctx, jobs)
@@ -83,6 +91,20 @@ Jobs that have ended stay as they are, and jobs submitted later are not stopped.
 		fmt.Fprintln(os.Stderr, "no such job is waiting or running")
 		return nil
 	})
+}
+
+// refuseIfAlsoJob refuses a folder whose path is also the name or the id of a job.
+func refuseIfAlsoJob(ctx context.Context, s *session, folder string) error {
+	if strings.ContainsRune(folder, filepath.Separator) {
+		return nil
+	}
+	status, err := s.Status(ctx, folder)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return usageError("%s is both a job and a folder of jobs, so nothing was cancelled; give %s for the job, or ./%[1]s for the folder", folder, status.Job.Id)
 }
 
 // jobNamesIn lists the names and labels that `braid submit` gives to a folder's jobs. It gives none

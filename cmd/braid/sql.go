@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -212,19 +211,17 @@ func (q *querier) runJob(ctx context.Context, req *api.SubmitRequest) error {
 		defer warnOfInput(out.Job)
 		d, err = q.download(ctx, out, "", "")
 	}
+	if err == nil {
+		defer d.close(nil)
+		err = q.print(ctx, d, d.job.Rows, fmt.Sprintf("%s took %v", label(d.job), age(d.job)))
+	}
 	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w\n%s has finished, so `braid get %s -` can try again", err, label(job), job.Id)
 	}
 	if q.name == "" && q.requestID == "" { // nobody will ask for it again
-		var dropping sync.WaitGroup
-		dropping.Go(func() { q.Discard(job) })
-		defer dropping.Wait()
+		q.Discard(job)
 	}
-	if err != nil {
-		return err
-	}
-	defer d.close(nil)
-	return q.print(ctx, d, d.job.Rows, fmt.Sprintf("%s took %v", label(d.job), age(d.job)))
+	return err
 }
 
 // print writes the rows in the chosen format. A table ends with their count and their origin.

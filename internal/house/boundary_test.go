@@ -21,7 +21,7 @@ var largeTypes = map[string]int{
 	"internal/plan/bind.block":          73,
 	"internal/plan/split.splitter":      75,
 	"internal/serve/membership.Manager": 67,
-	"internal/serve/service.Service":    122,
+	"internal/serve/service.Service":    120,
 	"internal/storage/store.Store":      81,
 }
 

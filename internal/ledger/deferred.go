@@ -81,7 +81,7 @@ func (j Job) BuildsOnWrite(other Job) bool {
 // effect, and a new request id would run its folder's other statements twice. Any other job is returned as it is.
 // It also loses the lineage by which its error was withheld, so the given reason takes that error's place.
 func CorrectDeferred(ctx context.Context, l *Ledger, first Job, repeat Spec, reason string) (Job, error) {
-	if first.Deferral == nil || repeat.Deferral == nil || first.Name != repeat.Name || first.Night != repeat.Night ||
+	if first.Deferral == nil || repeat.Deferral == nil || !first.IsNamed(repeat.Name) || first.Night != repeat.Night ||
 		!first.State.Ended() || first.State == Finished {
 		return first, nil
 	}

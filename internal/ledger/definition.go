@@ -295,6 +295,10 @@ func (j Job) obstacle(t *txn) (reason string, err error) {
 		if written, err = losesWrites(t, j, found[0].Job); err != nil {
 			return "", err
 		}
+	} else if other, err := otherUseOf(t, key); err != nil {
+		return "", err
+	} else if other != "" {
+		return fmt.Sprintf("%s took the name %s after the statement began", other, key), nil
 	}
 	switch now := found[0]; {
 	case found[1].revision != target.In.Revision:

@@ -11,7 +11,6 @@ import (
 	"context"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -24,7 +23,9 @@ import (
 // dropped is the outcome of a finished job whose output is gone. The others are States.
 const dropped State = "dropped"
 
-func (j Job) namedKey() string { return namedPrefix + tableID(j.Name) + "/" + string(j.ID) }
+func namedPrefixOf(name string) string { return namedPrefix + tableID(name) + "/" }
+
+func (j Job) namedKey() string { return namedPrefixOf(j.Name) + string(j.ID) }
 
 func endedFrom(at time.Time) string { return endedPrefix + at.UTC().Format("20060102T150405") }
 
@@ -124,7 +125,7 @@ type JobSearch struct {
 func (l *Ledger) FindJobs(ctx context.Context, search JobSearch) ([]Job, error) {
 	prefix := namedPrefix
 	if search.Name != "" {
-		prefix += tableID(search.Name) + "/"
+		prefix = namedPrefixOf(search.Name)
 	}
 	return view(ctx, l, func(t *txn) (found []Job, err error) {
 		newestFirst, before := clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortDescend), int64(0)
@@ -254,20 +255,4 @@ func newKeptJobs() *digest[Job, keptJobs] {
 func (l *Ledger) KeptJobs(ctx context.Context) ([]Job, error) {
 	kept, err := view(ctx, l, l.kept.read)
 	return kept.jobs, err
-}
-
-func newNames() *digest[JobID, map[string]JobID] {
-	holder := func(stored *mvccpb.KeyValue) (JobID, error) { return named(stored.Value), nil }
-	return &digest[JobID, map[string]JobID]{latch: newLatch(), mirror: newMirror(namePrefix, holder), work: func(m *mirror[JobID]) map[string]JobID {
-		names := make(map[string]JobID, len(m.records))
-		for key, r := range m.records {
-			names[strings.TrimPrefix(key, namePrefix)] = r.value
-		}
-		return names
-	}}
-}
-
-// Names says which job's output has each name. As with KeptJobs, callers share the map.
-func (l *Ledger) Names(ctx context.Context) (map[string]JobID, error) {
-	return view(ctx, l, l.names.read)
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"path"
 	"slices"
-	"strings"
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/ledger/kv"
@@ -37,16 +36,6 @@ func jobKeys(id JobID) []string {
 }
 
 const recordPlaces = 3
-
-// nameValue sorts by age, so that etcd can tell the newer job without a read.
-func (j Job) nameValue() string {
-	return kv.Stored(namePrefix+j.Name, fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))
-}
-
-func named(value []byte) JobID {
-	_, id, _ := strings.Cut(string(kv.Content(value)), " ")
-	return JobID(id)
-}
 
 func decodeJob(stored *mvccpb.KeyValue) (j Job, err error) {
 	if err = kv.Decode(stored.Value, &j); errors.Is(err, ErrUndecodable) {
@@ -149,20 +138,6 @@ func (l *Ledger) Jobs(ctx context.Context) ([]Job, error) { return l.FindJobs(ct
 // JobToRead reads a job in order to give out its output, and so must know of any drop.
 func (l *Ledger) JobToRead(ctx context.Context, id JobID) (Job, error) {
 	return view(ctx, l, func(t *txn) (Job, error) { return t.job(id) })
-}
-
-// Output finds the finished job whose output has the name.
-func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
-	return view(ctx, l, func(t *txn) (Job, error) {
-		kvs, err := t.Peek(namePrefix + name)
-		if err != nil {
-			return Job{}, err
-		}
-		if kvs[0] == nil {
-			return Job{}, fmt.Errorf("output %q: %w", name, ErrNotFound)
-		}
-		return t.job(named(kvs[0].Value))
-	})
 }
 
 // FinalStatus reads what a finished job's driver had to say. A large job's detail is in its manifest's file.

@@ -279,9 +279,7 @@ func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m
 		t.Writes = append(t.Writes, last[:]...)
 		t.deleteProgram(j)
 		if j.Name != "" {
-			key, mine := namePrefix+j.Name, j.nameValue()
-			newer := clientv3.Compare(clientv3.Value(key), ">", mine)
-			t.Writes = append(t.Writes, clientv3.OpTxn([]clientv3.Cmp{newer}, nil, []clientv3.Op{clientv3.OpPut(key, mine)}))
+			j.takeName(t)
 		}
 		return finished, err
 	})
@@ -349,19 +347,9 @@ func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, 
 	return l.dropOutput(ctx, id, reason, func(*txn, Job) error { return nil })
 }
 
-// DropSuperseded is DropOutput for an output that seems to have lost its name, and gives ErrInvalid if it has not. The write
-// guards the name's record, so that one member which has lost that record cannot have the others delete the output.
+// DropSuperseded is DropOutput for an output that seems to have lost its name, and gives ErrInvalid if it has not.
 func (l *Ledger) DropSuperseded(ctx context.Context, id JobID, reason string) (Job, error) {
-	return l.dropOutput(ctx, id, reason, func(t *txn, j Job) error {
-		kvs, err := t.Peek(namePrefix + j.Name)
-		if err != nil {
-			return err
-		}
-		if t.Guard(namePrefix+j.Name, kvs[0].GetModRevision()); kvs[0] != nil && string(kvs[0].Value) == j.nameValue() {
-			return fmt.Errorf("%w: the output of job %s still has the name %s", ErrInvalid, id, j.Name)
-		}
-		return nil
-	})
+	return l.dropOutput(ctx, id, reason, refuseIfNamed)
 }
 
 func (l *Ledger) dropOutput(ctx context.Context, id JobID, reason string, check func(*txn, Job) error) (Job, error) {
@@ -379,9 +367,7 @@ func (l *Ledger) dropOutput(ctx context.Context, id JobID, reason string, check 
 		if err != nil {
 			return j, err
 		}
-		key := namePrefix + j.Name
-		mine := clientv3.Compare(clientv3.Value(key), "=", j.nameValue())
-		t.Writes = append(t.Writes, clientv3.OpTxn([]clientv3.Cmp{mine}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+		j.freeName(t)
 		t.Delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
 		j.Output.Dropped = cmp.Or(dropped, "dropped: "+reason)
 		return j, nil

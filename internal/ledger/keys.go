@@ -26,7 +26,7 @@ import (
 //	answered/<call>                a request whose late copies may change nothing; see call.go
 //	answered/about/<subject>       the latest such request about a table, or about the settings
 //	answered/disowned/<attempt>    an attempt that began ahead of a job which was never recorded; see ahead.go
-//	name/<name>                    the newest job that published under a name
+//	name/<folded name>             the newest job that published under a name; see names.go
 //	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
 //	undefined/<schema>/<name>      written by each statement that drops or renames a table of that name; see definition.go

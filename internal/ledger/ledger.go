@@ -80,7 +80,7 @@ type Ledger struct {
 	tables  *lru.Cache[string, *tableMirror]
 	sums    *statSums
 	kept    *digest[Job, keptJobs]
-	names   *digest[JobID, map[string]JobID]
+	names   *digest[string, Names]
 	defined *digest[Definition, Defined]
 	granted *digest[grantRecord, access.Policy]
 	sliced  sliceMirrors

@@ -44,7 +44,7 @@ func (s Collection[T]) Adding(key string, v T) Premise { return Premise{key: s.p
 
 // NeverUsed gives the premises that the ledger has no trace of a loaded table or of a job with a name. It gives none if there is a trace.
 func (ds Definitions) NeverUsed(ctx context.Context, name string) ([]Premise, error) {
-	premises := []Premise{{key: versionPrefix + tableID(name)}, {key: namedPrefix + tableID(name) + "/", isPrefix: true}}
+	premises := []Premise{{key: versionPrefix + tableID(name)}, {key: namedPrefixOf(name), isPrefix: true}}
 	return view(ctx, ds.l, func(t *txn) ([]Premise, error) {
 		if hold, err := premisesHold(t, premises); !hold {
 			return nil, err

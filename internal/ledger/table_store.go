@@ -111,6 +111,8 @@ func (t *txn) guardTables(tables []Table) {
 
 func (t Table) exists() bool { return len(t.Columns) > 0 || len(t.Sites) > 0 }
 
+func holdsItsName(t Table) bool { return t.exists() || len(t.Loading) > 0 }
+
 // Table reads a table's latest version. One that is declared but has never been
 // loaded has no columns.
 func (l *Ledger) Table(ctx context.Context, name string) (Table, error) {
@@ -129,8 +131,7 @@ func (l *Ledger) Table(ctx context.Context, name string) (Table, error) {
 func (l *Ledger) HasTable(ctx context.Context, name string) (bool, error) {
 	return view(ctx, l, func(t *txn) (bool, error) {
 		h, err := t.history(tableID(name))
-		table := h.latest()
-		return table.exists() || len(table.Loading) > 0, err
+		return holdsItsName(h.latest()), err
 	})
 }
 

@@ -13,7 +13,17 @@ import (
 
 // Forget deletes the record of a job whose last attempt is dead. Its id stays
 // taken, so that its request is never run twice and its files are known to be dead.
+// It does nothing while an older job of the same name has a record, since that would become the name's newest.
 func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {
+	return forget(ctx, l, attempt, Job.followsAnother)
+}
+
+// WithdrawRefusal forgets a refusal that has been put right, so that its name means the job before it again.
+func WithdrawRefusal(ctx context.Context, l *Ledger, refusal piece.Owner) error {
+	return forget(ctx, l, refusal, func(j Job, _ *txn) (bool, error) { return !j.Refused, nil })
+}
+
+func forget(ctx context.Context, l *Ledger, attempt piece.Owner, mustStay func(Job, *txn) (bool, error)) error {
 	id, _ := JobOf(attempt)
 	return l.update(ctx, func(t *txn) error {
 		j, found, _, err := t.findJob(id)
@@ -25,6 +35,9 @@ func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {
 		}
 		if hasLog, err := t.Get(logHeadKey(id), new(logHead)); hasLog || err != nil {
 			return err // its table goes by its id
+		}
+		if stays, err := mustStay(j, t); stays || err != nil {
+			return err
 		}
 		t.deleteJob(j)
 		t.deleteProgram(j)

@@ -1,7 +1,7 @@
 # M2207: a Postgres client gets no warning when it reads an output whose input has been replaced
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,6 +21,14 @@ docs/monitoring.md says: "A query on a stale output gives no warning, unless the
 The service reports a replacement in `Job.ReplacedInput`, and not among `Job.Warnings`. `braid sql` and Flight SQL's `withWarnings` look at that field.
 `readDirectly`, `finishJob` and `runJob` (internal/serve/pgwire/query.go) pass on only `Warnings` and `Partial`.
 
-## The proposed fix
+## The fix
 
-Give `api.Job` one method that lists all that a reader of its rows must be told, and use it in every client. `runJob` must take it from the job that `FindOutput` gives.
+`api.Job.Caveats` lists all that a reader of a job's rows must be told. The Postgres protocol and Flight SQL both send that list, for a direct read and for a job.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+The script of M2207 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # P1: A message that is resent on its own connection takes effect twice
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ The client sets the same `braid.resend_id` again and resends, as a retry loop or
 which works, but nothing refuses or warns of the old one. Repeated: 3 of 3 times. Cause: `session.requestID` (internal/pgwire/define.go) numbers a session's statements, and starts again only when the
 setting's value changes, so the resend is `ID/2`. Fix: start again at each `SET` of it; or, since a message has only one such statement, derive the id from the setting and the SQL.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/P1_resend_on_the_same_connection_takes_effect_twice.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Each `SET braid.resend_id` numbers the statements from 1 again, even if the value is the same. A message that ends with 58000 also gives its numbers back, for a client that resends with no new `SET`. An id that an error or a `ROLLBACK` brings back goes on with its own numbers (`pgwire/resend.go`).
+
+## What it cost
+
+A client that sets one constant id before each of several different writes now has the later ones refused or, if their SQL is the same, taken for repeats. The manual has always asked for a new id for each message.
+
+## The test
+
+`TestResending/on_one_connection` in `internal/serve/pgwire`. The script of P1 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # P2: A night that is refused for an old request id leaves last night's rows under its name
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ It is refused, but `get NAME` and `FROM NAME` give the second night's rows, with
 Cause: `recordRefusal` (internal/service/submit.go) takes any id of an older job of the name for `oldNight`, even with other parameters. journal/late-sites.md chose that for edited SQL; the manual and the known issues do not say so.
 Fix: pass over only a repeat with the same parameters, or record the refusal as a warning on the name's output.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/P2_night_refused_for_an_old_request_id_leaves_last_nights_rows.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A refusal is passed over only if it is known to be for the old night (`isSameNight` in `service/submit.go`). It must have the same parameters with a date among them, or else ask for the very same work.
+
+## What it cost
+
+Running an old night again with edited SQL, and with no date among its parameters, takes the later night's output off its name. Braid cannot tell that from a new night whose date is written in the SQL. `get --last-finished` still gives the output.
+
+## The test
+
+`TestScripts/names`. The script of P2 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # P7: A slow `CREATE TABLE` takes the name of a table that was loaded meanwhile
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,6 +11,14 @@ Other promise; plain use. Breaks 38b: "whichever comes second is refused". While
 and `get depots` gives the statement's rows. The window is the whole life of the job. Repeated: 3 of 3 times. Cause: `checkTableName` (internal/service/names.go) sees neither a definition nor a named job,
 and `Job.obstacle` (internal/ledger/definition.go) does not look for a loaded table as it publishes. Fix: have `obstacle` read and guard the loaded table and the job of that name. By reading, `checkRetry` and `submit --name` have the same gap.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/P7_slow_create_table_takes_a_loaded_tables_name.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+The write that publishes a new table reads and guards the loaded table and the jobs of its name (`otherUseOf` in `ledger/names.go`). The statement fails if either has it, and so does its retry.
+
+## What it cost
+
+One more read at the nearest voter when a new table of the schema public is published.
+
+## The test
+
+`TestASlowCreateTakesNoNameThatHasBeenTakenMeanwhile` in `internal/ledger`. The script of P7 in `check/bugs`, which shows the bug without the fix.

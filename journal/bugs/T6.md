@@ -1,7 +1,7 @@
 # T6: An older job retakes a name once the newer is forgotten
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ A first `rollup` waits for a late site. A second of that name fails, and leaves 
 
 Cause: `outdates` (keep/decide.go) keeps a newer job's record only for an older output that holds the name, in the same spelling, just then. Fix: `Ledger.Forget` should refuse while the index of names has an older job that is open or has an output. By reading, an older output also comes back if a newer one is dropped and forgotten within the `replaced` time.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/T6_older_job_retakes_a_name_once_the_newer_is_forgotten.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A name's jobs now leave the history in the order of their submission, whatever their case: `Ledger.Forget` does nothing while an older job of the name has a record. So no older job ever becomes the newest. [names.md](../names.md) has the design.
+
+## What it cost
+
+A job can stay in `braid jobs` for longer than `history`.
+
+## The test
+
+`TestANameNeverMeansAnOlderJobAgain` and `TestAFailedJobOutdatesTheOutputBeforeIt` in `internal/ledger`. The script of T6 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # V3: A failed job whose name differs in case is forgotten, and the old rows return
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,6 +15,14 @@ Seen once, with the default policy: after a finished `Roll`, `FROM roll` gives i
 Cause: the rule is written twice. `newestNamed` in service/jobs.go folds case. The `name/` keys (`Publish` in ledger/job_write.go), `Service.find`, and `outdates` and `superseded` in keep/decide.go go by the exact spelling.
 Fix: key a name by its folded form everywhere, and keep the newest submission in that record, so that nothing depends on old jobs' records. That mends V8 too.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/V3_failed_job_in_another_case_is_forgotten.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A name's jobs now leave the history in the order of their submission, whatever their case: `Ledger.Forget` does nothing while an older job of the name has a record. So no older job ever becomes the newest. [names.md](../names.md) has the design.
+
+## What it cost
+
+A job can stay in `braid jobs` for longer than `history`.
+
+## The test
+
+`TestANameNeverMeansAnOlderJobAgain` and `TestAFailedJobOutdatesTheOutputBeforeIt` in `internal/ledger`. The script of V3 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # V7: A loaded table is not found by the name that it was loaded under
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,6 +15,14 @@ Seen once each: without the drop, the second load's rows go into `Ärzte`; and a
 Cause: `tableID` in ledger/keys.go folds all of Unicode, and the planner, like DuckDB, only ASCII. A head also keeps its first spelling through a drop (ledger/announce.go).
 Fix: one fold for all names of relations, or refuse a name that differs from another only outside ASCII. Let a table that is made again take its new spelling. M670 and M925 are this mistake for columns.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/V7_loaded_table_is_not_found_by_its_own_name.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A load, an attachment or a declaration is refused if the ledger has the table under a spelling that SQL takes for another name (`ledger.CheckTableSpelling`). A new table is also refused beside a job in any spelling that it would occupy. See [names.md](../names.md).
+
+## What it cost
+
+A loader that wrote `ärzte` for the table `Ärzte` must now spell it as the table does. The spelling outlasts a drop.
+
+## The test
+
+`TestALoadIsRefusedANameByWhichNoQueryWouldFindItsRows` in `internal/serve/service`. The script of V7 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # V8: An older job takes the name of a newer one that has been forgotten
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,6 +14,14 @@ A job waits for a seal, and a newer job of its name fails. The failure passes `h
 Cause: `outdates` in keep/decide.go keeps a record only if some output has the name at that moment. It does not look for older jobs that may yet finish.
 Fix: as for V3. By reading, a `retry` of an older failed job does the same.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/V8_older_job_takes_the_name_of_a_forgotten_one.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A name's jobs now leave the history in the order of their submission, whatever their case: `Ledger.Forget` does nothing while an older job of the name has a record. So no older job ever becomes the newest. [names.md](../names.md) has the design.
+
+## What it cost
+
+A job can stay in `braid jobs` for longer than `history`.
+
+## The test
+
+`TestANameNeverMeansAnOlderJobAgain` and `TestAFailedJobOutdatesTheOutputBeforeIt` in `internal/ledger`. The script of V8 in `check/bugs`, which shows the bug without the fix.

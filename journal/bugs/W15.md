@@ -1,7 +1,7 @@
 # W15: `braid sql` drops an output that it could not print
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ The parts are fetched, but there is no room for the CSV. No row is printed, and 
 
 Cause: cmd/braid/sql.go begins `Discard` before `export` and `printTable`. Fix: drop only after they succeed, and otherwise advise `braid get`. By reading, a full disk behind standard output does the same.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W15_sql_drops_an_output_that_it_could_not_print.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`braid sql` drops the output only after it has printed it. If printing fails, it keeps the output and advises `braid get`.
+
+## What it cost
+
+The call that asks for the drop no longer overlaps the printing. If a pipe is closed early, as by `head`, the output stays until it expires.
+
+## The test
+
+The script of W15 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # W4: A resent statement is reported as cancelled, and then takes effect
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ A `CREATE OR REPLACE` waits for a late site when its node dies. It is sent again
 
 Cause: `define` in pgwire/define.go asks the catalog before it submits. If time runs out there, `session.timed` says "cancelled", though the first try's job lives on. Fix: under a resend id, report every interruption as an unknown outcome, unless that request's job was found and cancelled, or shown not to exist. By reading, a cancel request does the same (pgwire/wire.go), as does the first check of `client.Run` for any repeated `--request-id`.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W4_resent_statement_is_reported_as_cancelled.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Under a resend id, an error that keeps a write from being submitted stands only if the ledger says that its request has no job. Otherwise the client gets 58000 (`unlessSentBefore` in `pgwire/resend.go`). That covers a timeout, a cancel request, and the steps of a prepared statement. `client.Run` likewise reports an unknown outcome if it is given a request id and a context that has ended.
+
+## What it cost
+
+A first try that is interrupted just before its submission gets 58000 too, since the node cannot tell it from a repeat.
+
+## The test
+
+`TestResending/interrupted` in `internal/serve/pgwire`, and `TestRunDoesNotSayCancelledOfARequestThatMayHaveBeenSentBefore` in `client`. The script of W4 in `check/bugs`, which shows the bug without the fix.

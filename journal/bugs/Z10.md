@@ -1,7 +1,7 @@
 # Z10: `--replace` does not list a waiting job that is bound to the old rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Wrong answer; plain use. Promise 17b.
 
 Cause: `Service.readers` in service/loads.go passes over jobs that are neither finished nor running, though `Inputs` is fixed at submission. Fix: go by `givesRows`. Elsewhere: pgwire never looks at `ReplacedInput`, so no Postgres reader of an outdated output is told.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Z10_replace_does_not_list_a_waiting_reader.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`Service.readers` lists every job that has an output or is on its way to one (`givesRows`). [M2207](M2207.md) has the warning for Postgres clients.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+The script of Z10 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # Z11: `cancel NAME` stops other jobs if a folder has that name
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ The working folder has `billing.sql` and `billing/tax.sql`. `braid cancel billin
 
 Cause: `jobNamesIn` in cmd/braid/cancel.go prefers a folder with `.sql` files, and the job is never looked for. Fix: refuse a word without a slash that means both, and advise `./billing` or the job's id.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Z11_cancel_of_a_name_stops_a_folders_jobs.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`cancel` refuses a word without a slash that is both a folder of jobs and a job, and says how to name each. A folder's jobs are also matched in any case.
+
+## What it cost
+
+One more call when a folder is named without a slash.
+
+## The test
+
+The script of Z11 in `check/bugs`, which shows the bug without the fix.

@@ -1,7 +1,7 @@
 # Z12: A dropped name gives its older output again
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Wrong answer; plain use, but only with a `history` that is shorter than `replace
 
 Cause and fix: those of T6. The drop frees the name, so `outdates` in keep/decide.go sees no holder.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Z12_dropped_names_older_output_comes_back.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A name's jobs now leave the history in the order of their submission, whatever their case: `Ledger.Forget` does nothing while an older job of the name has a record. So no older job ever becomes the newest. [names.md](../names.md) has the design.
+
+## What it cost
+
+A job can stay in `braid jobs` for longer than `history`.
+
+## The test
+
+`TestANameNeverMeansAnOlderJobAgain` and `TestAFailedJobOutdatesTheOutputBeforeIt` in `internal/ledger`. The script of Z12 in `check/bugs`, which shows the bug without the fix.

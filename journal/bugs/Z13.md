@@ -1,7 +1,7 @@
 # Z13: `wait` passes a name whose newest job has failed in another case
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Wrong answer; plain use, with the default policy. Promise 13.
 
 Cause and fix: those of V3. `Service.find` goes by the exact spelling.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Z13_wait_passes_a_name_whose_newest_job_failed.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Every verb finds a name by `Spec.IsNamed`, which folds as SQL does, and the record of a name's output has the folded name as its key. See [names.md](../names.md).
+
+## What it cost
+
+An output whose name a later job has in another case is now dropped after `replaced`, like any other that has lost its name.
+
+## The test
+
+`TestAnOutputHasItsNameInEveryCase` and `TestNamesThatWereStoredByTheirSpellingAreOne` in `internal/ledger`, and `TestScripts/names`. The script of Z13 in `check/bugs`, which shows the bug without the fix.

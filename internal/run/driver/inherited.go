@@ -78,7 +78,7 @@ func lastRunOf(ctx context.Context, from *ledger.Ledger, j ledger.Job) (last led
 		case errors.Is(err, ledger.ErrNotFound):
 		case err != nil:
 			return last, nil, err
-		case sameTable || j.Name != "" && strings.EqualFold(j.Name, input.Name):
+		case sameTable || j.Name != "" && j.IsNamed(input.Name):
 			if input.Seq > last.Seq {
 				last = input
 			}

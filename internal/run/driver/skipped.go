@@ -96,7 +96,7 @@ func (s *succession) skips(ctx context.Context, now run, table ledger.Table) (sk
 			return "", err
 		}
 		k := slices.IndexFunc(steps, func(old ledger.Job) bool {
-			return old.Name == now.spec.Name && slices.Contains(old.Tables, syntax.Fold(table.Name))
+			return old.IsNamed(now.spec.Name) && slices.Contains(old.Tables, syntax.Fold(table.Name))
 		})
 		if k < 0 {
 			continue

@@ -155,13 +155,7 @@ func (a *answer) send(ctx context.Context, parts *client.Stream[*kernel.ArrowFil
 }
 
 func withWarnings(schema *arrow.Schema, job *api.Job) *arrow.Schema {
-	warnings := job.Warnings
-	if len(job.Partial) > 0 {
-		warnings = append(warnings, "this result is partial: "+job.Shortfalls())
-	}
-	if job.ReplacedInput != "" {
-		warnings = append(warnings, "it comes from rows of "+job.ReplacedInput+" that have been replaced since")
-	}
+	warnings := job.Caveats()
 	if len(warnings) == 0 {
 		return schema
 	}

@@ -58,9 +58,9 @@ func (s *session) define(ctx context.Context, tag, sql, query string) (*result, 
 	}
 	sql, err := s.withExactLiterals(ctx, sql, query)
 	if err != nil {
-		return nil, err
+		return nil, unlessSentBefore(ctx, s, err)
 	}
-	job, err := s.finishJob(ctx, sql, s.requestID())
+	job, err := s.finishJob(ctx, sql, s.requests.take(s.settings[resendSetting]))
 	if s.caughtUp = err == nil; err != nil { // the nearest voter has shown the statement's end, and so all before it
 		return nil, err
 	}
@@ -82,19 +82,6 @@ func tagOf(job *api.Job) string {
 func isWrite(sql string) bool {
 	statement, _ := ddl.Parse(sql)
 	return statement != nil && statement.Write != nil
-}
-
-// requestID is that of the next statement, or empty for one that is to be drawn. A statement outlives its connection, so a client that has
-// lost one cannot tell whether it took effect. If it sends the same statements again after the same resendSetting, each gives its first job.
-func (s *session) requestID() string {
-	if id := s.settings[resendSetting]; id != s.resendID {
-		s.resendID, s.definitions = id, 0
-	}
-	if s.resendID == "" {
-		return ""
-	}
-	s.definitions++
-	return fmt.Sprint(api.DrawnRequestID, s.resendID, "/", s.definitions)
 }
 
 func explainCommand(sql string) command {

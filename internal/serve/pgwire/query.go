@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"braid/api"
@@ -192,12 +193,7 @@ func (s *session) finishJob(ctx context.Context, sql, requestID string) (*api.Jo
 	if job.State != api.State_FINISHED {
 		return nil, errorf(badData, "job %s is %s: %s", job.Id, job.State.Word(), job.Reason)
 	}
-	if len(job.Partial) > 0 {
-		s.wire.warn("this result is partial: "+job.Shortfalls(), "")
-	}
-	for _, text := range job.Warnings {
-		s.wire.warn(text, "")
-	}
+	s.wire.warnOf(job.Caveats())
 	return job, nil
 }
 
@@ -215,9 +211,7 @@ func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {
 	if stop(); err != nil {
 		return nil, err
 	}
-	for _, text := range parts.Job.Warnings {
-		s.wire.warn(text, "")
-	}
+	s.wire.warnOf(parts.Job.Caveats())
 	return streamedRows(parts, func() {}), nil
 }
 
@@ -232,6 +226,8 @@ func runJob(ctx context.Context, s *session, sql string) (*rows, error) {
 		go s.client.Discard(job)
 		return nil, err
 	}
+	told := job.Caveats()
+	s.wire.warnOf(slices.DeleteFunc(out.Job.Caveats(), func(text string) bool { return slices.Contains(told, text) }))
 	return streamedRows(spooling(s).Output(ctx, out), func() { go s.client.Discard(job) }), nil
 }
 

@@ -35,9 +35,8 @@ type session struct {
 	skipping       bool         // after an error, until the next Sync
 	caughtUp       bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
 	accounted      int          // the bytes that it has of its user's budget
-	resendID       string       // the value of that setting at the last statement that changes something
-	definitions    int          // how many of those have had that value
-	committed      int          // how many such statements have taken effect since the last Sync
+	requests       requestIDs
+	committed      int // how many such statements have taken effect since the last Sync
 	stop           atomic.Pointer[context.CancelFunc]
 }
 
@@ -80,6 +79,9 @@ func (s *session) answer(ctx context.Context, message pgproto3.FrontendMessage) 
 			return err
 		}
 		response := errorResponse(err)
+		if response.Code == unavailable {
+			s.requests.rewind()
+		}
 		if s.committed > 0 { // Postgres would undo them
 			response.Message += fmt.Sprintf("\nEarlier statements of this batch are not rolled back: %d took effect", s.committed)
 		}
@@ -104,10 +106,10 @@ func (s *session) obey(ctx context.Context, message pgproto3.FrontendMessage) er
 		case *pgproto3.Parse:
 			return s.parse(m)
 		case *pgproto3.Bind:
-			return s.bind(ctx, m)
+			return whilePreparing(ctx, s, m.PreparedStatement, s.bind(ctx, m))
 		case *pgproto3.Describe:
 			if m.ObjectType == 'S' {
-				return s.describeStatement(ctx, m.Name)
+				return whilePreparing(ctx, s, m.Name, s.describeStatement(ctx, m.Name))
 			}
 			return s.describePortal(ctx, m.Name)
 		case *pgproto3.Execute:
@@ -149,6 +151,7 @@ func (s *session) ready() error {
 	if s.transaction == nil {
 		status = 'I'
 		s.settle(!s.skipping)
+		s.requests.settle(s.settings[resendSetting])
 		s.closePortals(func(p *portal) bool { return !p.hold })
 	}
 	s.skipping, s.committed = false, 0

@@ -33,7 +33,7 @@ const (
 	// that reason, so turn it on only where a marked estimate is better than a delay. The gain was not measured. See
 	// journal/late-sites.md.
 	partialSetting = "braid.allow_partial"
-	// resendSetting lets a client that has lost its connection send its statements again; see session.requestID.
+	// resendSetting lets a client that has lost its connection send its statements again; see resend.go.
 	resendSetting   = "braid.resend_id"
 	zoneSetting     = "TimeZone"
 	timeoutSetting  = "statement_timeout"
@@ -231,6 +231,9 @@ func (s *session) set(name, value string, local bool) error {
 	name, value, err := parseSetting(name, value)
 	if err == nil {
 		s.change(local, func(old settings) settings { return old.with(name, value) })
+	}
+	if name == resendSetting {
+		s.requests.restart(value)
 	}
 	return err
 }

@@ -104,6 +104,12 @@ func (w *wire) warn(message, hint string) {
 	w.send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: warning, Message: field(message), Hint: field(hint)})
 }
 
+func (w *wire) warnOf(caveats []string) {
+	for _, text := range caveats {
+		w.warn(text, "")
+	}
+}
+
 // field keeps a NUL in a text from ending its field.
 func field(text string) string { return strings.ReplaceAll(text, "\x00", `\0`) }
 

@@ -86,7 +86,7 @@ func (s *Service) recordNotice(ctx context.Context, pendingNotice outbox.Pending
 	if pendingNotice.Administrator {
 		user.Roles = []auth.Role{auth.Administer}
 	}
-	err := s.checkTableName(auth.With(ctx, user), pendingNotice.Table)
+	err := checkFreeForTable(auth.With(ctx, user), s, pendingNotice.Table) // a load that is refused for its spelling still owes its rows
 	if err == nil {
 		left, err = s.Ledger.Announce(ctx, pendingNotice.Notice)
 	}

@@ -101,7 +101,7 @@ func (l *listing) addTablesAndOutputs(ctx context.Context) error {
 	}
 	names, err := l.from.Names(ctx)
 	for _, name := range slices.Sorted(maps.Keys(names)) {
-		output, err := l.service.outputRelation(ctx, name, names[name])
+		output, err := l.service.outputRelation(ctx, names[name])
 		if err == nil {
 			err = l.Output(ctx, names[name])
 		}
@@ -158,7 +158,7 @@ func definedRelation(d ledger.Definition) *api.Relation {
 }
 
 // outputRelation remembers, since an output never changes, and its columns are in its manifest.
-func (s *Service) outputRelation(ctx context.Context, name string, id ledger.JobID) (*api.Relation, error) {
+func (s *Service) outputRelation(ctx context.Context, id ledger.JobID) (*api.Relation, error) {
 	if known, ok := s.outputs.Get(id); ok {
 		return known, nil
 	}
@@ -166,7 +166,7 @@ func (s *Service) outputRelation(ctx context.Context, name string, id ledger.Job
 	if err != nil {
 		return nil, err
 	}
-	table, err := s.Ledger.Local().OutputTable(ctx, name, j, nil)
+	table, err := s.Ledger.Local().OutputTable(ctx, j.Name, j, nil)
 	if err != nil {
 		return nil, err
 	}

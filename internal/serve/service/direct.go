@@ -91,7 +91,7 @@ func (d directReads) findSource(ctx context.Context, from *ledger.Ledger, spec *
 	} else if loaded, failure := from.HasTable(ctx, name); loaded || failure != nil || isJobID(name) {
 		return j, cmp.Or(failure, errNeedsJob)
 	} else {
-		j, _, err = newestNamed(ctx, from, name, func(ledger.Job) bool { return true })
+		j, _, err = newestNamed(ctx, from, name, anyJob)
 	}
 	if err == nil && j.State != ledger.Finished {
 		err = errNeedsJob

@@ -21,17 +21,12 @@ var isJobID = regexp.MustCompile(fmt.Sprintf("^[0-9a-f]{%d}$", len(ledger.IDOf("
 
 // find reads a job by its id, or the newest of a name.
 func (s *Service) find(ctx context.Context, ref string) (ledger.Job, error) {
-	return s.findWhere(ctx, ref, func(name string) bool { return name == ref })
-}
-
-// findWhere is find where matches says which spellings of the name will do.
-func (s *Service) findWhere(ctx context.Context, ref string, matches func(name string) bool) (ledger.Job, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	if isJobID(ref) {
 		return s.Ledger.Job(ctx, ledger.JobID(ref))
 	}
-	j, found, err := newestNamed(ctx, s.Ledger, ref, func(j ledger.Job) bool { return matches(j.Name) })
+	j, found, err := newestNamed(ctx, s.Ledger, ref, anyJob)
 	if err == nil && !found {
 		err = fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
 	}
@@ -44,13 +39,15 @@ func newestNamed(ctx context.Context, from *ledger.Ledger, name string, passes f
 		return ledger.Job{}, false, nil
 	}
 	jobs, err := from.FindJobs(ctx, ledger.JobSearch{Name: name, Limit: 1, Where: func(j ledger.Job) bool {
-		return syntax.Fold(j.Name) == syntax.Fold(name) && passes(j)
+		return j.IsNamed(name) && passes(j)
 	}})
 	if err != nil || len(jobs) == 0 {
 		return ledger.Job{}, false, err
 	}
 	return jobs[0], true, nil
 }
+
+func anyJob(ledger.Job) bool { return true }
 
 // mayHaveOutput reports whether a job has an output, or may yet have one.
 func mayHaveOutput(j ledger.Job) bool { return j.Life(j.Attempt) != ledger.Dead }

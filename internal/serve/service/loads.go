@@ -97,7 +97,7 @@ func (s *Service) onlyLost(ctx context.Context, loads []ledger.Load) (damaged []
 	return damaged, nil
 }
 
-// readers lists the finished and running jobs that read replaced rows, or an output that was made from them.
+// readers lists the jobs that read replaced rows, or an output that was made from them. One that waits is already bound to such outputs.
 func (s *Service) readers(ctx context.Context, table string, replaced []ledger.Load) ([]*api.Job, error) {
 	if len(replaced) == 0 {
 		return nil, nil
@@ -109,7 +109,7 @@ func (s *Service) readers(ctx context.Context, table string, replaced []ledger.L
 	var readers []ledger.Job
 	stale := map[ledger.JobID]bool{}
 	for _, j := range jobs { // the oldest first, so an output comes before its readers
-		if j.State != ledger.Finished && j.State != ledger.Running {
+		if !givesRows(j) {
 			continue
 		}
 		for _, input := range j.Inputs {

@@ -24,12 +24,21 @@ func checkName(what, name string) error {
 }
 
 // Loaded tables, jobs, and the tables and views that are created in the schema public share one set of
-// names, since a query reads each by its name. Whichever comes second is refused. The checks are not
+// names, since a query reads each by its name. Whichever comes second is refused, and a CREATE TABLE comes when it publishes. Not all checks are
 // one write, so two may pass if they race; refuseAmbiguous and refuseShadowed then refuse the queries.
 
-// checkTableName refuses a new table whose name is that of a job which has an
-// output or may yet have one.
+// checkTableName refuses a name by which a query would not find the loaded table.
 func (s *Service) checkTableName(ctx context.Context, name string) error {
+	if err := checkFreeForTable(ctx, s, name); err != nil {
+		return err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return ledger.CheckTableSpelling(ctx, s.Ledger.Local(), name)
+}
+
+// checkFreeForTable refuses a new table whose name is that of something made in SQL, or of a job which has an output or may yet have one.
+func checkFreeForTable(ctx context.Context, s *Service, name string) error {
 	if err := checkName("table", name); err != nil {
 		return err
 	}
@@ -41,13 +50,13 @@ func (s *Service) checkTableName(ctx context.Context, name string) error {
 	if d, err := definedInPublic(ctx, s.Ledger, name); d.Exists() || err != nil {
 		return cmp.Or(err, invalid("%s is a %s that was made in SQL, and nothing can be loaded into it; choose another name", name, d.Kind))
 	}
-	j, found, err := newestNamed(ctx, s.Ledger, name, mayHaveOutput)
+	jobs, err := s.Ledger.FindJobs(ctx, ledger.JobSearch{Name: name, Limit: 1, Where: mayHaveOutput}) // in every spelling that the table would occupy
 	if err != nil {
 		return err
-	} else if !found {
+	} else if len(jobs) == 0 {
 		return claimForLoads(ctx, s.Ledger, name)
 	}
-	remedy := "cancel"
+	j, remedy := jobs[0], "cancel"
 	if j.State == ledger.Finished {
 		remedy = "drop"
 	}

@@ -57,13 +57,13 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job, repeat ledge
 	if err != nil || j.Name == "" {
 		return job, err
 	}
-	jobs, err := s.Ledger.FindJobs(searching, ledger.JobSearch{Name: j.Name, Limit: 2, Where: func(other ledger.Job) bool { return syntax.Fold(other.Name) == syntax.Fold(j.Name) }})
+	jobs, err := s.Ledger.FindJobs(searching, ledger.JobSearch{Name: j.Name, Limit: 2, Where: func(other ledger.Job) bool { return other.IsNamed(j.Name) }})
 	later := slices.DeleteFunc(jobs, func(other ledger.Job) bool { return other.Seq <= j.Seq })
 	switch {
 	case err != nil || len(later) == 0:
 	case len(later) == 1 && later[0].Repeats == j.ID && job.ReplacedInput+job.RemovedInput == "":
 		// A mistaken repeat of this very request has been put right. Any other refusal may be a later night's.
-		err = s.Ledger.Forget(searching, later[0].Attempt)
+		err = ledger.WithdrawRefusal(searching, s.Ledger, later[0].Attempt)
 	default:
 		job.NameTakenBy = string(later[len(later)-1].ID)
 	}
@@ -81,7 +81,7 @@ func (s *Service) refuseIfCorrected(ctx context.Context, j ledger.Job, repeat le
 	if name == "" || err != nil {
 		return err
 	}
-	return s.recordRefusal(ctx, repeat, j, fmt.Errorf("it repeated the request of job %s, and %s has been changed or dropped since; use a new request id", j.ID, name))
+	return s.recordRefusal(ctx, repeat, j, true, fmt.Errorf("it repeated the request of job %s, and %s has been changed or dropped since; use a new request id", j.ID, name))
 }
 
 // A scrutiny says which changes count, to the names that a job's SQL has.
@@ -109,10 +109,6 @@ func comesFrom(ctx context.Context, from *ledger.Ledger, j, source ledger.Job) (
 		}
 	}
 	return slices.Contains(ids, source.ID), nil
-}
-
-func (s *Service) newestOfName(ctx context.Context, name string) (ledger.Job, error) {
-	return s.findWhere(ctx, name, func(other string) bool { return syntax.Fold(other) == syntax.Fold(name) })
 }
 
 // remarkOnInput notes that a job read replaced rows, or that the nearest voter could not soon tell.
@@ -252,7 +248,7 @@ func (s *Service) findTakenName(ctx context.Context, j ledger.Job, given map[str
 		if _, isGiven := given[name]; isGiven || name == syntax.Fold(j.Name) {
 			continue
 		}
-		newest, found, err := newestNamed(ctx, s.Ledger, name, func(ledger.Job) bool { return true })
+		newest, found, err := newestNamed(ctx, s.Ledger, name, anyJob)
 		if err != nil {
 			return "", err
 		} else if found && newest.ID != j.Inputs[name] {

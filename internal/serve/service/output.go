@@ -99,21 +99,17 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 			return j, err
 		}
 	}
-	// SQL ignores case, so a job of the name in any case is a newer run of it.
-	newest, found, err := newestNamed(ctx, from, ref, func(ledger.Job) bool { return true })
+	newest, found, err := newestNamed(ctx, from, ref, anyJob)
 	if err != nil {
 		return ledger.Job{}, err
 	} else if !found {
 		return ledger.Job{}, fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
 	}
-	why := whyUnfinished(newest)
 	if newest.State == ledger.Finished {
-		if newest.Name == ref {
-			return newest, nil
-		}
-		why = fmt.Sprintf("job %s spells it %s", newest.ID, newest.Name)
+		return newest, nil
 	}
-	older, found, err := newestNamed(ctx, from, ref, func(j ledger.Job) bool { return j.Name == ref && j.Life(j.Attempt) == ledger.Kept })
+	why := whyUnfinished(newest)
+	older, found, err := newestNamed(ctx, from, ref, func(j ledger.Job) bool { return j.Life(j.Attempt) == ledger.Kept })
 	if err != nil {
 		return newest, err
 	} else if found {

@@ -172,7 +172,7 @@ func (p *preparer) resolve(ctx context.Context, name string, given ledger.JobID)
 			return table, j, nil
 		}
 	}
-	j, err = p.findWhere(ctx, cmp.Or(string(given), name), func(other string) bool { return syntax.Fold(other) == name })
+	j, err = p.find(ctx, cmp.Or(string(given), name))
 	if errors.Is(err, ledger.ErrNotFound) {
 		err = &plan.Refusal{Reason: fmt.Sprintf("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", name)}
 	}

@@ -91,7 +91,7 @@ func (st staleness) outputs(ctx context.Context, search ledger.JobSearch) (stale
 		return nil, err
 	}
 	for _, j := range slices.Backward(kept) {
-		if j.Name != "" && names[j.Name] != j.ID || !search.Where(j) || search.Limit > 0 && len(stale) == search.Limit {
+		if j.Name != "" && !names.HeldBy(j) || !search.Where(j) || search.Limit > 0 && len(stale) == search.Limit {
 			continue
 		}
 		if name, err := st.input(ctx, j); err != nil {

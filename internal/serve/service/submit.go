@@ -68,7 +68,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		err = cmp.Or(malformed, checkRepeat(j, spec, program))
 	}
 	if isFinal(err) {
-		if err := s.recordRefusal(ctx, spec, j, err); err != nil {
+		if err := s.recordRefusal(ctx, spec, j, isSameNight(j, spec, program), err); err != nil {
 			return nil, err
 		}
 	}
@@ -97,27 +97,43 @@ func isFinal(err error) bool {
 // checkRepeat refuses a request id that was first used for something else. Giving the
 // first job would pass off its rows as the answer to this request.
 func checkRepeat(first ledger.Job, spec ledger.Spec, program *piece.Program) error {
-	var other string
-	for name, id := range spec.Inputs {
-		if slices.Contains(first.Tables, name) && first.Inputs[name] != id {
-			other = "another run of " + name
-		}
-	}
-	switch {
-	case first.Name != spec.Name:
-		other = "another name"
-	case !first.Runs(program):
-		other = "another program"
-	case sqltext.OneLine(first.SQL) != sqltext.OneLine(spec.SQL):
-		other = "other SQL or parameters"
-	case first.TimeZone != spec.TimeZone || !slices.Equal(first.SearchPath, spec.SearchPath):
-		other = "another time zone or search path"
-	case first.State == ledger.Failed && (first.Limits != spec.Limits || timeAllowed(first) < timeAllowed(ledger.Job{Spec: spec})):
+	other := otherWork(first, spec, program)
+	if other == "" && first.State == ledger.Failed && (first.Limits != spec.Limits || timeAllowed(first) < timeAllowed(ledger.Job{Spec: spec})) {
 		other = "other limits or a shorter deadline, which a retry would keep"
-	case other == "":
+	}
+	if other == "" {
 		return nil
 	}
 	return invalid("the request id %s was first used for job %s, with %s; give this request an id of its own", spec.RequestID, first.ID, other)
+}
+
+// otherWork says how a request asks for other rows than the first job of its id gives, if it does.
+func otherWork(first ledger.Job, spec ledger.Spec, program *piece.Program) string {
+	switch {
+	case !first.IsNamed(spec.Name):
+		return "another name"
+	case !first.Runs(program):
+		return "another program"
+	case sqltext.OneLine(first.SQL) != sqltext.OneLine(spec.SQL):
+		return "other SQL or parameters"
+	case first.TimeZone != spec.TimeZone || !slices.Equal(first.SearchPath, spec.SearchPath):
+		return "another time zone or search path"
+	}
+	for name, id := range spec.Inputs {
+		if slices.Contains(first.Tables, name) && first.Inputs[name] != id {
+			return "another run of " + name
+		}
+	}
+	return ""
+}
+
+// isSameNight reports whether a request is known to be for the same night as the first job of its id. The id alone
+// does not show that, since a scheduler's ids may come round again, as the days of the week do.
+func isSameNight(first ledger.Job, spec ledger.Spec, program *piece.Program) bool {
+	if first.Night != "" || spec.Night != "" {
+		return first.Night == spec.Night
+	}
+	return otherWork(first, spec, program) == ""
 }
 
 // timeAllowed is how long each attempt has until its deadline.
@@ -136,17 +152,17 @@ func timeAllowed(j ledger.Job) time.Duration {
 // refusal becomes the name's newest job, and has failed. That is so even after a job
 // that has failed, which could be retried. Only a refusal that nothing can take back, and that has this request outstanding, saves the write.
 //
-// First is the job that the request id was first used for, if any. If a later job has taken
+// First is the job that the request id was first used for, if any. If this is for the same night, and a later job has taken
 // its name, this is an old night that is being run again, and says nothing of tonight's.
-func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first ledger.Job, refusal error) error {
+func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first ledger.Job, sameNight bool, refusal error) error {
 	if isJobID(spec.Name) || checkName("job", spec.Name) != nil || errors.As(refusal, new(secondRun)) {
 		return nil
 	}
-	newest, err := s.newestOfName(ctx, spec.Name)
+	newest, err := s.find(ctx, spec.Name)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil
 	}
-	oldNight := first.Name == spec.Name && first.ID != newest.ID
+	oldNight := sameNight && first.IsNamed(spec.Name) && first.ID != newest.ID
 	spec.Outstanding = withRefused(outstandingAt(newest), spec.RequestID, first.ID != "")
 	addsNothing := newest.Refused && newest.Repeats == "" && len(spec.Outstanding) == len(outstandingAt(newest))
 	if err != nil || addsNothing || oldNight {

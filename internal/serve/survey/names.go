@@ -47,7 +47,7 @@ func findSuccesses(ctx context.Context, l *ledger.Ledger) (Successes, error) {
 	names, unnamed := l.Names(ctx)
 	all := Successes{}
 	for _, j := range kept {
-		if names[j.Name] == j.ID {
+		if names.HeldBy(j) {
 			all[j.Name] = j.Ended
 		}
 	}

@@ -1,10 +1,12 @@
 package keep
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/ledger"
 )
 
@@ -60,19 +62,24 @@ func (s spells[K]) length(now time.Time, thing K) time.Duration {
 }
 
 // superseded lists the kept outputs that do not have their names any more.
-func superseded(jobs []ledger.Job, names map[string]ledger.JobID) (ids []ledger.JobID) {
+func superseded(jobs []ledger.Job, names ledger.Names) (ids []ledger.JobID) {
 	for _, j := range jobs {
-		if j.Life(j.Attempt) == ledger.Kept && j.Name != "" && names[j.Name] != j.ID {
+		if j.Life(j.Attempt) == ledger.Kept && j.Name != "" && !names.HeldBy(j) {
 			ids = append(ids, j.ID)
 		}
 	}
 	return ids
 }
 
-// outdates reports whether a job is newer than the output that has its name. Its
-// record must then stay, or that output would pass for the name's newest.
-func outdates(j ledger.Job, oldestFirst []ledger.Job, names map[string]ledger.JobID) bool {
-	holder, named := names[j.Name]
-	i := slices.IndexFunc(oldestFirst, func(other ledger.Job) bool { return named && other.ID == holder })
-	return named && (i < 0 || oldestFirst[i].Seq < j.Seq) // an output that is not listed has only just come
+// byName groups jobs in the order in which the ledger lets them be forgotten: each name's oldest first. A job without a name is alone.
+func byName(jobs []ledger.Job) (groups [][]ledger.Job) {
+	places := map[string]int{}
+	for _, j := range slices.SortedFunc(slices.Values(jobs), func(a, b ledger.Job) int { return cmp.Compare(a.Seq, b.Seq) }) {
+		name := sqltext.Fold(j.Name)
+		if _, seen := places[name]; !seen || name == "" {
+			places[name], groups = len(groups), append(groups, nil)
+		}
+		groups[places[name]] = append(groups[places[name]], j)
+	}
+	return groups
 }

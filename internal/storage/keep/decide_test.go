@@ -35,15 +35,20 @@ func TestExpiry(t *testing.T) {
 	}
 }
 
-func TestAFailedJobOutdatesTheOutputBeforeIt(t *testing.T) {
-	job := func(id ledger.JobID, name string, seq int64) ledger.Job {
-		return ledger.Job{ID: id, Seq: seq, Spec: ledger.Spec{Name: name}}
+func TestEachNamesJobsAreForgottenOldestFirst(t *testing.T) {
+	var jobs []ledger.Job
+	for i, name := range []string{"rollup", "", "fraud", "", "Rollup"} {
+		jobs = append(jobs, ledger.Job{Seq: int64(5 - i), Spec: ledger.Spec{Name: name}})
 	}
-	jobs := []ledger.Job{job("before", "rollup", 1), job("kept", "rollup", 2), job("after", "rollup", 3), job("other", "fraud", 4)}
-	for _, j := range jobs {
-		if got := outdates(j, jobs, map[string]ledger.JobID{"rollup": "kept"}); got != (j.ID == "after") {
-			t.Errorf("job %s: got %v", j.ID, got)
+	var got string
+	for _, group := range byName(jobs) {
+		for _, j := range group {
+			got += fmt.Sprint(j.Seq)
 		}
+		got += ";"
+	}
+	if want := "15;2;3;4;"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }
 

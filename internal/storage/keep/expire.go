@@ -156,12 +156,27 @@ func (t *leadership) expireJobs(ctx context.Context, policy Policy, agreed time.
 			})
 		}
 	}
-	for _, j := range old {
-		if _, isTable := defined.Tables[j.ID]; !isTable && policy.forgets(j, agreed) && !outdates(j, kept, names) {
-			writing.Go(func() error { return t.Ledger.Forget(ctx, j.Attempt) })
-		}
+	old = slices.DeleteFunc(old, func(j ledger.Job) bool {
+		_, isTable := defined.Tables[j.ID]
+		return isTable || !policy.forgets(j, agreed)
+	})
+	for _, jobs := range byName(old) {
+		writing.Go(func() error { return forgetInTurn(ctx, t.Ledger, jobs) })
 	}
 	return writing.Wait()
+}
+
+// forgetInTurn forgets jobs of one name. It stops at one that an older job holds up, which may go on for weeks, without asking the leader.
+func forgetInTurn(ctx context.Context, l *ledger.Ledger, oldestFirst []ledger.Job) error {
+	for _, j := range oldestFirst {
+		if held, err := ledger.FollowsAnother(ctx, l.Local(), j); held || err != nil {
+			return err
+		}
+		if err := l.Forget(ctx, j.Attempt); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // tidy does the part of expiring that concerns loaded tables and dead owners' blobs, and sets the ledger's clock.

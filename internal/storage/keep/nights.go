@@ -47,14 +47,14 @@ func neededAgain(jobs []ledger.Job) (needed []nightsInput) {
 }
 
 // spareNeeded takes those out of some superseded outputs that a night still needs. They expire by age like any other.
-func spareNeeded(ctx context.Context, from *ledger.Ledger, ids []ledger.JobID, kept []ledger.Job, names map[string]ledger.JobID) ([]ledger.JobID, error) {
+func spareNeeded(ctx context.Context, from *ledger.Ledger, ids []ledger.JobID, kept []ledger.Job, names ledger.Names) ([]ledger.JobID, error) {
 	isOfFolder := func(j ledger.Job) bool { return inputOf(j).night != "." && slices.Contains(ids, j.ID) }
 	if !slices.ContainsFunc(kept, isOfFolder) {
 		return ids, nil
 	}
 	var needed []nightsInput
 	for _, holder := range kept {
-		if names[holder.Name] != holder.ID {
+		if !names.HeldBy(holder) {
 			continue
 		}
 		jobs, err := from.FindJobs(ctx, ledger.JobSearch{Name: holder.Name, Limit: 1})
