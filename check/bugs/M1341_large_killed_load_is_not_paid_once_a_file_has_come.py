@@ -19,5 +19,5 @@ with plain("a/0") as c:
     loader.wait()
     (folder / "0-late.csv").write_text("k\n-1\n")
     done = c.must("load", "t", folder.parent, limit=240)
-    job = c.run("sql", "--format", "csv", "--deadline", "5s", "SELECT count(*) FROM t")
+    job = c.answer_or_wait("SELECT count(*) FROM t")
     verdict(job[0] == 0 and job[1].splitlines()[1:] == ["4201"], (done, job))

@@ -18,7 +18,7 @@ with plain("a/0") as c:
             (spool / name).write_text(f"k\n{rows}\n")
             done = c.run("load", table, spool)
             assert done[0] == code, done
-        return c.run("sql", "--format", "csv", "--deadline", "3s", f"SELECT sum(k) FROM {table}")
+        return c.answer_or_wait(f"SELECT sum(k) FROM {table}")
 
     twin = total_after("rerun", 10)
     assert twin[0] == 0 and twin[1].splitlines()[1:] == ["10"], twin

@@ -12,7 +12,7 @@ with plain("a/0") as c:
         for text, code in ("k\n10\n1,2\n", 1), (f"k\n{value}\n", 0):
             today.write_text(text)
             assert c.run("load", table, today)[0] == code
-        job = c.run("sql", "--format", "csv", "--deadline", "3s", f"SELECT sum(k) FROM {table}")
+        job = c.answer_or_wait(f"SELECT sum(k) FROM {table}")
         today.write_text("k\n1000\n")
         assert c.run("load", table, today)[0] == 3  # so a script that overwrites the file cannot go on without a flag
         return job

@@ -1,0 +1,6 @@
+# Reproductions that took a deadline for an answer
+
+Those of M1341, M1342 and M1343 gave a query three or five seconds, and took its failure for a wait. On a slow machine that could fail CI.
+They now wait until the job has ended or names the input that it lacks. They demand the same rows and verdicts.
+
+Not yet checked.
