@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"connectrpc.com/connect"
+
 	"braid/api"
 	"braid/internal/base/durable"
 )
@@ -20,17 +22,26 @@ func (c *Client) Policy(ctx context.Context, change *api.Policy) (*api.Policy, e
 
 // Backup saves a copy of the ledger. The file appears whole or not at all. The cluster then keeps
 // the files that this copy names, in the place of those that earlier ones name.
-func (c *Client) Backup(ctx context.Context, path string) (*api.File, error) {
+func (c *Client) Backup(ctx context.Context, path string) (saved *api.File, err error) {
+	const mostCopies = 4
 	if err := CheckFile(path); err != nil {
 		return nil, err
 	}
+	for copies, again := 0, true; again && copies < mostCopies; copies++ {
+		saved, again, err = backUpOnce(ctx, c, path)
+	}
+	return saved, err
+}
+
+// backUpOnce asks for another try if a later backup has taken over the hold on files, or if the patience was spent while a node was sending.
+func backUpOnce(ctx context.Context, c *Client, path string) (saved *api.File, again bool, err error) {
 	file, err := os.CreateTemp(filepath.Dir(path), ".braid-backup-")
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	var saved *api.File
+	before, _ := os.Stat(path) // nil if there is none
 	var id string
 	err = c.try(ctx, c.patience, func(node api.BraidClient) (err error) {
 		saved, id, err = saveBackup(ctx, node, file)
@@ -40,15 +51,20 @@ func (c *Client) Backup(ctx context.Context, path string) (*api.File, error) {
 		err = errors.Join(file.Truncate(saved.Size), file.Sync())
 	}
 	if err != nil {
-		return nil, err
+		return nil, IsUnavailable(err) && saved.GetSize() > 0, err
+	}
+	if now, err := os.Stat(path); err == nil && !os.SameFile(before, now) {
+		return nil, true, fmt.Errorf("another command has written %s meanwhile", path)
 	}
 	if err := durable.Rename(file.Name(), path); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if _, err := ask(ctx, c, api.BraidClient.BackupSaved, &api.BackupSavedRequest{Id: id}); err != nil {
-		return saved, fmt.Errorf("%s is saved and can be restored, but the cluster may go on keeping the files of earlier backups too: %w", path, err)
+	if _, err = ask(ctx, c, api.BraidClient.BackupSaved, &api.BackupSavedRequest{Id: id}); connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, true, fmt.Errorf("%s may not be restored whole, since a later backup was saved first and only that holds its files", path)
+	} else if err != nil {
+		return saved, false, fmt.Errorf("%s is saved and can be restored, but the cluster may go on keeping the files of earlier backups too: %w", path, err)
 	}
-	return saved, nil
+	return saved, false, nil
 }
 
 func saveBackup(ctx context.Context, node api.BraidClient, file io.WriterAt) (_ *api.File, id string, _ error) {

@@ -187,7 +187,8 @@ func (n Notice) interruptLoads(ctx context.Context, l *Ledger) error {
 
 // debt compares what a command has found with a table. It spares the first notice that, which must be recorded at once.
 func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) {
-	old, whole := table.wouldExpire(time.Now()), table.hasAllDates()
+	today := timeOfLoads(ctx, l, table.Retention)
+	old, whole := table.wouldExpire(today), table.hasAllDates()
 	found := except(n.Found, func(f Finding) bool { return old(f.Partition) && whole(f.Partition) })
 	if n.Stage == Searching {
 		return debtOf(n.Run, byArguments, found, 0, func(string, FoundFile) bool { return true }), nil
@@ -199,7 +200,7 @@ func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) 
 			searched = append(searched, f.Partition)
 		}
 	}
-	if err := l.notePassedOver(ctx, table, n.Loader.Site(), searched); err != nil {
+	if err := l.notePassedOver(ctx, table, n.Loader.Site(), searched, today); err != nil {
 		return Debt{}, err
 	}
 	loaded, err := inventoryOf(ctx, l, loadsIn(table, partitions), n.Loader.Site(), func(partition string) bool { return partitions[partition] })

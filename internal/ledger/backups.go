@@ -75,6 +75,12 @@ type Backups struct{ l *Ledger }
 // BackupsOf goes by a handle.
 func BackupsOf(l *Ledger) Backups { return Backups{l} }
 
+// JustRestored reports whether this node still spares all files because of a restore.
+func (bs Backups) JustRestored() bool { return bs.l.voters.GraceLeft() > 0 }
+
+// AboveForgotten makes a table's version greater than any that a restore has forgotten, for those who keep it outside the ledger.
+func (bs Backups) AboveForgotten(version int64) int64 { return int64(bs.l.voters.Era())<<32 + version }
+
 // NewBackupID names a backup that is about to be taken.
 func NewBackupID() piece.Owner { return piece.Owner(backupOwnerPrefix + nonce()) }
 
@@ -189,12 +195,15 @@ func (bs Backups) withdraw(ctx context.Context, id piece.Owner) {
 }
 
 // Saved records that a backup is whole on its client's disk, and releases the files that only earlier backups name.
+// It gives ErrNotFound if the backup no longer holds its files, as when a later one has been saved first.
 func (bs Backups) Saved(ctx context.Context, id piece.Owner) error {
 	return bs.l.update(ctx, changeBackups(func(_ *txn, r *backupRecord) error {
-		if i := r.index(id); i >= 0 && r.Holding[i].Taken { // or else a later one has been saved
-			r.Holding = r.Holding[i:]
-			r.Holding[0].Saved = true
+		i := r.index(id)
+		if i < 0 || !r.Holding[i].Taken {
+			return fmt.Errorf("the backup's hold on its files: %w; a later backup was saved meanwhile", ErrNotFound)
 		}
+		r.Holding = r.Holding[i:]
+		r.Holding[0].Saved = true
 		return nil
 	}))
 }

@@ -77,6 +77,13 @@ func TestTheNewestBackupHoldsJustTheFilesThatItNames(t *testing.T) {
 	f.same(f.blobs(), blobs-1) // one list has come, and two have gone
 }
 
+func TestABackupThatALaterOneHasOvertakenIsNotSaved(t *testing.T) {
+	f := setUp(t)
+	slow := ok(f.takeBackup(nothingMeanwhile))
+	f.saveBackup()
+	f.is(ledger.BackupsOf(f.Ledger).Saved(f.ctx, slow), ledger.ErrNotFound)
+}
+
 func TestABackupHoldsWhatCameAndWentWhileItWasTaken(t *testing.T) {
 	f := setUp(t)
 	var load ledger.Load

@@ -65,6 +65,8 @@ type Voters interface {
 	GraceLeft() time.Duration
 	// OriginID tells this ledger from those that restores have made, or will make.
 	OriginID() piece.ID
+	// Era rises with each restore, and has at most 28 bits. It is zero before the first.
+	Era() uint64
 }
 
 // A Ledger is one node's handle on the ledger. Its reads see every write that

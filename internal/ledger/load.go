@@ -82,15 +82,15 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 	for i, s := range offer.Sources {
 		offer.Sources[i].Fingerprint.Branch = branchOf(s.Path)
 	}
-	partitions := partitionsOf(offer.Sources, nil)
+	partitions, today := partitionsOf(offer.Sources, nil), timeOfLoads(ctx, l, now.Retention)
 	if err := refuseRestrictedNames(ctx, l, id, partitions); err != nil {
 		return Loading{}, err
-	} else if err := l.notePassedOver(ctx, now, site, partitionNames(partitions)); err != nil {
+	} else if err := l.notePassedOver(ctx, now, site, partitionNames(partitions), today); err != nil {
 		return Loading{}, err
 	}
 	var passedOver []string
 	offered := len(offer.Sources)
-	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, time.Now()); len(offer.Sources) == 0 && len(passedOver) > 0 {
+	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, today); len(offer.Sources) == 0 && len(passedOver) > 0 {
 		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
 	}
 	c, err := l.compareWith(ctx, loadsLike(now, offer), site, offer)

@@ -302,6 +302,15 @@ func (t Table) outlasting(horizon time.Time) map[piece.Site][]string {
 	return bySite
 }
 
+// timeOfLoads is the time by which a load leaves out a table's expired files. This node's clock may be ahead, so unless most
+// clocks agree, it is the time that they had reached when the table's rows last expired.
+func timeOfLoads(ctx context.Context, l *Ledger, r Retention) time.Time {
+	if r.Days == 0 || l.clusterClock.read == nil || l.CheckClock(ctx) == nil && l.IsSureOfTime() {
+		return l.Now()
+	}
+	return slices.MinFunc([]time.Time{r.Horizon.AddDate(0, 0, r.Days), time.Now()}, time.Time.Compare)
+}
+
 // wouldExpire gives the test of whether a partition would expire at once.
 func (t Table) wouldExpire(now time.Time) func(partition string) bool {
 	horizon := t.horizon(t.Retention.Days, now)
@@ -326,14 +335,14 @@ func (t Table) passOverExpired(sources []Source, now time.Time) (kept []Source, 
 
 // notePassedOver records as expired those of a site's partitions that a load passes over. Otherwise
 // a job that asks for their dates would take them for empty. On most nights it has nothing to write.
-func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Site, partitions []string) error {
-	if _, changed := table.passingOver(site, partitions); !changed {
+func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Site, partitions []string, now time.Time) error {
+	if _, changed := table.passingOver(site, partitions, now); !changed {
 		return nil
 	}
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table.Name))
-		if r, changed := h.latest().passingOver(site, partitions); err == nil && changed {
-			r.Skipped = skippedBy(h.latest(), r.Horizon, time.Now())
+		if r, changed := h.latest().passingOver(site, partitions, now); err == nil && changed {
+			r.Skipped = skippedBy(h.latest(), r.Horizon, now)
 			h.Retention, h.Retention.back = r, nil
 			t.extend(h.head)
 		}
@@ -341,8 +350,7 @@ func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Sit
 	})
 }
 
-func (t Table) passingOver(site piece.Site, partitions []string) (r Retention, changed bool) {
-	now := time.Now()
+func (t Table) passingOver(site piece.Site, partitions []string, now time.Time) (r Retention, changed bool) {
 	isOld, offered := t.wouldExpire(now), partitions
 	if partitions = slices.DeleteFunc(slices.Clone(partitions), func(name string) bool { return !isOld(name) }); len(partitions) == 0 {
 		return r, false

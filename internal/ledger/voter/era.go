@@ -4,7 +4,7 @@ package voter
 //
 // Of two ledgers the one with the higher era wins, and the other's members delete their copies. A clock cannot be
 // trusted to order restores, so every node remembers the highest era that it has met, and a restore goes above that.
-// A node may have missed one. If it then meets an era as high or higher that was made without knowledge of its own restore,
+// A node may have missed one. Of two restores that were made without knowledge of each other,
 // only the operator can say which is wanted.
 
 import (
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -70,19 +71,38 @@ func (v *Voter) OriginID() piece.ID {
 	return piece.Name(memberList.Era, memberList.After, memberList.RestoredAt)
 }
 
-// checkRival refuses a ledger that would replace one which was restored at this node, and which it did not know of.
-func (v *Voter) checkRival(other Origin) error {
+// Era is of the same ledger as OriginID.
+func (v *Voter) Era() uint64 {
+	memberList, _ := v.known()
+	return memberList.Era
+}
+
+// checkRival refuses a ledger if that and this node's come from restores that did not know of each other. Either may have confirmed
+// writes, so no member gives up its copy. A ledger with several voters goes on beside one with a single voter, whose nodes stop.
+// Between equals the members of the lower era stop.
+func (v *Voter) checkRival(other MemberList) error {
 	own, _ := v.known()
-	if other.Era < own.Era || other == own.Origin { // two restores in one minute have the same era
+	lower, higher := own, other // also if they have the same era, as two restores in one minute do
+	if other.Era < own.Era {
+		lower, higher = other, own
+	}
+	if other.Origin == own.Origin || higher.After >= lower.Era {
+		if other.Era > own.Era {
+			v.rememberEra(other.Era)
+		}
 		return nil
+	}
+	both := fmt.Sprintf("the ledger was restored both at %s, whose restore this node follows, and at %s", own.RestoredAt, other.RestoredAt)
+	ownIsAlone, otherIsAlone := len(own.voters()) == 1, len(other.voters()) == 1
+	if otherIsAlone && !ownIsAlone {
+		return errors.New(both) // and the memo stays, or this node's disk would seem old at its next start
 	}
 	v.rememberEra(other.Era)
-	if own.RestoredAt != v.mesh.Self() || other.After >= own.Era {
+	if ownIsAlone == otherIsAlone && (other.Era < own.Era || !slices.Contains(own.nodes(), v.mesh.Self())) {
 		return nil
 	}
-	err := fmt.Errorf("the ledger was restored both here and at %s, and other nodes follow that one; this node's copy is untouched. "+
-		"To use this node's, stop every node and restore here again; to use the other, delete %s", other.RestoredAt, v.config.Dir)
-	return v.fail(err)
+	return v.fail(fmt.Errorf("%s, and other nodes follow that one; this node's copy is untouched. "+
+		"To use this node's, stop every node and restore here again; to use the other, delete %s", both, v.config.Dir))
 }
 
 // ErrRestoredAgain says that the node's process must start afresh. The first restore raises every revision above those before it.

@@ -64,12 +64,15 @@ func newMemberList(origin Origin, index uint64, members []Member) MemberList {
 	return MemberList{origin, index, members}
 }
 
+// indexBits are those of an edition below its era.
+const indexBits = 36
+
 // edition rises with each newer member list. It is 0 for none.
 func (r MemberList) edition() uint64 {
 	if len(r.Members) == 0 {
 		return 0
 	}
-	return r.Era<<36 + r.Index + 1
+	return r.Era<<indexBits + r.Index + 1
 }
 
 func (r MemberList) has(seat MemberID) bool {

@@ -145,7 +145,7 @@ func (v *Voter) known() (MemberList, *tenure) {
 }
 
 func (v *Voter) learn(memberList MemberList) {
-	if v.checkRival(memberList.Origin) != nil {
+	if v.checkRival(memberList) != nil {
 		return
 	}
 	v.mu.Lock()
@@ -191,7 +191,7 @@ type answer struct {
 	Phase      Phase       `cbor:",omitempty"`
 	Led        bool        `cbor:",omitempty"` // it has had a leader lately
 	Mark       uint64      `cbor:",omitempty"` // the highest that it has heard from the caller
-	MemberList *MemberList `cbor:",omitempty"` // if newer than the caller's
+	MemberList *MemberList `cbor:",omitempty"` // if newer than the caller's, or of another restore
 	// Copied is the most bytes of any one snapshot that it has received, while it catches up.
 	Copied int64 `cbor:",omitempty"`
 	// Alone says that it is still Checking, but serves reads that may be behind.
@@ -224,7 +224,7 @@ func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
 	if tenure != nil {
 		a = tenure.hear(*g, memberList)
 	}
-	if memberList.edition() > g.Edition {
+	if memberList.edition() > g.Edition || memberList.Era != 0 && memberList.Era != g.Edition>>indexBits {
 		a.MemberList = &memberList
 	}
 	if lead, _ := v.mesh.Lead(g.from.Site()); lead == v.mesh.Self() {
@@ -336,7 +336,7 @@ type invitation struct {
 func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 	v.seating.Lock()
 	defer v.seating.Unlock()
-	if err := v.checkRival(in.MemberList.Origin); err != nil {
+	if err := v.checkRival(in.MemberList); err != nil {
 		return nil, err
 	}
 	memberList, old := v.known()

@@ -53,7 +53,15 @@ func (r residencies) Restrict(ctx context.Context, req *api.RestrictRequest) (_ 
 	if err != nil {
 		return nil, fmt.Errorf("the rule is in force, but has yet to be applied to what came before it; repeat the command: %w", err)
 	}
-	notes := enforcementNotes(enforced)
+	notes, backups := enforcementNotes(enforced), ledger.BackupsOf(r.s.Ledger)
+	if _, holds, err := backups.Newest(ctx); err != nil {
+		return nil, fmt.Errorf("the rule is in force; repeat the command to see what is left at other sites: %w", err)
+	} else if holds {
+		notes = append(notes, "the newest backup holds the files that outputs had at other sites when it was taken; once no outputs are left to move, take a new backup to have those deleted")
+	}
+	if backups.JustRestored() {
+		notes = append(notes, "the ledger has just been restored, so files at other sites stay until their nodes have run for a day")
+	}
 	if behind := sitesBehind(ctx, r.s.Mesh); len(behind) > 0 {
 		notes = append(notes, fmt.Sprintf("sites that have not confirmed the rule, and go by the old one until they reach the ledger: %v", behind))
 	}

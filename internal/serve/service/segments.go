@@ -113,7 +113,7 @@ func outputOfTable(ctx context.Context, s *Service, from *ledger.Ledger, table s
 		return nil, err
 	}
 	out := &api.Output{Job: jobOf(table.job), Columns: each(table.columns, columnOf), Parts: parts, Unconfirmed: req.Unconfirmed}
-	out.TableVersion = table.snapshot.LastWrite()
+	out.TableVersion = ledger.BackupsOf(from).AboveForgotten(table.snapshot.LastWrite())
 	if req.Unconfirmed {
 		return out, nil
 	} else if table.isAsCreated() {

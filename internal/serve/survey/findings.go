@@ -230,7 +230,8 @@ func (p Picture) checkCopies(tell tell) string {
 
 func (p Picture) checkDisks(tell tell) string {
 	const advice = "add disk or nodes; keep outputs for less long with `braid policy`; or `braid drop --table TABLE --partition OLD --site SITE`, " +
-		"and `braid retry` the open jobs on that table, which keep the rows that they pinned"
+		"and `braid retry` the open jobs on that table, which keep the rows that they pinned; " +
+		"then take a new `braid backup`, since the last one holds its files"
 	room := 1.0
 	for _, s := range p.lit() {
 		if len(s.Full) > 0 {

@@ -109,6 +109,9 @@ func (t *leadership) expire(ctx context.Context, policy Policy) error {
 
 // expireJobs drops the outputs and the records that are too old at an agreed time, and the outputs that have been replaced.
 func (t *leadership) expireJobs(ctx context.Context, policy Policy, agreed time.Time) error {
+	if ledger.BackupsOf(t.Ledger).JustRestored() { // the operator gets that day to fetch them, and their files would stay anyway
+		agreed = time.Time{}
+	}
 	local, now := t.Ledger.Local(), time.Now()
 	kept, err := local.KeptJobs(ctx)
 	if err != nil {
