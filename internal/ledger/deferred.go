@@ -8,9 +8,11 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
+	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 )
 
@@ -116,6 +118,9 @@ func bindDeferred(ctx context.Context, l *Ledger, spec Spec, driver piece.Site, 
 		if err := checkPremises(t, spec.Premises); err != nil {
 			return j, err
 		}
+		if err := refuseLaterTable(t, j, spec.Writes); err != nil {
+			return j, err
+		}
 		guardPremises(t, spec.Premises)
 		deferral, outstanding := *j.Deferral, j.Outstanding
 		deferral.Bound, j.Spec = true, spec
@@ -130,4 +135,26 @@ func bindDeferred(ctx context.Context, l *Ledger, spec Spec, driver piece.Site, 
 		}
 		return j, nil
 	})
+}
+
+// refuseLaterTable keeps a write out of a table that has taken the place of the one which it was meant for. It is bound after
+// a wait or a retry, so its name may by now stand for a later night's table. The first table of a name has taken no other's place.
+func refuseLaterTable(t *txn, j Job, w *Write) error {
+	if w == nil {
+		return nil
+	}
+	found, err := findDefinitions(t, w.Key, ddl.Key{Schema: w.Key.Schema})
+	if err != nil || found[0].Seq < j.Seq {
+		return err
+	}
+	dropped, err := lastDropped(t, w.Key)
+	if err != nil {
+		return err
+	}
+	creator, err := t.job(w.Table)
+	if err != nil || max(dropped, found[1].Seq) < j.Seq && creator.Creates.Found.Revision == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: a statement that was submitted later has made table %s anew, so this one would not do what it "+
+		"would have done in its turn; if its SQL is still right, run that with `braid sql`", ErrInvalid, w.Key)
 }

@@ -95,6 +95,16 @@ func definitionKey(k ddl.Key) string {
 // looks the same before and after. It stays as long as its schema, since a failed job may be retried at any time.
 func undefinedKey(k ddl.Key) string { return undefinedPrefix + k.Schema + "/" + k.Name }
 
+// lastDropped reads and guards that revision.
+func lastDropped(t *txn, k ddl.Key) (int64, error) {
+	kvs, err := t.Peek(undefinedKey(k))
+	if err != nil {
+		return 0, err
+	}
+	t.Guard(undefinedKey(k), kvs[0].GetModRevision())
+	return kvs[0].GetModRevision(), nil
+}
+
 func decodeDefinition(stored *mvccpb.KeyValue) (d Definition, err error) {
 	if stored == nil {
 		return d, nil
@@ -283,12 +293,10 @@ func (j Job) obstacle(t *txn) (reason string, err error) {
 	if err != nil {
 		return "", err
 	}
-	undefined, err := t.Peek(undefinedKey(key))
+	dropped, err := lastDropped(t, key)
 	if err != nil {
 		return "", err
 	}
-	dropped := undefined[0].GetModRevision()
-	t.Guard(undefinedKey(key), dropped)
 	readsIt := slices.ContainsFunc(j.Uses, func(use Use) bool { return use.Key == key && use.Revision != 0 })
 	written := false
 	if found[0].Job != "" {
@@ -305,7 +313,7 @@ func (j Job) obstacle(t *txn) (reason string, err error) {
 		return fmt.Sprintf("schema %s was dropped after the statement began", key.Schema), nil
 	case written:
 		return fmt.Sprintf("another statement has written to table %s since this one began", key), nil
-	case now.revision == target.Found.Revision && dropped < j.Seq:
+	case now.revision == target.Found.Revision && max(dropped, now.Seq) < j.Seq: // a deferred job may have found a later statement's table
 	case !now.Exists():
 		return fmt.Sprintf("table %s was dropped or renamed after the statement began", key), nil
 	case now.Kind != ddl.Table || now.Seq > j.Seq || !target.Replace || readsIt:

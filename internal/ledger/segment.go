@@ -162,6 +162,8 @@ func (s *selectors) add(commit int64, replaces []string) {
 	}
 }
 
+func (s *selectors) selects(partition string) bool { return s.newest(partition) != 0 }
+
 // newest gives the last commit that selects a partition, or 0.
 func (s *selectors) newest(partition string) (commit int64) {
 	for _, set := range s.columnSets {

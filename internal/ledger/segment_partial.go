@@ -24,30 +24,26 @@ type partialWrite struct {
 	Within string `cbor:"2,keyasint,omitempty"`
 	// Until has those that it did change, and that have not been overwritten since. It ends with the last of them.
 	Until []string `cbor:"3,keyasint"`
+	// Query is set if the statement named no partition. Its missing rows may then belong to other partitions than those of Until, so only an
+	// overwrite with the same query counts, which writes those too. It is parsedWrite.query, and is zero in a head of disk format 9.
+	Query piece.ID `cbor:"4,keyasint,omitzero"`
 }
 
 type partialWrites []partialWrite
 
 // after gives those that stand once a job has made an edit.
 func (all partialWrites) after(j Job, edit Edit) partialWrites {
-	added := edit.partitionsAdded()
-	ended := edit.Replaces
-	if j.Does(Rewrite) { // the rows that it writes back lack what they lacked
-		var writtenBack selectors
-		writtenBack.add(1, added)
-		ended = except(ended, func(name string) bool { return writtenBack.newest(name) != 0 })
-	}
-	next := all.less(ended)
+	next := all.less(j.Spec, edit)
 	// A rewrite is also partial if it has only read this table's partial rows. A mark of its own would outlast theirs.
 	if len(j.Partial) == 0 || j.Does(Compact) || j.Does(Rewrite) && !j.AllowPartial && len(except(j.Partial, all.have)) == 0 {
 		return next
 	}
-	own := partialWrite{Without: partialOf(nil, []Table{{Partial: j.Partial}}), Until: unionOf(added, edit.Replaces)}
-	if j.Does(OverwriteNamed) {
+	own := partialWrite{Without: partialOf(nil, []Table{{Partial: j.Partial}}), Until: everywhere}
+	if added := edit.partitionsAdded(); j.Does(OverwriteNamed) {
 		own.Within = strings.Join(j.Writes.Named, "/")
-	}
-	if own.Within != "" || len(own.Until) == 0 {
 		own.Until = []string{own.Within}
+	} else if len(added) > 0 && !j.Does(Rewrite) {
+		own.Until, own.Query = added, parseWrite(j.Spec).query
 	}
 	return append(next, own).bounded()
 }
@@ -60,12 +56,19 @@ func (all partialWrites) have(s Shortfall) bool {
 	return slices.ContainsFunc(all, func(w partialWrite) bool { return slices.Contains(w.Without, s) })
 }
 
-// less gives those that stand once some partitions have been overwritten.
-func (all partialWrites) less(partitions []string) (left partialWrites) {
-	var overwritten selectors
-	overwritten.add(1, partitions)
+// less gives those that a statement has not made good.
+func (all partialWrites) less(s Spec, edit Edit) (left partialWrites) {
+	if len(all) == 0 {
+		return nil
+	}
+	var cleared selectors
+	cleared.add(1, clearedBy(s, edit.Replaces))
+	query := parseWrite(s).query
 	for _, w := range all {
-		if w.Until = except(w.Until, func(name string) bool { return overwritten.newest(name) != 0 }); len(w.Until) > 0 {
+		if w.Query == (piece.ID{}) || w.Query == query {
+			w.Until = except(w.Until, cleared.selects)
+		}
+		if len(w.Until) > 0 && !cleared.selects(w.Within) {
 			left = append(left, w)
 		}
 	}
@@ -79,10 +82,19 @@ func (all partialWrites) bounded() partialWrites {
 			all[0].Until = []string{all[0].Within}
 			break
 		}
-		all[1] = partialWrite{Without: partialOf(all[0].Without, []Table{{Partial: all[1].Without}}), Until: unionOf(all[0].Until, all[1].Until)}
+		all[1] = all[0].and(all[1])
 		all = all[1:]
 	}
 	return all
+}
+
+// and gives one that ends no sooner than either.
+func (w partialWrite) and(other partialWrite) partialWrite {
+	both := partialWrite{Without: partialOf(w.Without, []Table{{Partial: other.Without}}), Until: everywhere}
+	if w.Query == other.Query {
+		both.Until, both.Query = unionOf(w.Until, other.Until), w.Query
+	}
+	return both
 }
 
 // Lacking adds, to some shortfalls, those of the statements whose missing rows might have passed one of some filters. With none it adds all.

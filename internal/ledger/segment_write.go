@@ -5,6 +5,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
@@ -44,6 +45,53 @@ type Write struct {
 	Named []string `cbor:"5,keyasint,omitempty"`
 	// Segments are all that a compaction reads.
 	Segments []SegmentID `cbor:"6,keyasint,omitempty"`
+	// DeletesBy has the columns that a DELETE's condition reads, if all are partition columns.
+	DeletesBy []string `cbor:"7,keyasint,omitempty"`
+}
+
+// A parsedWrite is what a job's SQL says of its effect on a table.
+type parsedWrite struct {
+	// query is the same for statements that compute their rows in the same way, whether they create, insert or overwrite.
+	query piece.ID
+	// deletesAll is set for TRUNCATE, and DELETE without a condition.
+	deletesAll bool
+}
+
+func parseWrite(s Spec) parsedWrite {
+	query, deletesAll := s.SQL, false
+	switch statement, _ := ddl.Parse(s.SQL); {
+	case statement == nil:
+	case statement.Write == nil:
+		query = statement.Query
+	case statement.Verb == ddl.Insert && statement.Write.Source != "":
+		query = statement.Write.With + "\n" + statement.Write.Source
+	case statement.Verb == ddl.Truncate || statement.Verb == ddl.Delete:
+		deletesAll = statement.Write.On+statement.Write.Source == ""
+	}
+	return parsedWrite{piece.Name(sqltext.OneLine(query), s.TimeZone), deletesAll}
+}
+
+// clearedBy selects the partitions in which a statement leaves nothing of earlier ones, not even of rows that those should have written. It is
+// given what the statement has replaced. An UPDATE or a MERGE clears none, and nor does a DELETE that merely happened to match all the rows.
+func clearedBy(s Spec, replaced []string) (cleared []string) {
+	switch {
+	case s.Does(OverwriteNamed):
+		return []string{strings.Join(s.Writes.Named, "/")}
+	case !s.Does(Rewrite):
+		return replaced
+	case parseWrite(s).deletesAll:
+		return everywhere
+	case len(s.Writes.DeletesBy) == 0:
+		return nil
+	}
+	var columns []string
+	for _, name := range s.Writes.DeletesBy {
+		columns = append(columns, piece.PartitionTermPrefix(piece.Column{Name: name}))
+	}
+	for _, name := range replaced {
+		cleared = append(cleared, termsSharedWith(strings.Join(columns, "/"), name))
+	}
+	return cleared
 }
 
 // Write describes a statement on this table.

@@ -1,7 +1,7 @@
 # M2206: `braid jobs --stale` omits a day of a SQL table that lacks late rows, once the table has been compacted or if the day had no rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -24,6 +24,17 @@ docs/monitoring.md answers "Which outputs lack late rows?" with this command, an
 `staleness.outputs` and `staleness.input` (internal/serve/service/stale.go) look only at jobs whose own files are kept, and pass over compactions.
 A statement whose rows were compacted, or that had none, has no files, though its work still stands (`Job.OutlivesItsFiles`).
 
-## The proposed fix
+## The fix
 
-Judge every statement whose work still stands in a defined table, until its partitions are overwritten. Its record may leave the job history first, so a compaction should carry its statements' pins and partitions along.
+`jobs --stale` and `status` now judge every statement whose work stands, whether or not it has files (`ledger/segment_standing.go`). They go by the records of where each statement wrote, which a table already keeps for the order of its writes.
+A statement stands until later ones have overwritten all that it named or changed, or the same query has been run again for the same night.
+
+A statement without files is judged only while it is in the job history, and among its table's last 1,024. That is [M2641](M2641.md).
+
+## What it cost
+
+A listing reads those records and their jobs, and may plan each of those jobs again. Nothing new is stored.
+
+## The test
+
+`TestAStatementsWorkStandsUntilItIsOverwrittenOrDoneAgain` in `internal/ledger`. The script of M2206 in `check/bugs`, which shows the bug without the fix.

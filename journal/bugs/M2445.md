@@ -1,7 +1,7 @@
 # M2445: The retry of a night adds its rows to a table that a later night has dropped and created again
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,6 +19,16 @@ Promise 19m says that a retry is refused if a later night has overtaken it. Stat
 
 A statement of a folder is bound again at its retry. `begin`, in `internal/ledger/segment_publish.go`, sets `Order.Forgotten` only if the creator said `OR REPLACE`.
 
-## The proposed fix
+## The fix
 
-Refuse a reopened write if an earlier attempt was bound to another table of that name, and the present one was created or renamed by a later statement. That still allows the retry of an insert which failed because its table did not exist yet.
+The write that binds a folder's statement, after a wait or a retry, refuses it if a later statement made its table by replacing another, or after the name or its schema was dropped (`refuseLaterTable` in `ledger/deferred.go`). A rename counts as a drop of one name and the making of another.
+
+This goes by the records of the name, and not by what an earlier attempt was bound to, since a statement may fail before it has ever been bound. An insert that failed because its table did not exist yet can still be retried.
+
+## What it cost
+
+A retry is also refused if the table was dropped and made again in order to mend it, as it already was after `CREATE OR REPLACE`. The error advises running the statement with `braid sql`.
+
+## The test
+
+`TestARetriedInsertStaysOutOfATableThatWasMadeAgain` in `internal/ledger`. The script of M2445 in `check/bugs`, which shows the bug without the fix.

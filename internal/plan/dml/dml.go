@@ -33,6 +33,8 @@ type Result struct {
 	// A Dynamic overwrite replaces the partitions that its rows have. Any other replaces those that have the Fixed values.
 	Dynamic bool
 	Fixed   []Fixed
+	// DeletesBy has the columns that a DELETE's condition reads, if all are partition columns. It would take any row with the same values in those.
+	DeletesBy []string
 }
 
 // Fixed is an expression for the value of a partition column.
@@ -57,6 +59,7 @@ func Rewrite(ask syntax.Ask, req Request, probed Probed) (res Result, err error)
 		res, err = t.insert(probed.Columns)
 	} else {
 		res.SQL, err = t.change(ask, probed)
+		res.DeletesBy = t.deletesBy(probed)
 	}
 	res.SQL = under(t.With, res.SQL)
 	return res, err

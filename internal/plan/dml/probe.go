@@ -174,6 +174,20 @@ func (t table) partitionFilter(ask syntax.Ask, condition syntax.Node, source []s
 	return strings.TrimPrefix(sql, "SELECT "), err
 }
 
+// deletesBy gives Result.DeletesBy.
+func (t table) deletesBy(probed Probed) (columns []string) {
+	condition := expressionsOf(probed.Tree, ddl.Matched)[0]
+	if t.Statement.Verb != ddl.Delete || t.Source != "" || condition.Any(func(n syntax.Node) bool { return t.variesInPartition(n, nil) }) {
+		return nil
+	}
+	for _, i := range t.partition {
+		if t.mayRead(condition, i) {
+			columns = append(columns, t.Columns[i].Name)
+		}
+	}
+	return columns
+}
+
 // variesInPartition reports whether a node, apart from those below it, may differ between the rows of one partition.
 func (t table) variesInPartition(n syntax.Node, source []string) bool {
 	switch path := n.Texts("column_names"); n.Text("class") {

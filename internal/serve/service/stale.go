@@ -11,6 +11,7 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/plan/syntax"
 )
 
 // stalePatience bounds a listing, which may plan every kept output again.
@@ -31,7 +32,42 @@ func newStaleness(s *Service) staleness { return staleness{s, map[pinOfJob]bool{
 
 // input names a table that makes a job's output stale, if there is one.
 func (st staleness) input(ctx context.Context, j ledger.Job) (name string, err error) {
-	if j.Life(j.Attempt) != ledger.Kept || j.Does(ledger.Compact) {
+	if j.Life(j.Attempt) != ledger.Kept {
+		if j.State != ledger.Finished || !j.OutlivesItsFiles() {
+			return "", nil
+		}
+		standing, err := st.standing(ctx, j.TableID())
+		if !slices.ContainsFunc(standing, func(other ledger.Job) bool { return other.ID == j.ID }) {
+			return "", err
+		}
+	}
+	return st.changedInput(ctx, j)
+}
+
+// standing lists the statements whose work is still in some tables, though they may have no files.
+func (st staleness) standing(ctx context.Context, tables ...ledger.JobID) ([]ledger.Job, error) {
+	return ledger.SegmentsOf(st.service.Ledger.Local()).Standing(ctx, tables, syntax.MayReadClock)
+}
+
+// candidates lists the jobs that have outputs or whose work stands, the oldest first.
+func (st staleness) candidates(ctx context.Context) ([]ledger.Job, error) {
+	kept, err := st.service.Ledger.KeptJobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tables, err := ledger.SegmentsOf(st.service.Ledger.Local()).Tables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	jobs, err := st.standing(ctx, tables...)
+	jobs = append(jobs, kept...)
+	slices.SortFunc(jobs, func(a, b ledger.Job) int { return cmp.Compare(a.Seq, b.Seq) })
+	return slices.CompactFunc(jobs, func(a, b ledger.Job) bool { return a.ID == b.ID }), err
+}
+
+// changedInput is input for one of the candidates.
+func (st staleness) changedInput(ctx context.Context, j ledger.Job) (name string, err error) {
+	if j.Does(ledger.Compact) {
 		return "", nil
 	}
 	if name, err = findInput(ctx, st.service.Ledger.Local(), j, st.hasOtherRows); name == "" && err == nil {
@@ -82,7 +118,7 @@ func (st staleness) writtenSince(ctx context.Context, j ledger.Job) (string, err
 
 // outputs lists the stale ones among those that a search picks, the oldest first. One that has lost its name to a later job is left out.
 func (st staleness) outputs(ctx context.Context, search ledger.JobSearch) (stale []ledger.Job, _ error) {
-	kept, err := st.service.Ledger.KeptJobs(ctx)
+	jobs, err := st.candidates(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -90,11 +126,11 @@ func (st staleness) outputs(ctx context.Context, search ledger.JobSearch) (stale
 	if err != nil {
 		return nil, err
 	}
-	for _, j := range slices.Backward(kept) {
+	for _, j := range slices.Backward(jobs) {
 		if j.Name != "" && !names.HeldBy(j) || !search.Where(j) || search.Limit > 0 && len(stale) == search.Limit {
 			continue
 		}
-		if name, err := st.input(ctx, j); err != nil {
+		if name, err := st.changedInput(ctx, j); err != nil {
 			return nil, err
 		} else if name != "" {
 			stale = append(stale, j)

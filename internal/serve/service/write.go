@@ -68,6 +68,7 @@ func (d *definer) rewrite(ctx context.Context, p *preparer) error {
 		mode = ledger.OverwriteNamed
 	}
 	d.spec.Expanded, d.spec.Writes = w.SQL, table.Write(mode, w.Named...)
+	d.spec.Writes.DeletesBy = w.DeletesBy
 	return nil
 }
 
