@@ -25,6 +25,8 @@ type leadership struct {
 	mesh *Mesh
 	ctx  context.Context
 	end  context.CancelFunc
+	// duty is the parent of ctx and of every connection. Those may break first, which must not count against the followers.
+	duty context.Context
 
 	// The view's lock guards these.
 	attached    map[piece.Node]*Stream[news, news]
@@ -47,7 +49,7 @@ func (m *Mesh) setLeadership(r *leadership) {
 
 // lead serves as the site's lead until a stronger one is found.
 func (m *Mesh) lead(duty context.Context, former piece.Node) {
-	r := &leadership{mesh: m, attached: map[piece.Node]*Stream[news, news]{}, lastBeat: time.Now()}
+	r := &leadership{mesh: m, duty: duty, attached: map[piece.Node]*Stream[news, news]{}, lastBeat: time.Now()}
 	r.ctx, r.end = context.WithCancel(duty)
 	m.log.Debug("taking the lead", "after", former)
 	m.setLeadership(r)
@@ -75,7 +77,7 @@ func (r *leadership) edit(change func(*view)) {
 	v := r.mesh.view
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if r.ctx.Err() != nil {
+	if r.duty.Err() != nil || r.ctx.Err() != nil {
 		return
 	}
 	change(v)
