@@ -50,6 +50,8 @@ type backup struct {
 	// Taken is set by the second write, and Saved by the third.
 	Taken bool `cbor:"5,keyasint,omitempty"`
 	Saved bool `cbor:"6,keyasint,omitempty"`
+	// Outputs counts the files of outputs that each site had. No site repairs another's copy of a dropped output, so the doctor goes by these.
+	Outputs map[piece.Site]int `cbor:"7,keyasint,omitempty"`
 }
 
 // wasRestored reports whether the ledger at a revision goes on from this copy, which has only the first of its own three writes.
@@ -100,6 +102,10 @@ func (bs Backups) Take(ctx context.Context, id piece.Owner, to io.Writer, snapsh
 	if unlisted != nil && !errors.Is(unlisted, ErrUndecodable) {
 		return unlisted
 	}
+	outputs, err := countOutputFiles(ctx, bs.l, slices.Sorted(slices.Values(list)))
+	if err != nil {
+		return err
+	}
 	fixed := make(chan struct{})
 	both, taking := errgroup.WithContext(ctx)
 	both.Go(func() error {
@@ -110,13 +116,13 @@ func (bs Backups) Take(ctx context.Context, id piece.Owner, to io.Writer, snapsh
 	both.Go(func() error {
 		<-fixed
 		if unlisted != nil { // nobody can tell what that record names, so the backup holds every file
-			return bs.setList(taking, id, nil)
+			return bs.setList(taking, id, nil, nil)
 		}
 		more, err := listNamedSince(taking, bs.l, began)
 		if err != nil {
 			return err
 		}
-		return bs.setList(taking, id, new(slices.Compact(slices.Sorted(slices.Values(append(list, more...))))))
+		return bs.setList(taking, id, new(slices.Compact(slices.Sorted(slices.Values(append(list, more...))))), outputs)
 	})
 	return both.Wait()
 }
@@ -163,7 +169,7 @@ func (bs Backups) begin(ctx context.Context, id piece.Owner) (revision int64, er
 	return revision, err
 }
 
-func (bs Backups) setList(ctx context.Context, id piece.Owner, list *[]uint64) (err error) {
+func (bs Backups) setList(ctx context.Context, id piece.Owner, list *[]uint64, outputs map[piece.Site]int) (err error) {
 	var blob Blob
 	var last clientv3.Op
 	if list != nil {
@@ -176,6 +182,7 @@ func (bs Backups) setList(ctx context.Context, id piece.Owner, list *[]uint64) (
 		if i < 0 {
 			return errBackupOvertaken
 		}
+		r.Holding[i].Outputs = outputs
 		if r.Holding[i].List, r.Holding[i].Taken = blob, true; list != nil {
 			t.Writes = append(t.Writes, last)
 		}

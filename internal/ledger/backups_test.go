@@ -84,6 +84,20 @@ func TestABackupThatALaterOneHasOvertakenIsNotSaved(t *testing.T) {
 	f.is(ledger.BackupsOf(f.Ledger).Saved(f.ctx, slow), ledger.ErrNotFound)
 }
 
+func TestASiteKnowsWhenItHasLostFilesThatOnlyABackupNames(t *testing.T) {
+	f := setUp(t)
+	output := ok(f.publish(f.submit("first", "")))
+	f.saveBackup()
+	later, files := ok(f.publish(f.submit("second", ""))), output.Output.FilesAt("a")
+	lost := func(stock map[piece.Owner]int) int { return ok(ledger.BackupsOf(f.Ledger).LostHere(f.ctx, stock)) }
+	f.same(lost(nil), 0) // it will be repaired
+	ok(f.DropOutput(f.ctx, output.ID, "unwanted"))
+	f.same(lost(map[piece.Owner]int{output.Attempt: files}), 0)
+	f.same(lost(map[piece.Owner]int{output.Attempt: files - 1, later.Attempt: files}), 1)
+	f.saveBackup()
+	f.same(lost(nil), 0)
+}
+
 func TestABackupHoldsWhatCameAndWentWhileItWasTaken(t *testing.T) {
 	f := setUp(t)
 	var load ledger.Load

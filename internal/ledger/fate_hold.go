@@ -82,16 +82,27 @@ func namesMore(ctx context.Context, l *Ledger, b backup, owner piece.Owner, fate
 	if b.List == (Blob{}) {
 		return true, nil
 	}
-	var list []uint64
-	if cached, found := l.holds.lists.Load(b.ID); found {
-		list = cached.([]uint64)
-	} else if err := l.readBlob(ctx, b.ID, b.List, &list); err != nil {
+	list, err := readBackupList(ctx, l, b)
+	if err != nil {
 		return true, err
 	}
-	l.holds.lists.Store(b.ID, list)
-	_, named := slices.BinarySearch(list, hashOfNames(owner))
 	_, unchanged := slices.BinarySearch(list, fate.names)
-	return named && (fate.Life == Dead || !unchanged), nil
+	return isListed(list, owner) && (fate.Life == Dead || !unchanged), nil
+}
+
+func readBackupList(ctx context.Context, l *Ledger, b backup) (list []uint64, _ error) {
+	if cached, found := l.holds.lists.Load(b.ID); found {
+		return cached.([]uint64), nil
+	} else if err := l.readBlob(ctx, b.ID, b.List, &list); err != nil {
+		return nil, err
+	}
+	l.holds.lists.Store(b.ID, list)
+	return list, nil
+}
+
+func isListed(sorted []uint64, owner piece.Owner) bool {
+	_, found := slices.BinarySearch(sorted, hashOfNames(owner))
+	return found
 }
 
 // secondSiteHas reports whether a revision would outlive the loss of any one site.

@@ -108,6 +108,8 @@ type Checkup struct {
 	Expiring piece.Node
 	// Lacks counts the parts of outputs that the site should hold and does not.
 	Lacks int
+	// BackupLacks counts those that only the newest backup names. They are not repaired.
+	BackupLacks int
 	// Auditing says that the lead has yet to go through all files, or its keeper all outputs, since a node came or went. Short is its latest count of those on too few nodes.
 	Auditing bool
 	Short    int
@@ -120,7 +122,7 @@ type Checkup struct {
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, lead piece.Node, maxAge time.Duration) Checkup {
 	m := s.checkups.of(lead)
-	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Auditing || last.Short+last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Aside)+len(last.Mismatched) > 0 {
+	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Auditing || last.Short+last.Lacks+last.BackupLacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Aside)+len(last.Mismatched) > 0 {
 		maxAge = min(maxAge, seatsFor) // such things pass, and should not be shown for long after
 	}
 	c, _ := m.get(ctx, maxAge, func(ctx context.Context, last Checkup) (Checkup, error) {
@@ -182,6 +184,9 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 	c.Auditing, c.Short, c.Lacks = view.Auditing || lacks.Counting, view.Short, lacks.Files
 	if err = <-counted; err == nil && !audited && !c.Auditing && len(c.Lost) == 0 { // it went by counts from before the audit
 		c.Lost, err = s.countLost(ctx, here)
+	}
+	if stock, version := s.Stock(); err == nil && version != 0 && !c.Auditing {
+		c.BackupLacks, err = ledger.BackupsOf(s.Ledger.Local()).LostHere(ctx, stock)
 	}
 	if err != nil {
 		c.Uncounted, c.Forged = err.Error(), errors.Is(err, ledger.ErrForged)

@@ -191,6 +191,11 @@ func (p Picture) checkLedger(tell tell) string {
 	case p.Ledger.NearlyFull():
 		tell(Warning, keep.LedgerRemedy, "the ledger is nearly full: it holds %v, above which it takes no new job or load", p.Ledger)
 	}
+	for _, s := range p.lit() {
+		if s.Checkup.BackupLacks > 0 {
+			tell(Warning, newBackup, "site %s has lost files that only the newest backup names: %d", s.Name, s.Checkup.BackupLacks)
+		}
+	}
 	return fmt.Sprint("the ledger holds ", p.Ledger, checkBackup(p.Backup, p.Now, tell))
 }
 
