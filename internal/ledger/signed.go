@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
@@ -23,7 +22,7 @@ func (l Load) statement() pki.Statement {
 func (t *txn) putCommitted(table string, load Load) Load {
 	load.key = loadKey(table, load.ID)
 	if load.Committed.IsZero() {
-		load.Committed = time.Now().UTC()
+		load.Committed = t.Latest()
 	}
 	load.Signature = t.self.Sign(load.statement())
 	t.Put(load.key, load)

@@ -24,6 +24,18 @@ const (
 	idPatience = 300 * time.Millisecond
 )
 
+// earliestNow is a time before which no node of the site will say that a later load was committed.
+// A node that cannot tell whether its clock is ahead of theirs gives one from long ago.
+func earliestNow(ctx context.Context, s *Service) time.Time {
+	if len(s.Mesh.Roster()) > 1 {
+		_ = s.Ledger.CheckClock(ctx) // an earlier comparison still holds
+		if !s.Ledger.IsSureOfTime() {
+			return time.Unix(1, 0)
+		}
+	}
+	return s.Ledger.Now()
+}
+
 // AnnounceLoad records how far a loader's command has come. Neither a full ledger nor a drain refuses that: the
 // record is small, and those are just when a load fails and jobs must hear of it.
 func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
@@ -38,7 +50,10 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if run.Announcement == "" {
 		briefly, cancel := context.WithTimeout(ctx, idPatience)
 		defer cancel()
-		return &api.Load{Id: string(s.Ledger.NewRun(briefly, req.Table)), Table: req.Table, Site: req.Site, Started: timeOf(time.Now())}, nil
+		started := make(chan time.Time, 1)
+		go func() { started <- earliestNow(briefly, s) }()
+		id := s.Ledger.NewRun(briefly, req.Table)
+		return &api.Load{Id: string(id), Table: req.Table, Site: req.Site, Started: timeOf(<-started)}, nil
 	}
 	patience := cmp.Or(s.AnnouncePatience, announcePatience)
 	if req.Stage == api.LoadStage_LOADED {
