@@ -1,7 +1,7 @@
 """A job waits for each site that "lacks a date that the job's filter does not rule out" (docs/analysts.md), also on Iceberg tables with "changed partition specs" (docs/table-formats.md).
 
 Both sites change their table from month(ts) to day(ts), and then write the 11th to the 14th by day. Only site a has the 15th. A job on the 14th must finish, and one on the 15th
-must wait for b, or at least warn. One table was changed on the 10th of that month, and another a month earlier. The control had day(ts) from the start. It needs pyiceberg, with SQLAlchemy.
+must wait for b. One table was changed on the 10th of that month, and another a month earlier. The control had day(ts) from the start. It needs pyiceberg, with SQLAlchemy.
 """
 import datetime
 
@@ -38,7 +38,7 @@ with plain("a/1", "b/1") as c:
         count = lambda day: c.answer_or_wait(f"SELECT count(*) FROM {name} WHERE ts >= '{on(day).date()}' AND ts < '{on(day + 1).date()}'")
         whole, (code, _, error) = count(14), count(15)
         print(name, whole[2][:200], error[:200], sep="\n  ")
-        return {"the 14th finishes": whole[1].split()[1:] == ["2"], "the 15th waits or warns": code != 0 and "site b has not loaded" in error or "warning" in error}
+        return {"the 14th finishes": whole[1].split()[1:] == ["2"], "the 15th waits": code != 0 and "site b has not loaded" in error}
 
     assert all(ask("control", on(10), by_month=False).values())
     got = {"this_month": ask("this_month", on(10)), "month_before": ask("month_before", on(10) - datetime.timedelta(days=31))}

@@ -1,6 +1,6 @@
 """A missing label holds a job whose filter passes none of the labels that the site has for that date (docs/sql.md; promises 4 and 6d).
 
-A site has had region=eu and region=us in every partition, and has no us at all for yesterday. A job on yesterday's us must wait, or at least warn.
+A site has had region=eu and region=us in every partition, and has no us at all for yesterday. A job on yesterday's us must wait.
 It does in the control, whose table is daily. The trial's has two folders a day.
 """
 import datetime
@@ -23,4 +23,4 @@ with plain("a/1") as c:
     control = play("daily", [""])
     assert control[0] == 1 and "rules out" in control[2], control
     hourly = play("hourly", ["hour=00", "hour=12"])
-    verdict(hourly[0] != 0 or "may lack rows" in hourly[2], hourly)
+    verdict(hourly[0] == 1 and "rules out" in hourly[2], hourly)

@@ -1,6 +1,6 @@
 """A missing label holds a job whose filter passes none of the labels that the site has for that date (docs/sql.md; promises 4 and 6d).
 
-A site has had two depots' folders every night, and one is late with yesterday. A job on that depot's yesterday must wait, or at least warn.
+A site has had two depots' folders every night, and one is late with yesterday. A job on that depot's yesterday must wait.
 It does in the control, depot=north. The trials have depot=12, and trunk=north, whose column has the letters of "run" in it.
 """
 import datetime
@@ -23,4 +23,4 @@ with plain("a/1") as c:
     control = play("control", "depot", "south", "north")
     assert control[0] == 1 and "rules out" in control[2], control
     seen = play("numbered", "depot", 11, 12), play("trunks", "trunk", "south", "north")
-    verdict(all(code != 0 or "may lack rows" in error for code, _, error in seen), seen)
+    verdict(all(code == 1 and "rules out" in error for code, _, error in seen), seen)

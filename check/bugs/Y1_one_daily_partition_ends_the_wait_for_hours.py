@@ -1,7 +1,7 @@
 """A job on a day waits for an hour that is over and was loaded on the day before (docs/sql.md; promises 4 and 6a).
 
 Site b loads a folder every three hours, and is late with yesterday's last two. In the control it is the table's only site, and the job waits.
-In the trial, site a loads the same table by whole days. The job must still wait for b, or at least warn.
+In the trial, site a loads the same table by whole days. The job must still wait for b.
 """
 import datetime
 
@@ -31,4 +31,4 @@ with plain("a/1", "b/1") as c:
     if loaded[0] != 0:
         verdict(True, loaded)
     mixed = count("mixed")
-    verdict(mixed[0] != 0 or "may lack rows" in mixed[2], mixed)
+    verdict(mixed[0] == 1 and "site b has not loaded" in mixed[2], mixed)

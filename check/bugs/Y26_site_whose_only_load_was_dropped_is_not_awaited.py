@@ -1,4 +1,4 @@
-"""A job waits for a site that loads the table and lacks its date (promises 4 and 6a), or at least warns (6d).
+"""A job waits for a site that loads the table and lacks its date (promises 4 and 6a).
 
 Site b's history came in one load, which is dropped by its id to be loaded again, as braid's refusals advise. Meanwhile b is late with yesterday.
 In the control the same days are dropped at all sites, and the job waits for b.
@@ -27,4 +27,4 @@ with plain("a/1", "b/1") as c:
     control = play("control", False)
     assert control[0] == 1 and "site b has not loaded" in control[2], control
     dropped = play("by_id", True)
-    verdict(dropped[0] != 0 or "may lack rows" in dropped[2], dropped)
+    verdict(dropped[0] == 1 and "site b has not loaded" in dropped[2], dropped)

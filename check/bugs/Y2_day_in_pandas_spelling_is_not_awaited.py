@@ -28,4 +28,4 @@ with plain("a/1") as c:
     control = tonight("by_duckdb")
     assert control[0] == 1 and "has not loaded" in control[2], control
     late = tonight("by_pandas")
-    verdict(late[0] != 0, late)
+    verdict(late[0] == 1 and "has not loaded" in late[2], late)

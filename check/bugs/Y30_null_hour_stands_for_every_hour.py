@@ -1,7 +1,7 @@
 """A job waits for a site that lacks an hour which another site has (promises 4 and 6a).
 
 Two sites load three hours a day, and b has only the first of yesterday's. In the trial it also has a row whose hour is NULL, in the folder
-that Spark and pyarrow make for that. The job must still wait, as it does in the control, or at least warn.
+that Spark and pyarrow make for that. The job must still wait, as it does in the control.
 """
 import datetime
 
@@ -24,4 +24,4 @@ with plain("a/1", "b/1") as c:
     control = play("control")
     assert control[0] == 1 and "site b has not loaded" in control[2], control
     late = play("with_null", ("b", 1, "__HIVE_DEFAULT_PARTITION__"))
-    verdict(late[0] != 0 or "may lack rows" in late[2], late)
+    verdict(late[0] == 1 and "site b has not loaded" in late[2], late)

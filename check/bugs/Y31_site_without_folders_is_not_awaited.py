@@ -1,7 +1,7 @@
 """On a table that is partitioned by date, a job waits for each site that loads it and lacks a date (promises 4 and 6a).
 
 Site a has day= folders. Site b has a file for each day, with the day as a column, which braid accepts. B is late with yesterday.
-The job must wait or warn, or b's load be refused. In the control b has folders too.
+The job must wait until b has loaded that file. In the control b has folders too.
 """
 import datetime
 
@@ -24,4 +24,7 @@ with plain("a/1", "b/1") as c:
     control = play("control", "day={}/scans.csv")
     assert control[0] == 1 and "site b has not loaded" in control[2], control
     late = play("flat", "scans-{}.csv")
-    verdict(late[0] != 0 or "warning" in late[2], late)
+    (last := c.root / "flat/b/last.csv").write_text(f"k,day\nb1,{day(1)}\n")
+    c.must("load", "flat", last, site="b")
+    whole = c.answer_or_wait(f"SELECT count(*) AS n FROM flat WHERE day = '{day(1)}'")
+    verdict(late[0] == 1 and "site b has not loaded" in late[2] and whole[1] == "n\n2", (late, whole))

@@ -1,6 +1,6 @@
 """Files without rows do not count as loading a date, since a failed export leaves such files (docs/sql.md; promises 4, 6a and 6d).
 
-A site has had region=eu and region=us every night. Yesterday's export of us failed, and left only a header. A job on it must wait, or at least warn.
+A site has had region=eu and region=us every night. Yesterday's export of us failed, and left only a header. A job on it must wait.
 In the control the export left no file.
 """
 import datetime
@@ -24,4 +24,4 @@ with plain("a/1") as c:
     control = play("control", False)
     assert control[0] == 1 and "rules out" in control[2], control
     late = play("header_only", True)
-    verdict(late[0] != 0 or "may lack rows" in late[2], late)
+    verdict(late[0] == 1 and "rules out" in late[2], late)

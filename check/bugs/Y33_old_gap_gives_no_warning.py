@@ -1,4 +1,4 @@
-"""A job warns if every site has skipped a date that its filter names (docs/sql.md; promise 6d).
+"""A job waits if every site has skipped a date that its filter names (docs/sql.md; promise 6d).
 
 A table has each of the last 120 days but two. A backfill's job asks for one of them. The control's is 50 days old, and the trial's 110.
 """
@@ -17,6 +17,6 @@ with plain("a/1") as c:
     c.must("load", "t", c.root / "t", limit=150)
     ask = lambda ago: c.answer_or_wait(f"SELECT count(*) AS n FROM t WHERE day = '{day(ago)}'")
     control = ask(50)
-    assert "no site has loaded" in control[2], control
+    assert control[0] == 1 and "has not loaded" in control[2], control
     old = ask(110)
-    verdict(old[0] != 0 or "no site has loaded" in old[2], old)
+    verdict(old[0] == 1 and "has not loaded" in old[2], old)

@@ -1,7 +1,7 @@
-"""A job on a day that every site skipped waits for its seals (promise 6), or at least warns (6d).
+"""A job on a day that every site skipped waits for its seals (promise 6).
 
 A table has year=/month=/day= folders. One day was neither loaded nor sealed anywhere, and the next was. A job names the missing day with make_date.
-The control is not declared, and warns. The trial is declared with --seal-by, which should only make it safer.
+The control is not declared, and waits. The trial is declared with --seal-by, which should only make it safer.
 """
 import datetime
 
@@ -24,7 +24,7 @@ with plain("a/1", "b/1") as c:
         return c.answer_or_wait(f"SELECT count(*) AS n FROM {table} WHERE make_date(year, month, day) = '{day(2)}'")
 
     control = play("control")
-    assert control[0] != 0 or "no site has loaded" in control[2], control
+    assert control[0] == 1 and "has not loaded" in control[2], control
     c.must("declare", "sealed", "--sites", "a,b", "--seal-by", "year,month,day")
     sealed = play("sealed")
-    verdict(sealed[0] != 0 or "may lack rows" in sealed[2], sealed)
+    verdict(sealed[0] == 1 and name(2) in sealed[2], sealed)

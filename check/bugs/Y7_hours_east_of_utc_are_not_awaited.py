@@ -1,7 +1,7 @@
 """A filter with an upper bound needs each date that it passes, even one that no site has yet, up to tomorrow (docs/sql.md; promises 4 and 6a).
 
 An hourly table is named in Osaka's time, nine hours ahead of UTC. The hour that has just ended there has not been loaded, and a job asks for
-the twelve hours that end with it. It must wait, or at least warn. The control is the same table named in UTC.
+the twelve hours that end with it. It must wait. The control is the same table named in UTC.
 """
 import datetime
 
@@ -21,6 +21,5 @@ with plain("a/1") as c:
 
     control = play("utc", now - hours(1))
     assert control[0] == 1 and "has not loaded" in control[2], control
-    # Hours of the day after UTC's are awaited by another rule. So late in UTC's day the trial takes a zone nearer to it.
-    osaka = play("osaka", min(now + hours(9 - 1), now.replace(hour=23)))
-    verdict(osaka[0] != 0 or "may lack rows" in osaka[2], osaka)
+    osaka = play("osaka", now + hours(9 - 1))
+    verdict(osaka[0] == 1 and "has not loaded" in osaka[2], osaka)

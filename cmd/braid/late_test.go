@@ -52,18 +52,19 @@ func TestADrainDoesNotExcuseALateSite(t *testing.T) {
 
 func TestAJobThatHadToWaitIsWarnedToo(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, labtest.Sites(2, 1))
+	c, today := labtest.Start(t, labtest.Sites(2, 1)), time.Now().UTC()
+	date := func(day int) string { return today.AddDate(0, 0, day-9).Format(time.DateOnly) }
 	load := func(day int) {
 		for _, site := range []piece.Site{"a", "b"} {
-			c.Load(site, fmt.Sprintf("t/day=2024-03-0%d", day), fmt.Sprintf("SELECT '%s' AS site, %d AS n", site, day))
+			c.Load(site, "t/day="+date(day), fmt.Sprintf("SELECT '%s' AS site, %d AS n", site, day))
 		}
 	}
 	load(1)
-	job := c.Submit("a", "SELECT count(*) AS n FROM t WHERE day = '2024-03-02'")
+	job := c.Submit("a", "SELECT count(*) AS n FROM t WHERE day >= '"+date(2)+"'")
 	reader := c.Submit("a", fmt.Sprintf(`FROM "%s"`, job.Id))
-	load(3)
+	load(2)
 	for _, job := range []*api.Job{job, reader} {
-		if job = c.Wait(job); !strings.Contains(fmt.Sprint(job.Warnings), "no site has loaded day=2024-03-02") {
+		if job = c.Wait(job); !strings.Contains(fmt.Sprint(job.Warnings), "no site has loaded day="+date(3)) {
 			t.Errorf("%s is %s, with the warnings %q", job.Sql, job.State.Word(), job.Warnings)
 		}
 	}

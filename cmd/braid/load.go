@@ -81,16 +81,20 @@ func loadVerb() *cobra.Command {
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
 	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although no new file stands for them")
 	loader := cmd.Flags().String("loader", "", "the `name` of the commands that see the same files at the same paths (default: $BRAID_LOADER, or one for this user and machine)")
-	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
-		return fmt.Errorf("%w\nthis command could not be read, so its failure holds no job", err)
+	var badValue, unreadable error
+	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		unreadable = err
+		return refuseUnreadableLoad(cmd, err)
 	})
-	var badValue error
 	withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, badTypes := readTypes()
 		text, badText := readText()
 		spec := load.Spec{Table: args[0], Paths: args[1:], Types: types, Append: *appending, SkipLoaded: *skipping, Replace: *replacing, DropUnmatched: *dropping}
 		var badLoader error
 		spec.Loader, spec.Receipts, badLoader = identifyLoader(*loader)
+		if unreadable != nil {
+			return s.refuseGuessedLoad(ctx, spec, args, unreadable)
+		}
 		if misuse := cmp.Or(badValue, badLoader, badTypes, badText, checkLoad(spec)); misuse != nil {
 			return s.refuseLoad(ctx, spec, misuse)
 		}

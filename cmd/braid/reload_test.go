@@ -218,12 +218,12 @@ func TestALoadWithClashingFlagsOrAMalformedValueHoldsJobs(t *testing.T) {
 	o.write("logs/day=2024-03-10/x.csv", "n\n1\n")
 	o.says("load t ./logs", "^loaded 1 row")
 	o.write("logs/day=2024-03-10/y.csv", "n\n2\n")
-	for _, flags := range []string{"--replace --skip-loaded", "--patience 5", "--workers x", "--append=perhaps"} {
+	for _, flags := range []string{"--replace --skip-loaded", "--patience 5", "--workers x", "--append=perhaps", "--no-such-flag", "--wrokers 2"} {
 		o.says("load t "+flags+" ./logs", "jobs that may read them wait")
 		o.says("seal t day=2024-03-10", "a load into day=2024-03-10 failed at c")
 		o.says("forgo t", "no longer wait")
 	}
-	o.says("load t ./logs --no-such-flag", "holds no job")
+	o.says("load unknown ./logs --no-such-flag", "holds no job")
 	o.says("seal t day=2024-03-10", "sealed")
 	o.says("load t ./logs", "none waits for a partition that this site has sealed")
 }

@@ -186,7 +186,7 @@ func (t *txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.O
 	}
 	t.Writes = append(t.Writes, lost...)
 	t.unsealEmptied(h, listing, load)
-	h.head = h.withRemoval(listing.Changed)
+	h.head = h.withWithdrawn(except(listing.Changed, load.has)).withRemoval(listing.Changed)
 	if listing.Since == 0 {
 		var err error
 		if h.head, err = payByAttaching(t, h, after); err != nil {
@@ -240,13 +240,15 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 				}
 			}
 		}
+		before := h.head
 		h = t.lose(h, Selection{Site: at.Site}, lost, func(Seal) bool { return false })
+		h.LastDropped, h.Retention = before.LastDropped, before.Retention // unlike a drop, this says that the site will bring no more
 		h.head = h.withRemoval(removed).without(ended)
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
 			h.head = h.reshaped(nil)
 			if len(h.Sites) == 0 { // the table is gone, so no drop could clear these, and the next of its name would inherit them
-				h.Losers, h.FailedLoads = nil, slices.DeleteFunc(slices.Clone(h.FailedLoads), func(s FailedLoad) bool { return s.Dropped })
+				h.Losers, h.Withdrawn, h.FailedLoads = nil, nil, slices.DeleteFunc(slices.Clone(h.FailedLoads), func(s FailedLoad) bool { return s.Dropped })
 			}
 		} else if h.hasOnlySnapshots(h.Attachments) {
 			h.head, _ = h.shapedBy(h.Attachments) // if they disagree, the columns stay, and their next listing says so

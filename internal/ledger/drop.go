@@ -251,6 +251,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	}
 	if whole && h.latest().exists() {
 		h.Declaration, h.LastDropped, h.Losers, h.FailedLoads, h.Retention = Declaration{}, nil, nil, nil, Retention{}
+		h.Withdrawn = nil
 		deleteDebts(t, h.id)
 		t.advance(h.reshaped(nil))
 	} else if len(t.Writes) > 0 || len(h.Attachments) < attached {

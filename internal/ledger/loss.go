@@ -46,22 +46,42 @@ func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) h
 		return goes
 	})
 	everywhere, by := s.Site == "" && s.Load == "", now.DateColumns()
+	var whole []string
 	isPart := func(partition string) bool { return !takesWholeDate(s.Partition, partition, by) }
 	for _, who := range slices.SortedFunc(maps.Keys(lost), func(a, b loser) int { return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.heir, b.heir)) }) {
 		if !slices.Contains(h.Losers, who.origin) {
 			h.Losers = append(slices.Clip(h.Losers), who.origin)
 		}
-		if everywhere {
-			if real := slices.DeleteFunc(slices.Clone(bySite[who.origin]), now.mistypedAt(who.origin)); len(real) > 0 {
-				h.LastDropped, h.Retention = maps.Collect(maps.All(h.LastDropped)), h.Retention.withBegan(who.origin, real) // a copy, even of none
-				h.LastDropped[who.origin] = slices.Max(real)
-			}
+		if real := slices.DeleteFunc(slices.Clone(bySite[who.origin]), now.mistypedAt(who.origin)); len(real) > 0 {
+			h.LastDropped, h.Retention = maps.Collect(maps.All(h.LastDropped)), h.Retention.withBegan(who.origin, real) // a copy, even of none
+			h.LastDropped[who.origin] = slices.Max(real)
 		}
 		if !everywhere || slices.ContainsFunc(lost[who], isPart) {
 			h.head = h.withDrop(FailedLoad{Site: who.origin, Heir: who.heir, Dropped: true, Partitions: lost[who]})
+		} else {
+			whole = append(whole, lost[who]...)
 		}
 	}
+	h.head = h.withWithdrawn(whole)
 	return h
+}
+
+// withWithdrawn notes the dates of some partitions that are about to leave, so that the gap is not taken for a delivery that never came.
+func (h history) withWithdrawn(partitions []string) head {
+	if len(partitions) == 0 {
+		return h.head
+	}
+	var rest Table
+	leaving := slices.Sorted(slices.Values(partitions))
+	for _, load := range typicalLoads(h.latest()) {
+		rest.Loads = append(rest.Loads, load.Only(func(p Partition) bool { _, leaves := slices.BinarySearch(leaving, p.Name); return !leaves }))
+	}
+	_, gaps := rest.AgedOut(slices.Compact(leaving))
+	for i, name := range gaps {
+		gaps[i] = dateOf(name)
+	}
+	h.Withdrawn = FailedLoad{Partitions: slices.Concat(h.Withdrawn, gaps)}.shortened().Partitions
+	return h.head
 }
 
 // takesWholeDate reports whether a selector names a partition by the table's own date, and by nothing else.

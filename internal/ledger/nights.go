@@ -3,9 +3,12 @@ package ledger
 // This file tells package await what each site has done with a table, and notes the nights that sites owe as retention passes them.
 
 import (
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"braid/internal/base/period"
 	"braid/internal/base/piece"
 	"braid/internal/decide/await"
 )
@@ -29,11 +32,12 @@ func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
 // HistoriesOf gives what each site has done with a table. It takes every site for a member that is in reach.
 func HistoriesOf(table Table) []await.Site {
 	var sites []await.Site
+	dates := sync.OnceValue(table.DateColumns)
 	at := func(name piece.Site) *await.Site {
 		i := slices.IndexFunc(sites, func(s await.Site) bool { return s.Name == name })
 		if i < 0 {
 			declared := slices.Contains(table.Sites, name)
-			i, sites = len(sites), append(sites, await.Site{Name: name, Declared: declared, Excused: !declared && len(table.Sites) > 0})
+			i, sites = len(sites), append(sites, await.Site{Name: name, Withdrawn: table.Withdrawn, Declared: declared, Excused: !declared && len(table.Sites) > 0})
 		}
 		return &sites[i]
 	}
@@ -55,6 +59,12 @@ func HistoriesOf(table Table) []await.Site {
 			sites[i].Loaded, sites[i].Arrived = append(sites[i].Loaded, partition), append(sites[i].Arrived, time.Time{})
 		}
 	}
+	for _, load := range undatedLoads(table) {
+		site := at(load.Origin())
+		for _, name := range boundingDays(load, dates()) {
+			site.Loaded, site.Arrived = append(site.Loaded, name), append(site.Arrived, arrivalOf(load))
+		}
+	}
 	for name, partition := range table.LastDropped {
 		site := at(name)
 		site.Empty = append(site.Empty, partition)
@@ -72,6 +82,30 @@ func HistoriesOf(table Table) []await.Site {
 		at(name).Skipped = periods
 	}
 	return sites
+}
+
+// undatedLoads lists the loads of the sites that have no date in any partition's name, if other sites have.
+func undatedLoads(table Table) []Load {
+	dated := map[piece.Site]bool{}
+	for _, load := range typicalLoads(table) {
+		dated[load.Origin()] = dated[load.Origin()] || slices.ContainsFunc(load.Partitions, func(p Partition) bool { _, is := period.Parse(p.Name); return is })
+	}
+	if kinds := slices.Collect(maps.Values(dated)); !slices.Contains(kinds, true) || !slices.Contains(kinds, false) {
+		return nil
+	}
+	return except(table.Loads, func(load Load) bool { return dated[load.Origin()] })
+}
+
+// boundingDays names the first and the last day in a load's rows as partitions. Nothing shows that it has the days between them.
+func boundingDays(load Load, dates period.Columns) (names []string) {
+	for _, s := range load.Stats {
+		for _, bound := range []string{s.Min, s.Max} {
+			if p, dated := dates.Parse(s.Column + "=" + bound); dated && p.End.Sub(p.Start) == wholeDay {
+				names = append(names, p.Name)
+			}
+		}
+	}
+	return names
 }
 
 // arrivalOf is when a load's partitions first had its rows, or zero if they may have had rows sooner.

@@ -50,8 +50,10 @@ func OutlineOf(t Table) *Outline {
 	if last == nil || t.kept {
 		last = new(lastOutline)
 	}
-	t.FailedLoads = t.unsettled() // that takes the newest loads
-	t.Loads = typicalLoads(t)
+	t.FailedLoads = t.unsettled()  // that takes the newest loads
+	if len(undatedLoads(t)) == 0 { // or else each load's bounds count
+		t.Loads = typicalLoads(t)
+	}
 	t.Version, t.readAt, t.Loading, t.Replaced, t.index, t.sums, t.outlined = 0, 0, nil, nil, nil, nil, nil
 	last.mu.Lock()
 	defer last.mu.Unlock()

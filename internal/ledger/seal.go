@@ -146,31 +146,30 @@ func (t Table) checkSeal(partition string) (string, error) {
 		}
 		return name, nil
 	}
-	var example period.Period
-	var terms []string
-	for _, load := range t.Loads {
-		if p, ok := period.Parse(load.Partitions[len(load.Partitions)-1].Name); ok {
-			example, terms = p, strings.Split(load.Partitions[len(load.Partitions)-1].Name, "/")
+	sealed, dated := period.Parse(partition)
+	example := ""
+	for _, load := range slices.Backward(typicalLoads(t)) { // sites may differ in their layouts
+		for _, p := range slices.Backward(load.Partitions) {
+			own, _ := period.Parse(p.Name)
+			if example = cmp.Or(example, own.Name); dated && sealed.Name == partition && hasDateColumns(p.Name, sealed.Columns()) {
+				return partition, nil
+			}
 		}
 	}
-	if example.Name == "" {
+	if example == "" {
 		return "", fmt.Errorf("%w: table %s is not partitioned by date; to seal it, first declare its sites and partition columns", ErrInvalid, t.Name)
 	}
-	p, ok := period.Parse(partition)
-	dates := "/" + example.Name
-	for _, term := range terms { // a partition may have a second date
-		if _, dated := period.Parse(term); dated {
-			dates += "/" + term
-		}
+	return "", fmt.Errorf("%w: table %s is sealed by its date alone; write the partition as in %s", ErrInvalid, t.Name, example)
+}
+
+// hasDateColumns reports whether each of some columns holds a partition's date, a part of that, or a second date.
+func hasDateColumns(partition string, columns period.Columns) bool {
+	var dates period.Columns
+	for _, name := range append(strings.Split(partition, "/"), partition) {
+		p, _ := period.Parse(name)
+		dates = append(dates, p.Columns()...)
 	}
-	for term := range strings.SplitSeq(partition, "/") {
-		column, _, _ := strings.Cut(term, "=")
-		ok = ok && strings.Contains(strings.ToLower(dates), strings.ToLower("/"+column+"="))
-	}
-	if !ok || p.Name != partition {
-		return "", fmt.Errorf("%w: table %s is sealed by its date alone; write the partition as in %s", ErrInvalid, t.Name, example.Name)
-	}
-	return partition, nil
+	return len(except(columns, dates.Has)) == 0
 }
 
 // sealedBy gives the test of whether a site has sealed a partition.

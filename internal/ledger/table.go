@@ -23,11 +23,13 @@ type Table struct {
 	// Loading are the loads that have begun and not ended.
 	Loading []Load
 	Seals   []Seal
-	// LastDropped has one of the partitions that each site lost when partitions were last dropped
-	// at all sites. It shows that the site loads the table, however few days are kept.
+	// LastDropped has one of the partitions that each site lost in its last drop or revert.
+	// It shows that the site loads the table, however few days are kept.
 	LastDropped map[piece.Site]string
 	// Losers are the sites that have lost rows by any drop or revert. They too load the table, though they may have no rows left.
 	Losers []piece.Site
+	// Withdrawn are the newest dates that were taken out of the table on purpose, while older ones stayed.
+	Withdrawn []string
 	// Replaced lists the partitions that were replaced or reverted in the last day, by load. They are in no later version.
 	Replaced []Load
 	// Attachments are the present ones, whatever the version.
@@ -318,6 +320,7 @@ type head struct {
 	BegunBefore int64 `cbor:"BegunBefore,omitempty"`
 	// Widenings are those that every load of the latest columns has allowed, even one that has been dropped since.
 	Widenings drift.Widenings `cbor:"270,keyasint,omitempty"`
+	Withdrawn []string        `cbor:"257,keyasint,omitempty"`
 
 	_ struct{} `retired:"Borrowed,Delayed,Setbacks"`
 }
@@ -360,7 +363,7 @@ func (h history) at(version int64) Table {
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments, t.Losers = h.Name, h.Declaration, h.seals, h.Attachments, h.Losers
 	t.LastDropped, t.Retention, t.FailedLoads, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.FailedLoads, h.Removals, h.sums
-	t.Columns, t.Widenings = h.columnsAt(version), h.Widenings
+	t.Columns, t.Widenings, t.Withdrawn = h.columnsAt(version), h.Widenings, h.Withdrawn
 	return t
 }
 

@@ -143,8 +143,7 @@ func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.C
 		}
 		if at := slices.IndexFunc(columns, func(c piece.Column) bool { return syntax.Fold(c.Name) == syntax.Fold(column) }); at >= 0 {
 			typ := columns[at].Type
-			holdsDays := typ == "DATE" || typ == "VARCHAR" && len(parts) > 0 && len(rel.Keep(parts, isDay)) == len(parts)
-			if own := filter.Named(d.ask, piece.Column{Name: column, Type: typ}, parts, holdsDays); len(own) > 0 {
+			if own := filter.Named(d.ask, piece.Column{Name: column, Type: typ}, parts, q.sequenceOf(column, typ, parts)); len(own) > 0 {
 				maps.Copy(respelled, reach.Respelled(d.ask, piece.Column{Name: column, Type: typ}, parts))
 				parts, names = own, true
 			}
@@ -166,6 +165,30 @@ func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.C
 	}
 	begun := rel.Each(q.Partitions, valuesOf)
 	return filter.Passing(d.ask, columns, rel.Keep(partitions, func(p string) bool { return !slices.Contains(begun, valuesOf(p)) }))
+}
+
+// sequenceOf goes by a column's type, and by its begun terms. Numbers that only spell a date, or that have
+// never followed each other, as those of depots may not, say nothing of the numbers between them.
+func (q PartitionQuestion) sequenceOf(column, typ string, terms []string) reach.Sequence {
+	if typ == "DATE" || typ == "VARCHAR" && len(terms) > 0 && len(rel.Keep(terms, isDay)) == len(terms) {
+		return reach.Days
+	}
+	if !strings.HasSuffix(typ, "INT") && !strings.HasSuffix(typ, "INTEGER") || period.ColumnsOf(q.Partitions).Has(column) {
+		return reach.NoSequence
+	}
+	numbers := map[int64]bool{}
+	for _, term := range terms {
+		_, value, _ := strings.Cut(term, "=")
+		if n, err := strconv.ParseInt(value, 10, 64); err == nil {
+			if numbers[n] = true; numbers[n-1] || numbers[n+1] {
+				return reach.Numbers
+			}
+		}
+	}
+	if len(numbers) > 1 {
+		return reach.NoSequence
+	}
+	return reach.Numbers
 }
 
 func isDay(term string) bool {

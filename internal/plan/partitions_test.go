@@ -42,7 +42,7 @@ func TestAFilterNamesAPartitionToSealWhereverItStandsAndHoweverItIsWritten(t *te
 			"list_contains(string_split('1,2', ','), batch::VARCHAR)", "batch IN (2, 3) AND batch <> 3", "batch = 2 AND batch <> coalesce(x, 'one'::INT)",
 		}},
 		{"batch=1", "", []string{
-			"batch >= 2", "batch <= 5", "batch <> 2", "batch NOT IN (2, 3)", "batch BETWEEN 0 AND 100", "batch % 7 = 2", "batch > 0 AND x = 2", "batch = x + 2", "batch = 2.5",
+			"batch >= 2", "batch <= 5", "batch <> 2", "batch NOT IN (2, 3)", "batch BETWEEN 0 AND 999999", "batch % 7 = 2", "batch > 0 AND x = 2", "batch = x + 2", "batch = 2.5",
 			"batch = (SELECT max(batch) + 2 FROM dim)", "FROM n LEFT JOIN dim ON n.batch = 2", running + "batch = 1", running + "x = 2",
 		}},
 		{"city=rome", "city=a%2Fb", []string{"city = 'a/b'", running + "city IN ('rome', 'a/b')"}},

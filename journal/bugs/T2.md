@@ -1,7 +1,7 @@
 # T2: A site that `--allow-partial` left out is read by a later stage
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,6 +14,14 @@ A query whose two counts are equal on any input gives 1,000,000 and 800,000, wit
 
 Cause: `Ledger.PinnedBy` (ledger/reading.go) passes an empty `Job` for a first attempt, so the lead never sees `Partial[].LeftOut`, which the driver does see. Fix: have the feed say, for each table, which sites hold its input, and let a lead resolve nothing else. `Job.Feed` and `verifyBatches` check only that no holder is missing, never that no site adds rows.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/T2_site_that_was_left_out_is_read_by_a_later_stage.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Each feed lists, by table, its sites that are not among the pin's holders (`Feed.Unread`), and their leads look up no splits of it. So every stage reads the same sites.
+
+## What it cost
+
+A few bytes in a feed that has such a site.
+
+## The test
+
+`check/bugs/T2_site_that_was_left_out_is_read_by_a_later_stage.py`, which showed the bug before the fix.

@@ -1,7 +1,7 @@
 # W13: After a change from months to days, a late day is not awaited, or a whole day never runs
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Both sites change an Iceberg table from `month(ts)` to `day(ts)`. If that was in
 
 Cause: `history.has` in await/late.go counts a day as loaded if any partition overlaps it, as the month does. `addUnloaded` in calendar.go spells each missing day like the shortest name, which is a month's, so the filter passes it; Y1 has that cause too. Fix: once a site has finer partitions inside a coarse one, go by the finer; and spell missing periods in the newest layout. By reading, `day` to `hour` and loaded folders share both mistakes.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W13_old_month_partition_hides_a_late_day.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A partition with finer ones inside stands only for the time before the first of those (`findCover`). A layout that no site uses any longer makes up no period after its successor began.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/W13_old_month_partition_hides_a_late_day.py`, which showed the bug before the fix.

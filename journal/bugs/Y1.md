@@ -1,7 +1,7 @@
 # Y1: One daily partition ends the wait for hours, in the whole table
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ It is the same at one site whose table went from daily to hourly folders, for as
 Cause: `addUnloaded` in `internal/await/calendar.go` spells every missing period like the shortest name, which is a day's. `isUsualHour` then takes each for a whole day.
 Fix: make up the missing periods in each layout that some site has used lately.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y1_one_daily_partition_ends_the_wait_for_hours.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Each layout makes up its own missing periods (`await/layout.go`). A seal may name a period in any of the table's layouts.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y1_one_daily_partition_ends_the_wait_for_hours.py`, which showed the bug before the fix. See also `TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed` in `internal/decide/await` and `cmd/braid/testdata/owing.txtar`.

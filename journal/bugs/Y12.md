@@ -1,7 +1,7 @@
 # Y12: A label that stays away for more than one period is not missed
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ A daily table waits, but only on the first night: on the second it also gives 0 
 Cause: `filling` and `Doubts` in `internal/await` look only at the newest needed period, and `missingLabels` wants the label in each of the three before it.
 Fix: judge every needed period, by the periods before the label's gap began.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y12_label_that_stays_away_is_not_missed.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A label that is a habit is owed in every later period, until three in a row are sealed without it (`await/habits.go`).
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y12_label_that_stays_away_is_not_missed.py`, which showed the bug before the fix. See also `TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed` in `internal/decide/await` and `TestALabelIsOwedUntilThreeDaysInARowAreSealedWithoutIt`.

@@ -1,7 +1,7 @@
 # Y13: A numbered depot is no label
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ Wrong answer; promises 4 and 6d. With `day=…/depot=north`, a job on a late dep
 Cause: `Parse` in `internal/period/period.go` keeps a term only if it matches `word`, and its column does not match `aboutTime`, which has no word boundaries.
 Fix: give `missingLabels` every term, since it drops those that do not come night after night, such as `batch=17`. `mayHaveRowsFor` must not excuse a site by such terms.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y13_numbered_depot_is_no_label.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+The values of any column that is no date may be a habit. Their history decides, and not their spelling (`await/habits.go`).
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y13_numbered_depot_is_no_label.py`, which showed the bug before the fix. See also `TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed` in `internal/decide/await` and `cmd/braid/testdata/owing.txtar`.

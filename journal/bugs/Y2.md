@@ -1,7 +1,7 @@
 # Y2: A day in pandas' spelling is not awaited
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ If no site has that day yet, the job gives 0 rows at once, with no warning. So i
 Cause: `term.date` in `internal/period/period.go` parses a fraction or an offset that its layout does not print again, so `Period.At` makes up a name that the filter rules out.
 Fix: keep the fraction and the offset in the layout. `Retention.stillGoneOf` uses `At` too. Unescaping before the type is inferred would also mend Y9.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y2_day_in_pandas_spelling_is_not_awaited.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`Period.At` keeps the fraction and the offset of the name that it copies. A filter needs no time of day at which the table has never had a period, once there are three days to go by.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y2_day_in_pandas_spelling_is_not_awaited.py`, which showed the bug before the fix. See also `TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed` in `internal/decide/await` and `TestASiteThatNamesItsDaysInAnotherZoneOrColumnIsAwaited`.

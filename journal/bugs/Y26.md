@@ -1,7 +1,7 @@
 # Y26: A site whose only load was dropped is not awaited
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ Wrong answer; promises 4, 6a and 6d. Site b's history is one load, which is drop
 Cause: `lose` in `internal/ledger/loss.go` notes `LastDropped` and `Began` only if `everywhere`, and `sitesOf` in `internal/driver/late.go` knows nothing of `Losers`.
 Fix: note them for any drop. `declare --sites` is how a site leaves.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y26_site_whose_only_load_was_dropped_is_not_awaited.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Every drop and revert notes where the site's history began. The job's remedy names `declare --sites` for a site that has no rows left. A drop from before the upgrade left no such note, and still gives only its warning.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y26_site_whose_only_load_was_dropped_is_not_awaited.py`, which showed the bug before the fix. See also `cmd/braid/testdata/owing.txtar`.

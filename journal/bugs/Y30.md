@@ -1,7 +1,7 @@
 # Y30: A NULL hour stands for every hour of its day
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ the job finishes without b's other hours, and with no warning.
 Cause: `period.Parse` reads that name as the whole day, and `history.has` in `internal/await/late.go` takes any overlap for having an hour. `hour=24` does the same.
 Fix: a name that has the hour's column, and no hour in it, covers none.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y30_null_hour_stands_for_every_hour.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A partition that has the hour's column and no hour counts as empty, at a site that has real hours (`withoutUntimed` in `await/history.go`).
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y30_null_hour_stands_for_every_hour.py`, which showed the bug before the fix. See also `TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed` in `internal/decide/await`.

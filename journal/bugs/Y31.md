@@ -1,7 +1,7 @@
 # Y31: A site that has the date only as a column is not awaited
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ though braid has the bounds of its days. To the letter it "has no date before th
 Cause: `owes` in `internal/await/late.go` excuses a site without dated partitions, unless it is declared.
 Fix: refuse such a load without `--append`, as `checkNesting` does within a site; or warn in each job.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y31_site_without_folders_is_not_awaited.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Such a site owes days like any other. Each of its loads shows the first and the last day in its rows (`boundingDays` in `ledger/nights.go`).
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y31_site_without_folders_is_not_awaited.py`, which showed the bug before the fix.

@@ -1,7 +1,7 @@
 # Y32: A file without rows stands for its label
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ A site that exports once a day at an hour of its own is likewise not awaited aft
 Cause: `historyOf` in `internal/await/calendar.go` puts `Empty` partitions into `active`, by which `missingLabels`, `hasGoneOn` and `skipsHour` go.
 Fix: let them count only for where a site's history begins.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y32_file_without_rows_stands_for_its_label.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Partitions without rows show only where a site's history begins.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y32_file_without_rows_stands_for_its_label.py`, which showed the bug before the fix. See also `TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed` in `internal/decide/await`.

@@ -1,7 +1,7 @@
 # Y33: A day that every site skipped is not warned of after 90 days
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -10,6 +10,14 @@ The tester of a data engineer's nights found it at `571efa79`. This is that repo
 Wrong answer; promise 6d. A backfill's job on a missing day of 50 days ago is warned. For one of 110 days ago it gives 0 rows in silence, and so does a range over it.
 Cause: `addUnloaded` in `internal/await/calendar.go` begins `longestGap` before the newest period. Fix: add the gaps between loaded periods, at any age.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y33_old_gap_gives_no_warning.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A gap between loaded periods is made up at any age, and the job waits for it.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y33_old_gap_gives_no_warning.py`, which showed the bug before the fix. See also `TestAPeriodThatEverySiteSkippedIsOwedIfTheTableKeepsThatBeat`.

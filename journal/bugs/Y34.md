@@ -1,7 +1,7 @@
 # Y34: `--seal-by` silences the warning of a skipped day
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ it gives 0 rows with no wait and no warning, and a range over that day is short.
 Cause: `askAboutDates` in `internal/driver/late.go` asks for `Doubts` only if `SealBy` is empty.
 Fix: under seals, treat each skipped period of `Doubts` as named, and wait for its seals.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y34_seal_by_silences_the_warning_of_a_skipped_day.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A skipped day is owed, with or without `--seal-by`. The remedy spells its seal by the declared columns. The remaining warnings are given under seals too.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y34_seal_by_silences_the_warning_of_a_skipped_day.py`, which showed the bug before the fix. See also `cmd/braid/testdata/owing.txtar`.

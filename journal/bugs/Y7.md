@@ -1,7 +1,7 @@
 # Y7: Hours east of UTC are not awaited
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ and the last is not loaded. It finishes with eleven, and no warning, also with `
 Cause: `needOf` in `internal/await/late.go` keeps a missing hour of the newest day only if `isUsualHour`, which wants it over by UTC's clock.
 Fix: loaded periods that lie in UTC's future show the table's clock, so shift by that; or need every usual hour that a bounded filter names.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y7_hours_east_of_utc_are_not_awaited.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+An hour is over by its site's clock (`clockOf` in `await/history.go`). Hours that were loaded before they began in UTC show that the clock is ahead. A day that has ended in the job's own zone is needed whole.
+
+## What it cost
+
+[The rule's entry](../owing-by-default.md) has its costs, and what it cannot see.
+
+## The test
+
+`check/bugs/Y7_hours_east_of_utc_are_not_awaited.py`, which showed the bug before the fix. See also `TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed` in `internal/decide/await`.

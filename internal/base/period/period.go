@@ -80,8 +80,9 @@ var fields = [...]struct {
 var (
 	// Many numbers of six or ten digits would pass for a month or an hour, so those
 	// count only in a column whose name speaks of time.
-	aboutTime = regexp.MustCompile(`(?i)year|quarter|month|week|day|date|hour|time|period|batch|run|shift|^(dt|ds|ts|ym|yyyymm)$`)
-	word      = regexp.MustCompile(`^\pL`)
+	aboutTime  = regexp.MustCompile(`(?i)year|quarter|month|week|day|date|hour|time|period|batch|run|shift|^(dt|ds|ts|ym|yyyymm)$`)
+	fractionOf = regexp.MustCompile(`:\d\d\.(\d+)`)
+	word       = regexp.MustCompile(`^\pL`)
 	// unescaper undoes Hive's escapes of the characters that a time can have.
 	unescaper = strings.NewReplacer("%3A", ":", "%3a", ":", "%2F", "/", "%2f", "/", "%2B", "+", "%2b", "+", "%20", " ")
 )
@@ -224,6 +225,12 @@ func (t term) date() (time.Time, spelling, bool) {
 			continue
 		}
 		if at, err := time.Parse(s.layout, value); err == nil && at.Year() >= 1900 && at.Year() < 2200 {
+			if fraction := fractionOf.FindStringSubmatch(value); s.unit == second && fraction != nil { // which any layout reads, and none prints
+				s.layout = strings.Replace(s.layout, ":05", ":05."+strings.Repeat("0", len(fraction[1])), 1)
+			}
+			if !strings.HasSuffix(value, "Z") {
+				s.layout = strings.Replace(s.layout, "Z07", "-07", 1)
+			}
 			return at.UTC(), s, true
 		}
 	}
@@ -285,10 +292,29 @@ func (u unit) after(start time.Time) time.Time {
 func (p Period) At(start time.Time) Period {
 	var name []string
 	for _, t := range p.terms {
-		name = append(name, t.column+"="+strings.ReplaceAll(start.Format(t.layout), "/", "%2F"))
+		name = append(name, t.column+"="+strings.ReplaceAll(start.In(t.zone()).Format(t.layout), "/", "%2F"))
 	}
 	p.Name, p.Labels, p.Start, p.End = strings.Join(name, "/"), "", start, p.unit.after(start)
 	return p
+}
+
+// zone has the offset that a term's value spells, if any.
+func (t term) zone() *time.Location {
+	if !strings.Contains(t.layout, "-07") {
+		return time.UTC
+	}
+	at, _ := time.Parse(t.layout, unescaper.Replace(t.value)) // it has been read by that layout
+	_, offset := at.Zone()
+	return time.FixedZone("", offset)
+}
+
+// SpellsAlike is Spells for a period whose Start may have been moved since it was read.
+func (p Period) SpellsAlike(other Period) bool {
+	return slices.EqualFunc(p.terms, other.terms, func(own, t term) bool {
+		value := unescaper.Replace(t.value)
+		at, err := time.Parse(t.layout, value)
+		return err == nil && at.In(own.zone()).Format(own.layout) == value
+	})
 }
 
 // Spells reports whether At gives another period's name, escapes aside. A filter on text tells month=01 from month=1.

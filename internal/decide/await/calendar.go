@@ -1,8 +1,9 @@
 // Package await decides which sites a job must wait for, on a table that is
 // partitioned by date or time.
 //
-// A site that loads a table owes every date of it from its first on, until someone
-// says otherwise. A job needs every date that it cannot be shown not to read. The
+// A site that has fed a table owes every period of it from its first on, and every hour and label that it has a
+// habit of, until it shows rows or a seal, or a declaration excuses it.
+// A job needs all of that which it cannot be shown not to read. The
 // caller builds the table's Dates, has the planner try the job's filters on
 // their Candidates, and gives the outcome to Judge. The package is pure.
 package await
@@ -49,6 +50,8 @@ type Site struct {
 	Sealed []string
 	// Skipped are periods that it still owed when retention passed them; see Dates.Skipped.
 	Skipped []string
+	// Withdrawn are periods that were taken out of the table on purpose. Only a filter that names one needs it again.
+	Withdrawn []string
 	// Declared says that an administrator has named it as one of the table's sites.
 	Declared bool
 	// Excused says that it has been removed, or left out of the table's declaration. Its partitions still show which exist.
@@ -68,34 +71,24 @@ type Calendar struct {
 	arrivals map[time.Time]time.Time
 	// loaded are the periods that some site has, the oldest first.
 	loaded []period.Period
-	// unloaded are some that no site has, the oldest first.
-	unloaded []period.Period
+	// days has the midnight before the start of each.
+	days    map[time.Time]bool
+	layouts []layout
+	// reached is how far the table has come. A period before it that no site has was passed over.
+	reached   time.Time
+	withdrawn []period.Period
 	// ownTimes are other names of some periods, loaded or not; see addOwnTimes.
 	ownTimes []period.Period
-	// A filter that passes any of longAgo or of farOff has no bound on that side. One that
-	// passes several of ahead has none that matters.
-	longAgo, ahead, farOff []period.Period
 	// step is the least time between two periods, if there are enough to show a rhythm.
 	step time.Duration
+	// monthly says that the periods are months or longer, though they may be named by their first days.
+	monthly bool
+	// steady says that the table has seldom missed its beat, and nightly that it has lately been loaded night by night.
+	steady, nightly bool
 	// stray has the start of each period that is probably mistyped.
 	stray map[time.Time]bool
 	// lag is the least time from the start of a day to its first load, or zero unless the table has been loaded night by night.
 	lag time.Duration
-}
-
-// A history is one site's periods.
-type history struct {
-	Site
-	// active are the periods that it has loaded or sealed, the oldest first, without strays.
-	active []period.Period
-	// starts are those of the periods that it has loaded, and ends their ends.
-	starts, ends []time.Time
-	seals        []period.Period
-	// skipped are those of Site.Skipped that are periods of this calendar, and that it has not made good since.
-	skipped []period.Period
-	labels  []string
-	// daily says that it has several days, and one period of each, as when it exports at its own midnight.
-	daily bool
 }
 
 // NewCalendar reads a table's partitions, for a job whose clock says now. It
@@ -126,12 +119,29 @@ func readCalendar(columns period.Columns, sites []Site) (*Calendar, bool) {
 	if len(periods) == 0 || 2*len(periods) < len(names) {
 		return nil, false
 	}
+	sites = slices.Clone(sites)
+	for i, site := range sites {
+		sites[i] = withoutUntimed(site, periods, columns)
+	}
+	timed := filterOf(loadedAtAny(sites))
+	if maps.DeleteFunc(periods, func(name string, _ period.Period) bool { return !timed[name] }); len(periods) == 0 {
+		return nil, false
+	}
 	c.grain = align(periods, sites)
 	c.loaded = slices.SortedFunc(maps.Values(periods), byStart)
 	c.loaded = slices.CompactFunc(c.loaded, func(a, b period.Period) bool { return a.Name == b.Name })
-	c.arrivals = arrivalsOf(sites, periods)
+	c.arrivals, c.layouts, c.days = arrivalsOf(sites, periods), layoutsOf(c.loaded), map[time.Time]bool{}
+	for _, p := range c.loaded {
+		c.days[p.Start.Truncate(day)] = true
+	}
+	var withdrawn []string
 	for _, site := range sites {
-		c.sites = append(c.sites, c.historyOf(site, periods))
+		withdrawn = append(withdrawn, site.Withdrawn...)
+	}
+	c.withdrawn = c.parseAll(slices.Compact(slices.Sorted(slices.Values(withdrawn))))
+	labels := labeller{}
+	for _, site := range sites {
+		c.sites = append(c.sites, c.historyOf(site, periods, labels))
 	}
 	return c, true
 }
@@ -142,14 +152,36 @@ func (c Calendar) at(now time.Time) *Calendar {
 		c.now = c.loaded[len(c.loaded)-1].Start
 	}
 	c.findRhythm()
-	c.lag, c.sites = c.usualLag(), slices.Clone(c.sites)
+	c.findLag()
+	c.sites, c.layouts = slices.Clone(c.sites), slices.Clone(c.layouts)
 	isStray := func(p period.Period) bool { return c.stray[p.Start] }
 	for i := 0; i < len(c.sites) && slices.ContainsFunc(c.loaded, isStray); i++ {
-		if usual := slices.DeleteFunc(slices.Clone(c.sites[i].active), isStray); len(usual) > 0 {
-			c.sites[i].active = usual
+		if usual := slices.DeleteFunc(slices.Clone(c.sites[i].signs), isStray); len(usual) > 0 {
+			c.sites[i].signs, c.sites[i].active = usual, slices.DeleteFunc(slices.Clone(c.sites[i].active), isStray)
 		}
 	}
-	c.addUnloaded(c.grain)
+	c.findSteadiness()
+	live := map[string]bool{}
+	for _, site := range c.sites {
+		own := keep(site.loaded, c.current)
+		if len(own) == 0 {
+			own = site.loaded
+		}
+		if len(own) > 0 {
+			for _, p := range own[firstFrom(own, own[len(own)-1].Start):] {
+				live[shapeOf(p)] = true
+			}
+		}
+	}
+	for _, p := range c.loaded {
+		if end := p.Start.Add(min(lengthOf(p), day)); c.current(p) && end.After(c.reached) {
+			c.reached = end
+		}
+	}
+	for i := range c.layouts {
+		c.layouts[i].live = live[shapeOf(c.layouts[i].like)]
+		c.makeUp(&c.layouts[i])
+	}
 	c.addOwnTimes(c.grain)
 	return &c
 }
@@ -304,42 +336,7 @@ func paceOf(times []time.Time) time.Duration {
 	return time.Hour
 }
 
-func (c *Calendar) historyOf(site Site, periods map[string]period.Period) history {
-	h := history{Site: site}
-	for _, name := range site.Loaded {
-		if p, ok := periods[name]; ok {
-			h.active, h.labels = append(h.active, p), append(h.labels, p.Labels)
-			h.starts, h.ends = append(h.starts, p.Start), append(h.ends, p.End)
-		}
-	}
-	for _, name := range site.Empty {
-		if p, ok := c.columns.Parse(name); ok {
-			h.active = append(h.active, p)
-		}
-	}
-	for _, name := range site.Sealed {
-		if p, ok := c.columns.Parse(name); ok {
-			h.active, h.seals = append(h.active, p), append(h.seals, p)
-		}
-	}
-	slices.SortFunc(h.active, byStart)
-	slices.SortFunc(h.starts, time.Time.Compare)
-	slices.SortFunc(h.ends, time.Time.Compare)
-	h.labels = slices.Compact(slices.Sorted(slices.Values(h.labels)))
-	for _, name := range site.Skipped {
-		if p, ok := c.columns.Parse(name); ok && !h.has(p) {
-			h.skipped = append(h.skipped, p)
-		}
-	}
-	starts := distinct(h.starts)
-	h.daily = len(starts) > 1
-	for i := 1; i < len(starts); i++ {
-		h.daily = h.daily && !starts[i].Truncate(day).Equal(starts[i-1].Truncate(day))
-	}
-	return h
-}
-
-// findRhythm sets step and stray.
+// findRhythm sets step, monthly and stray.
 func (c *Calendar) findRhythm() {
 	var starts []time.Time
 	for _, p := range c.loaded {
@@ -359,6 +356,7 @@ func (c *Calendar) findRhythm() {
 	if len(starts) < 3 {
 		c.step = min(c.step, day)
 	}
+	c.monthly = c.step >= 28*day && !slices.ContainsFunc(starts, func(at time.Time) bool { return at.Day() != 1 })
 }
 
 func arrivalsOf(sites []Site, periods map[string]period.Period) map[time.Time]time.Time {
@@ -379,8 +377,8 @@ func keepEarliest(first map[time.Time]time.Time, start, at time.Time) {
 	}
 }
 
-// usualLag goes by the table's latest days. A history that was loaded all at once shows nothing.
-func (c *Calendar) usualLag() (lag time.Duration) {
+// findLag sets lag and nightly. It goes by the table's latest days. A history that was loaded all at once shows nothing.
+func (c *Calendar) findLag() {
 	since, first := c.newestOf(c.loaded).Add(-lately), map[time.Time]time.Time{}
 	for start, at := range c.arrivals {
 		if start.After(since) && !c.stray[start] {
@@ -388,62 +386,24 @@ func (c *Calendar) usualLag() (lag time.Duration) {
 		}
 	}
 	var nights []time.Time
-	lag = longestGap
+	lag := longestGap
 	for midnight, at := range first {
 		nights, lag = append(nights, at.Truncate(day)), min(lag, at.Sub(midnight))
 	}
-	if len(distinct(nights)) < usualAfter {
-		return 0
+	if c.nightly = len(distinct(nights)) >= usualAfter; c.nightly {
+		c.lag = max(0, lag)
 	}
-	return max(0, lag)
+}
+
+// IsStray reports whether a partition is loaded, and so far from the present and from all others that its date may be mistyped.
+func (c *Calendar) IsStray(partition string) bool {
+	p, dated := c.columns.Parse(partition)
+	return dated && c.stray[p.Start]
 }
 
 // current reports whether a period may be taken for the table's present: it is
 // neither in the future nor a stray.
 func (c *Calendar) current(p period.Period) bool { return !p.Start.After(c.now) && !c.stray[p.Start] }
-
-// addUnloaded makes up the periods that a filter may name before any site has them.
-func (c *Calendar) addUnloaded(grain time.Duration) {
-	newest, shortest := c.loaded[0], c.loaded[0]
-	taken := map[time.Time]bool{}
-	for _, p := range c.loaded {
-		if taken[p.Start] = true; c.current(p) {
-			newest = p
-		}
-		if len(p.Name) <= len(shortest.Name) {
-			shortest = p // it shows whether numbers have leading zeros
-		}
-	}
-	length, fine := newest.End.Sub(newest.Start), min(distant, mostUnloaded*grain)
-	next := func(at time.Time) time.Time {
-		switch {
-		case length > day: // months and years differ in length
-			return shortest.At(at).End
-		case at.Sub(newest.Start) > longestGap+day && c.now.Sub(at) > triedBack+day:
-			return c.now.Add(-triedBack).Truncate(day)
-		case at.Sub(newest.Start.Add(-day)).Abs() > fine+day && at.Sub(c.now.Add(-day)).Abs() > fine+day:
-			return at.Add(day)
-		}
-		return at.Add(grain)
-	}
-	start := newest.Start
-	if length <= day {
-		start = slices.MaxFunc([]time.Time{c.loaded[0].Start, start.Add(-longestGap)}, time.Time.Compare).Truncate(day)
-	}
-	for ; !start.After(c.now.Add(soon)); start = next(start) {
-		if !taken[start] {
-			c.unloaded = append(c.unloaded, shortest.At(start))
-		}
-	}
-	newYear := func(year int) time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
-	c.longAgo, c.farOff = samplesFrom(newYear(1900), shortest, grain), samplesFrom(newYear(2199), shortest, grain)
-	if ahead := c.now.Add(distant).Truncate(day); length <= day {
-		c.ahead = slices.Concat(samplesFrom(ahead, shortest, grain), samplesFrom(ahead.Add(day), shortest, grain))
-	} else {
-		c.ahead = samplesFrom(ahead, shortest, grain)
-	}
-	c.ahead = sortedSet(c.ahead)
-}
 
 // addOwnTimes makes up the next partition of each site that exports at a time of its own within each period, since a filter may name just that time.
 func (c *Calendar) addOwnTimes(grain time.Duration) {
@@ -480,10 +440,21 @@ func sortedSet(periods []period.Period) []period.Period {
 // Candidates lists the partitions that the job's filters must be tried on. Each
 // gives only some of the columns: a filter passes it unless it rules those values out.
 func (c *Calendar) Candidates() (partitions []string) {
-	for _, p := range slices.Concat(c.loaded, c.unloaded, c.ownTimes, c.longAgo, c.ahead, c.farOff) {
+	periods := slices.Concat(c.loaded, c.ownTimes)
+	for _, l := range c.layouts {
+		periods = slices.Concat(periods, l.unloaded, l.longAgo, l.ahead, l.farOff)
+	}
+	for _, p := range periods {
 		partitions = append(partitions, p.Name)
 	}
 	for _, site := range c.sites {
+		listed := map[*string]bool{}
+		for _, g := range site.gaps {
+			partitions = append(partitions, g.period.Name, cmp.Or(g.label, g.period.Name))
+			if (g.firm || !c.hasGoneOn(site, g.period)) && len(g.others) > 0 && !listed[&g.others[0]] { // a period's gaps share the list
+				partitions, listed[&g.others[0]] = append(partitions, g.others...), true
+			}
+		}
 		partitions = append(partitions, site.labels...)
 		for _, p := range site.skipped {
 			partitions = append(partitions, p.Name)

@@ -6,6 +6,7 @@ package await
 // See journal/two-dates.md.
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -92,17 +93,18 @@ func readingBy(own *Calendar, all []*Calendar, sites []Site, now time.Time) read
 	return r
 }
 
+func withoutColumns(name string, columns period.Columns) string {
+	return strings.Join(slices.DeleteFunc(strings.Split(name, "/"), func(term string) bool {
+		column, _, _ := strings.Cut(term, "=")
+		return columns.Has(column)
+	}), "/")
+}
+
 // without takes some columns out of the names of the sites' partitions.
 func without(sites []Site, columns period.Columns) (rest []Site) {
-	shorten := func(name string) string {
-		return strings.Join(slices.DeleteFunc(strings.Split(name, "/"), func(term string) bool {
-			column, _, _ := strings.Cut(term, "=")
-			return columns.Has(column)
-		}), "/")
-	}
 	shortenAll := func(names []string, times []time.Time) (shorter []string, theirTimes []time.Time) {
 		for i, name := range names {
-			if name = shorten(name); name == "" {
+			if name = withoutColumns(name, columns); name == "" {
 				continue
 			}
 			if shorter = append(shorter, name); i < len(times) {
@@ -167,8 +169,10 @@ func (d Dates) calendars() []*Calendar {
 func (d Dates) Candidates() (partitions, beyond []string) {
 	for _, c := range d.calendars() {
 		partitions = append(partitions, c.Candidates()...)
-		for _, p := range slices.Concat(c.ahead, c.farOff) {
-			beyond = append(beyond, p.Name)
+		for _, l := range c.layouts {
+			for _, p := range slices.Concat(l.ahead, l.farOff) {
+				beyond = append(beyond, p.Name)
+			}
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(partitions))), slices.Compact(slices.Sorted(slices.Values(beyond)))
@@ -177,13 +181,15 @@ func (d Dates) Candidates() (partitions, beyond []string) {
 // A Judgement says what a job's input lacks. Each map gives periods by site, as the Calendar's method of that name does.
 type Judgement struct {
 	Late, LateLabels, Unreached map[piece.Site][]string
-	Doubts                      []string
+	// Labels has, for each site of LateLabels, one that it lacks beside others that the job reads.
+	Labels map[piece.Site]string
+	Doubts []string
 }
 
 // Judge gives what any reading waits for. Expired tells whether retention has passed a partition of the first date.
 // A site that is late by several dates is listed by one, and by the next once it has made that good.
 func (d Dates) Judge(filters Filters, expired func(partition string) bool) Judgement {
-	j := Judgement{Late: map[piece.Site][]string{}, LateLabels: map[piece.Site][]string{}, Unreached: map[piece.Site][]string{}}
+	j := Judgement{Late: map[piece.Site][]string{}, LateLabels: map[piece.Site][]string{}, Unreached: map[piece.Site][]string{}, Labels: map[piece.Site]string{}}
 	add := func(to, found map[piece.Site][]string, c *Calendar) {
 		for site, names := range found {
 			// Sites keep different nights from before retention's horizon, since a partition stays until all of its dates are old.
@@ -194,11 +200,13 @@ func (d Dates) Judge(filters Filters, expired func(partition string) bool) Judge
 		}
 	}
 	for _, r := range d.readings {
-		own := Filters{Read: filters.Read, Asked: slices.Concat(filters.Asked, r.nightsNamedByOthers(filters.Asked)), Until: filters.Until}
-		add(j.Late, r.nights.Late(own), r.nights)
-		add(j.LateLabels, r.nights.LateLabels(own), r.nights)
-		add(j.Unreached, r.nights.Unreached(own), r.nights)
-		j.Doubts = append(j.Doubts, r.nights.Doubts(own)...)
+		needs := r.nights.needs(Filters{Read: filters.Read, Asked: slices.Concat(filters.Asked, r.nightsNamedByOthers(filters.Asked)), Until: filters.Until})
+		periods, labels := r.nights.lateLabels(needs)
+		add(j.Late, r.nights.late(needs, filters.Offset), r.nights)
+		add(j.LateLabels, periods, r.nights)
+		add(j.Unreached, r.nights.unreached(needs), r.nights)
+		maps.Copy(j.Labels, labels)
+		j.Doubts = append(j.Doubts, r.nights.doubts(needs)...)
 	}
 	for _, r := range d.readings {
 		for _, other := range r.others {

@@ -66,8 +66,9 @@ type story struct {
 }
 
 var (
-	punctual = loaded(days(date, -40, 4))
-	cLacks4  = "c: day=2027-01-04"
+	punctual  = loaded(days(date, -40, 4))
+	cLacks4   = "c: day=2027-01-04"
+	bothLack3 = "a: day=2027-01-03; c: day=2027-01-03"
 	// A filter with an upper bound needs today and tomorrow too.
 	restOfMonth = "a: day=2027-01-05 day=2027-01-06; c: day=2027-01-04 day=2027-01-05 day=2027-01-06"
 	cStopped    = "c: " + strings.Join(days(date, -19, 4), " ")
@@ -115,7 +116,7 @@ var stories = []story{
 		"true":                                      "",
 	}},
 	{"a skipped the day that c is late with", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2)), map[string]string{
-		"day = '2027-01-03'": "c: day=2027-01-03",
+		"day = '2027-01-03'": "a: day=2027-01-03; c: day=2027-01-03",
 	}},
 	{"c has nothing today", punctual, await.Site{Loaded: days(date, -40, 3), Sealed: only("day=2027-01-04", "day=2027-01-05")}, map[string]string{
 		"true": "", "day = '2027-01-04'": "", "day = '2027-01-05'": "a: day=2027-01-05",
@@ -147,7 +148,7 @@ var stories = []story{
 		"true": "c: day=2020-03-02", "year(day) = 2020": "c: day=2020-03-02", "day = current_date": "a: day=2027-01-05; c: day=2027-01-05",
 	}},
 	{"the data is years old, and a mistyped a later year", loaded(only("day=2020-03-01", "day=2020-03-02", "day=2022-03-02")), loaded(only("day=2020-03-01")), map[string]string{
-		"true": "c: day=2020-03-02", "day >= '2020-03-01'": "c: day=2020-03-02", "day = '2022-03-02'": "c: day=2022-03-02",
+		"true": "c: day=2020-03-02 day=2022-03-02", "day >= '2020-03-01'": "c: day=2020-03-02 day=2022-03-02", "day = '2022-03-02'": "c: day=2022-03-02",
 		"day = '2020-03-03'": "a: day=2020-03-03; c: day=2020-03-03",
 	}},
 	{"the clock is years behind", loaded(only("day=2040-03-01", "day=2040-03-02")), loaded(only("day=2040-03-01")), map[string]string{
@@ -158,10 +159,13 @@ var stories = []story{
 		"true": cLacks4, "region = 'asia'": cLacks4, "region = 'eu' AND day = '2027-01-04'": "",
 	}},
 	{"c has one of its two regions", punctual, loaded(days(date+"/region=eu", 1, 4), days(date+"/region=us", 1, 3), days(date+"/region=rare", 3, 3)), map[string]string{
-		"day = '2027-01-04' AND region = 'us'": cLacks4, "region = 'us'": cLacks4, "day = '2027-01-04'": "", "day = '2027-01-04' AND region = 'rare'": "",
+		"day = '2027-01-04' AND region = 'us'": cLacks4, "region = 'us'": cLacks4, "day = '2027-01-04'": cLacks4, "day = '2027-01-04' AND region = 'rare'": "",
 	}},
 	{"c skipped a region on one day", punctual, loaded(days(date+"/region=eu", 0, 4), days(date+"/region=us", 0, 2), days(date+"/region=us", 4, 4)), map[string]string{
-		"day = '2027-01-03' AND region = 'us'": "",
+		"day = '2027-01-03' AND region = 'us'": "c: day=2027-01-03",
+	}},
+	{"every site skipped a day", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2), days(date, 4, 4)), map[string]string{
+		"day = '2027-01-03'": bothLack3, "day BETWEEN '2027-01-01' AND '2027-01-04'": bothLack3, "day >= '2027-01-01'": bothLack3,
 	}},
 	{"c is dark", punctual, await.Site{Loaded: days(date, 1, 4), Dark: true}, map[string]string{"day = '2027-01-04'": cLacks4, "day = '2027-01-03'": ""}},
 	{"c is dark, and had sealed", punctual, await.Site{Loaded: days(date, 1, 4), Sealed: days(date, 4, 4), Dark: true}, map[string]string{"true": ""}},
@@ -209,11 +213,8 @@ var doubtful = []story{
 		"day = (SELECT max(day) + 1 FROM t)": "no site has loaded day=2027-01-04 yet", "day >= current_date - 7": "no site has loaded day=2027-01-04 yet",
 		"day = '2027-01-04'": "", "day < '2027-01-04'": "",
 	}},
-	{"c has one of its two regions", punctual, loaded(days(date+"/region=eu", 1, 4), days(date+"/region=us", 1, 3), days(date+"/region=rare", 3, 3)), map[string]string{
+	{"c has one of its first day's two regions", punctual, loaded(days(date+"/region=eu", 3, 4), days(date+"/region=us", 3, 3)), map[string]string{
 		"day = '2027-01-04'": "site c usually has region=us, but not in day=2027-01-04", "day = '2027-01-04' AND region = 'eu'": "", "day = '2027-01-03'": "",
-	}},
-	{"every site skipped a day", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2), days(date, 4, 4)), map[string]string{
-		"day = '2027-01-03'": "no site has loaded day=2027-01-03", "day BETWEEN '2027-01-01' AND '2027-01-04'": "no site has loaded day=2027-01-03", "day >= '2027-01-01'": "",
 	}},
 }
 

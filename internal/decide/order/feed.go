@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"slices"
 
 	"braid/internal/base/piece"
 )
@@ -17,6 +18,9 @@ type Feed struct {
 	// Sites has, for each share, the site where its rows lie.
 	Sites   []piece.Site
 	Sources []Source `cbor:",omitempty"`
+	// Unread has, by table, those of the Sites that add no rows of it. The ledger may show them some, if the job has left them out.
+	// The pin fixes that for all stages, so the ID need not include it.
+	Unread map[string][]piece.Site `cbor:",omitempty"`
 	// Slices stand for their units, which are then not scanned.
 	Slices []SliceRead `cbor:",omitempty"`
 	// MakesSlice says that the attempt is a slice's, and scans only that slice's units.
@@ -24,6 +28,22 @@ type Feed struct {
 	// Publish marks the last stage, whose parts are the job's output.
 	Publish bool
 	Limits  Limits `cbor:",omitzero"` // zero for the usual ones
+}
+
+// ReadOnlyAt sets Unread to the sites that have a share for another reason than that they hold a table which the stage scans.
+func (f *Feed) ReadOnlyAt(holders map[string][]piece.Site) {
+	for _, side := range f.Stage.Sides {
+		if side.Scan == nil {
+			continue
+		}
+		holds := func(site piece.Site) bool { return slices.Contains(holders[side.Scan.Table], site) }
+		if others := slices.DeleteFunc(slices.Clone(f.Sites), holds); len(others) > 0 {
+			if f.Unread == nil {
+				f.Unread = map[string][]piece.Site{}
+			}
+			f.Unread[side.Scan.Table] = others
+		}
+	}
 }
 
 // Source finds what the feed reads of an earlier stage.

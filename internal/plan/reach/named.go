@@ -29,9 +29,19 @@ var (
 	opposites    = map[string]string{"+": "-", "-": "+", "*": "//"}
 )
 
+// A Sequence says which values of a column lie between two others.
+type Sequence int
+
+// A column that is no sequence has values at no known distance from each other.
+const (
+	NoSequence Sequence = iota
+	Days
+	Numbers
+)
+
 // Named lists, as column=value, the values that the filter names. Other conditions may yet rule some out.
-// Begun has the column's values so far, in the same form. If it holds days, a range with two ends names each day in it.
-func (f Filter) Named(ask syntax.Ask, column piece.Column, begun []string, holdsDays bool) []string {
+// Begun has the column's values so far, in the same form. If they are a sequence, a range with two ends names each value in it.
+func (f Filter) Named(ask syntax.Ask, column piece.Column, begun []string, sequence Sequence) []string {
 	columns, all := []piece.Column{column}, allOf(f.conds...)
 	n := naming{Filter: f, ask: ask, column: column}
 	leaves := n.leaves(all)
@@ -44,7 +54,10 @@ func (f Filter) Named(ask syntax.Ask, column piece.Column, begun []string, holds
 		spelled = n.fitting(append(solved, spelled...))
 	}
 	var around []string
-	if holdsDays {
+	if sequence == Numbers {
+		spelled = withNumbersBetween(spelled)
+	}
+	if sequence == Days {
 		spelled, around = withDaysBetween(spelled), daysAround(spelled)
 	} else {
 		around = n.fitting(valuesAround(spelled))
@@ -348,6 +361,24 @@ func daysAround(values []string) (around []string) {
 		}
 	}
 	return around
+}
+
+// mostNumbers bounds the numbers that ranges name. An end that is farther off, such as 999999, is meant as no end.
+const mostNumbers = 10_000
+
+// withNumbersBetween fills the gaps between some sorted numbers.
+func withNumbersBetween(values []string) (all []string) {
+	for i, value := range values {
+		all = append(all, value)
+		first, errFirst := strconv.ParseInt(value, 10, 64)
+		last, errLast := strconv.ParseInt(values[min(i+1, len(values)-1)], 10, 64)
+		if gap := last - first; errFirst == nil && errLast == nil && gap > 0 && gap <= int64(mostNumbers-len(all)) {
+			for number := first + 1; number < last; number++ {
+				all = append(all, strconv.FormatInt(number, 10))
+			}
+		}
+	}
+	return all
 }
 
 // withDaysBetween fills each gap of up to ten years between some sorted days.

@@ -39,8 +39,12 @@ type delay struct {
 	site       piece.Site
 	lack       lack
 	partitions []string
+	// seals would cover unloaded partitions, in a table that is sealed by declared columns.
+	seals []string
 	// archived names an object for which an incomplete partition waits, if there is one.
 	archived string
+	// label is one that partly loaded partitions lack, if the job reads others that they have.
+	label string
 }
 
 // namedAtMost is how many delays, and partitions of each, a message spells out.
@@ -59,6 +63,9 @@ func (d delay) String() string {
 	what := strings.Join(d.partitions, ", ")
 	if len(d.partitions) > namedAtMost {
 		what = fmt.Sprintf("%s and %d more partitions", d.partitions[0], len(d.partitions)-1)
+	}
+	if d.label != "" {
+		return fmt.Sprintf("site %s has loaded only part of %s of table %s, without its usual %s", d.site, what, d.table, d.label)
 	}
 	return fmt.Sprintf("site %s %s of table %s", d.site, strings.TrimSpace(string(d.lack)+" "+what), d.table)
 }
@@ -99,8 +106,15 @@ func (v MissingInput) Remedy(id ledger.JobID) string {
 		atSite = "raise the filter's lower bound; "
 	case unloaded, partly:
 		key := ledger.Shortfall{Table: d.table, Site: d.site}
-		atSite = fmt.Sprintf("the job starts once that is loaded; %sif site %s has nothing to load, run `braid seal %s %s` there; %s",
-			v.advice[key], d.site, d.table, shellWords(d.partitions), v.retirement[key])
+		nothing, seals := "nothing", d.partitions
+		if d.lack == partly {
+			nothing = "nothing more"
+		}
+		if len(d.seals) > 0 {
+			seals = d.seals
+		}
+		atSite = fmt.Sprintf("the job starts once that is loaded; %sif site %s has %s to load, run `braid seal %s %s` there; %s",
+			v.advice[key], d.site, nothing, d.table, shellWords(seals), v.retirement[key])
 	case unsealed:
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case incomplete:
@@ -187,6 +201,9 @@ func (v *MissingInput) add(table ledger.Table, lack lack, bySite map[piece.Site]
 		d := delay{table: table.Name, site: site, lack: lack, partitions: bySite[site]}
 		if lack != abandoned && lack != unloaded {
 			d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired)
+		}
+		if lack == unloaded && len(table.SealBy) > 0 {
+			d.seals = sealsFor(table.Begun(), d.partitions)
 		}
 		switch i := slices.IndexFunc(v.delays, func(known delay) bool { return known.table == table.Name && known.site == site }); {
 		case len(d.partitions) == 0:

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 	"braid/internal/decide/await"
@@ -55,6 +56,10 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 	}
 	table, sites, dates := outline.Table, calendar.Sites, calendar.Dates
 	filters := await.Filters{Until: slices.MaxFunc([]time.Time{in.Now.Add(longestWait), in.Spec.Deadline}, time.Time.Compare)}
+	if zone, err := time.LoadLocation(in.Spec.TimeZone); err == nil { // a zone that only DuckDB knows says nothing
+		_, seconds := in.Now.In(zone).Zone()
+		filters.Offset = time.Duration(seconds) * time.Second
+	}
 	candidates, beyond := calendar.Candidates, calendar.Beyond
 	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(read plan.PartitionAnswer) { filters.Read = read })
 	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true, Beyond: beyond}, func(asked plan.PartitionAnswer) {
@@ -65,6 +70,9 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 		found := dates.Judge(filters, table.Retention.HasExpired)
 		for site, partitions := range found.Late {
 			advice := adviceOn(table, partitions, in.Now)
+			if i := slices.IndexFunc(partitions, dates.First.IsStray); i >= 0 {
+				advice += fmt.Sprintf("if %s is a mistyped date, run `braid drop --table %s --partition %s`; ", partitions[i], table.Name, shellWords(partitions[i:i+1]))
+			}
 			if columns := dates.Undeclared(); columns != nil {
 				advice = askForDate(table.Name, columns) + "; " + advice
 			}
@@ -72,11 +80,46 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 			v.advice[key], v.retirement[key] = advice, howToRetire(table, sites, site, partitions, in.Now)
 		}
 		if v.add(table, unloaded, found.Late); len(table.SealBy) == 0 {
-			v.add(table, partly, found.LateLabels)
+			v.noteLabels(table, found)
 			v.noteUnreached(table, found.Unreached, in.Spec.AllowPartial)
-			v.doubt(table, found.Doubts)
 		}
+		v.doubt(table, found.Doubts)
 	})
+}
+
+func (v *MissingInput) noteLabels(table ledger.Table, found await.Judgement) {
+	v.add(table, partly, found.LateLabels)
+	for i, d := range v.delays {
+		if d.lack == partly && d.table == table.Name {
+			v.delays[i].label = found.Labels[d.site]
+		}
+	}
+}
+
+// sealsFor names the seals that cover some periods. A table that is sealed by declared columns takes no others,
+// so an hour may need its day's seal, and a column that a period lacks takes each value that has been begun.
+func sealsFor(begun, periods []string) (seals []string) {
+	var examples []partition.Partition
+	for _, name := range begun {
+		examples = append(examples, partition.Guess(name))
+	}
+	listed := map[string]bool{}
+	for _, name := range periods[:min(len(periods), remediedAtOnce)] {
+		own := partition.Guess(name)
+		for _, like := range examples {
+			var terms []string
+			for _, term := range like {
+				if given, has := own.Term(term.Column); has {
+					term = given
+				}
+				terms = append(terms, term.Spelled)
+			}
+			if seal := strings.Join(terms, "/"); !listed[seal] {
+				seals, listed[seal] = append(seals, seal), true
+			}
+		}
+	}
+	return seals
 }
 
 // adviceOn gives the remedy for a site's lack where a seal is not the likely one.
@@ -98,14 +141,16 @@ const seemsStopped = 5 * 24 * time.Hour
 // howToRetire gives the remedy for a site that may no longer load a table.
 func howToRetire(table ledger.Table, sites []await.Site, site piece.Site, partitions []string, now time.Time) string {
 	var others []string
+	emptied := false // as after a load into the wrong table
 	for _, other := range sites {
+		emptied = emptied || other.Name == site && len(other.Empty) > 0 && len(other.Loaded) == 0
 		if other.Name != site && !other.Excused {
 			others = append(others, string(other.Name))
 		}
 	}
 	first, _ := period.Parse(partitions[0])
 	last, _ := period.Parse(partitions[len(partitions)-1])
-	if last.Start.Sub(first.Start) < seemsStopped || last.Start.After(now) || len(others) == 0 || len(table.SealBy) > 0 {
+	if stopped := last.Start.Sub(first.Start) >= seemsStopped && !last.Start.After(now); !stopped && !emptied || len(others) == 0 || len(table.SealBy) > 0 {
 		return ""
 	}
 	slices.Sort(others)

@@ -77,7 +77,7 @@ func (t *leadership) worthAnotherTry(ctx context.Context, attempt piece.Owner, w
 func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) ([][]piece.Split, error) {
 	bySide := make([][]piece.Split, len(r.Feed.Stage.Sides))
 	for s, side := range r.Feed.Stage.Sides {
-		if side.Scan == nil {
+		if side.Scan == nil || slices.Contains(r.Feed.Unread[side.Scan.Table], t.mesh.Self().Site()) {
 			continue
 		}
 		loads, err := t.pinnedLoads(r, side.Scan.Table, sliced[s])

@@ -62,6 +62,7 @@ func (j *Job) Feed(st *Stage, home func(*Group) int, choices ...Choice) error {
 		return nil // this input would wait for a dark site too
 	}
 	j.numberShares(feed, used)
+	feed.ReadOnlyAt(j.config.Holders)
 	feed.ID = piece.Name(st.spec.ID, feed.Pin, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Limits)
 	if len(feed.Slices) > 0 || feed.MakesSlice {
 		feed.ID = piece.Name(feed.ID, feed.Slices, feed.MakesSlice)

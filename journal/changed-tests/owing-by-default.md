@@ -1,0 +1,20 @@
+# Tests that changed when warnings became waits
+
+[The decision](../owing-by-default.md) has the rule.
+
+| Test | It expected | It expects |
+|---|---|---|
+| `TestLate`, "a skipped the day that c is late with" | A wait for c | A wait for a and c |
+| `TestLate`, "the data is years old, and a mistyped a later year", two filters | No wait for the lone date | A wait for it too (M2354) |
+| `TestLate`, "c has one of its two regions" and "c skipped a region on one day" | No wait | A wait |
+| `TestDoubts`, "every site skipped a day" | Two warnings, and one silence | Three waits, in `TestLate` |
+| `TestDoubts`, "c has one of its two regions" | A warning after three days with the region | The same warning after one day with it. Three days are a wait in `TestLate` |
+| `late.txtar`, the skipped day and the day that one site dropped | Warnings | The jobs need `--allow-partial`, and are marked as partial. The drop's warning is still demanded |
+| `TestAJobThatHadToWaitIsWarnedToo` | A later day released the job, with a warning of the skipped one | The awaited day releases it, with a warning of the next, which its reader carries too |
+| `TestALoadWithClashingFlagsOrAMalformedValueHoldsJobs` | An unknown flag held no job | It holds jobs, unless the line names no known table (M2351) |
+| `internal/plan/partitions_test.go`, filters that name no seal | `batch BETWEEN 0 AND 100` | `BETWEEN 0 AND 999999`. Shorter ranges name their numbers in `TestARangeOfACounterNamesEachOfItsNumbers` |
+| The scripts of Y1, Y2, Y7, Y12, Y13, Y26, Y30 to Y34 and W13 | Any failure, and most a warning too | A wait with its reason. Y31 also demands the answer once the file has come |
+| Y33's control | A warning | A wait |
+| Y7's trial | A zone that came nearer to UTC late in UTC's day, until it was UTC | Always Osaka's. From 22:00 UTC the old trial's names did not show any zone |
+
+Not yet checked.
