@@ -170,6 +170,12 @@ func (l *Ledger) changeAttempt(ctx context.Context, attempt piece.Owner, step fu
 // Without lists the input that the job goes without. Use the pin in the result: an
 // earlier one may have come first.
 func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table, without ...Shortfall) (Job, error) {
+	return LineagesOf(l).Pin(ctx, attempt, epoch, tables, nil, without...)
+}
+
+// Pin is Ledger.Pin, which may be given the columns of a plan on those very tables, as for Trace.
+func (ls Lineages) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table, columns map[string][]SourceColumn, without ...Shortfall) (Job, error) {
+	l := ls.l
 	leave, err := l.enterWindow(ctx)
 	if err != nil {
 		return Job{}, err
@@ -193,7 +199,7 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 		if pinned.BaseVersion, err = baseVersion(t, pinned); err != nil {
 			return j, err
 		}
-		if pinned.Lineage, err = lineageAtPin(t, j, tables); err != nil {
+		if pinned.Lineage, err = lineageAtPin(t, j, tables, columns); err != nil {
 			return j, err
 		}
 		pinned.PinID, pinned.Partial = nonce(), partialOf(without, tables)

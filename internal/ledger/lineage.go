@@ -65,12 +65,13 @@ func basisOf(tables []Table) piece.ID {
 }
 
 // lineageAtPin gives the lineage of a job that runs on these tables. Since it was submitted they may have gained columns, or rows from other sources.
-func lineageAtPin(t *txn, j Job, tables []Table) (*Lineage, error) {
+// Every column may then come from anything, unless the query has been planned on them and its columns are given.
+func lineageAtPin(t *txn, j Job, tables []Table, columns map[string][]SourceColumn) (*Lineage, error) {
 	if j.Lineage == nil {
 		return nil, nil
 	}
 	tr := newTracer(t)
-	now, err := tr.trace(j.Spec, nil)
+	now, err := tr.trace(j.Spec, columns)
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +82,8 @@ func lineageAtPin(t *txn, j Job, tables []Table) (*Lineage, error) {
 	}
 	if holds {
 		both.Columns, both.Basis = j.Lineage.Columns, j.Lineage.Basis
+	} else if len(columns) > 0 {
+		both.Columns, both.Basis = now.Columns, basisOf(tables)
 	}
 	return &both, nil
 }
@@ -145,6 +148,18 @@ func (ls Lineages) Trace(ctx context.Context, spec Spec, tables []Table, columns
 			lineage.Basis, lineage.Unfinished = basisOf(tables), tr.unfinished()
 		}
 		return lineage, err
+	})
+}
+
+// NeedsPlan reports whether a residency rule would restrict all of a job's output, if it were pinned to these tables without a new plan.
+func (ls Lineages) NeedsPlan(ctx context.Context, j Job, tables []Table) (bool, error) {
+	return view(ctx, ls.l, func(t *txn) (bool, error) {
+		rules, err := readRules(t)
+		if err != nil || len(rules.ByTable) == 0 {
+			return false, err
+		}
+		j.Lineage, err = lineageAtPin(t, j, tables, nil)
+		return j.Lineage != nil && rules.OfOutput(j).All.Restricts(), err
 	})
 }
 

@@ -145,3 +145,18 @@ func TestAJobThatFailsBeforeItsPinGainsTheSourcesOfItsFinishedInputs(t *testing.
 	sources := ok(d.Fail(d.ctx, j.Attempt, j.Epoch, "Binder Error")).Lineage.Sources
 	d.same([]any{sources.All[0].Name, sources.Incomplete()}, "[people false]")
 }
+
+func TestAPinWithANewPlanTracesItsColumns(t *testing.T) {
+	f := setUp(t)
+	lineages, people := ledger.LineagesOf(f.Ledger), func() []ledger.Table { return []ledger.Table{ok(f.Table(f.ctx, "people"))} }
+	f.is(f.restrict("people", "n"), nil)
+	f.load("people", "a", file{name: "one"})
+	j := f.submitTraced(specOver("1", "", nil, "people"), sourceColumns{"last": nil, "count": nil}, people()...)
+	f.same(ok(lineages.NeedsPlan(f.ctx, j, people())), false)
+
+	ok(f.commit(ok(f.begin("people", "a", file{name: "two"})), []piece.Column{numbers[0], {Name: "tier", Type: "VARCHAR"}}))
+	f.same(ok(lineages.NeedsPlan(f.ctx, j, people())), true)
+	j = ok(lineages.Pin(f.ctx, j.Attempt, j.Epoch, people(), sourceColumns{"last": {{Table: "people", Column: "n"}}, "count": nil}))
+	regions := ok(f.residency().Rules(f.ctx)).OfOutput(j)
+	f.same([]bool{regions.Of("last").Restricts(), regions.Of("count").Restricts()}, []bool{true, false})
+}

@@ -1,7 +1,7 @@
 # M2244: A waiting write to a partitioned table fails, also when it is retried, if its restricted input gains a column
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -26,6 +26,14 @@ docs/scheduling.md says that a failed statement is mended by a repeat with `--re
 `lineageAtPin` in ledger/lineage.go drops the lineage's columns when `Basis` differs, so every column of the output counts as computed from all of the input.
 The driver then refuses the partition column, in run/driver/segments.go. A retry keeps the widened lineage, and does not trace the query again.
 
-## The proposed fix
+## The fix
 
-The driver plans the query on the pinned tables anyway, so record the columns' lineage from that plan when the basis has changed. At the least, trace the query again at a user's retry, and name that remedy in the error.
+If a rule would restrict the whole output only because the recorded lineage no longer holds, the driver plans the query on the tables that it is about to pin. The write that pins them traces that plan's columns (`traceAgain` in `driver/lineage.go`). A job that waits for such a job does the same.
+
+## What it cost
+
+One more read at the nearest voter before a waiting job is pinned, and one more plan in this case.
+
+## The test
+
+`TestAPinWithANewPlanTracesItsColumns` in `internal/ledger`. The script of M2244 in `check/bugs`, which shows the bug without the fix.

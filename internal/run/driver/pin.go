@@ -110,7 +110,11 @@ func (g *gate) look(ctx context.Context, from *ledger.Ledger) (pinned ledger.Job
 	if err := g.warnAtLast(ctx, from, tables, doubts...); err != nil {
 		return pinned, w, err
 	}
-	pinned, err = g.term.Ledger.Pin(ctx, g.record.Attempt, g.record.Epoch, tables, without...)
+	columns, err := traceAgain(ctx, from, g.term.Pool, g.record, tables)
+	if err != nil {
+		return pinned, w, err
+	}
+	pinned, err = ledger.LineagesOf(g.term.Ledger).Pin(ctx, g.record.Attempt, g.record.Epoch, tables, columns, without...)
 	return pinned, w, err
 }
 

@@ -4,17 +4,14 @@ import (
 	"context"
 
 	"braid/internal/ledger"
-	"braid/internal/plan"
+	"braid/internal/run/driver"
 )
 
 // lineageOf works out what a new job's output is computed from. The spec has its Tables, Inputs and Program.
 func lineageOf(ctx context.Context, from *ledger.Ledger, spec ledger.Spec, query prepared) (*ledger.Lineage, error) {
 	var columns map[string][]ledger.SourceColumn
 	if p := query.plan; p != nil && spec.Program == (ledger.Blob{}) {
-		columns = map[string][]ledger.SourceColumn{}
-		for i, c := range p.Columns {
-			columns[c.Name] = each(p.Lineage[i], func(o plan.Origin) ledger.SourceColumn { return ledger.SourceColumn(o) })
-		}
+		columns = driver.SourcesOf(p)
 	}
 	lineage, err := ledger.LineagesOf(from).Trace(ctx, spec, query.tables, columns)
 	return &lineage, err
