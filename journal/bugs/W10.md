@@ -1,7 +1,7 @@
 # W10: `--trust-newest` is ignored where no log is found, and the files are read as plain ones
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,15 @@ A table has `write.metadata.path`, so its folder holds only `data/`. It is attac
 
 Cause: service/attach.go keeps `TrustNewest` though `FormatAt` finds no format. Fix: refuse the flag there; and warn of plain Parquet that has Iceberg's field IDs.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W10_iceberg_table_with_its_metadata_elsewhere_is_read_as_plain_files.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`braid attach --trust-newest` is refused where the location would be read as plain files, also if it is attached already.
+Without the flag nothing shows that the folder is a table's: other writers give Parquet field IDs too. docs/files.md names that limit.
+
+## What it cost
+
+A command that gave the flag for plain files must leave it out. On a Delta table it is still accepted, since a UniForm folder is read by its Delta log, which gives the right rows.
+
+## The test
+
+`check/bugs/W10_iceberg_table_with_its_metadata_elsewhere_is_read_as_plain_files.py`.

@@ -1,7 +1,7 @@
 # W14: A filter skips a Delta file whose bound an old Spark wrote wrongly
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,6 +14,14 @@ Wrong answer by promise 1; plain use. But the log is at fault, and promise 40b h
 
 Cause: `icebergBound` and `deltaBound` in package lake trust these bounds, though the package means to widen any that writers round. Fix, which is cheap: widen Iceberg's upper bound by 999 µs if it is a whole millisecond; and widen by a minute a Delta bound from before 1973 that has an offset.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W14_old_sparks_bound_skips_a_delta_file.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`deltaBound` widens the bound of an instant from before 1973 by a minute. It does so whatever offset is written, since one of under a minute, such as Accra's, is written as `Z`.
+
+## What it cost
+
+A filter within a minute of such a bound reads one more file. Files that were listed before the upgrade keep their bounds until the table is detached and attached again.
+
+## The test
+
+`TestAnOldInstantsBoundAllowsForAnOffsetWithoutSeconds` in `internal/source/lake`, and the script in `check/bugs`.

@@ -1,7 +1,7 @@
 # W18: A filter skips an Iceberg file's last rows if its writer cut their bound to milliseconds
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,6 +14,14 @@ Wrong answer by promise 1; plain use. But the log is at fault, and promise 40b h
 
 Cause: `icebergBound` and `deltaBound` in package lake trust these bounds, though the package means to widen any that writers round. Fix, which is cheap: widen Iceberg's upper bound by 999 µs if it is a whole millisecond; and widen by a minute a Delta bound from before 1973 that has an offset.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W18_iceberg_bound_in_milliseconds_skips_the_last_rows.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`uncut` in `lake/iceberg.go` raises a timestamp's upper bound that is a whole millisecond to the end of that millisecond. That never reaches another second, so no file gains an hour or a day.
+
+## What it cost
+
+A filter within that millisecond reads one more file. Files that were listed before the upgrade keep their bounds until the table is detached and attached again.
+
+## The test
+
+`TestAnUpperBoundInWholeMillisecondsCoversThatMillisecond` in `internal/source/lake`, and the script in `check/bugs`.

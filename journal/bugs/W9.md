@@ -1,7 +1,7 @@
 # W9: An Iceberg table that was registered again gives its abandoned rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ A table is registered again from an earlier metadata file, and gets a commit. Jo
 
 Cause: `metadataIn` in lake/iceberg_metadata.go takes the highest number. It sees that another file was written later, but objects only if the table's UUID differs. Fix: also refuse if that file has a later `last-updated-ms`. R17 is in the same function.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W9_iceberg_table_registered_again_gives_abandoned_rows.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+If the file that was written last has a later `last-updated-ms` than the one with the highest number, and is not in that one's `metadata-log`, jobs wait and name both. Braid does not take the later one, since a slow writer's failed commit looks the same.
+
+## What it cost
+
+After such a failed commit, jobs wait until the next commit, or until its file is removed. A table that was registered again and has had no commit since shows nothing in its folder; only its catalog knows.
+
+## The test
+
+`TestALaterCommitWithALowerNumberIsNotPassedOver` in `internal/source/lake`, and the script in `check/bugs`.

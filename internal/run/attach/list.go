@@ -70,6 +70,9 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	l := &lister{desk: d, tell: tell, byUser: q.New != nil, contents: map[piece.ID]ledger.Fingerprint{}}
 	if at.Format != "" {
 		return l.listSnapshot(ctx, q, table, at)
+	} else if q.New != nil && q.New.TrustNewest { // as plain files, an Iceberg table's would give its deleted rows too
+		return Answer{}, refusal{fmt.Errorf("--trust-newest is for an Iceberg table, and %s has no Iceberg files in metadata/; "+
+			"attach a table that keeps them elsewhere through its REST catalog, or leave out the flag if these are plain files", at.Location)}
 	}
 	return l.listFiles(ctx, q, table, at)
 }

@@ -320,6 +320,9 @@ func deltaBound(raw json.RawMessage, typ string, outwards int64) (string, bool) 
 		if outwards > 0 || t.Unix() <= 0 { // before 1970, cutting may round either way
 			t = t.Add(time.Duration(outwards) * (time.Millisecond - time.Microsecond))
 		}
+		if typ == withZone && t.Year() <= 1972 { // until then some zones' offsets had seconds, which Spark 3 leaves out
+			t = t.Add(time.Duration(outwards) * time.Minute)
+		}
 		value, ok := instant(t, typ)
 		return value, parsed && ok
 	case strings.HasPrefix(typ, "DECIMAL"):

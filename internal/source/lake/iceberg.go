@@ -289,7 +289,7 @@ func (t *icebergTable) readStats(file *File, from iceberg.DataFile, constant map
 	nulls, lower, upper, sizes := from.NullValueCounts(), from.LowerBoundValues(), from.UpperBoundValues(), from.ColumnSizes()
 	for _, f := range t.schema.Fields {
 		low, hasLow := icebergBound(lower[f.ID], f.Type)
-		high, hasHigh := icebergBound(upper[f.ID], f.Type)
+		high, hasHigh := icebergBound(uncut(upper[f.ID], f.Type), f.Type)
 		switch count, counted := nulls[f.ID]; {
 		case constant[f.ID]:
 			file.boundByPartition(f)
@@ -380,6 +380,23 @@ func icebergValue(value any, typ string) (string, bool) {
 		return fmt.Sprint(v), !isTime
 	}
 	return "", false
+}
+
+// uncut raises a timestamp's upper bound in whole milliseconds to the end of that millisecond. A log that is made from
+// Delta's, as by UniForm, inherits bounds that were cut so.
+func uncut(upper []byte, typ string) []byte {
+	perMilli := int64(1e3)
+	if typ == "TIMESTAMP_NS" {
+		perMilli = 1e6
+	}
+	if len(upper) != 8 || !strings.HasPrefix(typ, "TIMESTAMP") {
+		return upper
+	}
+	n := int64(binary.LittleEndian.Uint64(upper))
+	if n%perMilli != 0 {
+		return upper
+	}
+	return binary.LittleEndian.AppendUint64(nil, uint64(max(n, n+perMilli-1))) // the sum may overflow
 }
 
 // icebergBound reads a bound in the spec's binary form. Its length shows whether it is from before its column was promoted.

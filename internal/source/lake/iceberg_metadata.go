@@ -26,6 +26,7 @@ const newestFormat = 3
 type icebergMetadata struct {
 	FormatVersion int    `json:"format-version"`
 	UUID          string `json:"table-uuid"`
+	Updated       int64  `json:"last-updated-ms"`
 	Location      string
 	Properties    map[string]string
 
@@ -38,6 +39,17 @@ type icebergMetadata struct {
 
 	SnapshotID *int64 `json:"current-snapshot-id"`
 	Snapshots  []icebergSnapshot
+
+	Earlier []earlierMetadata `json:"metadata-log"`
+}
+
+type earlierMetadata struct {
+	File string `json:"metadata-file"`
+}
+
+// follows reports whether a file is among those that led to this one. That holds even if the writers' clocks disagree.
+func (m *icebergMetadata) follows(name string) bool {
+	return slices.ContainsFunc(m.Earlier, func(e earlierMetadata) bool { return strings.HasSuffix(e.File, "/"+name) })
 }
 
 type icebergSnapshot struct {
@@ -188,11 +200,16 @@ func (r decoder) metadataIn(ctx context.Context, location string) (*icebergMetad
 	}
 	number := func(e origin.Entry) int { return metadataNumber(e.Name) }
 	slices.SortFunc(entries, func(a, b origin.Entry) int { return cmp.Compare(number(b), number(a)) })
-	highest, latest := entries[0], slices.MaxFunc(entries, func(a, b origin.Entry) int { return a.Written.Compare(b.Written) })
+	highest := entries[0]
+	// A store's times may be whole seconds, so a tie goes to another file than the highest.
+	latest := slices.MaxFunc(slices.Concat(entries[1:], entries[:1]), func(a, b origin.Entry) int { return a.Written.Compare(b.Written) })
+	rivalled := func(by origin.Entry) error {
+		return fmt.Errorf("either of %s and %s in %s may be the table's present state; remove the one that is not, or %s", highest.Name, by.Name, folder, byCatalog)
+	}
 	if i := slices.IndexFunc(entries[1:], func(e origin.Entry) bool {
 		return number(e) == number(highest) || (e.Name[0] == 'v') != (highest.Name[0] == 'v')
 	}); i >= 0 {
-		return nil, fmt.Errorf("either of %s and %s in %s may be the table's present state; remove the one that is not, or %s", highest.Name, entries[1+i].Name, folder, byCatalog)
+		return nil, rivalled(entries[1+i])
 	}
 	m, err := r.readMetadata(ctx, folder+"/"+highest.Name)
 	if err != nil {
@@ -203,6 +220,8 @@ func (r decoder) metadataIn(ctx context.Context, location string) (*icebergMetad
 			return nil, err
 		} else if other.UUID != m.UUID {
 			return nil, fmt.Errorf("%s %w: %s and %s are of different tables; remove the files of the one that was dropped, or %s", folder, origin.ErrRefused, highest.Name, latest.Name, byCatalog)
+		} else if other.Updated > m.Updated && highest.Name[0] != 'v' && !m.follows(latest.Name) { // as when a catalog was pointed back at an earlier file
+			return nil, rivalled(latest)
 		}
 	}
 	if home, err := nameOf(location, m.Location); err != nil || home != location {
