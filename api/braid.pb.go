@@ -5024,6 +5024,7 @@ type TextOptions struct {
 	Format        string                 `protobuf:"bytes,270,opt,name=format,proto3" json:"format,omitempty"`
 	Exclude       []string               `protobuf:"bytes,271,rep,name=exclude,proto3" json:"exclude,omitempty"`
 	Comment       string                 `protobuf:"bytes,272,opt,name=comment,proto3" json:"comment,omitempty"`
+	TrustRows     bool                   `protobuf:"varint,273,opt,name=trust_rows,json=trustRows,proto3" json:"trust_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5133,6 +5134,13 @@ func (x *TextOptions) GetComment() string {
 		return x.Comment
 	}
 	return ""
+}
+
+func (x *TextOptions) GetTrustRows() bool {
+	if x != nil {
+		return x.TrustRows
+	}
+	return false
 }
 
 type AttachResponse struct {
@@ -10405,7 +10413,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcf\x02\n" +
 	"\vTextOptions\x12\x1c\n" +
 	"\tdelimiter\x18\x01 \x01(\tR\tdelimiter\x12\x14\n" +
 	"\x05quote\x18\x02 \x01(\tR\x05quote\x12\x16\n" +
@@ -10417,7 +10425,9 @@ const file_braid_proto_rawDesc = "" +
 	"\fdate_formats\x18\b \x03(\tR\vdateFormats\x12\x17\n" +
 	"\x06format\x18\x8e\x02 \x01(\tR\x06format\x12\x19\n" +
 	"\aexclude\x18\x8f\x02 \x03(\tR\aexclude\x12\x19\n" +
-	"\acomment\x18\x90\x02 \x01(\tR\acomment\"\xa0\x01\n" +
+	"\acomment\x18\x90\x02 \x01(\tR\acomment\x12\x1e\n" +
+	"\n" +
+	"trust_rows\x18\x91\x02 \x01(\bR\ttrustRows\"\xa0\x01\n" +
 	"\x0eAttachResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x03R\x06ticket\x12\x14\n" +
 	"\x05doing\x18\x02 \x01(\tR\x05doing\x12\x1a\n" +

@@ -65,6 +65,11 @@ func (c clerk) schemaOfAvro(path string) (Schema, error) {
 	}
 	defer scan.Close()
 	columns, err := c.describe(noRows(scan.Columns)) // which spells the types as the ledger has them
+	if first, err := scan.source.Open(nil)(); err != nil {
+		return Schema{}, err
+	} else if first == nil {
+		columns = untyped(columns)
+	}
 	return Schema{Path: path, Format: fileformat.Avro, Columns: columns}, cmp.Or(err, refuseNamesakes(path, columns))
 }
 

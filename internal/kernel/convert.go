@@ -105,14 +105,20 @@ func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
 		return nil, err
 	}
 	var paths []string
+	var sources []Source
 	for _, source := range v.Sources {
 		format, err := formatOf(source.Path, v.Text)
-		if paths = append(paths, source.Path); format == fileformat.Parquet {
+		if format == fileformat.Parquet {
 			err = v.checkParquet(source.Path)
 		}
-		if err != nil {
+		if err == nil {
+			paths, sources = append(paths, source.Path), append(sources, source)
+		} else if err != errNoRows {
 			return nil, blame([]string{source.Path}, err, nil)
 		}
+	}
+	if len(sources) == 0 {
+		return nil, nil
 	}
 	// A split may lack a column, and so one without values is left out. A folder's stays, so that the rows are compared with it.
 	kept := slices.DeleteFunc(slices.Clone(v.Columns), func(c piece.Column) bool {
@@ -122,7 +128,7 @@ func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
 		kept = v.Columns
 	}
 	dir := filepath.Join(v.Dir, "splits")
-	splits, tap, err := v.writeSplits(v.Sources, kept, dir)
+	splits, tap, err := v.writeSplits(sources, kept, dir)
 	if err != nil {
 		return nil, blame(paths, err, func(path string) error {
 			_, _, err := v.writeSplits([]Source{{Path: path}}, kept, dir)

@@ -47,6 +47,9 @@ type Schema struct {
 	Empty []string
 	// Unended says that the file may have been cut inside its last value.
 	Unended bool
+	Head    textfile.Head
+	// RangeIndex names a column that pandas has left out of a Parquet file's rows.
+	RangeIndex string
 }
 
 // An inspection asks a child what some files hold.
@@ -137,7 +140,7 @@ func (f *Findings) Add(more *Findings) {
 		f.Shapes, f.known = map[fileformat.Format]*textfile.Shape{fileformat.CSV: {}, fileformat.JSON: {}}, map[piece.ID]int{}
 	}
 	for _, schema := range more.Schemas { // each JSON file may have its keys in an order of its own
-		id := piece.Name(schema.Format, schema.Columns, schema.Unended)
+		id := piece.Name(schema.Format, schema.Columns, schema.Unended, schema.Head, schema.RangeIndex)
 		if i, known := f.known[id]; known {
 			f.Schemas[i].Empty = slices.DeleteFunc(f.Schemas[i].Empty, func(name string) bool { return !slices.Contains(schema.Empty, name) })
 		} else if len(schema.Columns) > 0 {
@@ -188,7 +191,7 @@ func (c clerk) inspect(lot *inspection) (*Findings, error) {
 		if err != nil {
 			return nil, errorf(Input, "%v", err)
 		}
-		schema := Schema{Path: path, Format: format, Unended: format == fileformat.CSV && textfile.IsUnended(path)}
+		schema := Schema{Path: path, Format: format, Unended: format == fileformat.CSV && textfile.IsUnended(path), Head: shape.Head()}
 		for _, field := range shape.Fields {
 			schema.Columns = append(schema.Columns, piece.Column{Name: field.Name})
 		}
@@ -209,6 +212,14 @@ func (c clerk) schemaOf(path string, format fileformat.Format) (_ Schema, err er
 	if err := cmp.Or(err, refuseNamesakes(path, schema.Stored)); err != nil {
 		return schema, err
 	}
+	if hasRows, err := c.hasRows(path); !hasRows {
+		schema.Columns = untyped(schema.Stored)
+		return schema, err
+	}
+	notes, err := notesOf(c.db, literally([]string{path})[0])
+	if schema.RangeIndex = notes.rangeIndex(); err != nil {
+		return schema, err
+	}
 	empty, err := c.db.Script("SELECT path_in_schema FROM parquet_metadata(" + sqltext.List(literally([]string{path})) +
 		") GROUP BY ALL HAVING bool_and(stats_null_count IS NOT DISTINCT FROM row_group_num_rows) ORDER BY ALL")
 	if schema.Empty = slices.Concat(empty...); err != nil {
@@ -216,6 +227,20 @@ func (c clerk) schemaOf(path string, format fileformat.Format) (_ Schema, err er
 	}
 	schema.Columns, err = c.withInstants(path, schema.Stored, footer)
 	return schema, err
+}
+
+func (c clerk) hasRows(parquet string) (bool, error) {
+	rows, err := c.db.Texts("SELECT 1 " + ownRows(parquet) + " LIMIT 1")
+	return len(rows) > 0, err
+}
+
+// untyped is for the columns of a file without rows. Its types say nothing: pandas calls every empty column a DOUBLE.
+func untyped(columns []piece.Column) []piece.Column {
+	columns = slices.Clone(columns)
+	for i := range columns {
+		columns[i].Type = textfile.NoType
+	}
+	return columns
 }
 
 func (c clerk) infer(all *inference) (_ *Inference, err error) {
@@ -247,15 +272,16 @@ func (c clerk) infer(all *inference) (_ *Inference, err error) {
 	return &result, nil
 }
 
-// widenFloats makes a DOUBLE of a column that is FLOAT in only some of the files. DuckDB unites FLOAT and BIGINT as FLOAT.
+// widenFloats makes a DOUBLE of a column, or a part of one, that is FLOAT in only some of the files. DuckDB unites FLOAT and BIGINT as FLOAT.
 func widenFloats(united []piece.Column, found [][]piece.Column) {
-	for i, c := range united {
-		differs := func(own []piece.Column) bool {
-			j := find(own, c.Name)
-			return j >= 0 && own[j].Type != c.Type && own[j].Type != textfile.NoType
-		}
-		if c.Type == "FLOAT" && slices.ContainsFunc(found, differs) {
-			united[i].Type = "DOUBLE"
+	for _, own := range slices.Concat(found...) {
+		if i := find(united, own.Name); i >= 0 {
+			united[i].Type = sqltext.WithPaired(united[i].Type, own.Type, func(all, its string) string {
+				if all == "FLOAT" && its != all && its != textfile.NoType {
+					return "DOUBLE"
+				}
+				return all
+			})
 		}
 	}
 }

@@ -39,6 +39,8 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 	var split Converted
 	if err = v.checkParquet(path); err == nil && v.respelled[path] != nil {
 		return []Converted{{Respelled: true}}, nil
+	} else if err == errNoRows {
+		return []Converted{{}}, nil
 	} else if err == nil {
 		split, err = c.measure(path, v.Columns, v.fixed)
 	}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -16,6 +17,9 @@ import (
 
 var integerType = regexp.MustCompile(`^U?((TINY|SMALL|BIG|HUGE)INT|INTEGER)$`)
 
+// errNoRows is checkParquet's answer for a sound file without rows. That is passed over, since its types need not fit the table's.
+var errNoRows = errors.New("the file has no rows")
+
 // checkParquet refuses a file with a damaged page, or with a value that would change: by the cast to its column's type, or
 // because its folder gives the column another. It decodes only columns that are in doubt, and so mostly nothing.
 func (v converter) checkParquet(path string) error {
@@ -27,6 +31,9 @@ func (v converter) checkParquet(path string) error {
 		return errorf(Input, "%s: %v", path, err)
 	} else if err != nil {
 		return err
+	}
+	if hasRows, err := v.hasRows(path); !hasRows {
+		return cmp.Or(err, errNoRows)
 	}
 	stored, err := v.checkStoredTypes(path)
 	if err := cmp.Or(err, v.checkNotes(path)); err != nil {

@@ -106,6 +106,20 @@ func (n notes) units() map[string]string {
 	return units
 }
 
+// rangeIndex names an index of evenly spaced integers, which pandas keeps only in its note. One without a name merely counts the rows.
+func (n notes) rangeIndex() string {
+	var pandas struct {
+		Index []struct{ Kind, Name any } `json:"index_columns"`
+	}
+	_ = json.Unmarshal([]byte(n[pandasNote]), &pandas) // an index that is stored as a column is a string here
+	for _, index := range pandas.Index {
+		if index.Kind == "range" && index.Name != nil {
+			return fmt.Sprint(index.Name)
+		}
+	}
+	return ""
+}
+
 // sparkIntervalIn searches a type as Spark writes it in JSON: a name, or an object for a struct, a field, an array or a map.
 func sparkIntervalIn(typ any) string {
 	var within []any

@@ -10,7 +10,12 @@ Status: open
 
 ## What has been done
 
-No fix has been tried yet. What is left is valid CSV. A load could still refuse a file without a final line break until a flag says that its writer omits it. No rule can see a cut at a row's end.
+It is mended where there is evidence. A load refuses such a file if most of the command's plain CSV files, loaded or not, end with a line break (`refuseCut` in `load/doubts.go`,
+and `TestAFileThatAloneLacksItsLastLineBreakIsRefused`). That covers a nightly folder.
+
+It stays open for a file that is loaded alone or attached. The cut file is, byte for byte, the whole file of a writer that omits the last break, as RFC 4180 allows.
+So no rule can refuse the one and accept the other. Refusing both would stop every such writer's sound nights, and would still miss a cut at a row's end.
+Only the writer can close this, by renaming a file once it is whole, or by compressing it.
 
 ## The test
 

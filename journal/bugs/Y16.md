@@ -1,7 +1,7 @@
 # Y16: A title row gets advice that makes the header a row
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ every column becomes text, and `max(kg)` is `kg`. Into a table that has a column
 Cause: `repeatsHeader` in `internal/textfile/csv.go` knows only the first line's fields.
 Fix: also compare rows with the given names; and speak of a title when the first line has one field filled.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y16_title_row_makes_the_header_a_row.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A header with only its first field filled, above a row of words, is refused as a title. So is any row of words of which most are their columns' names, given or written (`textfile/csv_doubts.go`). That also finds a second header in which one name has changed. [The design](../doubtful-files.md) has the options.
+
+## What it cost
+
+A true row of that kind needs `--trust-rows`.
+
+## The test
+
+`TestALineThatLooksLikeNoRowIsRefusedUntilItIsTrusted` in `internal/run/load`, and the script in `check/bugs`.

@@ -1,7 +1,7 @@
 # Y21: An EBCDIC file loads as no rows
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -10,6 +10,14 @@ The tester of a data engineer's nights found it at `571efa79`. This is that repo
 Wrong answer; promise 40a. `--encoding ibm037` is accepted. The whole file becomes its header: "loaded 0 rows", with a column for each value, and only the notice of a missing line break.
 Cause: `next` in `internal/textfile/lines.go` looks for line ends before it decodes. Fix: decode first, or refuse an encoding whose line feed is not byte 10.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y21_ebcdic_file_loads_as_no_rows.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`--encoding` refuses an encoding whose line feed is not byte 10, and names `iconv`. Mainframes also end lines with NEL or not at all, so decoding first would have mended only some files.
+
+## What it cost
+
+Nothing: no such file ever gave its rows.
+
+## The test
+
+`TestEBCDICIsRefusedByName` in `internal/run/load`, and the script in `check/bugs`.

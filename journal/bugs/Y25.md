@@ -1,7 +1,7 @@
 # Y25: `--date-format %Y%m%d` is ignored
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,6 +11,15 @@ Wrong answer; promise 1. The flag is accepted, the columns are `BIGINT`, and `ca
 The flag also does nothing, in silence, once an earlier load has made the column text.
 Cause: `refine` in `internal/textfile/shape.go` tries formats only on text and dates. Fix: try them on integers too, and say so if a format matched no column.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y25_date_format_of_digits_is_ignored.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Formats are tried on integers too, in CSV and JSON. A column is of dates if all its values are.
+The load is refused if only some values of a new column match, if a column of dates is text or a number in the table, or if no column could hold a date (`refuseIdleDateFormat` in `load/doubts.go`).
+
+## What it cost
+
+A table that got `BIGINT` under that flag now needs `--type COLUMN=BIGINT`, or a new load. So does a column of ids that all look like dates.
+
+## The test
+
+`TestADateFormatIsHeededOrRefused` in `internal/run/load`, and the script in `check/bugs`.

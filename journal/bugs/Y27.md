@@ -1,7 +1,7 @@
 # Y27: Ditto marks join the rows of a `.tsv`
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,6 +11,14 @@ Wrong answer; promise 40a. Two rows have a lone `"` in one column. They become o
 That is right by RFC 4180, and DuckDB does the same, but most writers of TSV do not quote.
 Cause: `unquote` in `internal/textfile/csv.go`. Fix: unless `--quote` is given, refuse a field over several lines of which each has exactly a row's number of delimiters.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y27_ditto_marks_join_rows_of_a_tsv.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Unless `--quote` is given, a quoted field is refused if each of its lines would be a whole row. Where the delimiter is a comma, a semicolon or a space, both quotes must also stand alone, since an address has a comma on each line (`joinsRows` in `textfile/csv_doubts.go`). [The design](../doubtful-files.md) has the options.
+
+## What it cost
+
+A field that really holds such lines needs `--quote '"'`. In a file of commas, `"Big pipes` and a later `pipe 5"` still join their rows, as RFC 4180 says.
+
+## The test
+
+`TestALineThatLooksLikeNoRowIsRefusedUntilItIsTrusted` in `internal/run/load`, and the script in `check/bugs`.

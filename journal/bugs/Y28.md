@@ -1,7 +1,7 @@
 # Y28: A Parquet file without rows retypes the table, or is refused
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ Wrong answer; "A file without rows is never refused". pandas types a frame of em
 Cause: `inspect` in `internal/kernel/infer.go` takes a Parquet file's types whether or not it has rows.
 Fix: give such a file's columns the open type, as those of a CSV file with only a header get.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y28_parquet_without_rows_retypes_the_table.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A Parquet or Avro file without rows gives its columns the open type, as a CSV header does. Its pages are checked, and it is then left out of the conversion, so its types need not be castable.
+
+## What it cost
+
+An empty file no longer declares a new table's types. `--type` does.
+
+## The test
+
+`TestOneLoadUnitesTypesWithoutChangingAValue` and the seeded `TestTheSameFilesGiveTheSameTableInOneLoadOrSeveral` in `internal/run/load`, and the script in `check/bugs`.

@@ -1,7 +1,7 @@
 # Y35: `--null` is advised for JSON lines, and does nothing
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -11,6 +11,15 @@ Other promise; 17d. `"kg": "NA"` is refused with "name the text for a missing va
 Cause: `checkNumber` in `internal/textfile/target.go` gives one remedy for both formats. Fix: apply the flag to JSON's strings, or refuse it there.
 Other messages that miss the cause: a `sep=;` line or two rows of header ("column 2 has no name"); a line of spaces, or a final Ctrl-Z ("name another --delimiter"); gzip or Parquet named `.csv` ("add --encoding utf-16le").
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y35_null_is_advised_for_json_and_does_nothing.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+The advice says that `--null` is for CSV. A load or a first attach is refused if `--null`, `--columns` or `--date-format` applies to none of its files (`RefuseIdleFlags` in `load/doubts.go`).
+Applying `--null` to JSON was rejected, since that would change the values of a folder of both formats that loads today.
+
+## What it cost
+
+Such a command must leave out the flag. Flags that only describe how CSV is written, such as `--delimiter`, are still accepted beside Parquet, where they can cause no wrong value.
+
+## The test
+
+`TestAFlagThatAppliesToNoFileIsRefused` in `internal/run/load`, and the script in `check/bugs`.

@@ -1,7 +1,7 @@
 # Y5: `--header --columns` swaps columns whose order has changed
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ has `dest,origin` for `origin,dest`, and its values change places in silence.
 Cause: `readHeader` in `internal/textfile/csv.go` only counts the fields.
 Fix: refuse a header that has one of the given names in another place, or match those by name.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y5_replaced_header_swaps_columns.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A header that has one of the given names in another place is refused (`doubtHeader` in `textfile/csv_doubts.go`). So are two files of one load whose own headers have a name in different places (`refuseDoubts` in `load/doubts.go`). [The design](../doubtful-files.md) has the options.
+
+## What it cost
+
+A deliberate swap needs `--trust-rows`.
+
+## The test
+
+`TestALineThatLooksLikeNoRowIsRefusedUntilItIsTrusted` in `internal/run/load`, and the script in `check/bugs`.

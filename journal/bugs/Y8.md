@@ -1,7 +1,7 @@
 # Y8: A pandas index becomes NULL on some nights
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,15 @@ the load prints only its usual line for a missing column. Plain DuckDB misses th
 Cause: `internal/kernel/stored_types.go` reads Arrow's note, but not `index_columns` in that of pandas.
 Fix: refuse a file with a named range index, or make the column from its start and step.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y8_pandas_index_becomes_null.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A Parquet file whose pandas note has a named range index is refused, unless the file or its folder has a column of that name. The message names `to_parquet(index=True)`.
+Making the column from the range was rejected: the note survives when pyarrow sorts, filters or divides the rows, and the numbers would then go to the wrong ones.
+
+## What it cost
+
+Such a writer must be changed, or add `--trust-rows` to do without the column.
+
+## The test
+
+`TestALineThatLooksLikeNoRowIsRefusedUntilItIsTrusted` in `internal/run/load`, and the script in `check/bugs`.

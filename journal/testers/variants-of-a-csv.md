@@ -13,3 +13,5 @@ Those changes do not touch the parser, and none of what follows has been traced 
 
 The last six are leads for wrong answers. A row of totals, a row of units and a row of bare separators each load as a row.
 Numbers with thousands separators or decimal commas stay text, and a space after each separator stays in the values.
+
+[Files that are in doubt](../doubtful-files.md) says what became of them.

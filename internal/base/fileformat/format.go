@@ -94,16 +94,22 @@ func unknown(path string) error {
 		path, Flags)
 }
 
+// Stated gives the format that a file's name and the value of --format give it. It is empty if only the file's first bytes can tell.
+func Stated(path, flag string) Format {
+	named := ByName(path)
+	if named != "" && !named.IsText() {
+		return named
+	}
+	return cmp.Or(byFlag[flag], named)
+}
+
 // Of gives the format of a regular file, given the value of --format. That flag does not apply to a file whose name or
 // signature shows a binary format, so text may lie beside Parquet.
 func Of(path, flag string) (Format, error) {
-	named := ByName(path)
 	if err := cmp.Or(CheckFlag(flag), CheckName(path, flag)); err != nil {
 		return "", err
-	} else if named != "" && !named.IsText() {
-		return named, nil
 	} else if filepath.Ext(path) != "" {
-		return cmp.Or(byFlag[flag], named), nil
+		return Stated(path, flag), nil
 	}
 	start, err := firstBytes(path)
 	switch format := cmp.Or(bySignature[string(start)], byFlag[flag]); {

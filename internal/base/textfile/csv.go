@@ -18,6 +18,7 @@ const usualDelimiters = ",\t;|"
 // A csvFile is read as RFC 4180 has it. Its first line fixes the delimiter and the number of fields.
 type csvFile struct {
 	*lines
+	doubts
 	options       Options
 	otherEnd      byte  // CR or LF, whichever does not end this file's lines
 	first         int64 // the line of the header, or else of the first row
@@ -33,6 +34,7 @@ type csvFile struct {
 	pending []byte // the first line, if it is a row
 
 	// These are of the row last read.
+	rows   int64    // its number, from 1
 	began  int64    // its first line
 	fields [][]byte // nil for NULL
 	text   []byte   // the fields without their quotes, if any has them
@@ -107,7 +109,9 @@ func (f *csvFile) readHeader(line []byte, o Options) error {
 		return err
 	}
 	f.header, f.nulls, f.hashHeader = sorted(f.fields), o.Nulls, bytes.HasPrefix(f.fields[0], []byte("#"))
-	if len(o.Columns) > 0 {
+	if err := f.doubtHeader(); err != nil {
+		return err
+	} else if len(o.Columns) > 0 {
 		return f.checkCount()
 	}
 	if i := bytes.IndexAny(line, usualDelimiters); i >= 0 && len(f.fields) == 1 && line[0] != f.quote {
@@ -116,8 +120,8 @@ func (f *csvFile) readHeader(line []byte, o Options) error {
 	for _, field := range f.fields {
 		name := string(trim(field))
 		f.names = append(f.names, name)
-		switch k := kindOf(field); {
-		case !o.Header && (k&^(text|blank) != 0 || isNumber(trim(field))):
+		switch {
+		case !o.Header && isValue(field):
 			return f.errorAt(f.first, "%q looks like a value and not a column's name; if the file has no header line, name its columns with --columns NAME,NAME,...; if this is one, add --header%s", name, f.orComment())
 		case o.Quote == "" && len(name) > 2 && name[0] == '\'' && name[len(name)-1] == '\'':
 			return f.errorAt(f.first, `the name %s is in single quotes; say what encloses a field, with --quote "'" or --quote '"'`, name)
@@ -149,10 +153,14 @@ func sorted(fields [][]byte) (names []string) {
 func (f *csvFile) read() (err error) {
 	line := f.pending
 	if f.pending = nil; line == nil {
-		if line, err = f.nextLine(); err != nil {
+		if line, err = f.nextLine(); err == io.EOF {
+			return cmp.Or(f.doubtEnd(), err)
+		} else if err != nil {
 			return err
 		}
 	}
+	f.rows++
+	isBare := len(f.names) > 1 && len(withoutEnd(line)) == (len(f.names)-1)*len(f.delimiter)
 	if err := f.split(line); err != nil {
 		return err
 	}
@@ -167,13 +175,16 @@ func (f *csvFile) read() (err error) {
 			return f.errorAt(f.first, "it has %q where --columns has that name, and no number or date, so it seems to be a header; add --header or, if it is a row, give that column another name", name)
 		}
 	}
-	return f.checkCount()
+	if err := f.checkCount(); err != nil || f.options.TrustRows {
+		return err
+	}
+	return f.doubtRow(isBare && f.number == f.began)
 }
 
 // ownName finds a field that is its column's name, in a row of nothing but text. That is a header of which --columns renames the rest.
 func (f *csvFile) ownName() (name string) {
 	for i, field := range f.fields[:min(len(f.fields), len(f.names))] {
-		if kindOf(field)&^(text|blank) != 0 || isNumber(trim(field)) {
+		if isValue(field) {
 			return ""
 		} else if strings.EqualFold(string(trim(field)), f.names[i]) {
 			name = f.names[i]
@@ -218,6 +229,7 @@ func (f *csvFile) split(line []byte) (err error) {
 			if line, err = f.unquote(line[1:]); err != nil {
 				return err
 			}
+			f.noteEscapes(f.text[start:])
 		}
 		var bare []byte
 		if bare, line, more = bytes.Cut(line, f.delimiter); !more {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/ncruces/go-strftime"
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/ianaindex"
 )
@@ -52,6 +53,8 @@ type Options struct {
 	Exclude []string `cbor:"271,keyasint,omitempty" json:",omitempty"`
 	// Comment begins the lines of a CSV file that are passed over.
 	Comment string `cbor:"272,keyasint,omitempty" json:",omitempty"`
+	// TrustRows accepts files that are valid, but look as if they were meant otherwise. It changes no file's rows, and so String leaves it out.
+	TrustRows bool `cbor:"273,keyasint,omitempty" json:",omitempty"`
 }
 
 // Excludes reports whether the name of one file or folder matches a pattern of Exclude.
@@ -162,6 +165,8 @@ func (o Options) charset() (string, encoding.Encoding, error) {
 		}
 		if usual, err := ianaindex.MIME.Name(found); err == nil && usual == "UTF-8" {
 			return "utf-8", nil, nil
+		} else if single, ok := found.(*charmap.Charmap); ok && single.DecodeByte('\n') != '\n' { // lines are found before they are decoded
+			return strings.ToLower(usual), nil, fmt.Errorf("--encoding %q is a form of EBCDIC, which braid does not read; convert the files to UTF-8, as with iconv", o.Encoding)
 		} else if err == nil {
 			return strings.ToLower(usual), found, nil
 		}

@@ -40,7 +40,10 @@ type Shape struct {
 	Fields []*Shape // of objects, in the order in which they first appear
 	Values *Shape   // of objects that are a MAP, which then have no fields
 	Items  *Shape   // of lists
+	// Formatted says that a format of the user's has made a date of some value.
+	Formatted bool
 
+	head   Head // of one CSV file
 	seen   int
 	byName map[string]*Shape // in lower case
 }
@@ -83,27 +86,69 @@ func (s *Shape) inferCSV(l *lines, options Options, extent Extent) error {
 	for _, name := range f.names {
 		s.field(name)
 	}
-	for rows := int64(0); extent.covers(rows); rows++ {
-		if err := f.read(); err != nil {
-			return err
+	for _, name := range f.written[:min(len(f.written), len(options.Columns))] {
+		s.head.Replaced = append(s.head.Replaced, strings.ToLower(name))
+	}
+	var firstRow int64
+	var captions []*Shape // the columns that have text in a first row of only words, which counts last
+	for extent.covers(f.rows) {
+		if err = f.read(); err != nil {
+			break
 		}
+		isWords := f.rows == 1 && len(f.fields) > 1 && !slices.ContainsFunc(f.fields, isValue)
 		for i, field := range f.fields {
-			if column := s.Fields[i]; field != nil && column.Kinds&text == 0 {
-				column.add(dateFormats(options.DateFormats).refine(kindOf(field), field), fileformat.CSV)
+			column := s.Fields[i]
+			if field == nil || column.Kinds&text != 0 {
+				continue
+			}
+			if k := column.refine(options.DateFormats, kindOf(field), field); isWords && k == text {
+				captions, firstRow = append(captions, column), f.began
+			} else {
+				column.add(k, fileformat.CSV)
 			}
 		}
 	}
-	return nil
+	for _, column := range captions {
+		if column.seen > 1 && column.Kinds.scalarType(fileformat.CSV) != "VARCHAR" && column.Kinds&(numbers|moments) != 0 {
+			s.head.Captioned, s.head.Line = append(s.head.Captioned, column.Name), firstRow
+		}
+		column.Kinds |= text
+	}
+	return err
 }
 
-// refine gives text that is in one of the formats the kind of its date.
+// A Head is what the first lines of a CSV file show, for comparing with the table and with other files.
+type Head struct {
+	// Replaced has the header's own names in lower case, if --columns replaces them.
+	Replaced []string
+	// Captioned names the columns that have numbers or dates below a first row of nothing but words, such as units. Line is that row's.
+	Captioned []string
+	Line      int64
+}
+
+// Head is empty unless Infer has given this shape for a CSV file.
+func (s *Shape) Head() Head { return s.head }
+
+func (s *Shape) refine(formats dateFormats, k kind, b []byte) kind {
+	refined := formats.refine(k, b)
+	s.Formatted = s.Formatted || refined != k
+	return refined
+}
+
+// refine gives a value that is in one of the formats the kind of its date.
 func (formats dateFormats) refine(k kind, b []byte) kind {
-	if k&(text|moments) != 0 {
-		if iso, ok := formats.toISO(trim(b)); ok {
-			return kindOfString(iso)
-		}
+	if len(formats) == 0 || k&(text|moments|integer) == 0 {
+		return k
 	}
-	return k
+	switch iso, ok := formats.toISO(trim(b)); {
+	case !ok:
+		return k
+	case k != integer:
+		return kindOfString(iso)
+	case kindOfString(iso) == date:
+		return digitDate
+	}
+	return digitTime
 }
 
 func (s *Shape) inferJSON(l *lines, options Options, extent Extent) error {
@@ -173,7 +218,7 @@ func (f jsonShaper) value(s *Shape, depth int) error {
 	}
 	b, err := f.scalar()
 	if err == nil && next != 'n' && (next != '"' || s.Kinds&text == 0) {
-		s.add(f.formats.kindOfJSON(next, b), fileformat.JSON)
+		s.add(s.refine(f.formats, dateFormats(nil).kindOfJSON(next, b), b), fileformat.JSON)
 	}
 	return err
 }
@@ -189,7 +234,7 @@ func (formats dateFormats) kindOfJSON(token jsontext.Kind, b []byte) kind {
 		return formats.refine(kindOfString(b), b)
 	case '0':
 		if n, ok := parseNumber(b); ok && n.kind() != text {
-			return n.kind()
+			return formats.refine(n.kind(), b)
 		}
 		return realNumber // if it is too long for any type, it is refused later, unless the user names one
 	}
@@ -242,7 +287,7 @@ func (s *Shape) Merge(rows *Shape) {
 }
 
 func (s *Shape) merge(other *Shape) {
-	s.Kinds |= other.Kinds
+	s.Kinds, s.Formatted = s.Kinds|other.Kinds, s.Formatted || other.Formatted
 	if s.Merge(other); other.Values != nil {
 		s.toMap().merge(other.Values)
 	} else if s.Values != nil || len(s.Fields) > mostFields {
@@ -282,19 +327,41 @@ func (s *Shape) sqlType(format fileformat.Format) string {
 	return "STRUCT(" + strings.Join(fields, ", ") + ")"
 }
 
-// Cuts reports whether some of the values have digits beyond the microsecond, in a place where a type is Zoned.
-func (s *Shape) Cuts(spelled string) bool {
+// anywhere reports whether a test holds for the values in some place of a type, and the part of the type that is there.
+func (s *Shape) anywhere(spelled string, test func(*Shape, string) bool) bool {
 	if s == nil {
 		return false
 	}
 	if element, ok := sqltext.Element(spelled); ok {
-		return s.Items.Cuts(element)
+		return s.Items.anywhere(element, test)
 	}
 	if _, value, ok := sqltext.MapOf(spelled); ok {
-		return s.Values.Cuts(value) || slices.ContainsFunc(s.Fields, func(field *Shape) bool { return field.Cuts(value) })
+		return s.Values.anywhere(value, test) || slices.ContainsFunc(s.Fields, func(field *Shape) bool { return field.anywhere(value, test) })
 	}
-	return spelled == Zoned && s.Kinds&nanos != 0 ||
-		slices.ContainsFunc(sqltext.Fields(spelled), func(f sqltext.Field) bool { return s.Field(f.Name).Cuts(f.Type) })
+	return test(s, spelled) ||
+		slices.ContainsFunc(sqltext.Fields(spelled), func(f sqltext.Field) bool { return s.Field(f.Name).anywhere(f.Type, test) })
+}
+
+// Cuts reports whether some of the values have digits beyond the microsecond, in a place where a type is Zoned.
+func (s *Shape) Cuts(spelled string) bool {
+	return s.anywhere(spelled, func(s *Shape, part string) bool { return part == Zoned && s.Kinds&nanos != 0 })
+}
+
+// UnreadDates reports whether some, and whether all, of the values in one place are dates by the user's formats, though the type there is none for dates.
+func (s *Shape) UnreadDates(spelled string) (some, all bool) {
+	isUnread := func(s *Shape, part string) bool { return s.Formatted && !MayHoldDates(part) }
+	return s.anywhere(spelled, isUnread), s.anywhere(spelled, func(s *Shape, part string) bool {
+		return isUnread(s, part) && MayHoldDates(s.Kinds.scalarType(fileformat.CSV))
+	})
+}
+
+// MayHoldDates reports whether a type has a place for a date or a timestamp, or one whose type is still open.
+func MayHoldDates(spelled string) bool {
+	return isMoment(spelled) || spelled == NoType || sqltext.AnyInner(spelled, MayHoldDates)
+}
+
+func isMoment(spelled string) bool {
+	return dateFamily <= scalars[spelled].family && scalars[spelled].family <= zonedFamily
 }
 
 // IsBlank reports whether the values are all empty strings or spaces, which are text in a text column and NULL in any other.
@@ -316,9 +383,11 @@ var narrowest = []struct {
 	holds kind
 	name  string
 }{
-	{0, NoType}, {boolean, "BOOLEAN"}, {integer, "BIGINT"}, {integer | hugeInteger, "HUGEINT"}, {numbers, "DOUBLE"},
-	{date, "DATE"}, {date | timestamp, "TIMESTAMP"}, {moments &^ zoned, "TIMESTAMP_NS"},
-	{moments, Zoned}, {clock, "TIME"}, {uuid, "UUID"},
+	{0, NoType}, {boolean, "BOOLEAN"},
+	{date | digitDate, "DATE"}, {date | timestamp | digitDate | digitTime, "TIMESTAMP"},
+	{moments&^zoned | digitDate | digitTime, "TIMESTAMP_NS"}, {moments | digitDate | digitTime, Zoned},
+	{integers, "BIGINT"}, {integers | hugeInteger, "HUGEINT"}, {numbers, "DOUBLE"},
+	{clock, "TIME"}, {uuid, "UUID"},
 	{moments | clock | uuid | text, "VARCHAR"},
 }
 

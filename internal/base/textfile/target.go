@@ -184,7 +184,7 @@ func (t *target) checkNumber(value []byte) ([]byte, error) {
 	n, ok := parseNumber(value)
 	switch {
 	case !ok && (t.family == exactFamily || !isNotFinite(value)):
-		return nil, t.misfit(value, t.orText("correct the file, or name the text for a missing value with --null"))
+		return nil, t.misfit(value, t.orText("correct the file or, in CSV, name the text for a missing value with --null"))
 	case !ok:
 	case n.isCode && !t.column.Declared:
 		return nil, t.misfit(value, t.orText("its leading zero or plus sign would be lost; allow that with "+t.declare()))

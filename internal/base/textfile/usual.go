@@ -15,8 +15,7 @@ var parsers = map[string]parser{
 
 // Parses reports whether Rows may give the column's values as bits.
 func (c Column) Parses(options Options) bool {
-	isMoment := dateFamily <= scalars[c.Type].family && scalars[c.Type].family <= zonedFamily
-	return parsers[c.Type] != nil && !c.InFolder && !(isMoment && len(options.DateFormats) > 0)
+	return parsers[c.Type] != nil && !c.InFolder && !(isMoment(c.Type) && len(options.DateFormats) > 0)
 }
 
 // wholePart reads a sign and digits, and gives how many digits there were. That is 0 after a leading zero.

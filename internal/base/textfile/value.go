@@ -29,9 +29,13 @@ const (
 	text
 	object
 	list
+	// These are integers that a format of the user's reads as dates, such as 20270131. Among other numbers they are numbers.
+	digitDate
+	digitTime
 
-	numbers = integer | hugeInteger | realNumber
-	moments = date | timestamp | nanos | zoned
+	integers = integer | digitDate | digitTime
+	numbers  = integers | hugeInteger | realNumber
+	moments  = date | timestamp | nanos | zoned
 )
 
 const (

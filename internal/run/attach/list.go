@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,9 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		}
 	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types) || q.New.Text.String() != at.Text.String()):
 		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v and the flags [%s]; repeat those, or detach it first", table.Name, d.site, at.Location, at.Types, at.Text)}
+	case q.New != nil: // flags that only settle a doubt change no file's rows, and so may be added
+		at.Text.Quote, at.Text.Escape = cmp.Or(q.New.Text.Quote, at.Text.Quote), cmp.Or(q.New.Text.Escape, at.Text.Escape)
+		at.Text.TrustRows = at.Text.TrustRows || q.New.Text.TrustRows
 	}
 	l := &lister{desk: d, tell: tell, byUser: q.New != nil, contents: map[piece.ID]ledger.Fingerprint{}}
 	if at.Format != "" {
@@ -89,7 +93,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		return Answer{}, err
 	}
 	if at.Since == 0 {
-		if err := l.refuseLoaded(ctx, table, found.files); err != nil {
+		if err := cmp.Or(refuseIdleFlags(at, found.files), l.refuseLoaded(ctx, table, found.files)); err != nil {
 			return Answer{}, err
 		}
 	}
@@ -358,4 +362,15 @@ func call[Q, A any](ctx context.Context, m *mesh.Mesh, node piece.Node, method s
 	ctx, cancel := m.WhileAlive(ctx, node)
 	defer cancel()
 	return mesh.Call[Q, A](ctx, m, node, method, &question)
+}
+
+func refuseIdleFlags(at ledger.Attachment, listed []file) error {
+	var names []string
+	for _, f := range listed {
+		names = append(names, f.Name)
+	}
+	if err := load.RefuseIdleFlags(at.Text, names); err != nil {
+		return refusal{err}
+	}
+	return nil
 }

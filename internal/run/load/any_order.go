@@ -85,6 +85,40 @@ func (l chooser) wouldPrevail(column, own, its string) bool {
 	return its == "DOUBLE" && strings.HasPrefix(own, "DECIMAL")
 }
 
+// refuseMixtures finds a Parquet or Avro column to which the other files of its load would give a type that no later load could:
+// an integer for a BOOLEAN, a clock time for an instant or, by text alone, a DOUBLE for a DECIMAL.
+func (l chooser) refuseMixtures() (err error) {
+	for _, s := range l.Schemas {
+		if s.Format.IsText() {
+			continue
+		}
+		for _, c := range s.Columns {
+			i := indexOf(l.Columns, c.Name)
+			if i < 0 || c.Type == l.Columns[i].Type || !l.isUntyped(c.Name) || slices.Contains(s.Empty, c.Name) || indexOf(l.Partitions, c.Name) >= 0 {
+				continue
+			}
+			sqltext.WithPaired(c.Type, l.Columns[i].Type, func(own, united string) string {
+				changes := own == "BOOLEAN" && !slices.Contains([]string{own, "VARCHAR", "JSON"}, united) ||
+					(own == textfile.Zoned || own == zonedNanos) && united == "TIMESTAMP_NS" ||
+					strings.HasPrefix(own, "DECIMAL") && united == "DOUBLE" && !l.statesFloat(c.Name)
+				if err == nil && changes {
+					err = misfit("%s: column %q has %s, which the other files would turn into %s; name its type, as in --type %s",
+						s.Path, c.Name, own, united, sqltext.Quote(c.Name+"="+c.Type))
+				}
+				return own
+			})
+		}
+	}
+	return err
+}
+
+func (l chooser) statesFloat(column string) bool {
+	return slices.ContainsFunc(l.Schemas, func(s kernel.Schema) bool {
+		i := indexOf(s.Columns, column)
+		return i >= 0 && (sqltext.Has(s.Columns[i].Type, "DOUBLE") || sqltext.Has(s.Columns[i].Type, "FLOAT"))
+	})
+}
+
 // fileWith gives the first file that has a column, or the very first if only folders give it.
 func (l chooser) fileWith(column string) string {
 	return l.Schemas[max(0, slices.IndexFunc(l.Schemas, func(s kernel.Schema) bool { return indexOf(s.Columns, column) >= 0 }))].Path

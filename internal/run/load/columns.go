@@ -47,13 +47,16 @@ func (l *loader) target() Target {
 }
 
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
+	if err := l.refuseIdleFlags(); err != nil && !l.open.Heals {
+		return err
+	}
 	target := l.target()
 	inferred, err := l.infer(ctx, sources)
 	if err != nil {
 		return err
 	}
 	chosen, err := choose(ctx, l.pool, target, inferred)
-	if err != nil {
+	if err := cmp.Or(err, l.refuseCut(inferred.Schemas)); err != nil {
 		return err
 	}
 	l.chosen = chosen
@@ -94,7 +97,7 @@ func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kern
 		return Choice{}, nil
 	}
 	l, columns := chooser{target, inferred, pool}, inferred.Columns
-	if err := cmp.Or(l.refuseStrangers(), l.refuseUnpartitioned(), l.refuseBlanks(), l.refuseNullWord(), l.refuseLatecomers()); err != nil && !l.Healing {
+	if err := cmp.Or(l.refuseStrangers(), l.refuseUnpartitioned(), l.refuseBlanks(), l.refuseNullWord(), l.refuseLatecomers(), l.refuseMixtures(), l.refuseDoubts()); err != nil && !l.Healing {
 		return Choice{}, err
 	}
 	declared := slices.Sorted(maps.Keys(l.Types))
@@ -125,6 +128,8 @@ func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kern
 		for _, c := range columns {
 			declared = append(declared, c.Name)
 		}
+	} else if err := l.refuseIdleDateFormat(columns); err != nil {
+		return Choice{}, err
 	}
 	return Choice{columns, declared, l.gaps(), l.cuts(columns)}, nil
 }

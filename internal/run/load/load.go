@@ -283,6 +283,10 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	if l.open.Load == nil {
 		return nil
 	}
+	if l.open.Heals { // these files were accepted before, perhaps by a release with fewer doubts
+		l.command = new(*l.command)
+		l.Text.TrustRows = true
+	}
 	l.receipts.begin(l.open.Load.Id)
 	holding, release := context.WithCancel(ctx)
 	defer release()

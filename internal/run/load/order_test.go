@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"braid/internal/base/drift"
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
@@ -16,6 +17,7 @@ import (
 type loaded struct {
 	drift.Schema
 	splits []string
+	stats  [][]piece.Stats // of each split
 }
 
 // loadInto gives the table after a load of one folder, or the load's refusal.
@@ -27,6 +29,7 @@ func (b bench) loadInto(t *testing.T, table loaded, folder string, types map[str
 	var allowed []drift.Widenings
 	for _, split := range splits {
 		table.splits, allowed = append(slices.Clip(table.splits), split.Path), append(allowed, split.Widenings)
+		table.stats = append(slices.Clip(table.stats), split.Stats)
 	}
 	table.Schema, err = ledger.AgreeByValues(table.Schema, drift.Schema{Columns: chosen.Columns, Widenings: chosen.Widenings(allowed)})
 	must(t, err)

@@ -174,7 +174,7 @@ func TestEveryLineOfACSVFileIsARowOrTheFileIsRefused(t *testing.T) {
 		"old Mac line ends":   {files: csvFile("a,b\r1,x\r2,y\r"), want: two},
 		"semicolons":          {files: csvFile("a;b\n1,5;x\n"), want: "a VARCHAR, b VARCHAR / 1,5|x"},
 		"tabs":                {files: []string{"a.tsv", "a, m\tb\n1\tx\n"}, want: "a, m BIGINT, b VARCHAR / 1|x"},
-		"spaces":              {files: csvFile("a, b\n 1 , x\n ,y\n"), want: "a BIGINT, b VARCHAR / 1| x / ∅|y"},
+		"spaces":              {files: csvFile("a, b\n 1 , x\n ,y\n"), text: textfile.Options{TrustRows: true}, want: "a BIGINT, b VARCHAR / 1| x / ∅|y"},
 		"two delimiters":      {files: csvFile("a;b,c\n1;x,y\n"), want: "a.csv: line 1: both ';' and ','"},
 		"named delimiter":     {files: csvFile("a||b,c\n1||x,y\n"), text: o{Delimiter: "||"}, want: "a BIGINT, b,c VARCHAR / 1|x,y"},
 		"a title":             {files: csvFile("Report\na;b\n1;x\n"), want: "a.csv: line 2: it has ';' but the first line has no delimiter"},

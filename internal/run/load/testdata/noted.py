@@ -74,3 +74,5 @@ period = pa.field("item", pa.int64(), metadata={"ARROW:extension:name": "pandas.
 write("period-nested", pa.array([[684]], pa.list_(period)), {}, arrow=True)
 write("lone-struct", pa.array([[1, 2]]), {})
 in_footer("lone-struct", b"\x04list", b"\x05array")
+shipments = {"kind": "range", "name": "shipment", "start": 7, "stop": 9, "step": 1}
+write("range-index", pa.array([70, 80]), {"pandas": json.dumps({"index_columns": [shipments]})})

@@ -1,0 +1,9 @@
+# Files that are in doubt, and files without rows
+
+Both tests are in `internal/run/load`.
+
+- The case `spaces` of `TestEveryLineOfACSVFileIsARowOrTheFileIsRefused` wanted ` x` under the header `a, b` to load with its space. That is now refused by default.
+  The case wants the same rows with `TrustRows`, and `TestALineThatLooksLikeNoRowIsRefusedUntilItIsTrusted` wants the refusal.
+- The case `no-rows` of `TestAvroGivesTheValuesThatWereWrittenOrIsRefused` wanted `n BIGINT`. A file without rows now gives no types (Y28), so it wants `n "NULL"`.
+
+Not yet checked.
