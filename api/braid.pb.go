@@ -6344,7 +6344,11 @@ type Fingerprint struct {
 	// A hash of the path, size, ctime and inode that it had when it was found.
 	Stamp uint64 `protobuf:"fixed64,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The low half of the hash of its folder's real path, for a file of any kind.
-	RealFolder    uint32 `protobuf:"fixed32,12,opt,name=real_folder,json=realFolder,proto3" json:"real_folder,omitempty"`
+	RealFolder uint32 `protobuf:"fixed32,12,opt,name=real_folder,json=realFolder,proto3" json:"real_folder,omitempty"`
+	// For a text file, the number of its bytes after decompression.
+	Size int64 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
+	// A hash of its inode and its modification time, which a rename keeps.
+	Inode         uint32 `protobuf:"fixed32,14,opt,name=inode,proto3" json:"inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6452,6 +6456,20 @@ func (x *Fingerprint) GetStamp() uint64 {
 func (x *Fingerprint) GetRealFolder() uint32 {
 	if x != nil {
 		return x.RealFolder
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetInode() uint32 {
+	if x != nil {
+		return x.Inode
 	}
 	return 0
 }
@@ -7246,7 +7264,10 @@ type Lookalike struct {
 	Partition string   `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Paths     []uint64 `protobuf:"fixed64,3,rep,packed,name=paths,proto3" json:"paths,omitempty"`
 	// What to tell the user if it has gone.
-	Refusal       string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// If these are set, the question is instead whether the source begins with that file, which had this size and content.
+	Size          int64  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Content       []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7307,6 +7328,20 @@ func (x *Lookalike) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Lookalike) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Lookalike) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
 }
 
 type Load struct {
@@ -10517,7 +10552,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xa5\x02\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xcf\x02\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -10530,7 +10565,9 @@ const file_braid_proto_rawDesc = "" +
 	"\aoutline\x18\t \x01(\x06R\aoutline\x12\x14\n" +
 	"\x05stamp\x18\v \x01(\x06R\x05stamp\x12\x1f\n" +
 	"\vreal_folder\x18\f \x01(\aR\n" +
-	"realFolderJ\x04\b\n" +
+	"realFolder\x12\x12\n" +
+	"\x04size\x18\r \x01(\x03R\x04size\x12\x14\n" +
+	"\x05inode\x18\x0e \x01(\aR\x05inodeJ\x04\b\n" +
 	"\x10\v\"\x83\x02\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
@@ -10611,12 +10648,14 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"lookalikes\x18\x12 \x03(\v2\x13.braid.v1.LookalikeR\n" +
 	"lookalikes\x12\x18\n" +
-	"\aexpired\x18\x1b \x01(\x03R\aexpired\"i\n" +
+	"\aexpired\x18\x1b \x01(\x03R\aexpired\"\x97\x01\n" +
 	"\tLookalike\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\x06R\x05paths\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"\xd1\x01\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x18\n" +
+	"\acontent\x18\x06 \x01(\fR\acontent\"\xd1\x01\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +

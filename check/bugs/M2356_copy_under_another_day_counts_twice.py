@@ -23,7 +23,7 @@ with plain("a/1") as c:
     c.must("load", "loaded", put("first", days[0], "scans.csv", rows))
     assert c.run("load", "loaded", put("control", days[0], "mended.csv", corrected))[0] == 3
     c.must("forgo", "loaded", f"day={days[0]}")
-    c.run("load", "loaded", put("stray", days[1], "mended.csv", corrected), limit=180)
+    assert c.run("load", "loaded", put("stray", days[1], "mended.csv", corrected), limit=180)[0] == 3
     c.must("attach", "attached", shared / "first")
     put("first", days[1], "scans.csv", rows)
     got = {table: c.answer_or_wait(f"SELECT count(*) FROM {table}") for table in ("loaded", "attached")}

@@ -92,6 +92,8 @@ type Listing struct {
 	New, Old []Source
 	// Rewritten has those of New whose paths the last listing had too.
 	Rewritten []Source
+	// Overwritten marks those of them that have other rows than their last versions had.
+	Overwritten map[piece.ID]bool
 
 	lost *intact.Record // from SetLost
 }

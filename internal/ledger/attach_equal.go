@@ -101,15 +101,18 @@ func (l *Ledger) apartFromAttached(ctx context.Context, t Table, c *comparison, 
 	}
 	var kept []Source
 	for _, s := range begun.Sources {
-		switch f, how := attached.find(s, false, true); {
+		f, how := attached.find(s, false, true)
+		// A small file of another partition may be equal by chance, and a script keeps SkipLoaded for good.
+		isThatFile := how == sameBytes && (f.plainly().Partition == s.plainly().Partition || s.Fingerprint.hasManyRows())
+		switch {
 		case f == nil:
-		case intent.SkipLoaded && how == sameBytes:
+		case intent.SkipLoaded && isThatFile:
 			continue
 		case intent.Append:
 			begun.Appended++
 		default:
 			remedy := "If it is that file, corrected or grown: put it in that one's place"
-			if how == sameBytes {
+			if isThatFile {
 				remedy = "If it is that file: load with --skip-loaded"
 			}
 			return fmt.Errorf("%w: %s %s %s.\n"+
@@ -139,7 +142,7 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 			"  If both should count: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, one, other, site)
 	}
 	has, copyOf := newLikeness(site, files), copiesAmong(files[len(files)-len(listing.Old):], site)
-	originalOf := originalsAmong(listing.Rewritten, own)
+	originalOf := originalsAmong(listing.Rewritten, listing.Overwritten, own)
 	for _, s := range listing.New {
 		f, how := has.find(s, true, listing.Since == 0)
 		if f == nil {
@@ -166,20 +169,25 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 	return err
 }
 
-// originalsAmong gives the search, among files that have changed in place, for the one that a file at a new path repeats.
-func originalsAmong(rewritten []Source, own *Load) func(Source) (_ *loadedFile, how string) {
+// originalsAmong gives the search, among files that have changed in place, for the one that a new file repeats.
+// One that was overwritten with other rows is new too, and is compared with those that have kept theirs.
+func originalsAmong(rewritten []Source, overwritten map[piece.ID]bool, own *Load) func(Source) (_ *loadedFile, how string) {
 	var files []*loadedFile
-	isRewritten := map[piece.ID]bool{}
+	continues := map[piece.ID]bool{}
 	for _, s := range rewritten {
-		files, isRewritten[s.ID] = append(files, &loadedFile{Source: s, load: own}), true
+		files, continues[s.ID] = append(files, &loadedFile{Source: s, load: own}), !overwritten[s.ID]
 	}
-	index := newLikeness(own.Site, files)
+	all, continuing := newLikeness(own.Site, files), newLikeness(own.Site, except(files, func(f *loadedFile) bool { return overwritten[f.ID] }))
 	return func(s Source) (*loadedFile, string) {
+		index := all
+		if overwritten[s.ID] {
+			index = continuing
+		}
 		f, how := index.find(s, true, false)
 		isRotated := how == otherFormat && fileformat.UncompressedName(s.Path) == f.Path // it shares only its name with the new log
 		// What is left of a file that was cut may be among a large one's rows by chance.
 		isRemnant := f != nil && !f.Fingerprint.hasManyRows() && s.Fingerprint.hasManyRows()
-		if isRewritten[s.ID] || isRotated || isRemnant {
+		if continues[s.ID] || isRotated || isRemnant {
 			return nil, ""
 		}
 		return f, how

@@ -70,7 +70,8 @@ func (h history) widened(own drift.Schema, stats []piece.Stats, attached []Attac
 	if err != nil {
 		return h.head, err
 	}
-	if h.Widenings = both.Widenings; slices.Equal(both.Columns, now.Columns) {
+	if slices.Equal(both.Columns, now.Columns) {
+		h.Widenings = both.Widenings
 		return h.head, nil
 	}
 	agreed, drifted := both.Columns, Drifted(table, both.Columns)
@@ -90,7 +91,9 @@ func (h history) widened(own drift.Schema, stats []piece.Stats, attached []Attac
 			return h.head, err
 		}
 	}
-	return h.reshaped(agreed), nil
+	wide := h.reshaped(agreed)
+	wide.Widenings = both.Widenings
+	return wide, nil
 }
 
 // PartitionedBy lists, in lower case, the columns that all the partitions of the loads have, and all the others too.

@@ -77,7 +77,8 @@ func (l *Ledger) rivalsOf(ctx context.Context, h history, load Load, sources []S
 	}
 	offer := Offer{Sources: sources, Intent: load.Pending.Intent, types: h.types()}
 	offer.respell(files)
-	if fresh, _, _ := compare(offer, load.Site, files).fresh(); len(fresh) != len(sources) {
+	c := compare(offer, load.Site, files)
+	if fresh, _, _ := c.fresh(); len(fresh) != len(sources) || len(c.beginnings(sources)) > 0 {
 		return append(rivals, compared...)
 	}
 	return rivals

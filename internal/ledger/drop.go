@@ -238,6 +238,12 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 			return p
 		})
 	}
+	if undo := rowsOnly; len(t.Writes) > 0 && s != (Selection{}) {
+		if s.Load != "" {
+			undo = typesToo
+		}
+		h.head = h.narrowed(func(load Load, p Partition) bool { return load.entered() <= upTo && s.takes(load, p) }, undo)
+	}
 	current := h.Version == upTo
 	h = t.lose(h, s, lost, func(seal Seal) bool { return s.names(seal) && (current || len(t.Writes) > 0) })
 	h.head = h.withDroppedRows(slices.Concat(slices.Collect(maps.Values(lost))...))

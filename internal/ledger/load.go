@@ -442,7 +442,7 @@ func (t *txn) commitLoad(begun Loading, load Load, listed Listed, rivals []piece
 	}
 	if len(p.Heals) > 0 {
 		load, err = t.swapHealed(h, load, p.Heals)
-	} else if err = cmp.Or(t.stillNew(h, begun, p), h.latest().checkMeanwhile(load, p)); err == nil && len(p.Replace) > 0 {
+	} else if err = cmp.Or(t.stillNew(h, begun, p), h.latest().checkMeanwhile(load, p), h.checkNotNarrowed(p.Checked, listed.columns)); err == nil && len(p.Replace) > 0 {
 		err = t.swapReplaced(h, load, p.Replace)
 	}
 	if err != nil {
@@ -561,7 +561,7 @@ func (t *txn) stillNew(h history, begun Loading, p *pending) error {
 	var left Loading
 	left.Sources, _, _ = c.fresh()
 	err = t.apartFromAttached(t.Ctx, since, c, &left)
-	if errors.Is(err, ErrInvalid) || len(left.Sources) != len(begun.Sources) {
+	if errors.Is(err, ErrInvalid) || len(left.Sources) != len(begun.Sources) || len(c.beginnings(begun.Sources)) > 0 {
 		return fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
 	}
 	return unansweredUnlessForged(err)

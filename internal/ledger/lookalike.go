@@ -5,8 +5,11 @@ package ledger
 
 import (
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
+	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 )
 
@@ -89,6 +92,8 @@ func (index rowIndex) lookalike(s Source) *loadedFile {
 type Lookalike struct {
 	Source piece.ID
 	Of     Source
+	// MayBegin says that the question is another: whether the source begins with that file's bytes.
+	MayBegin bool
 	// Refusal is for the user, if so.
 	Refusal string
 }
@@ -98,8 +103,8 @@ type Lookalike struct {
 // The sign of the first is that the file is a version of nothing which it replaces. Where it replaces nothing at
 // all, that counts only if the earlier load did not have the flag too, since a script may always give it.
 func (c *comparison) lookalikes(sources []Source) (found []Lookalike, err error) {
-	if c.Append {
-		return nil, nil
+	if found = c.beginnings(sources); c.Append {
+		return found, nil
 	}
 	staying, going, hasRows := indexRows(c.loaded, c.site), indexRows(c.replacing, c.site), map[string]bool{}
 	for _, f := range c.replacing {
@@ -111,10 +116,19 @@ func (c *comparison) lookalikes(sources []Source) (found []Lookalike, err error)
 		case len(c.Replace) > 0 && (hasRows[s.Partition] || !f.load.Replacing):
 			return nil, fmt.Errorf("%w: %s", ErrInvalid, c.misplaced(s, f, "and with nothing that it would replace"))
 		case f.offered == nil && f.Fingerprint.Name == s.Fingerprint.Name:
-			found = append(found, Lookalike{s.ID, f.Source, c.misplaced(s, f, "which has gone from its folder")})
+			found = append(found, Lookalike{Source: s.ID, Of: f.Source, Refusal: c.misplaced(s, f, "which has gone from its folder")})
+		case s.isRenamedCopyOf(f.Source):
+			return nil, fmt.Errorf("%w: %s", ErrInvalid, c.misplaced(s, f, "under another name"))
 		}
 	}
 	return found, nil
+}
+
+// isRenamedCopyOf reports whether a source has nearly all of a file's rows, under a name that the next snapshot would not
+// have. A program gives that the same name, or one with a date or a serial number.
+func (s Source) isRenamedCopyOf(other Source) bool {
+	return s.Fingerprint.Name != other.Fingerprint.Name && s.Path != "" && !strings.ContainsAny(fileformat.Stem(path.Base(s.Path)), "0123456789") &&
+		s.Fingerprint.hasNearlyAllRowsOf(other.Fingerprint)
 }
 
 func (c *comparison) misplaced(s Source, f *loadedFile, sign string) string {

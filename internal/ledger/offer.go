@@ -12,6 +12,7 @@ package ledger
 //	other bytes from its path; or, in this partition        refused, without Append or Replace
 //	  at this site, its name, most of its rows, or a
 //	  file that has gone from its folder
+//	its first bytes, in this partition at this site         refused, without Replace (see offer_known.go)
 //	none of these                                           loaded
 //
 // "This site" takes in the rows that it has handed to an heir, and those that it has inherited (but see markNamesakes).
@@ -41,7 +42,7 @@ type Offer struct {
 	Resumable bool
 	// OnlyHeal, if set, is why the site takes no new files. It is given before any load is opened.
 	OnlyHeal error
-	// Present has the hashed paths of all the files, offered or not, in the sources' Folders.
+	// Present has the hashed paths of all the files, offered or not, in the sources' Folders or, with Append, in all of their folders.
 	// If it is empty, no loaded file is taken to have gone.
 	Present []uint64
 	// Run is the loader's command, if that was announced.
@@ -235,6 +236,7 @@ type comparison struct {
 	// The indexes are of loaded.
 	byIdentity map[identity][]*loadedFile
 	byContent  map[piece.ID]*loadedFile // the newest, anywhere
+	byInode    map[identity]*loadedFile // by inodeOf
 	byPlace    map[identity]*loadedFile // the newest with some content, in a partition of this site
 	byPath     map[uint64][]*loadedFile
 	byClue     map[clue][]*loadedFile
@@ -249,6 +251,9 @@ type comparison struct {
 	moved map[*Source]bool
 	// movedLoads are the loads of those.
 	movedLoads map[*Load]bool
+	// passed is loadedElsewhere, once the files have been paired.
+	passed map[*Source]bool
+	paths  whereabouts
 }
 
 // An identity is a source's ID, or its content with one of its paths, in a partition of this site.
@@ -260,6 +265,11 @@ type identity struct {
 
 // placeOf leaves out the path.
 func placeOf(s Source) identity { return identity{partition: s.Partition, id: s.content()} }
+
+// inodeOf is the same for a file that has only been renamed.
+func inodeOf(s Source) identity {
+	return identity{s.Partition, s.content(), uint64(s.Fingerprint.Inode)}
+}
 
 func identitiesOf(s Source) []identity {
 	all := []identity{{partition: s.Partition, id: s.ID}}
@@ -290,7 +300,7 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 		Offer: offer, site: site, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{}, movedLoads: map[*Load]bool{},
 		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID]*loadedFile{}, byPlace: map[identity]*loadedFile{},
 		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: map[piece.ID]*loadedFile{},
-		elsewhere: map[clue][]*loadedFile{},
+		elsewhere: map[clue][]*loadedFile{}, byInode: map[identity]*loadedFile{}, paths: offer.whereabouts(),
 	}
 	offered := map[string]bool{}
 	for _, s := range offer.Sources {
@@ -332,6 +342,9 @@ func (c *comparison) index(f *loadedFile, beside bool) {
 		return
 	}
 	if beside {
+		if f.Fingerprint.Inode != 0 {
+			c.byInode[inodeOf(f.Source)] = f
+		}
 		c.byPlace[placeOf(f.Source)] = cmp.Or(c.byPlace[placeOf(f.Source)], f)
 		for _, id := range identitiesOf(f.Source) {
 			c.byIdentity[id] = append(c.byIdentity[id], f)
@@ -360,14 +373,9 @@ func addClues(index map[clue][]*loadedFile, f *loadedFile) {
 
 // findGone notes the loaded files that are neither offered, under any name, nor still in their folder.
 func (c *comparison) findGone() {
-	present := map[uint64]bool{}
-	for _, path := range c.Present {
-		present[path] = true
-	}
 	c.gone = map[clue]*loadedFile{}
 	for _, f := range c.loaded {
-		if print := f.Fingerprint; len(present) > 0 && f.load.Origin() == c.site && f.offered == nil && print.Folder != 0 && !print.Empty &&
-			!slices.ContainsFunc(print.Paths, func(path uint64) bool { return present[path] }) {
+		if print := f.Fingerprint; len(c.Present) > 0 && f.load.Origin() == c.site && f.offered == nil && print.Folder != 0 && !print.Empty && !c.paths.isPresent(f) {
 			c.gone[clue{f.Partition, print.Folder}] = f
 		}
 	}
@@ -378,44 +386,12 @@ func (c *comparison) readAlike(f *loadedFile) bool {
 	return f.load.Options == c.Options || f.Fingerprint.Empty || f.Fingerprint.Content == piece.ID{}
 }
 
-// matchMoved pairs offered files with loaded ones that have their bytes and came from another
-// path, one to one. Those of lost partitions are paired first.
-//
-// Append says that equal bytes are new rows. But if the loaded file's own path is offered too, with
-// other bytes, it has been rotated; and its reused name is just what the flag is given for.
-func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
-	offeredPaths := map[uint64]bool{}
-	for _, s := range c.Sources {
-		for _, path := range s.Fingerprint.Paths {
-			offeredPaths[path] = true
-		}
-	}
-	mayHaveMoved := func(f *loadedFile) bool {
-		return !c.Append || c.SkipLoaded || slices.ContainsFunc(f.Fingerprint.Paths, func(path uint64) bool { return offeredPaths[path] })
-	}
-	for _, wantLost := range []bool{true, false} {
-		unpaired := map[identity][]*loadedFile{}
-		for _, f := range c.loaded {
-			if key := placeOf(f.Source); f.offered == nil && f.load.knownAt(c.site) && c.readAlike(f) && lost[f.unit()] == wantLost && mayHaveMoved(f) {
-				unpaired[key] = append(unpaired[key], f)
-			}
-		}
-		for i := range c.Sources {
-			s := &c.Sources[i]
-			if key := placeOf(*s); c.same[s] == nil && len(unpaired[key]) > 0 {
-				f := unpaired[key][0]
-				c.same[s], c.moved[s], f.offered, unpaired[key] = f, true, s, unpaired[key][1:]
-				c.movedLoads[f.load] = c.movedLoads[f.load] || !f.Fingerprint.Empty
-			}
-		}
-	}
-}
-
 // fresh returns the files to load, and counts those of them that are new only by the loader's
 // word. It refuses the offer if it cannot tell for some file.
 func (c *comparison) fresh() (sources []Source, appended int, err error) {
 	var doubts []string
 	c.findGone()
+	c.passed = c.loadedElsewhere()
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		isNew, doubt := c.judge(s)
@@ -447,23 +423,28 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	switch {
 	case s.Fingerprint.Empty: // equal every night, and harmless
 		return same == nil && beside == nil, ""
-	case same != nil && (!c.moved[s] || c.Append) && c.readAlike(same), c.SkipLoaded && cmp.Or(same, equal, tombstone) != nil:
+	case same != nil && (!c.moved[s] || c.Append) && c.readAlike(same), c.SkipLoaded && cmp.Or(same, tombstone) != nil, c.passed[s]:
 		return false, ""
-	case same != nil && !c.moved[s]:
+	case same != nil && !c.readAlike(same):
 		return false, c.otherOptions(s, same)
-	case beside != nil && !c.readAlike(beside) && !c.Append:
+	case beside != nil && !c.readAlike(beside) && !c.Append && !c.SkipLoaded:
 		return false, c.otherOptions(s, beside)
 	case tombstone != nil:
 		return c.Append && !s.sharesPath(tombstone.Source), fmt.Sprintf("%s has the bytes of a file whose rows in %s were replaced or reverted, by %s.\n"+
 			"  To keep the partition as it is: load with --skip-loaded, or move the old file away.\n"+
 			"  To have its rows again: load all the files of its partition with --replace.", s.Path, partitionWords(s.Partition), tombstone.load.ID)
 	case equal != nil:
-		return c.Append, c.equalBytes(s, cmp.Or(beside, equal))
+		return c.judgeEqual(s, cmp.Or(beside, equal))
 	}
 	if f := c.shorterVersion(s); f != nil {
-		return false, fmt.Sprintf("%s has the path, the first row and most of the other rows of %s.\n"+
+		how := "seems to have been rotated, and has"
+		if s.sharesPath(f.Source) {
+			how = "has the path,"
+		}
+		return false, fmt.Sprintf("%s %s the first row and most of the other rows of %s.\n"+
 			"  If it is that file, grown or corrected: %s.\n"+
-			"  If its rows should count again: rename it, and load with --append.", s.Path, f.describe(), c.howToReplace(f))
+			"  To add only its later rows: load them from a file of their own, and move this one away.\n"+
+			"  If it is another file, whose rows should all count: rename it, and load it by itself with --append.", s.Path, how, f.describe(), c.howToReplace(f))
 	}
 	if f, how := c.earlierVersion(s); f != nil {
 		return c.Append, c.changed(s, f, how)
@@ -483,9 +464,10 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 
 // shorterVersion finds a file that the offered one has surely grown from. Append does not let that pass: a
 // script for a reused name such as today.csv must always give the flag, and would double the file by running twice.
+// This needs no length, so it also finds a file that was edited as well, or that was loaded before lengths were kept.
 func (c *comparison) shorterVersion(s *Source) *loadedFile {
 	for _, f := range c.byClue[clue{s.Partition, s.Fingerprint.FirstRow}] {
-		if was := f.Fingerprint; f.offered == nil && !f.hasNamesake && s.sharesPath(f.Source) && was.FirstRow == s.Fingerprint.FirstRow && was.hasManyRows() && s.Fingerprint.SharesRows(was) {
+		if was := f.Fingerprint; f.offered == nil && !f.hasNamesake && c.paths.isReused(f) && was.FirstRow == s.Fingerprint.FirstRow && was.hasManyRows() && s.Fingerprint.SharesRows(was) {
 			return f
 		}
 	}

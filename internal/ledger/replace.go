@@ -428,6 +428,7 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		back = back.plus(load.Sum())
 		t.bringBack(h, load.ID, id)
 	}
+	h.head = h.narrowed(func(load Load, _ Partition) bool { return load.isPartOf(id) }, columnsToo)
 	h = t.lose(h, Selection{Load: id}, h.addedBy(id, old), func(Seal) bool { return false })
 	for load := range h.all {
 		if load.isPartOf(id) {

@@ -51,7 +51,10 @@ type Fingerprint struct {
 	Markers uint8 `cbor:"10,keyasint,omitempty"`
 	// Stamp is a hash of the path, size, ctime and inode that the file had when it was found.
 	Stamp uint64 `cbor:"13,keyasint,omitempty"`
-	// Place is a hash of an attached file's path. Size is as it was last listed.
+	// Inode is a hash of a loaded file's inode and modification time, which a rename keeps. Loads from before disk format 10 lack it.
+	Inode uint32 `cbor:"19,keyasint,omitempty"`
+	// Place is a hash of an attached file's path, and Size is as it was last listed. A loaded text file's Size
+	// counts the bytes of its Content. Loads from before disk format 10 lack that.
 	Place uint64 `cbor:"14,keyasint,omitempty"`
 	Size  int64  `cbor:"15,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
@@ -96,6 +99,11 @@ func (f Fingerprint) SharesRows(g Fingerprint) bool {
 		}
 	}
 	return 2*shared >= len(few)
+}
+
+// Overwrites reports whether a file has nothing to do with the last version at its path. Of a few rows, that is not known.
+func (f Fingerprint) Overwrites(last Fingerprint) bool {
+	return last.Empty || last.Content != (piece.ID{}) && (len(last.Sample) == 0 || f.hasManyRows() && !f.SharesRows(last))
 }
 
 const sameOutline = "has as many rows as, and the same least and greatest values as,"

@@ -329,6 +329,8 @@ type head struct {
 type shape struct {
 	Since   int64          `cbor:"Since"`
 	Columns []piece.Column `cbor:"Columns"`
+	// Allowed has the Widenings that the table had just before.
+	Allowed drift.Widenings `cbor:"1,keyasint,omitempty"`
 }
 
 // history holds every version of a table that a job may have pinned. All who read one version

@@ -99,7 +99,7 @@ func (t *txn) touch(h head) { t.Put(versionPrefix+h.id, true) }
 
 // reshaped is the head with other columns from its next version on.
 func (h head) reshaped(columns []piece.Column) head {
-	h.Shapes = append(slices.Clone(h.Shapes), shape{h.Version + 1, columns})
+	h.Shapes = append(slices.Clone(h.Shapes), shape{h.Version + 1, columns, h.Widenings})
 	return h
 }
 

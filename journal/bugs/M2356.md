@@ -1,4 +1,4 @@
-# M2356: A copy of a file under another day counts twice if it was changed and renamed, or is on an attached table's second day
+# M2356: A copy of a file under another day counts twice if it looks just like a snapshot's second day
 
 Kind: wrong answer
 Status: open
@@ -10,7 +10,12 @@ A file of 100 rows is corrected in one, renamed, and loaded under the next day. 
 
 ## What has been done
 
-No fix has been tried yet. Braid cannot tell a stray copy from a snapshot. It could refuse both until the table is known to hold snapshots, which would stop each such table's second night.
+A loaded file is now refused if it has nearly all the rows of a file in one other partition, and another name without any digit, such as `mended.csv`.
+A program gives the next snapshot the same name, or one with a date or a serial number. `TestALoadedFileIsKnownAgain` in `internal/run/load` tests that.
+
+Two cases are left: a changed copy under such a snapshot's name, and an unchanged one on an attached table's second day. No rule can tell them from sound input.
+The story `secondDayOfASnapshot` has the same kind of folders, names and bytes as this script's attached half, and there 200 is the right count.
+Only a declaration that a table holds snapshots could settle it, and to demand one would stop every such table's second night.
 
 ## The test
 

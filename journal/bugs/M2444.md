@@ -1,7 +1,7 @@
 # M2444: A copy of an attached file counts twice if it is written over an empty file and its original has changed
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,6 +19,14 @@ docs/attaching.md says that a new file is refused if its partition has about hal
 
 `originalsAmong`, in `internal/ledger/attach_equal.go`, gives up if the copy is itself in `Rewritten`. So two files that have both changed in place are compared only for equal bytes.
 
-## The proposed fix
+## The fix
 
-Leave a file out of `Rewritten` if its last version had no rows. More generally, compare a rewritten file with the other rewritten ones, unless their last versions already had rows in common.
+A listing compares each rewritten file with its own last version. If that had no rows, or the file now has over 30 other rows, it was overwritten. Such a file is compared with the rewritten ones that have kept their rows.
+
+## What it cost
+
+Nothing more is read or stored. Two files that are both overwritten with new rows are still compared only for equal bytes, as two new files are.
+
+## The test
+
+The story `copyOverAnotherFile` in `internal/run/attach/strict_test.go`, and the script in `check/bugs`.

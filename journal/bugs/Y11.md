@@ -1,7 +1,7 @@
 # Y11: One new flag doubles every rotated log
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ With that flag all the rotated files load again: 500 rows for 300. Any other opt
 Cause: `matchMoved` in `internal/ledger/offer.go` pairs only files that are `readAlike`. `judge` then passes over its `otherOptions` case because of `Append`, and takes the equal bytes for new rows.
 Fix: pair rotated files whatever their options, and refuse as for an unmoved file, or pass them over.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y11_new_flag_doubles_rotated_logs.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A rotated file is paired with the loaded one whatever their options. It is then refused as an unmoved one is, and `--skip-loaded` passes over it. [The design](../knowing-files-again.md) has the rule and its options.
+
+## What it cost
+
+A script that gains a flag needs `--skip-loaded` too, for as long as the old files are in its folder.
+
+## The test
+
+`TestALoadedFileIsKnownAgain` in `internal/run/load`. The script in `check/bugs` plays it with the command line.

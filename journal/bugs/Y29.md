@@ -1,7 +1,7 @@
 # Y29: `revert` leaves the type that the bad file brought
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,15 @@ but `'S' || id` is `S123456789012.0`, at every site and for good. The only way b
 Cause: `revert` in `internal/ledger/replace.go` keeps the head's shape. By reading, so does `drop --load`.
 Fix: go back to the earlier shape if no load that stays was converted under the new one; otherwise say that the type stays.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y29_revert_leaves_the_widened_type.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+After a revert or a drop, the table goes back to the types that it had when its newest remaining load came in (`ledger/narrow.go`). A revert also removes the columns that its load added, and `drop --load` leaves them without a type.
+A load that was converted to the wider type, and has not been committed, begins again. One that has been committed keeps the type wide: that is [M2590](M2590.md).
+
+## What it cost
+
+Each change of a table's columns also stores which widenings were allowed before it, so that the dropped files can be loaded again.
+
+## The test
+
+The three tests of `internal/ledger/narrow_test.go`, and the script in `check/bugs`.

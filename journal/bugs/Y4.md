@@ -1,7 +1,7 @@
 # Y4: `--skip-loaded` leaves out a new day's file
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ that equals an earlier day's is "passed over", and jobs finish without it. It ca
 Cause: `judge` in `internal/ledger/offer.go` takes any `equal`, even one that `offered` has paired already. By reading, another site's file does as well.
 Fix: a loaded file excuses one offered file; refuse the rest as without the flag.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y4_skip_loaded_leaves_out_a_new_days_file.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+`--skip-loaded` passes over one offered file for each loaded one. A file of another partition or site does not count if the offer shows that those bytes recur, or if it is small and its partition has other new files. [The design](../knowing-files-again.md) has the rule and its options.
+
+## What it cost
+
+A copy that is offered beside its original is refused, even with `--skip-loaded`. Move it away.
+
+## The test
+
+`TestALoadedFileIsKnownAgain` in `internal/run/load`. The script in `check/bugs` plays it with the command line.

@@ -1,7 +1,7 @@
 # Y6: A log that grew and was then rotated counts twice
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,6 +12,14 @@ Growth alone is refused even with `--append`, and rotation alone is passed over.
 Cause: `shorterVersion` in `internal/ledger/offer.go` demands `sharesPath`.
 Fix: also accept a loaded file whose path is offered with other bytes, as `matchMoved` does. Better, keep each file's length, and load only what follows an unchanged prefix.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Y6_log_that_grew_and_was_rotated_counts_twice.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A load keeps each text file's length. A file that begins with the bytes of a loaded one of its partition is refused, even with `--append`. A file of an older load, which has no length, is known by its first row and its sample, if it has over 30 rows. [The design](../knowing-files-again.md) has the rule and its options.
+
+## What it cost
+
+A live log that grows between its load and its rotation is refused, as one that only grew already was. Load only rotated logs, or use `--replace`. A list of files has some ten bytes more for each.
+
+## The test
+
+`TestALoadedFileIsKnownAgain` in `internal/run/load`. The script in `check/bugs` plays it with the command line.

@@ -93,11 +93,18 @@ func (l *lister) refuseDoubles(listed []file, records []record, before []intact.
 		return err
 	}
 	known, places := knownIDs(records), knownPlaces(records, before)
+	lastAt := map[uint64]ledger.Fingerprint{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			lastAt[s.Fingerprint.Place] = s.Fingerprint
+		}
+	}
+	l.Overwritten = map[piece.ID]bool{}
 	for _, s := range sources {
 		if known[s.ID] {
 			l.Old = append(l.Old, s)
 		} else if l.New = append(l.New, s); places[intact.Key(s.Path)] {
-			l.Rewritten = append(l.Rewritten, s)
+			l.Rewritten, l.Overwritten[s.ID] = append(l.Rewritten, s), s.Fingerprint.Overwrites(lastAt[intact.Key(s.Path)])
 		}
 	}
 	if one, other := ledger.EqualFiles(l.New); other != "" {

@@ -226,7 +226,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
-	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay, w.secondDayOfASnapshot} {
+	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay, w.secondDayOfASnapshot, w.copyOverAnotherFile} {
 		story(text)
 	}
 }
@@ -255,6 +255,17 @@ func (w *world) copyOnTheThirdDay(text func(from, to int) string) {
 	w.Do("a", "attach", "young", "s3://logs/young")
 	w.write("young/day=2024-03-03/x.csv", text(1, 100))
 	w.refused("c", "day=2024-03-03/x.csv has the same bytes as .*day=2024-03-01/x.csv", "sql", "SELECT count(*) FROM young")
+}
+
+func (w *world) copyOverAnotherFile(text func(from, to int) string) {
+	for table, former := range map[string]string{"blank": text(1, 0), "filled": text(1001, 1050)} {
+		w.write(table+"/day=2024-03-01/log.csv", text(1, 100))
+		w.write(table+"/day=2024-03-01/backup.csv", former)
+		w.Do("a", "attach", table, "s3://logs/"+table)
+		w.write(table+"/day=2024-03-01/backup.csv", text(1, 100))
+		w.write(table+"/day=2024-03-01/log.csv", text(1, 105))
+		w.refused("a", "backup.csv has rows in common with .*log.csv", "attach", table, "s3://logs/"+table)
+	}
 }
 
 // Neither two countries nor a day without rows show that a location's files differ from day to day.

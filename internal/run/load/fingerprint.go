@@ -38,7 +38,7 @@ func (s *source) identify(ctx context.Context, pool *kernel.Pool, text textfile.
 // name gives the source its id and its fingerprint, from what its bytes gave.
 func (s *source) name(hash []byte, f *api.Fingerprint) {
 	f.Path, f.Stamp, f.Name, f.Folder = PathHash(s.real), s.metadata(), s.nameInPartition(), s.overwrittenFolder()
-	f.RealFolder = uint32(s.realFolder())
+	f.RealFolder, f.Inode = uint32(s.realFolder()), s.inode()
 	s.hash, s.id, s.fingerprint = hash, piece.Name([]byte(s.real), hash), f
 }
 
@@ -73,7 +73,7 @@ func fingerprint(ctx context.Context, pool *kernel.Pool, path string, text textf
 		return nil, nil, undecodable{fmt.Errorf("read %s: %w; correct the file or leave it out, and load again", path, err)}
 	}
 	rows.endLine()
-	f = &api.Fingerprint{Content: content.Sum(nil)[:len(piece.ID{})], Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower}
+	f = &api.Fingerprint{Content: content.Sum(nil)[:len(piece.ID{})], Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower, Size: rows.size}
 	if !format.IsText() {
 		err = sampleTyped(ctx, pool, path, format, f)
 	}
@@ -142,16 +142,17 @@ func (s *source) overwrittenFolder() uint64 {
 
 func (s *source) realFolder() uint64 { return xxh3.HashString(filepath.Dir(s.real)) }
 
-// presentBeside hashes the paths of all that is in the sources' overwritten folders.
-func presentBeside(sources []*source) (present []uint64, err error) {
-	listed := map[uint64]bool{0: true}
+// presentBeside hashes the paths of all that is in the sources' overwritten folders. Where files are appended, a loaded
+// one may have been renamed in any folder, so then it takes all that can be listed.
+func presentBeside(sources []*source, appends bool) (present []uint64, err error) {
+	listed := map[uint64]bool{}
 	for _, s := range sources {
-		if listed[s.fingerprint.Folder] {
+		isOverwritten := s.fingerprint.Folder != 0
+		if listed[s.realFolder()] || !isOverwritten && !appends {
 			continue
 		}
-		listed[s.fingerprint.Folder] = true
 		entries, err := os.ReadDir(filepath.Dir(s.real))
-		if err != nil {
+		if listed[s.realFolder()] = err == nil; err != nil && isOverwritten {
 			return nil, err
 		}
 		for _, entry := range entries {

@@ -73,7 +73,7 @@ func TestAFingerprintDependsNeitherOnCompressionNorOnHowBytesArrive(t *testing.T
 	encoder, err := zstd.NewWriter(nil)
 	must(t, err)
 	packed := fingerprintOfText(t, "a.csv.zst", string(encoder.EncodeAll([]byte(text.String()), nil)))
-	if packed.Stamp = plain.Stamp; !proto.Equal(plain, packed) {
+	if packed.Stamp, packed.Inode = plain.Stamp, plain.Inode; !proto.Equal(plain, packed) {
 		t.Errorf("%v became %v", plain, packed)
 	}
 	rows := &rowSampler{skip: true}

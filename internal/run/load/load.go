@@ -268,7 +268,7 @@ type loader struct {
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
 	offer.Resumable, offer.Command, offer.HasHealed = l.receipts.resumable(), l.announced.command, l.progress.HealedFiles > 0
-	if offer.Present, err = presentBeside(all); err != nil {
+	if offer.Present, err = presentBeside(all, l.Append); err != nil {
 		return err
 	}
 	l.open, err = l.client.BeginLoad(ctx, offer)
@@ -338,7 +338,7 @@ func (l *loader) add(ctx context.Context, sources []*source) (err error) {
 	if err := cmp.Or(l.refuseExcludedRows(l.open.UnmatchedFiles), l.announced.refuseSecondReplacement(l.open.ReplacedRows)); err != nil {
 		return err
 	}
-	if err := refuseMoved(sources, l.open.Lookalikes, l.Text.Format); err != nil {
+	if err := refuseLookalikes(ctx, sources, l.open.Lookalikes, l.Text.Format); err != nil {
 		return err
 	}
 	if err := l.chooseColumns(ctx, sources); err != nil {

@@ -1,6 +1,12 @@
 package load
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,18 +22,42 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
-// refuseMoved stops a load if a file that one of its sources resembles has left the folder of another partition beside it.
-func refuseMoved(sources []*source, lookalikes []*api.Lookalike, format string) error {
+// refuseMoved stops a load if a file that one of its sources resembles has left the folder of another partition beside it,
+// or if a source begins with a loaded file.
+func refuseLookalikes(ctx context.Context, sources []*source, lookalikes []*api.Lookalike, format string) error {
 	var ids []*api.Source
 	for _, like := range lookalikes {
 		ids = append(ids, &api.Source{Id: like.Id})
 	}
 	for i, s := range pick(sources, ids) {
-		if s.hasLeft(lookalikes[i].Partition, lookalikes[i].Paths, format) {
-			return Refusal(lookalikes[i].Refusal)
+		like := lookalikes[i]
+		begins, err := s.beginsWith(like.Size, like.Content)
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return fmt.Errorf("compare %s with a loaded file: %w", s.path, err)
+		}
+		if begins || like.Size == 0 && s.hasLeft(like.Partition, like.Paths, format) {
+			return Refusal(like.Refusal)
 		}
 	}
 	return nil
+}
+
+// beginsWith reports whether the file's first bytes, once decompressed, have a fingerprint's content.
+func (s *source) beginsWith(size int64, content []byte) (bool, error) {
+	if size == 0 {
+		return false, nil
+	}
+	file, err := os.Open(s.path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	first := sha256.New()
+	plain, _, err := fileformat.Decompress(s.path, file)
+	if err == nil {
+		_, err = io.CopyN(first, plain, size)
+	}
+	return bytes.HasPrefix(first.Sum(nil), content), err
 }
 
 // hasLeft reports whether a loaded file, whose hashed paths are given, lay where this one would in another partition, and

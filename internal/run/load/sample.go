@@ -20,6 +20,7 @@ import (
 type rowSampler struct {
 	csv      *textfile.Options // nil for another format
 	skip     bool              // the next row, which is the header
+	size     int64             // of the text
 	first    uint64
 	lowest   []uint64 // rising
 	narrower []uint64 // of the first row
@@ -42,7 +43,7 @@ func (r *rowSampler) sampleText(path string, file io.Reader, stored hash.Hash) (
 	if r.csv == nil && !hasObjectsOnLines(text) {
 		sink = &objectSampler{rowSampler: r}
 	}
-	_, err = io.Copy(sink, text)
+	r.size, err = io.Copy(sink, text)
 	return content, err
 }
 

@@ -49,6 +49,11 @@ func (s *source) metadata() uint64 {
 	return xxh3.HashString(fmt.Sprintln(s.real, s.info.Size(), s.changed().UnixNano(), s.info.Sys().(*syscall.Stat_t).Ino))
 }
 
+// inode is the same after the file has been renamed. It has the time too, since a new file may get a deleted one's number.
+func (s *source) inode() uint32 {
+	return uint32(xxh3.HashString(fmt.Sprintln(s.info.Sys().(*syscall.Stat_t).Ino, s.info.ModTime().UnixNano())))
+}
+
 func forKernel(sources []*source) (list []kernel.Source) {
 	for _, s := range sources {
 		list = append(list, kernel.Source{Path: s.path, Partition: s.partition})

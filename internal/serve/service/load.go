@@ -65,10 +65,16 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), LaterHeals: each(begun.LaterHeals, func(n int) int64 { return int64(n) }),
 		Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy, Widenings: begun.Widenings,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
-		Notes: begun.Notes, Expired: int64(begun.Expired), Lookalikes: each(begun.Lookalikes, func(l ledger.Lookalike) *api.Lookalike {
-			return &api.Lookalike{Id: l.Source[:], Partition: l.Of.Partition, Paths: l.Of.Fingerprint.Paths, Refusal: l.Refusal}
-		}),
+		Notes: begun.Notes, Expired: int64(begun.Expired), Lookalikes: each(begun.Lookalikes, lookalikeOf),
 	}, nil
+}
+
+func lookalikeOf(l ledger.Lookalike) *api.Lookalike {
+	like := &api.Lookalike{Id: l.Source[:], Partition: l.Of.Partition, Paths: l.Of.Fingerprint.Paths, Refusal: l.Refusal}
+	if l.MayBegin {
+		like.Size, like.Content = l.Of.Fingerprint.Size, l.Of.Fingerprint.Content[:]
+	}
+	return like
 }
 
 // Forgo lets jobs go on without the files of this site's failed loads.
@@ -283,7 +289,7 @@ func parseSource(s *api.Source) (ledger.Source, error) {
 		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > ledger.SampleRows {
 			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), ledger.SampleRows)
 		}
-		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, RealFolder: f.RealFolder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp}
+		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, RealFolder: f.RealFolder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp, Inode: f.Inode, Size: f.Size}
 	}
 	return source, checkPartition(s.Partition)
 }

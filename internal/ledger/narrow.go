@@ -1,0 +1,93 @@
+package ledger
+
+// This file takes back the types that dropped or reverted loads gave to a table's columns.
+//
+// A load's splits have at most the types that the table had once it was committed. So the table can go back to
+// the types that it had when the newest load that stays came in. Jobs that have pinned a version keep that version's.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/base/drift"
+	"braid/internal/base/piece"
+)
+
+// An undoing says how much of some loads is taken back, beside the types that they widened.
+type undoing int
+
+const (
+	// rowsOnly keeps the columns that they added, since jobs may be waiting for those partitions to come again.
+	rowsOnly undoing = iota
+	// typesToo leaves those columns without a type, which the next load gives them.
+	typesToo
+	// columnsToo removes them.
+	columnsToo
+)
+
+// narrowed is the head once some partitions of some loads have gone for good.
+func (h history) narrowed(goes func(Load, Partition) bool, undo undoing) head {
+	stays, went := h.newestRows(goes)
+	later := slices.IndexFunc(h.Shapes, func(s shape) bool { return s.Since > stays })
+	if later < 0 || went < h.Shapes[later].Since || slices.ContainsFunc(h.Attachments, func(a Attachment) bool { return a.Snapshot != nil }) {
+		return h.head // a snapshot has columns even without files
+	}
+	now := h.latest()
+	was := drift.Schema{Columns: without(h.columnsAt(stays), h.hideDropped(Load{Since: stays}, h.Version).hidden), Widenings: h.Shapes[later].Allowed}
+	inFolders := now.partitionColumns()
+	var columns []piece.Column
+	var allowed drift.Widenings
+	for _, c := range now.Columns {
+		own, widenings := []piece.Column{c}, h.Widenings
+		switch i := slices.IndexFunc(was.Columns, func(d piece.Column) bool { return d.Name == c.Name }); {
+		case i >= 0:
+			// The same files must be able to come again. An old shape does not say what allowed that.
+			if _, err := AgreeByValues(drift.Schema{Columns: was.Columns[i : i+1], Widenings: was.Widenings}, drift.Schema{Columns: own}); err == nil && was.Columns[i] != c {
+				own, widenings = was.Columns[i:i+1], was.Widenings
+			}
+		case undo == rowsOnly || inFolders[strings.ToLower(c.Name)]:
+		case undo == typesToo:
+			own[0].Type = unknown
+		default:
+			continue
+		}
+		columns, allowed = append(columns, own...), append(allowed, drift.AllowedBy(own, widenings)...)
+	}
+	if slices.Equal(columns, now.Columns) || len(columns) == 0 {
+		return h.head
+	}
+	narrow := h.reshaped(columns)
+	narrow.Widenings = slices.Sorted(slices.Values(allowed))
+	return narrow
+}
+
+// newestRows gives the versions in which the newest rows that stay, and the newest that go, were written. Replaced rows that can come back count.
+func (h history) newestRows(goes func(Load, Partition) bool) (stays, went int64) {
+	for _, load := range h.committed {
+		written := load.Since
+		if load.Healed { // in the types that they first had
+			written = load.first()
+		}
+		for _, p := range load.Partitions {
+			switch {
+			case p.hasEnded() && (!p.isReplaced() || p.Replaced.By == ""):
+			case goes(load, p):
+				went = max(went, written)
+			case p.Rows > 0 || p.Files > 0:
+				stays = max(stays, written)
+			}
+		}
+	}
+	return stays, went
+}
+
+// checkNotNarrowed stops a load that was converted to a type which the table has given up since a version. Its commit would bring that back.
+func (h history) checkNotNarrowed(since int64, columns []piece.Column) error {
+	for was, now := range pairs(h.columnsAt(since), h.columnsAt(h.Version)) {
+		if wide, _ := widen(now.Type, was.Type); was.Type != now.Type && wide == was.Type && slices.Contains(columns, was) {
+			return fmt.Errorf("column %q went back to %s while this load ran: table %s %w", now.Name, now.Type, h.Name, ErrChanged)
+		}
+	}
+	return nil
+}
