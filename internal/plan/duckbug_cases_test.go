@@ -8,6 +8,8 @@ CREATE TABLE trips AS SELECT i AS id, i % 2 AS lane, 'Dock-A' AS dock, {'city': 
 	TIMESTAMP '2024-03-01' AS began, began + to_hours(20 + i) AS ended, CASE WHEN i >= 30 THEN i END AS delivered,
 	'2024-05-01 12:00' || if(i % 4 < 2, '+0900', '') AS said FROM range(60) r(i);
 CREATE TABLE ticks AS SELECT i AS id, DATE '2024-03-01' + (i % 9)::INT AS day, TIMESTAMPTZ '2024-10-26 22:00:00+00' + to_minutes(i * 10) AS ts FROM range(36) r(i);
+CREATE TABLE late AS SELECT TIMESTAMPTZ '2024-10-27 23:10:00+01' + to_minutes(i) AS ts,
+	[TIMESTAMP '2023-12-30 23:30:00', '2023-12-31 06:00:00', '2023-12-31 23:30:00'][i % 3 + 1] AS paid FROM range(6) r(i);
 CREATE TABLE shifts AS SELECT unnest([TIMESTAMP '2024-10-27 08:00:00', NULL]) AS began;
 `
 
@@ -30,6 +32,7 @@ var bugCases = map[string][]bugCase{
 	"semi-join-on-ranges": {
 		{sql: weights + "SEMI JOIN outages ON " + inOutage, want: "1189|892|13117"},
 		{sql: weights + "ANTI JOIN outages ON " + heavyInOutage, want: "3400|2400|32948"},
+		{sql: "SELECT DISTINCT l::VARCHAR FROM (SELECT *, [depot * -0.0::DOUBLE] AS l FROM scans) SEMI JOIN outages ON " + inOutage, want: "[-0.0]"},
 		{sql: weights + "WHERE EXISTS (FROM outages WHERE " + heavyInOutage + ")", want: "600|600|10972"},
 		{sql: weights + "WHERE kg >= ANY (SELECT least_kg FROM outages WHERE " + inOutage + ")", want: "600|600|10972"},
 	},
@@ -43,6 +46,7 @@ var bugCases = map[string][]bugCase{
 		{sql: "SELECT lower(dock) AS d, lane, grouping(d) FROM trips GROUP BY GROUPING SETS ((lower(dock), lane), (d))", want: "dock-a|0|0;dock-a|1|0;dock-a||0"},
 		{sql: "SELECT id % 2 AS x, count(*) FROM trips GROUP BY GROUPING SETS ((1), (x))", want: "0|30;0|30;1|30;1|30"},
 		{sql: "SELECT id::INT % 2 AS x, x + 100 FROM trips GROUP BY 1, x", want: "0|100;1|101"},
+		{sql: "SELECT lane + 1 AS x, lane + 1 AS y FROM trips GROUP BY GROUPING SETS ((1), (2))", want: "1|;2|;|1;|2"},
 		{sql: "SELECT a.id, b.id FROM trips a JOIN ticks b ON a.id = b.id + 59 GROUP BY GROUPING SETS ((a.id), (b.id))", want: "59|;|0"},
 	},
 	"lambda-parameter-as-alias": {
@@ -58,6 +62,7 @@ var bugCases = map[string][]bugCase{
 	"count-of-null-rows": {
 		{sql: "SELECT count(s.*) FROM trips t FULL JOIN (FROM shifts) s ON t.began = s.began", want: "2"},
 		{sql: "SELECT count(shifts.*), count(t.*), count(shifts.*) + 1 FROM trips t FULL JOIN shifts USING (began)", want: "2|60|3"},
+		{sql: "SELECT count(s.*) OVER () FROM trips t LEFT JOIN shifts s ON t.began = s.began GROUP BY s.began", want: "0"},
 		{sql: "SELECT s.*, count(s.*) FROM trips t FULL JOIN shifts s ON t.began = s.began GROUP BY ALL", want: "2024-10-27 08:00:00|1;|1"},
 	},
 	"subquery-cast-in-utc": {
@@ -82,10 +87,13 @@ var bugCases = map[string][]bugCase{
 	},
 	"date-diff-skipped-midnight": {
 		{"Africa/Cairo", "SELECT date_diff('day', TIMESTAMPTZ '2024-04-26 12:00:00', ts) FROM ticks WHERE id = 35", "184"},
+		{"Asia/Tokyo", "SELECT date_diff('day', '2024-10-26 23:59:59.9999999'::TIMESTAMPTZ_NS, ts::TIMESTAMPTZ_NS) FROM ticks WHERE id = 0", "1"},
+		{"Africa/Cairo", "SELECT date_diff('day', TIMESTAMPTZ '2024-04-26 12:00:00', TIMESTAMPTZ '2024-04-29 12:00:00'), least(INTERVAL 48 HOUR, INTERVAL 1 DAY)", "3|1 day"},
 		{"America/Asuncion", "SELECT date_diff('month', '2023-10-01 12:00:00-03', ts), date_diff(if(id > 0, 'quarter', 'hour'), '2023-10-01 12:00:00-03', ts) FROM ticks WHERE id = 35", "12|4"},
 	},
 	"strptime-keeps-offset": {
 		{"", "SELECT hour(strptime(said, ['%Y-%m-%d %H:%M%z', '%Y-%m-%d %H:%M'])), count(*) FROM trips GROUP BY 1", "12|30;3|30"},
+		{"Asia/Tokyo", "SELECT DISTINCT strptime('000000001 ' || said, ['%n %Y-%m-%d %H:%M%z', '%n %Y-%m-%d %H:%M'])::VARCHAR FROM trips", "2024-05-01 12:00:00.000000001+09"},
 		{"Europe/Berlin", "SELECT hour(said.try_strptime(['%Y-%m-%d %H:%M', '%Y-%m-%d %H:%M%z'])), count(*) FROM trips GROUP BY 1", "12|30;5|30"},
 	},
 	"approx-quantile-above-maximum": {
@@ -99,5 +107,53 @@ var bugCases = map[string][]bugCase{
 	},
 	"empty-group-as-anchor": {
 		{sql: "SELECT DISTINCT regexp_matches(dock, '(?:)-A'), regexp_matches(dock, 'Do(?:)'), regexp_matches(dock, '(?:)-A', 'l') FROM trips", want: "true|true|false"},
+	},
+	"local-date-as-range": {
+		{"Europe/Berlin", "SELECT count(*) FROM late WHERE ts::DATE = '2024-10-27'", "6"},
+		{"Europe/Berlin", "SELECT date(ts) AS d, count(*) FROM late GROUP BY date(ts) HAVING d <= '2024-10-27'", "2024-10-27|6"},
+	},
+	"bounds-of-time-of-day": {
+		{sql: "SELECT count(*) FROM trips WHERE ended::TIMETZ::TIME > '22:30:00'", want: "3"},
+		{sql: "SELECT count(*) FROM trips WHERE ended::TIMESTAMP_NS::TIME_NS > '22:30:00' AND ended::TIME WITH TIME ZONE = '23:00:00+00'", want: "3"},
+	},
+	"cast-drops-pm": {
+		{sql: "SELECT TRY_CAST('2024-03-01 ' || ['03:00:00 PM', '12:05:00 am', '03:00:00 AM', '15:00:00'][id + 1] AS TIMESTAMP), began::TIME FROM trips WHERE id < 4",
+			want: "2024-03-01 03:00:00|00:00:00;2024-03-01 15:00:00|00:00:00;|00:00:00;|00:00:00"},
+		{sql: "SELECT count(*) FROM trips WHERE ended < '2024-03-01 11:00:00 PM'", want: mustRefuse + "3"},
+		{sql: "SELECT hour(TIMESTAMP '2024-03-01 11:00:00 PM')", want: mustRefuse + "23"},
+		{sql: "SELECT count(*) FROM trips WHERE ended < strptime('2024-03-01 11:00:00 PM', '%Y-%m-%d %I:%M:%S %p')", want: "3"},
+	},
+	"bounds-of-date-sub": {{sql: "SELECT count(*) FROM late WHERE date_sub('month', paid, TIMESTAMP '2024-02-29 23:00:00') > 1", want: "2"}},
+	"negative-interval-backwards": {
+		{"", "SELECT began::TIMESTAMPTZ + (INTERVAL 1 MONTH - INTERVAL 1 SECOND), id - lane FROM trips WHERE id = 0", "2024-03-31 23:59:59+00|0"},
+		{"", "SELECT t - INTERVAL '1 month 1 hour', i + t + i, date_add(t, i) FROM (SELECT began::TIMESTAMPTZ AS t, INTERVAL '1 month -0.5 seconds' AS i FROM trips LIMIT 1)",
+			"2024-01-31 23:00:00+00|2024-04-30 23:59:59+00|2024-03-31 23:59:59.5+00"},
+		{"", "SELECT day(INTERVAL '1 month -1 hour' + TIMESTAMPTZ '2024-03-01'), TIMESTAMPTZ '2024-03-01' AS t, day(t - INTERVAL '1 month 1 hour')", "31|2024-03-01 00:00:00+00|31"},
+		{"Europe/Berlin", "SELECT hour(l.ts - INTERVAL '1 day 22 hours') FROM late l GROUP BY hour(ts - INTERVAL '1 day 22 hours')", "1"},
+	},
+	"best-n-of-intervals":         {{sql: "SELECT min(if(id = 0, INTERVAL 1 DAY, INTERVAL 48 HOUR), 2), max(id, 1) FROM trips", want: "[1 day, '48:00:00']|[59]"}},
+	"quantile-ignores-descending": {{sql: "SELECT quantile(id, 0.25 ORDER BY id DESC) FROM trips", want: "45"}},
+	"rank-in-own-order": {
+		{sql: "SELECT rank(ORDER BY lane) OVER (ORDER BY lane ROWS BETWEEN 3 PRECEDING AND 2 PRECEDING) FROM trips WHERE id < 6", want: "1;1;1;2;3;3"},
+	},
+	"sort-after-unnest": {
+		{sql: "SELECT unnest({'a': dock, 'b': dock}), said FROM trips ORDER BY said COLLATE nocase LIMIT 1", want: mustRefuse + "Dock-A|Dock-A|2024-05-01 12:00"},
+		{sql: "SELECT unnest(stop), -id FROM trips UNION ALL SELECT 0, 0, 0 ORDER BY -id LIMIT 1", want: mustRefuse + "1|0|-59"},
+		{sql: "SELECT unnest([dock]), said FROM trips ORDER BY said COLLATE nocase LIMIT 1", want: "Dock-A|2024-05-01 12:00"},
+		{sql: "FROM (SELECT unnest({'a': dock, 'b': dock}), said FROM trips) ORDER BY said COLLATE nocase LIMIT 1", want: "Dock-A|Dock-A|2024-05-01 12:00"},
+	},
+	"only-empty-grouping-sets": {{sql: "SELECT 7 FROM trips GROUP BY GROUPING SETS ((), ())", want: mustRefuse + "7;7"}},
+	"lag-in-own-order": {
+		{sql: "SELECT id, lag(nullif(id % 3, 0) ORDER BY id DESC IGNORE NULLS) OVER (ORDER BY id ROWS BETWEEN 9 PRECEDING AND 9 FOLLOWING) FROM trips WHERE id < 4", want: mustRefuse + "0|1;1|2;2|;3|"},
+		{sql: "SELECT id, lag(nullif(id % 3, 0) IGNORE NULLS) OVER (ORDER BY id DESC) FROM trips WHERE id < 4", want: "0|1;1|2;2|;3|"},
+	},
+	"limit-in-recursive-union": {
+		{sql: "WITH RECURSIVE r(n) AS (SELECT 5 UNION ALL (SELECT n * 2 FROM (FROM r UNION ALL FROM r) WHERE n < 20 LIMIT 1)) FROM r", want: mustRefuse + "10;20;5"},
+		{sql: "WITH RECURSIVE r(n) AS (SELECT 5 UNION ALL (SELECT n * 2 FROM (FROM r UNION ALL FROM r) WHERE n < 20 ORDER BY 1 LIMIT 1)) FROM r", want: "10;20;5"},
+	},
+	"columns-of-full-join": {
+		{sql: "SELECT max(COLUMNS(lambda c: c IN ('id', 'lane'))) FROM trips FULL JOIN ticks USING (id)", want: mustRefuse + "59|1"},
+		{sql: "SELECT max(COLUMNS('^(id|lane)$')) FROM trips FULL JOIN ticks USING (id)", want: "59|1"},
+		{sql: "SELECT max(COLUMNS(lambda c: c IN ('id', 'lane'))) FROM (FROM trips FULL JOIN ticks USING (id))", want: "59|1"},
 	},
 }

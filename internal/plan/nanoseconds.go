@@ -35,7 +35,7 @@ func (d *duck) refuseWrongMidnights(sql, zone string, tables []Table) error {
 	if bound.Flag("error") {
 		return &Refusal{Reason: fmt.Sprintf("braid cannot check how this query treats a %s in the zone %s (%s); run it in UTC", zonedNanos, zone, bound.Text("error_message"))}
 	}
-	if hasCast(bound, func(from, to syntax.Node) bool {
+	if syntax.HasCast(bound, func(from, to syntax.Node) bool {
 		gained := syntax.CountTypes(to, zonedNanos) - syntax.CountTypes(from, zonedNanos)
 		return gained > 0 && syntax.CountTypes(from, zonedAsUTC...) > syntax.CountTypes(to, zonedAsUTC...) ||
 			gained < 0 && syntax.CountTypes(to, unzonedAsUTC...) > syntax.CountTypes(from, unzonedAsUTC...)

@@ -160,7 +160,8 @@ func newBuilder(d *duck, q Query) (*builder, error) {
 		return nil, err
 	}
 	b := builder{duck: d, Query: q, written: tree.Clone(), tree: tree, columns: columns}
-	if err := workaround.Apply(d.askOver(tables), tree, q.TimeZone); err != nil {
+	stored := slices.Concat(rel.Each(tables, func(t Table) []piece.Column { return t.Columns })...)
+	if err := workaround.Apply(d.askOver(tables), tree, q.TimeZone, stored...); err != nil {
 		return nil, err
 	}
 	b.Tables = tables // only those that the query names

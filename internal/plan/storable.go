@@ -46,7 +46,7 @@ func (d *duck) refuseUnstorableVariants(sql string, tables []Table, columns []pi
 	if err != nil {
 		return err
 	}
-	if hasCast(bound, makesUnstorableVariant) {
+	if syntax.HasCast(bound, makesUnstorableVariant) {
 		return &Refusal{Reason: "an output cannot hold a VARIANT of an INTERVAL, TIMETZ, TIME_NS, TIMESTAMP_S, TIMESTAMP_MS, BIT, BIGNUM or GEOMETRY, " +
 			"which Parquet cannot store; cast that value to VARCHAR first"}
 	}
@@ -61,13 +61,4 @@ func makesUnstorableVariant(from, to syntax.Node) bool {
 // boundPlan is DuckDB's plan for a query over empty tables, before it is optimized.
 func (d *duck) boundPlan(sql string, tables []Table) (syntax.Node, error) {
 	return syntax.BoundPlan(d.askOver(tables), sql)
-}
-
-// hasCast reports whether a bound plan has a cast whose two types pass a test.
-func hasCast(bound syntax.Node, test func(from, to syntax.Node) bool) bool {
-	return bound.Any(func(n syntax.Node) bool {
-		return n.Text("type") == "OPERATOR_CAST" && slices.ContainsFunc(n.Children("arguments"), func(from syntax.Node) bool {
-			return test(from, n.Child("return_type"))
-		})
-	})
 }

@@ -31,7 +31,7 @@ The statement takes `any_value` of a new value in place of `first`. The guess ab
 
 ## What it cost
 
-A list for each changed row, in columns whose equal values can differ.
+Nothing for a plain float. [M2446](M2446.md) has the rest of the fix, for floats inside lists and structs.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M2446: `MERGE` still drops the sign of a zero inside a list
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,6 +19,14 @@ A statement gives what DuckDB gives. docs/sql.md lets an update skip an equal va
 
 This was not traced. It is probably that of [M2190](M2190.md), since the fix for M2232 still passes the new value through an aggregate.
 
-## The proposed fix
+## The fix
 
-Mend M2190, or carry a nested value through the grouping in a form that keeps its bits.
+DuckDB's own `any_value` keeps a nested value as a sort key, in which both zeros are one. So a new value that nests a float now passes through `list(v)[1]`.
+
+## What it cost
+
+Such a column's new values are not combined before they cross the links. A row seldom has more than one.
+
+## The test
+
+`check/bugs/M2446_merge_drops_the_sign_of_a_zero_in_a_list.py`, which shows the bug without the fix.

@@ -19,16 +19,17 @@ no equality, a condition that is no plain comparison, and about 1,000 rows a sid
 
 ## The fix
 
-A semi or anti join without an equality, and with more than two comparisons or any further condition, is now written as an inner join that finds the numbers of the rows with a partner (`byInnerJoin` in `split/join.go`).
+A semi or anti join without an equality, and with more than two comparisons or any further condition, is now written as an inner join with one pair kept for each row, or as a left join (`byAllPairs` in `split/join.go`).
 In a step that is not split, the inequalities of a user's own `SEMI JOIN` are hidden in a `coalesce`.
 
 The same bug had a third way in. DuckDB makes an anti join of `LEFT JOIN ... WHERE x IS NULL`, which kept 9,216 rows for 8,562. Its optimizer `outer_join_simplification` is now off.
 
 Writing `EXISTS` again, as was proposed, is right but tries every pair of rows. For 100,000 and 2,000 rows that took 0.94 s, where the wrong join took 0.09 s.
+A first fix read the left rows twice from a `WITH` entry, and took 0.87 s. The wrong guess was that DuckDB expected too few rows. In fact it uses no IEJoin anywhere beside a materialized entry.
 
 ## What it cost
 
-A task holds its left rows while it joins them, and meets every matching pair. An unsplit `SEMI JOIN` without an equality tries every pair of rows.
+A task meets every matching pair, and holds the rows that have a partner. An unsplit `SEMI JOIN` without an equality tries every pair of rows.
 
 ## The test
 

@@ -15,7 +15,7 @@ Failure; plain use; promise 1a. `Q18_exists_that_compares_durations_fails.py`.
 
 ## The fix
 
-Such a join is written as an inner join, as for [Q1](Q1.md).
+Such a join is written as an inner or a left join, as for [Q1](Q1.md).
 
 ## What it cost
 

@@ -24,7 +24,7 @@ const (
 // A Bug is one of DuckDB 2.0.1.
 type Bug struct {
 	Name string
-	// Upstream has the commits of DuckDB that fix it, if any are known.
+	// Upstream has the commits of DuckDB that fix it or test the fix, if any are known.
 	Upstream string
 	Remedy   Remedy
 	// Optimizer is the one to Disable. It is off for all SQL that When matches, or always if that is nil.
@@ -42,7 +42,7 @@ var Known = []Bug{
 	{Name: "bounds-of-date-part", Upstream: "b637c0ab58d", Optimizer: "statistics_propagation", When: calls("date_?part")},
 
 	// A semi or anti join on two inequalities and a further condition keeps the wrong rows, and turns NULLs into garbage.
-	// See rel.JoinSpec.ByInnerJoin, and workaround.SemiJoins for a step that is not split.
+	// See rel.JoinSpec.ByAllPairs, and workaround.SemiJoins for a step that is not split.
 	{Name: "semi-join-on-ranges", Upstream: "896e9932939 9bfc45a9d48", Remedy: Avoid},
 	// A semi or anti join that compares intervals, other than for equality, fails. It is avoided in the same way.
 	{Name: "semi-join-on-intervals", Upstream: "739d6da4455", Remedy: Avoid},
@@ -67,6 +67,16 @@ var Known = []Bug{
 	{Name: "least-of-intervals", Upstream: "f8b138be95a", Remedy: Rewrite},
 	// A comparison of date_trunc with a constant becomes a wrong range, for hours of a DATE and where clocks change.
 	{Name: "date-trunc-as-range", Upstream: "8363bc28a41 06468032a1d", Remedy: Rewrite},
+	// A cast of text to TIMESTAMP takes a last word such as PM for the name of a zone, and drops it.
+	{Name: "cast-drops-pm", Remedy: Rewrite},
+	// A filter on the date of a TIMESTAMPTZ becomes a range of 24 hours, though the day on which clocks go back has 25.
+	{Name: "local-date-as-range", Upstream: "f182471a789", Remedy: Rewrite},
+	// A cast to TIMETZ or TIME_NS takes the times of day of the least and the greatest timestamp for its bounds.
+	{Name: "bounds-of-time-of-day", Upstream: "80aee1d387d", Remedy: Rewrite},
+	// date_sub is taken never to fall as its end rises, but it does at the end of a month.
+	{Name: "bounds-of-date-sub", Upstream: "b6c0484a1d6 ff72fdbba11", Remedy: Rewrite},
+	// If an interval has a negative part, its time is added to a TIMESTAMPTZ before its months and days.
+	{Name: "negative-interval-backwards", Upstream: "7ae125e2c4e", Remedy: Rewrite},
 	// date_diff is one short if it counts from a day, or a longer period, whose first midnight the clocks skipped.
 	{Name: "date-diff-skipped-midnight", Upstream: "c3396da20f0", Remedy: Rewrite},
 	// With a list of formats, a text without an offset gets that of an earlier row.
@@ -77,6 +87,23 @@ var Known = []Bug{
 	{Name: "suffix-ignores-collation", Upstream: "9db5b3dab15", Remedy: Rewrite},
 	// A pattern that begins or ends with an empty group is taken to be anchored there.
 	{Name: "empty-group-as-anchor", Upstream: "782fbe7b434", Remedy: Rewrite},
+	// min(x, n) and max(x, n) compare intervals as least does.
+	{Name: "best-n-of-intervals", Upstream: "e9565cfa0d8", Remedy: Rewrite},
+	// quantile(x, 0.25 ORDER BY x DESC) counts from the least value.
+	{Name: "quantile-ignores-descending", Upstream: "39f71b49731", Remedy: Rewrite},
+	// rank(ORDER BY x) OVER (ORDER BY x ROWS ...) is wrong where the frame ends before the row.
+	{Name: "rank-in-own-order", Upstream: "6ee90655a61", Remedy: Rewrite},
+
+	// Beside an unnested struct, some terms of ORDER BY sort by another column.
+	{Name: "sort-after-unnest", Upstream: "2ad59a44b6a eb56cfe3a80", Remedy: Refuse},
+	// GROUPING SETS ((), ()) loses a row, or its DISTINCT aggregates.
+	{Name: "only-empty-grouping-sets", Upstream: "f73b7955116 d103bc2db69", Remedy: Refuse},
+	// lag(x ORDER BY y IGNORE NULLS) skips the wrong rows.
+	{Name: "lag-in-own-order", Upstream: "ccbf1f45d43", Remedy: Refuse},
+	// In a recursion, a LIMIT applies to each operand of a UNION ALL below it.
+	{Name: "limit-in-recursive-union", Upstream: "27631ae488c", Remedy: Refuse},
+	// COLUMNS(lambda ...) overlooks the key of a FULL JOIN ... USING.
+	{Name: "columns-of-full-join", Upstream: "422942ddb83", Remedy: Refuse},
 }
 
 // calls matches a call of some functions. The text of a query does not show the types of their arguments.

@@ -207,8 +207,12 @@ func (c *changer) oneOutcomeEach(tried string) string {
 			outcome = append(outcome, c.spelling(newValue(i), i))
 		}
 	}
-	// A group's values are all alike. The planner computes first() inside a struct, where DuckDB drops the sign of a zero.
-	values := each(c.assigns, func(i int) string { return fmt.Sprintf("any_value(%s) AS %[1]s", newValue(i)) })
+	values := each(c.assigns, func(i int) string { // a group's values are all alike
+		if rel.NestsFloat(c.Columns[i].Type) { // any_value would drop the sign of a zero within it
+			return fmt.Sprintf("list(%s)[1] AS %[1]s", newValue(i))
+		}
+		return fmt.Sprintf("any_value(%s) AS %[1]s", newValue(i))
+	})
 	distinct := grouped(keys, outcome, append(each(c.assigns, func(i int) string {
 		if c.needsSpelling(i) { // a key of GROUP BY may come out as any value that equals it
 			return values[slices.Index(c.assigns, i)]

@@ -137,8 +137,8 @@ func (t *Typist) Decompose(a *Aggregate) {
 		a.Final = d.state(d.call(name, a.Args...), name+"(?)")
 		d.ofRow(a.Args[0], "NULL")
 	case one && (name == "first" || name == "last" || name == "arbitrary"):
-		row := SQL("{v: ?}", a.Args...)
-		a.Final = SQL("(?).v", d.state(d.call("any_value", row), "any_value(?)"))
+		row := SQL("{?}", d.packed())
+		a.Final = d.unpacked(d.state(d.call("any_value", row), "any_value(?)"))
 		d.ofRow(row, "NULL")
 	case len(a.Args) == 2 && extremes[name] != "":
 		d.extreme(extremes[name])
@@ -185,6 +185,23 @@ func (d decomposer) ofRow(value *Expr, otherwise string, operands ...*Expr) {
 	d.States[len(d.States)-1].OfRow = value
 }
 
+// packed gives the fields of a struct that carry the aggregate's first argument. DuckDB's aggregates keep
+// a struct as a sort key, in which -0.0 is 0.0, so a float's sign has a field of its own.
+func (d decomposer) packed() *Expr {
+	if IsFloat(d.Out.Type) {
+		return SQL("v: ?, minus: signbit(?)", d.Args[0], d.Args[0])
+	}
+	return SQL("v: ?", d.Args[0])
+}
+
+// unpacked undoes packed.
+func (d decomposer) unpacked(row *Expr) *Expr {
+	if IsFloat(d.Out.Type) {
+		return SQL("CASE WHEN (?).minus THEN -abs((?).v) ELSE (?).v END", row, row, row)
+	}
+	return SQL("(?).v", row)
+}
+
 func (d decomposer) count(function string, args ...*Expr) *Expr {
 	count := d.state(Cast(d.call(function, args...), "BIGINT"), mergeCounts)
 	d.ofRow(SQL("1"), "0", args...)
@@ -199,8 +216,8 @@ var extremes = map[string]string{
 // extreme keeps the best row of those that have a value.
 func (d decomposer) extreme(function string) {
 	value, by := d.Args[0], d.Args[1]
-	row := SQL("CASE WHEN ? IS NOT NULL THEN {v: ?, k: ?} END", value, value, by)
-	d.Final = SQL("(?).v", d.state(d.call(function, row, by), function+"(?, (?).k)"))
+	row := SQL("CASE WHEN ? IS NOT NULL THEN {?, k: ?} END", value, d.packed(), by)
+	d.Final = d.unpacked(d.state(d.call(function, row, by), function+"(?, (?).k)"))
 	d.ofRow(row, "NULL", by)
 }
 
@@ -236,15 +253,15 @@ func (d decomposer) firstInOrder() {
 	if d.Distinct || len(d.Args) != 1 || d.Function != "first" && d.Function != "last" {
 		return
 	}
-	fields, terms := "{v: ?", []string{}
+	fields, terms := "{?", []string{}
 	for i, o := range d.Order {
 		fields += fmt.Sprintf(", k%d: ?", i)
 		terms = append(terms, strings.Replace(o.Form(), Hole, fmt.Sprintf("(?).k%d", i), 1))
 	}
 	row := Aggregate{Function: d.Function, Order: d.Order, Filter: d.Filter}
-	row.Args = []*Expr{SQL(fields+"}", slices.Concat(d.Args, Terms(d.Order))...)}
+	row.Args = []*Expr{SQL(fields+"}", append([]*Expr{d.packed()}, Terms(d.Order)...)...)}
 	merge := fmt.Sprintf("%s(? ORDER BY %s) FILTER (WHERE ? IS NOT NULL)", d.Function, strings.Join(terms, ", "))
-	d.Final = SQL("(?).v", d.state(row.Call(), merge))
+	d.Final = d.unpacked(d.state(row.Call(), merge))
 }
 
 const ticks = "STRUCT(count UBIGINT, value HUGEINT)"

@@ -73,8 +73,8 @@ type JoinSpec struct {
 	Mark  *Column // of a Mark join
 	// DuplicatesIgnored says that nothing above the join counts how often a row comes.
 	DuplicatesIgnored bool
-	// ByInnerJoin says that DuckDB would get this Semi or Anti join wrong, so that an inner join must find the rows with a partner.
-	ByInnerJoin bool
+	// ByAllPairs says that DuckDB would get this Semi or Anti join wrong, so that it must be written as a join that gives all matching pairs.
+	ByAllPairs bool
 }
 
 // A GroupSpec says what a Group computes.

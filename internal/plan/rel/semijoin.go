@@ -2,9 +2,9 @@ package rel
 
 import "slices"
 
-// NeedsInnerJoin reports whether a join may meet semi-join-on-ranges or semi-join-on-intervals, which package duckbug describes.
+// NeedsAllPairs reports whether a join may meet semi-join-on-ranges or semi-join-on-intervals, which package duckbug describes.
 // A hash join has neither bug. Nor has a join on at most two comparisons and nothing else, unless those are of intervals.
-func (t *Typist) NeedsInnerJoin(n *Node) bool {
+func (t *Typist) NeedsAllPairs(n *Node) bool {
 	if n.Kind != Semi && n.Kind != Anti || len(n.Pairs) > 0 {
 		return false
 	}

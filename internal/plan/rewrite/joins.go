@@ -248,7 +248,7 @@ func (w *rewriter) extractJoinKeys() {
 	w.query.Walk(func(n *rel.Node) {
 		if n.Op == rel.Join {
 			w.findKeys(n)
-			n.ByInnerJoin = w.typist.NeedsInnerJoin(n)
+			n.ByAllPairs = w.typist.NeedsAllPairs(n)
 		}
 	})
 }

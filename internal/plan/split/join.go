@@ -79,16 +79,23 @@ func (j join) sql(left, right string, also ...*rel.Expr) string {
 			return nil
 		}) + " FROM " + left
 	}
-	if j.ByInnerJoin {
-		return fmt.Sprintf(byInnerJoin, left, list(j.Out), j.Kind, right, on)
+	if j.ByAllPairs {
+		return j.byAllPairs(left, right, on)
 	}
 	return fmt.Sprintf("SELECT %s FROM %s %s JOIN %s ON %s", list(j.Out), left, j.Kind, right, on)
 }
 
-// byInnerJoin numbers the left rows, finds the numbers that have a partner, and tests for those by equality.
-// DuckDB takes a WITH entry to be empty, and would so try every pair of rows. The range has one row, but makes it expect enough to sort them.
-const byInnerJoin = "WITH probed AS MATERIALIZED (SELECT *, row_number() OVER () AS probed_row FROM %s) SELECT %s FROM probed %s JOIN " +
-	"(SELECT DISTINCT probed_row FROM probed CROSS JOIN (FROM range(2000) WHERE range %% 2000 = 0) JOIN %s ON %s) USING (probed_row)"
+// byAllPairs writes a Semi or Anti join as one that gives all matching pairs. It uses no WITH entry, beside which DuckDB would not join by ranges.
+func (j join) byAllPairs(left, right string, on *rel.Expr) string {
+	if j.Kind == rel.Anti {
+		return fmt.Sprintf("SELECT %s FROM %s LEFT JOIN (SELECT *, true AS partner FROM %s) ON %s WHERE partner IS NULL", list(j.Out), left, right, on)
+	}
+	pairs := fmt.Sprintf("%s FROM (SELECT *, row_number() OVER () AS probed FROM %s) JOIN %s ON %s", list(j.Out), left, right, on)
+	if slices.ContainsFunc(j.Out, func(c *rel.Column) bool { return rel.NestsFloat(c.Type) || !rel.HashesAlike(c.Type) }) {
+		return "SELECT " + pairs + " QUALIFY row_number() OVER (PARTITION BY probed) = 1" // DISTINCT ON may give an equal value for such a one
+	}
+	return "SELECT DISTINCT ON (probed) " + pairs
+}
 
 // isTotal reports whether a node gives the one row of an aggregate without keys.
 func isTotal(n *rel.Node) bool {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"braid/internal/base/sqltext"
 )
@@ -20,7 +21,9 @@ func BoundPlan(ask Ask, sql string) (bound Node, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal([]byte(notFinite.ReplaceAllString(rows[0][0], `"value":0`)), &bound); err != nil {
+	decoder := json.NewDecoder(strings.NewReader(notFinite.ReplaceAllString(rows[0][0], `"value":0`)))
+	decoder.UseNumber() // as in Parse, so that places in the SQL can be compared
+	if err := decoder.Decode(&bound); err != nil {
 		return nil, fmt.Errorf("read the bound plan: %w", err)
 	}
 	return bound, nil
@@ -35,4 +38,13 @@ func CountTypes(typ Node, ids ...string) (found int) {
 		return true
 	})
 	return found
+}
+
+// HasCast reports whether a bound plan has a cast whose two types pass a test.
+func HasCast(bound Node, test func(from, to Node) bool) bool {
+	return bound.Any(func(n Node) bool {
+		return n.Text("type") == "OPERATOR_CAST" && slices.ContainsFunc(n.Children("arguments"), func(from Node) bool {
+			return test(from, n.Child("return_type"))
+		})
+	})
 }

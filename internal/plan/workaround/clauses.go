@@ -28,30 +28,31 @@ func (q *query) listDistinctColumns() error {
 		return slices.ContainsFunc(n.Children("modifiers"), isBare) && mayUnnestStruct(n)
 	}
 	return q.rewrite(isAffected, func(n syntax.Node) error {
-		distinct := n.Children("modifiers")[slices.IndexFunc(n.Children("modifiers"), isBare)]
-		width, err := q.widthAt(distinct)
-		if width == len(n.List("select_list")) { // only lists are unnested
-			width = 0
+		width, err := q.widthOf(n)
+		if width <= len(n.List("select_list")) { // only lists are unnested
+			return err
 		}
 		positions := make([]string, width)
 		for i := range positions {
 			positions[i] = strconv.Itoa(i + 1)
 		}
-		if err != nil {
-			return err
-		}
-		return q.setTargets(distinct, positions...)
+		parsed, err := syntax.Parse(q.ask, "SELECT "+strings.Join(positions, ", "))
+		n.Children("modifiers")[slices.IndexFunc(n.Children("modifiers"), isBare)]["distinct_on_targets"] = parsed["select_list"]
+		return err
 	})
 }
 
 var lastPosition = regexp.MustCompile(`term out of range - should be between 1 and (\d+)`)
 
-// widthAt counts the columns of the SELECT that has a DISTINCT, and leaves that to be set anew. A subquery cannot be described
-// by itself, but DuckDB's complaint about a position that is too high has the count. It is 0 in a WITH entry that nobody reads.
-func (q *query) widthAt(distinct syntax.Node) (int, error) {
-	if err := q.setTargets(distinct, "1000000"); err != nil {
+// widthOf counts the columns of one of the query's SELECTs. A subquery cannot be described by itself, but DuckDB's
+// complaint about a position that is too high has the count. It is 0 in a WITH entry that nobody reads.
+func (q *query) widthOf(selection syntax.Node) (int, error) {
+	tooHigh, err := syntax.Parse(q.ask, "SELECT 1 ORDER BY 1000000")
+	if err != nil {
 		return 0, err
 	}
+	defer func(own any) { selection["modifiers"] = own }(selection["modifiers"])
+	selection["modifiers"] = tooHigh["modifiers"]
 	sql, err := syntax.Print(q.ask, q.tree)
 	if err != nil {
 		return 0, err
@@ -62,15 +63,6 @@ func (q *query) widthAt(distinct syntax.Node) (int, error) {
 		}
 	}
 	return 0, err
-}
-
-func (q *query) setTargets(distinct syntax.Node, positions ...string) error {
-	if distinct["distinct_on_targets"] = []any{}; len(positions) == 0 {
-		return nil
-	}
-	parsed, err := syntax.Parse(q.ask, "SELECT "+strings.Join(positions, ", "))
-	distinct["distinct_on_targets"] = parsed["select_list"]
-	return err
 }
 
 // sortTerms lists the terms of a SELECT's ORDER BY and DISTINCT ON.

@@ -19,6 +19,14 @@ func countedTable(n syntax.Node) string {
 	return ""
 }
 
+// countedIn is countedTable for a node of a SELECT. A window over its groups counts no table's rows, and could not read the added column.
+func countedIn(selection, n syntax.Node) string {
+	if n.Text("class") == "WINDOW" && (len(selection.List("group_sets")) > 0 || selection.Text("aggregate_handling") != "STANDARD_HANDLING") {
+		return ""
+	}
+	return countedTable(n)
+}
+
 // ownNodes lists the nodes of a SELECT, but not those of its subqueries.
 func ownNodes(selection syntax.Node) (nodes []syntax.Node) {
 	selection.Walk(func(n syntax.Node) bool {
@@ -46,7 +54,7 @@ func (q *query) markCountedRows() error {
 	}, func(syntax.Node) error { return nil })
 	for _, selection := range selections {
 		for _, n := range ownNodes(selection) {
-			if table := countedTable(n); table != "" && err == nil {
+			if table := countedIn(selection, n); table != "" && err == nil {
 				err = q.markRows(selection, table)
 			}
 		}
@@ -79,7 +87,7 @@ func (q *query) markRows(selection syntax.Node, table string) error {
 	}
 	for _, n := range ownNodes(selection) {
 		switch of := syntax.Fold(n.Text("relation_name")); {
-		case countedTable(n) == table:
+		case countedIn(selection, n) == table:
 			recall(n, "count", holder.Children("select_list")[0].Clone())
 		case syntax.WordOf(n) == table, isStar(n) && n["expr"] != nil:
 			return refuse(fmt.Sprintf("count(%s.*) after a join cannot stand beside COLUMNS(...) or the bare name %[1]s; count a column of %[1]s that is never NULL", table))

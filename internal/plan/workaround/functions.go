@@ -35,9 +35,49 @@ func (q *query) aggregateLeast() error {
 	})
 }
 
+// pickBestByKey turns min(x, n) into arg_min(x, x, n), and likewise max.
+func (q *query) pickBestByKey() error {
+	functions := syntax.Set("min max")
+	givesList := func(n syntax.Node) bool { return functions[functionOf(n)] && len(syntax.Arguments(n)) == 2 }
+	if !q.tree.Any(givesList) || !q.mayCall(functions, "INTERVAL") {
+		return nil
+	}
+	return q.rewriteCalls(functions, nil, func(call syntax.Node, args []syntax.Node) error {
+		if givesList(call) {
+			recall(call, "arg_"+functionOf(call), args[0], args[0].Clone(), args[1])
+		}
+		return nil
+	})
+}
+
+// nameDiscreteQuantiles calls quantile by its other name, under which DuckDB heeds its ORDER BY.
+func (q *query) nameDiscreteQuantiles() error {
+	return q.rewriteCalls(syntax.Set("quantile"), []string{"x", "pos"}, func(call syntax.Node, args []syntax.Node) error {
+		if len(call.Child("order_bys").List("orders")) == 1 {
+			recall(call, "quantile_disc", args...)
+		}
+		return nil
+	})
+}
+
+// hideRankOrders keeps DuckDB from seeing that a rank's own ORDER BY is that of its window, and from taking its shortcut for that.
+func (q *query) hideRankOrders() error {
+	isAffected := func(n syntax.Node) bool {
+		return (functionOf(n) == "rank" || functionOf(n) == "percent_rank") && len(n.List("arg_orders")) > 0
+	}
+	return q.rewrite(isAffected, func(call syntax.Node) error {
+		key := call.Children("arg_orders")[0].Child("expression")
+		return key.Spell(q.ask, "least(#1)", key)
+	})
+}
+
 // capQuantiles keeps approx_quantile from passing the greatest of its values.
 func (q *query) capQuantiles() error {
-	return q.rewriteCalls(syntax.Set("approx_quantile"), []string{"x", "pos"}, func(call syntax.Node, args []syntax.Node) error {
+	functions := syntax.Set("approx_quantile")
+	if q.tree.Any(func(n syntax.Node) bool { return slices.ContainsFunc(n.Children("key_targets"), isCallOf(functions)) }) { // which takes only a bare call
+		return refuseForm("approx_quantile in USING KEY", "use quantile_cont there")
+	}
+	return q.rewriteCalls(functions, []string{"x", "pos"}, func(call syntax.Node, args []syntax.Node) error {
 		if len(args) != 2 || call.Flag("export_state") {
 			return nil
 		}

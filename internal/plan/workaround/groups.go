@@ -30,16 +30,17 @@ func (q *query) mergeGroupKeys() error {
 // the one to keep. That is an alias if there is one, since GROUPING() knows an alias only if GROUP BY has it.
 func likelyTwins(n syntax.Node) (pairs [][2]int) {
 	keys := n.Children("group_expressions")
-	meanings := make([][]string, len(keys))
+	meanings, items := make([][]string, len(keys)), make([]int, len(keys))
 	for j, key := range keys {
 		meanings[j] = []string{unqualified(key)}
-		if item := itemNamedBy(n, key); item != nil {
-			meanings[j] = append(meanings[j], unqualified(item))
+		if items[j] = itemNamedBy(n, key); items[j] >= 0 {
+			meanings[j] = append(meanings[j], unqualified(n.Children("select_list")[items[j]]))
 		}
 		for i := range j {
 			switch {
 			case !slices.ContainsFunc(meanings[i], func(meaning string) bool { return slices.Contains(meanings[j], meaning) }):
-			case len(meanings[j]) > 1 && syntax.WordOf(key) != "":
+			case min(items[i], items[j]) >= 0 && items[i] != items[j]: // two items are two keys, even if they are equal
+			case items[j] >= 0 && syntax.WordOf(key) != "":
 				pairs = append(pairs, [2]int{j, i})
 			default:
 				pairs = append(pairs, [2]int{i, j})
@@ -49,11 +50,12 @@ func likelyTwins(n syntax.Node) (pairs [][2]int) {
 	return pairs
 }
 
-// itemNamedBy finds the item of a select list that has a key as its alias or its position.
-func itemNamedBy(n, key syntax.Node) (found syntax.Node) {
+// itemNamedBy gives the place of the item in a select list that has a key as its alias or its position, or -1.
+func itemNamedBy(n, key syntax.Node) int {
+	found := -1
 	for i, item := range n.Children("select_list") {
 		if word := syntax.WordOf(key); word != "" && word == syntax.Fold(item.Text("alias")) || key.Child("literal").Text("text") == strconv.Itoa(i+1) {
-			found = item
+			found = i
 		}
 	}
 	return found
@@ -124,7 +126,7 @@ func (q *query) renameLambdaParameters() error {
 	aliases := map[string]bool{}
 	q.tree.Walk(func(n syntax.Node) bool {
 		for _, key := range n.Children("group_expressions") {
-			if word := syntax.WordOf(key); word != "" && itemNamedBy(n, key) != nil {
+			if word := syntax.WordOf(key); word != "" && itemNamedBy(n, key) >= 0 {
 				aliases[word] = true
 			}
 		}

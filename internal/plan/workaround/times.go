@@ -4,6 +4,7 @@ package workaround
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,7 +12,7 @@ import (
 	"braid/internal/plan/syntax"
 )
 
-const withZone = "TIMESTAMP WITH TIME ZONE"
+var instants = []string{"TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS"}
 
 // calendarParts are DuckDB's names for a day and for the longer periods.
 var calendarParts = strings.Fields(`d day days dayofmonth dow dayofweek weekday isodow doy dayofyear julian jd w week weeks weekofyear
@@ -22,27 +23,27 @@ func isCalendarPart(part syntax.Node) bool {
 	return slices.Contains(calendarParts, syntax.Fold(name))
 }
 
-// hideTruncatedColumns passes date_trunc's argument through a function that changes nothing. The faulty rule takes only a bare column.
+// hideTruncatedColumns keeps DuckDB from seeing which column date_trunc takes, and its bounds.
 func (q *query) hideTruncatedColumns() error {
 	functions := syntax.Set("date_trunc datetrunc")
 	mayBeHours := func(n syntax.Node) bool {
 		return functions[functionOf(n)] && !slices.ContainsFunc(n.Children("arguments"), func(a syntax.Node) bool { return isCalendarPart(a.Child("expression")) })
 	}
-	if (!q.zoned || !q.mayCall(functions, withZone, "TIMESTAMPTZ_NS")) && (!q.tree.Any(mayBeHours) || !q.mayCall(functions, "DATE")) {
+	if (!q.zoned || !q.mayCall(functions, instants...)) && (!q.tree.Any(mayBeHours) || !q.mayCall(functions, "DATE")) {
 		return nil
 	}
 	return q.rewriteCalls(functions, []string{"part", "timestamp"}, func(_ syntax.Node, args []syntax.Node) error {
 		if len(args) != 2 || args[1].Text("class") == "CONSTANT" {
 			return nil
 		}
-		return args[1].Spell(q.ask, "least(#1)", args[1])
+		return args[1].Spell(q.ask, withoutBounds, args[1])
 	})
 }
 
 // countLocalDays has date_diff count days, and longer periods, between local times. Those have every midnight.
 func (q *query) countLocalDays() error {
 	functions := syntax.Set("date_diff datediff")
-	if !q.zoned || !q.mayCall(functions, withZone, "TIMESTAMPTZ_NS") {
+	if !q.zoned || !q.mayCall(functions, instants...) {
 		return nil
 	}
 	return q.rewriteCalls(functions, []string{"part", "startdate", "enddate"}, func(call syntax.Node, args []syntax.Node) error {
@@ -51,9 +52,9 @@ func (q *query) countLocalDays() error {
 		}
 		local := func(own, other int) string {
 			if _, isText := textOf(args[own-1]); isText { // which may have an offset, and takes the other time's type
-				return fmt.Sprintf("cast_to_type(#%d, #%d)::TIMESTAMP", own, other)
+				return fmt.Sprintf("date_trunc('second', cast_to_type(#%d, #%d))::TIMESTAMP", own, other)
 			}
-			return fmt.Sprintf("(#%d)::TIMESTAMP", own)
+			return fmt.Sprintf("date_trunc('second', #%d)::TIMESTAMP", own) // the cast alone would round nanoseconds up into the next day
 		}
 		form := "date_diff(#1, " + local(2, 3) + ", " + local(3, 2) + ")"
 		if _, isText := textOf(args[0]); !isText {
@@ -78,17 +79,38 @@ func (q *query) parseFormatsApart() error {
 		if len(formats) < 2 || !slices.ContainsFunc(formats, hasZone) {
 			return nil
 		}
+		typed := "no text has this format %z" // which only gives each call the type of the whole
+		if strings.Contains(strings.Join(formats, " "), "%n") {
+			typed += " %n"
+		}
 		var tries []string
 		for _, format := range formats {
-			try := "try_strptime(#1, " + sqltext.Quote(format) + ")"
-			if !strings.Contains(format, "%n") { // a cast straight to TIMESTAMPTZ_NS would ignore the zone
-				try += "::TIMESTAMPTZ"
-			}
-			tries = append(tries, try)
+			tries = append(tries, "try_strptime(#1, "+sqltext.List([]string{format, typed})+")")
 		}
 		// The call itself comes last. It sees only the texts that no format fits, and so gives NULL or DuckDB's own error.
 		return call.Spell(q.ask, "coalesce("+strings.Join(tries, ", ")+", #2)", args[0], call)
 	})
+}
+
+// droppedWord matches the end of a time whose last word changes its meaning. The hours from 1 to 11 AM mean the same without it.
+var droppedWord = regexp.MustCompile(`(?i)(:[\d.]+ +(PM|BC)|[ T]12:[\d:.]+ +AM) *$`)
+
+// keepLastWords has a cast fail on a text such as '2027-01-05 03:00:00 PM', as a cast to TIMESTAMPTZ does by itself.
+func (q *query) keepLastWords() error {
+	names := syntax.Set("datetime timestamp timestamp_ns timestamp_us timestamp_ms timestamp_s time")
+	targets := []string{"TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP_MS", "TIMESTAMP_S", "TIME"}
+	castsLiteral := func(n syntax.Node) bool { // perhaps without saying so, as in a comparison
+		return n.Text("type") == "OPERATOR_CAST" && slices.Contains(targets, n.Child("return_type").Text("id")) &&
+			droppedWord.MatchString(n.Children("children")[0].Child("value").Text("value"))
+	}
+	hasWord := func(n syntax.Node) bool { return droppedWord.MatchString(n.Child("literal").Text("text")) }
+	saysSo := func(n syntax.Node) bool { return names[castTypeOf(n)] && hasWord(n.Child("child")) }
+	if q.tree.Any(saysSo) || q.tree.Any(hasWord) && q.bound().Any(castsLiteral) {
+		return refuseForm("a time that ends in AM, PM or BC", "write the hour from 0 to 23, and (BC) after the date")
+	}
+	form := "CASE WHEN typeof(#1) = 'VARCHAR' THEN cast_to_type(regexp_replace((#1)::VARCHAR, " + sqltext.Quote(droppedWord.String()) + `, '\1, which needs strptime'), #1) ELSE #1 END`
+	return q.rewriteCasts(names, []string{"VARCHAR"}, targets,
+		func(cast syntax.Node) error { return cast.Child("child").Spell(q.ask, form, cast.Child("child")) })
 }
 
 // castSubqueriesInZone writes out the casts that IN, ANY and ALL would make in UTC.
@@ -125,7 +147,7 @@ func (q *query) castSubqueriesInZone() error {
 // castsInUTC counts a cast that gives a time a zone, and that DuckDB has bound without the session.
 func castsInUTC(n syntax.Node) int {
 	zones := func(typ syntax.Node) int {
-		return syntax.CountTypes(typ, withZone, "TIMESTAMPTZ_NS", "TIME WITH TIME ZONE")
+		return syntax.CountTypes(typ, instants...) + syntax.CountTypes(typ, "TIME WITH TIME ZONE")
 	}
 	if n.Text("type") != "OPERATOR_CAST" || !n.Child("function_data").Flag("is_default_cast") {
 		return 0

@@ -10,7 +10,9 @@ package workaround
 
 import (
 	"slices"
+	"strings"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duckbug"
 	"braid/internal/plan/syntax"
 )
@@ -31,12 +33,26 @@ var remedies = map[string]func(*query) error{
 	"approx-quantile-above-maximum": (*query).capQuantiles,
 	"suffix-ignores-collation":      (*query).collateAffixes,
 	"empty-group-as-anchor":         (*query).keepPatterns,
+	"local-date-as-range":           (*query).hideLocalCasts,
+	"bounds-of-time-of-day":         (*query).hideTimesOfDay,
+	"cast-drops-pm":                 (*query).keepLastWords,
+	"bounds-of-date-sub":            (*query).hideSubtractedTimes,
+	"negative-interval-backwards":   (*query).addIntervalsInSteps,
+	"best-n-of-intervals":           (*query).pickBestByKey,
+	"quantile-ignores-descending":   (*query).nameDiscreteQuantiles,
+	"rank-in-own-order":             (*query).hideRankOrders,
+	"sort-after-unnest":             (*query).refuseSortsAfterUnnest,
+
+	"only-empty-grouping-sets": refusing(repeatsOnlyEmptySet, "grouping sets that are all empty", "leave out GROUP BY, and repeat the row with UNION ALL"),
+	"lag-in-own-order":         refusing(skipsNullsInOwnOrder, "lag or lead with both IGNORE NULLS and an ORDER BY among its arguments", "move the ORDER BY into OVER (...)"),
+	"limit-in-recursive-union": refusing(limitsRecursiveUnion, "a LIMIT over a UNION ALL in the recursive part of a WITH", "give that LIMIT an ORDER BY"),
+	"columns-of-full-join":     refusing(picksColumnsOfFullJoin, "COLUMNS with a lambda or a list after FULL JOIN ... USING", "join in a subquery, and pick the columns in the query around it"),
 }
 
 // Apply changes a tree that DuckDB has accepted, and keeps the names and types of its columns.
-// Ask must know the query's tables, though they may be empty. The zone is the one in which the query will run.
-func Apply(ask syntax.Ask, tree syntax.Node, zone string) error {
-	q := &query{ask: ask, tree: tree, zoned: !syntax.IsUTC(zone)}
+// Ask must know the query's tables, though they may be empty, and stored has their columns. The zone is the one in which the query will run.
+func Apply(ask syntax.Ask, tree syntax.Node, zone string, stored ...piece.Column) error {
+	q := &query{ask: ask, tree: tree, stored: stored, zoned: !syntax.IsUTC(zone)}
 	for _, bug := range duckbug.Known {
 		if bug.Remedy == duckbug.Rewrite || bug.Remedy == duckbug.Refuse {
 			if err := remedies[bug.Name](q); err != nil {
@@ -48,9 +64,10 @@ func Apply(ask syntax.Ask, tree syntax.Node, zone string) error {
 }
 
 type query struct {
-	ask   syntax.Ask
-	tree  syntax.Node
-	zoned bool // it runs in another zone than UTC
+	ask    syntax.Ask
+	tree   syntax.Node
+	stored []piece.Column
+	zoned  bool // it runs in another zone than UTC
 }
 
 // bound gives DuckDB's plan for the tree as it is now, or nil if DuckDB cannot bind it or cannot show the plan.
@@ -66,18 +83,33 @@ func (q *query) bound() syntax.Node {
 	return plan
 }
 
-// mayCall reports whether the query calls one of some functions with an argument that has one of some types, at any depth.
+// mayCall reports whether the query calls one of some functions with an argument or a result that has one of some types, at any depth.
 // The types are named as in a bound plan. Without such a plan, it errs towards yes.
 func (q *query) mayCall(functions map[string]bool, types ...string) bool {
 	if !q.tree.Any(isCallOf(functions)) {
 		return false
 	}
+	takesConstant := func(n syntax.Node) bool {
+		return functions[functionOf(n)] && slices.ContainsFunc(q.constantTypes(n), func(typ string) bool { return slices.Contains(types, typ) })
+	}
 	plan := q.bound()
-	return plan == nil || plan.Any(func(n syntax.Node) bool {
-		path := n.Child("qname").Texts("path")
-		return len(path) > 0 && functions[path[len(path)-1]] &&
-			slices.ContainsFunc(n.Children("arguments"), func(typ syntax.Node) bool { return syntax.CountTypes(typ, types...) > 0 })
+	return plan == nil || q.tree.Any(takesConstant) || plan.Any(func(n syntax.Node) bool {
+		return functions[boundFunctionOf(n)] &&
+			slices.ContainsFunc(append(n.Children("arguments"), n.Child("return_type")), func(typ syntax.Node) bool { return syntax.CountTypes(typ, types...) > 0 })
 	})
+}
+
+// constantTypes gives the type of each argument of a call that is a constant, and nothing for the others.
+// A bound plan may not show those, since DuckDB computes some calls of constants while it binds them.
+func (q *query) constantTypes(call syntax.Node) (types []string) {
+	for _, argument := range syntax.Arguments(call) {
+		typ := ""
+		if e := argument.Child("expression"); !readsColumn(e) && e.Text("class") != "CONSTANT" {
+			typ = strings.Join(q.evaluate("typeof(#1)", e), "")
+		}
+		types = append(types, typ)
+	}
+	return types
 }
 
 // A trial finds out by DuckDB's own binding which changes of a tree help, where that depends on names or types.
@@ -121,6 +153,11 @@ func (t *trial) try(n, fields syntax.Node) (kept bool) {
 }
 
 func functionOf(n syntax.Node) string { return syntax.Fold(n.Text("function_name")) }
+
+func boundFunctionOf(n syntax.Node) string {
+	path := append([]string{""}, n.Child("qname").Texts("path")...)
+	return path[len(path)-1]
+}
 
 func isCallOf(functions map[string]bool) func(syntax.Node) bool {
 	return func(n syntax.Node) bool { return functions[functionOf(n)] }

@@ -1,0 +1,26 @@
+# M2616: Some rare forms still give DuckDB's wrong answers
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+The developer who mended DuckDB's other bugs found it, by [running DuckDB's later tests](../duckdb-bugs.md#duckdbs-later-tests) on the embedded version. These were seen in DuckDB alone, but for the three that the script shows in braid.
+
+| Area | What is wrong |
+|---|---|
+| Subqueries | A correlated `unnest` of an aggregate over no rows gives NULL (ae08bafd775). A correlated subquery in an `IN` list can drop a row that another item matches. `x IN (y IN (subquery))` |
+| `ANY` and `ALL` in an unsplit step | An inequality under a language's collation (df271ea1337), or of structs whose fields are in different orders |
+| The parser | `WITH c AS (...) (WITH c AS (...) SELECT ...)` reads the outer entry. `5 + ~2 & 12`. An alias such as `"0"` beside `GROUP BY 1` (8bfd6e14a5a) |
+| Collations | A filter that tells apart what an `EXCEPT` or `INTERSECT` takes for equal. `COLLATE "C"` over a collated column, in `LIKE` and in an aggregate's `ORDER BY` |
+| Floats | The sign of a zero inside a nested value, and across a join's equality or a lateral `unnest`. The text of a negative NaN |
+| Texts | `ILIKE` with `İ` in the pattern (061dc6e576e). A decimal with many leading zeros and an exponent. `strip_accents` of a NUL |
+| JSON | `json_merge_patch` of something else than an object keeps nulls (52b59b7729e). Keys with quotes, or of digits in `j['0']` |
+| Functions | `fill` beyond the known values, `entropy` of intervals, `count(struct.*)` after an outer join, `quantile_cont` of very large decimals, a running `list` of arrays, a field of a `list_select` past the end |
+| Times | `time_bucket` of a `TIMESTAMPTZ_NS` with an offset (b7ed26028f9). `strptime` with both `%z` and `%Z` in one format. Filters on infinite dates, and on a `TRY_CAST` of dates after the year 294,246 (c14062d5e48) |
+| Rare types | Arithmetic on `BIGNUM`, and NULLs in a `UNION` |
+
+## What has been done
+
+No fix has been tried. The forms that plain use is likelier to meet came first. Each needs a row in `internal/kernel/duckbug`, or a newer DuckDB.
+`check/bugs/M2616_rare_forms_still_give_duckdbs_wrong_answers.py` is expected to fail.
