@@ -23,9 +23,7 @@ var Rules = slices.Concat(rewrite.Rules, split.Rules)
 type builder struct {
 	*duck
 	Query
-	tree syntax.Node
-	// written is the tree before package workaround changed it. Its filters show more plainly which partitions they reach.
-	written syntax.Node
+	tree    syntax.Node
 	columns []piece.Column
 }
 
@@ -57,7 +55,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 		return nil, fmt.Errorf("the columns came out as %s", rel.Stub(q.Columns))
 	}
 	applied := rewrite.Query(typist, q)
-	plan := &Plan{tree: b.written, Columns: b.columns}
+	plan := &Plan{tree: b.tree, Columns: b.columns}
 	q.Walk(func(n *rel.Node) {
 		if n.Op == rel.Scan {
 			plan.scans = append(plan.scans, n)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/duckbug"
 	"braid/internal/plan"
@@ -86,5 +87,29 @@ func (c bugCase) mustBeRight(t *testing.T, w *world, sql string, scale int64) {
 		t.Errorf("%s\ngave %s (%v), want %s", sql, joinRows(rows), err, c.want)
 	} else if warnings := strings.Join(r.plan.Warnings, "\n"); strings.Contains(warnings, "could not take apart") {
 		t.Errorf("%s\nwas not split: %s", sql, warnings)
+	}
+}
+
+// A job waits for the partitions that its filter asks for, so a rewrite must neither hide those nor leave them to DuckDB's wrong value.
+func TestARewrittenFilterAsksForTheRightPartitions(t *testing.T) {
+	table := plan.Table{Name: "t", Columns: []piece.Column{{Name: "ts", Type: "TIMESTAMP WITH TIME ZONE"}, {Name: "day", Type: "DATE"}, {Name: "said", Type: "VARCHAR"}}}
+	for _, c := range []struct{ filter, column, want string }{
+		{"ts::DATE = '2024-03-30'", "ts_day", "29 30"},
+		{"ts::DATE <= '2024-03-29'", "ts_day", "28 29"},
+		{"date_trunc('day', ts) = '2024-03-30'", "ts_day", "29 30"},
+		{"ts::TIMESTAMP < '2024-03-29 12:00' AND said::TIMESTAMP IS NULL", "ts_day", "28 29"},
+		{"date_diff('day', ts, TIMESTAMPTZ '2024-03-31') >= 2", "ts_day", "28 29"},
+		{"date_trunc('hour', day) = TIMESTAMP '2024-03-30'", "day", "30"},
+		{"day BETWEEN '2024-03-29' AND TIMESTAMPTZ '2024-03-01' + INTERVAL '1 month -1 second'", "day", "29 30 31"},
+	} {
+		march := func(days string) []string {
+			return strings.Fields(strings.ReplaceAll(" "+days, " ", " "+c.column+"=2024-03-"))
+		}
+		answers, err := plan.Partitions(t.Context(), pool, plan.Query{SQL: "FROM t WHERE " + c.filter, Now: now, TimeZone: "Asia/Tokyo", Tables: []plan.Table{table}},
+			[]plan.PartitionQuestion{{Table: "t", Partitions: march("28 29 30 31"), Asked: true}})
+		check(t, err)
+		if len(answers[0]) == 0 || slices.ContainsFunc(answers[0], func(asked []string) bool { return !slices.Equal(asked, march(c.want)) }) {
+			t.Errorf("%s asks for %v, want the days %s", c.filter, answers[0], c.want)
+		}
 	}
 }

@@ -159,7 +159,7 @@ func newBuilder(d *duck, q Query) (*builder, error) {
 	if err := d.keepCollations(q, tree, tables, columns); err != nil {
 		return nil, err
 	}
-	b := builder{duck: d, Query: q, written: tree.Clone(), tree: tree, columns: columns}
+	b := builder{duck: d, Query: q, tree: tree, columns: columns}
 	stored := slices.Concat(rel.Each(tables, func(t Table) []piece.Column { return t.Columns })...)
 	if err := workaround.Apply(d.askOver(tables), tree, q.TimeZone, stored...); err != nil {
 		return nil, err

@@ -77,7 +77,7 @@ var changes = map[string]change{
 		},
 	},
 	"another time zone": {
-		first: "SELECT instant::DATE, count(*) FROM events GROUP BY 1", zone: "Asia/Tokyo",
+		first: "SELECT day(instant), count(*) FROM events GROUP BY 1", zone: "Asia/Tokyo",
 		planted: forgetting(func(st *piece.Stage, s *piece.Side) { st.TimeZone, s.Scan.TimeZone = "", "" }),
 	},
 	"a slice job in another time zone": {

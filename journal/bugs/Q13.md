@@ -16,7 +16,8 @@ On a DATE column, `= TIMESTAMP '2024-03-02'` counts 0 rows for 4. In the hour th
 
 ## The fix
 
-[The table of DuckDB's bugs](../duckdb-bugs.md) says where queries are rewritten. The argument becomes `least(x)`, which DuckDB's rule does not see through. Which partitions a filter reaches is still worked out from the query as it was written.
+[The table of DuckDB's bugs](../duckdb-bugs.md) says where queries are rewritten. The argument becomes `list_min([x])`, which DuckDB's rule does not see through. Package `reach` sees through it, so the filter still names its partitions.
+At first `reach` was given the query as it was written. A job would then not have waited for the days that only a mended expression reaches.
 
 ## What it cost
 

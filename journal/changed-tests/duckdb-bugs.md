@@ -7,4 +7,11 @@
 **New.** The same shape of query is the second case of `lambda-parameter-as-alias` in `TestKnownBugsOfDuckDB`, with its answer written out. It runs both split and unsplit,
 and still fails if the planner falls back to one reducer.
 
+## "another time zone" in `TestSlicesOutliveAChangeOnlyIfTheyAreStillRight`
+
+**Old.** It grouped by `instant::DATE`, and demanded a wrong answer once the zone is left out of a slice's recipe. Since [M2610](../bugs/M2610.md) that cast has other SQL outside UTC,
+so the recipes differed even without the zone, and the planted bug did no harm.
+
+**New.** It groups by `day(instant)`, which has the same SQL in both zones. Its demands are the same.
+
 Not yet checked.

@@ -11,6 +11,7 @@ import (
 
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
+	"braid/internal/plan/workaround"
 )
 
 const day = 24 * time.Hour
@@ -40,7 +41,7 @@ func operands(e syntax.Node) (all []syntax.Node) {
 func reads(e syntax.Node, column string) bool { return slices.Contains(columnsOf(e), column) }
 
 func isColumn(e syntax.Node, column string) bool {
-	return e.Text("class") == "COLUMN_REF" && reads(e, column)
+	return workaround.Unwrapped(e).Text("class") == "COLUMN_REF" && reads(e, column)
 }
 
 func castsTo(e syntax.Node) string { return strings.ToUpper(e.Child("type_expr").Text("type_name")) }
@@ -104,6 +105,7 @@ func prefixTaken(function string, args []syntax.Node) (length int, isPrefix bool
 
 // keepsOrder reports whether an expression never falls as the column rises, or else never rises.
 func keepsOrder(e syntax.Node, column string) bool {
+	e = workaround.Unwrapped(e)
 	name, args := syntax.Fold(e.Text("function_name")), operands(e)
 	switch {
 	case len(args) == 1 && (castsTo(e) == "DATE" || castsTo(e) == "BIGINT" || strings.HasPrefix(castsTo(e), "TIMESTAMP") || name == "date" || name == "year"):

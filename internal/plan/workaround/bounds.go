@@ -11,6 +11,27 @@ import (
 // withoutBounds has the value of #1, but DuckDB knows no bounds of it.
 const withoutBounds = "list_min([#1])"
 
+// Unwrapped gives the time that a rewrite has wrapped in an expression of the same value, and any other expression as it is.
+func Unwrapped(e syntax.Node) syntax.Node {
+	only := func(call syntax.Node, function string) syntax.Node {
+		if args := syntax.Arguments(call); functionOf(call) == function && len(args) == 1 {
+			return args[0].Child("expression")
+		}
+		return nil
+	}
+	if inner := only(e, "least"); inner != nil {
+		return Unwrapped(inner)
+	}
+	if inner := only(only(e, "list_min"), "list_value"); inner != nil {
+		return Unwrapped(inner)
+	}
+	if checks := e.Children("case_checks"); len(checks) == 1 && checks[0].Any(func(n syntax.Node) bool { return n.Text("text") == droppedWord.String() }) &&
+		only(checks[0].Child("when_expr").Child("left"), "typeof") != nil {
+		return Unwrapped(e.Child("else_expr"))
+	}
+	return e
+}
+
 func readsColumn(e syntax.Node) bool {
 	return e.Any(func(n syntax.Node) bool {
 		return n.Text("class") == "COLUMN_REF" || n.Text("class") == "POSITIONAL_REFERENCE" || isStar(n)
