@@ -62,7 +62,7 @@ type Converted struct {
 	// Widenings are those that its values allow.
 	Widenings drift.Widenings
 	Fixed     map[string]string // from Survey, for a Plain
-	// Respelled is all that Survey gives for a file that must be converted, since a job would not find its columns by name.
+	// Respelled is all that Survey gives for a file that must be converted, since a job would not find its columns by name, or would skip rows by false bounds.
 	Respelled bool
 }
 

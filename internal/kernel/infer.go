@@ -50,6 +50,8 @@ type Schema struct {
 	Head    textfile.Head
 	// RangeIndex names a column that pandas has left out of a Parquet file's rows.
 	RangeIndex string
+	// WideIntegers says that some column of bytes in a Parquet file is meant as integers of 128 bits.
+	WideIntegers bool
 }
 
 // An inspection asks a child what some files hold.
@@ -140,7 +142,7 @@ func (f *Findings) Add(more *Findings) {
 		f.Shapes, f.known = map[fileformat.Format]*textfile.Shape{fileformat.CSV: {}, fileformat.JSON: {}}, map[piece.ID]int{}
 	}
 	for _, schema := range more.Schemas { // each JSON file may have its keys in an order of its own
-		id := piece.Name(schema.Format, schema.Columns, schema.Unended, schema.Head, schema.RangeIndex)
+		id := piece.Name(schema.Format, schema.Columns, schema.Unended, schema.Head, schema.RangeIndex, schema.WideIntegers)
 		if i, known := f.known[id]; known {
 			f.Schemas[i].Empty = slices.DeleteFunc(f.Schemas[i].Empty, func(name string) bool { return !slices.Contains(schema.Empty, name) })
 		} else if len(schema.Columns) > 0 {
@@ -217,7 +219,7 @@ func (c clerk) schemaOf(path string, format fileformat.Format) (_ Schema, err er
 		return schema, err
 	}
 	notes, err := notesOf(c.db, literally([]string{path})[0])
-	if schema.RangeIndex = notes.rangeIndex(); err != nil {
+	if schema.RangeIndex, schema.WideIntegers = notes.rangeIndex(), notes.hasWideIntegers(); err != nil {
 		return schema, err
 	}
 	empty, err := c.db.Script("SELECT path_in_schema FROM parquet_metadata(" + sqltext.List(literally([]string{path})) +

@@ -37,7 +37,11 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 	}
 	path := v.Sources[0].Path
 	var split Converted
-	if err = v.checkParquet(path); err == nil && v.respelled[path] != nil {
+	var misleads bool
+	if err = v.checkParquet(path); err == nil {
+		misleads, err = c.hasSignedBounds(path)
+	}
+	if err == nil && (misleads || v.respelled[path] != nil) {
 		return []Converted{{Respelled: true}}, nil
 	} else if err == errNoRows {
 		return []Converted{{}}, nil
@@ -52,6 +56,14 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 	}
 	split.Fixed = v.fixed
 	return []Converted{split}, nil
+}
+
+// hasSignedBounds reports whether text or decimals have only Parquet's deprecated bounds. Old writers found those by comparing
+// signed bytes, and DuckDB would skip rows by them.
+func (c clerk) hasSignedBounds(path string) (bool, error) {
+	rows, err := c.db.Script("SELECT 1 FROM parquet_metadata(" + sqltext.List(literally([]string{path})) +
+		") WHERE type LIKE '%BYTE_ARRAY' AND (stats_min IS NOT NULL AND stats_min_value IS NULL OR stats_max IS NOT NULL AND stats_max_value IS NULL) LIMIT 1")
+	return len(rows) > 0, err
 }
 
 // readFixed is readParquet with some columns' values given, by their names in lower case.

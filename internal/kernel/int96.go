@@ -38,8 +38,16 @@ func (c clerk) withInstants(path string, own []piece.Column, footer [][]string) 
 		if i < len(inArrow) && !slices.ContainsFunc(arrowParts(inArrow[i]), hasZone) {
 			continue
 		}
+		var times []arrow.Field // in the order in which the type has them
+		if i < len(inArrow) {
+			times = slices.DeleteFunc(arrowParts(inArrow[i]), func(f arrow.Field) bool { return f.Type.ID() != arrow.TIMESTAMP })
+		}
 		heeded[i].Type = sqltext.WithPaired(column.Type, marked[i].Type, func(plain, marked string) string {
-			if plain != marked {
+			isInstant := plain != marked
+			if strings.HasPrefix(plain, "TIMESTAMP") && len(times) > 0 {
+				isInstant, times = isInstant && hasZone(times[0]), times[1:]
+			}
+			if isInstant {
 				return withZone
 			}
 			return plain

@@ -44,13 +44,24 @@ func (n notes) has(key string) bool {
 
 // arrowColumns gives the columns as Arrow had them, if it wrote the file.
 func (n notes) arrowColumns() []arrow.Field {
+	columns, _ := n.parseArrow()
+	return columns
+}
+
+// hasWideIntegers finds Polars' Int128, which Parquet has only as bytes. Arrow has no such type, so its refusal is the only sign.
+func (n notes) hasWideIntegers() bool {
+	_, err := n.parseArrow()
+	return err != nil && strings.Contains(err.Error(), "integers with more than 64 bits")
+}
+
+func (n notes) parseArrow() ([]arrow.Field, error) {
 	encoded, _ := base64.StdEncoding.DecodeString(n[arrowSchemaNote])
 	reader, err := ipc.NewReader(bytes.NewReader(encoded))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer reader.Release()
-	return reader.Schema().Fields()
+	return reader.Schema().Fields(), nil
 }
 
 // arrowParts lists a field and all that lie within it.

@@ -21,6 +21,8 @@ type Snapshot struct {
 	Columns []piece.Column `cbor:"Columns"`
 	// FieldIDs has each column's ID, by which a residency rule follows it when it is renamed. One below 1 says that it cannot be.
 	FieldIDs map[string]int `cbor:"230,keyasint,omitempty"`
+	// Added is the highest lake.File.Added so far. A known name with a higher one is another file.
+	Added int64 `cbor:"274,keyasint,omitempty"`
 }
 
 // withSnapshot is the head once a site's table has the snapshot of its attachment.

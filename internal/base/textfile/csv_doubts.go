@@ -66,6 +66,8 @@ func (f *csvFile) doubtRow(isBare bool) error {
 		return f.doubtAt(f.began, "the quotes here and on line %d make one row of lines that each have a row's fields; add --quote none if quotes are plain text", f.number)
 	case f.rows == 1 && f.followsTitle():
 		return f.doubtAt(f.first, "it looks like a title, with the header on line %d; remove the title", f.began)
+	case f.rows == 1 && len(f.fields) > 1 && !slices.ContainsFunc(f.fields, func(field []byte) bool { return len(field) == 0 }) && isRuler(bytes.Join(f.fields, nil), len(f.fields)):
+		return f.doubtAt(f.began, "it has only dashes, as sqlcmd writes them below a header; remove it")
 	case f.isMostlyNames(f.names) || len(f.options.Columns) > 0 && f.isMostlyNames(f.written):
 		return f.doubtAt(f.began, "most of its fields are their columns' names, so it looks like a header; remove any title above it, or split the file here")
 	}
@@ -95,6 +97,11 @@ func (f *csvFile) doubtEnd() error {
 }
 
 func isValue(field []byte) bool { return kindOf(field)&^(text|blank) != 0 || isNumber(trim(field)) }
+
+// isRuler wants more dashes than fields, since one often stands for a missing value.
+func isRuler(joined []byte, fields int) bool {
+	return len(joined) > fields && len(bytes.Trim(joined, "-")) == 0
+}
 
 // followsTitle is for the first row. A spreadsheet pads its title with delimiters, so that it passes for a header without names.
 func (f *csvFile) followsTitle() bool {

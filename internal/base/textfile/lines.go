@@ -52,6 +52,7 @@ type lines struct {
 	// ASCII must also not be UTF-8, which such text almost never is by chance. Then isProven is set.
 	single   *charmap.Charmap
 	isProven bool
+	trusted  bool   // by Options.TrustRows
 	wide     []byte // the line, decoded by single
 }
 
@@ -67,7 +68,7 @@ func openLines(path string, options Options) (*lines, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &lines{path: path, format: format, end: '\n', inPieces: format == fileformat.JSON, close: func() { file.Close() }}
+	l := &lines{path: path, format: format, end: '\n', trusted: options.TrustRows, inPieces: format == fileformat.JSON, close: func() { file.Close() }}
 	if err := l.start(file, options); err != nil {
 		l.close()
 		return nil, err
@@ -145,6 +146,8 @@ func (l *lines) next() ([]byte, error) {
 	if l.single != nil && slices.ContainsFunc(line, func(c byte) bool { return c >= utf8.RuneSelf }) {
 		if !l.isProven && utf8.Valid(line) {
 			return nil, l.isUTF8(l.number)
+		} else if !l.trusted && utf8.Valid(line) && bytes.ContainsFunc(line, l.isOwnLetter) {
+			return nil, l.errorAt(l.number, "it is UTF-8, though earlier lines are %s; write the file in one encoding"+OrTrust, l.decoded)
 		}
 		l.isProven, l.wide = true, l.wide[:0]
 		for _, c := range line {
@@ -163,6 +166,12 @@ func (l *lines) next() ([]byte, error) {
 		return nil, l.errorAt(l.number, "it begins with a byte order mark, as when files are joined end to end; load them as separate files")
 	}
 	return line, nil
+}
+
+// isOwnLetter reports whether the encoding has a character beyond ASCII. Bytes that are UTF-8 only by chance give others.
+func (l *lines) isOwnLetter(r rune) bool {
+	_, has := l.single.EncodeRune(r)
+	return has && r >= utf8.RuneSelf
 }
 
 // withWholeCharacter reads the rest of the character in which a piece ends.

@@ -330,10 +330,16 @@ func parseClock(b []byte) (needed int, rest []byte, ok bool) {
 // dateFormats are those that the user named.
 type dateFormats []string
 
+var withColon = strings.NewReplacer("%S.%f", "%S", "%z", "%:z")
+
 // toISO rewrites a value that is in one of the formats.
 func (formats dateFormats) toISO(b []byte) ([]byte, bool) {
 	for _, format := range formats {
-		t, err := strftime.Parse(format, string(b))
+		// Go reads any number of digits after the seconds, but only if the format says nothing of them.
+		t, err := strftime.Parse(strings.Replace(format, "%S.%f", "%S", 1), string(b))
+		if err != nil && strings.Contains(format, "%z") {
+			t, err = strftime.Parse(withColon.Replace(format), string(b))
+		}
 		if err != nil {
 			continue
 		}

@@ -74,9 +74,12 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 	if same && len(sound) == len(records) && q.New == nil {
 		return Answer{Since: at.Since, Listings: at.Listings}, nil
 	}
-	found, err := l.newFinder(ctx, sound, q.New != nil)
+	isSameTable := at.Snapshot != nil && at.Snapshot.Table == snapshot.Table
+	found, err := l.newFinder(ctx, sound, q.New != nil || !isSameTable)
 	if err != nil {
 		return Answer{}, err
+	} else if isSameTable {
+		found.addedBefore = at.Snapshot.Added
 	}
 	if err := found.run(ctx, at.Location, snapshot); err != nil {
 		return unread(err)
@@ -94,7 +97,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 		for _, f := range fresh {
 			l.Splits = append(l.Splits, found.splits[f.source().ID])
 		}
-		if at, err = l.recordSnapshot(ctx, q.Table, at, snapshot); err != nil {
+		if at, err = l.recordSnapshot(ctx, q.Table, at, snapshot, found.added); err != nil {
 			return Answer{}, err
 		}
 		l.notes = load.Changes(table.Columns, l.Columns)
@@ -106,11 +109,11 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 	return answer, nil
 }
 
-func (l *lister) recordSnapshot(ctx context.Context, table string, at ledger.Attachment, snapshot *lake.Snapshot) (_ ledger.Attachment, err error) {
+func (l *lister) recordSnapshot(ctx context.Context, table string, at ledger.Attachment, snapshot *lake.Snapshot, added int64) (_ ledger.Attachment, err error) {
 	if l.Columns, err = l.Pool.ColumnsOf(ctx, snapshot.Schema); err != nil {
 		return at, err
 	}
-	at.Snapshot = &ledger.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}}
+	at.Snapshot = &ledger.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}, Added: added}
 	for _, field := range snapshot.Schema.Fields {
 		at.Snapshot.FieldIDs[field.Name] = field.ID
 	}
@@ -125,16 +128,20 @@ func (l *lister) recordSnapshot(ctx context.Context, table string, at ledger.Att
 type finder struct {
 	*lister
 	known map[piece.ID]bool // the sources that the ledger has
+	// A known name stands for another file if the log has another size for it, or has added it since the last listing.
+	sizes       map[string]int64
+	addedBefore int64
 
 	mu       sync.Mutex
 	versions map[string]string // by a file's name
 	listed   []file
+	added    int64                    // the highest of those listed
 	splits   map[piece.ID]piece.Split // of the other sources
 }
 
 // newFinder takes over the versions that were pinned before, unless it is to look at every file afresh.
 func (l *lister) newFinder(ctx context.Context, records []record, afresh bool) (*finder, error) {
-	f := &finder{lister: l, known: map[piece.ID]bool{}, versions: map[string]string{}, splits: map[piece.ID]piece.Split{}}
+	f := &finder{lister: l, known: map[piece.ID]bool{}, sizes: map[string]int64{}, versions: map[string]string{}, splits: map[piece.ID]piece.Split{}}
 	for _, r := range records {
 		splits, err := l.Ledger.Splits(ctx, r.load)
 		if err != nil {
@@ -144,7 +151,7 @@ func (l *lister) newFinder(ctx context.Context, records []record, afresh bool) (
 			if f.known[sourceOf(s)] = true; afresh {
 				continue
 			}
-			f.versions[s.Origin.Name] = s.Origin.Version
+			f.versions[s.Origin.Name], f.sizes[s.Origin.Name] = s.Origin.Version, s.Size
 			for _, deletes := range s.Origin.Table.Deletes {
 				f.versions[deletes.Name] = deletes.Version
 			}
@@ -178,7 +185,16 @@ func (f *finder) run(ctx context.Context, location string, snapshot *lake.Snapsh
 	return err
 }
 
+func (f *finder) isNew(from lake.File) bool {
+	return from.Added > f.addedBefore || from.Size != f.sizes[from.Name]
+}
+
 func (f *finder) add(ctx context.Context, from lake.File) error {
+	f.mu.Lock()
+	if f.added = max(f.added, from.Added); f.isNew(from) {
+		delete(f.versions, from.Name)
+	}
+	f.mu.Unlock()
 	version, err := f.versionOf(ctx, from.Name, from.Size)
 	for i := 0; i < len(from.Deletes) && err == nil; i++ {
 		if name := from.Deletes[i].Name; name != "" {
@@ -219,7 +235,7 @@ func (f *finder) isKnown(from lake.File) bool {
 	for i, deletes := range from.Deletes {
 		from.Deletes[i].Version = f.versions[deletes.Name]
 	}
-	return f.known[sourceOf(splitOf(from, f.versions[from.Name]))]
+	return !f.isNew(from) && f.known[sourceOf(splitOf(from, f.versions[from.Name]))]
 }
 
 // versionOf also checks a new file's size, unless that is negative.

@@ -50,6 +50,9 @@ func (l chooser) refuseDoubts() error {
 			return misfit("%s: pandas has stored its index %q only as a range in the footer, so the rows would lack that column; "+
 				"write it with to_parquet(index=True), or add --trust-rows to do without it", s.Path, s.RangeIndex)
 		}
+		if s.WideIntegers {
+			return misfit("%s: it has integers of 128 bits, which braid would read as bytes; write them as Int64 or Decimal, or add --trust-rows to keep the bytes", s.Path)
+		}
 		// A column that has a type already either refuses the word, or is known to hold words.
 		if i := slices.IndexFunc(s.Head.Captioned, l.isUntyped); i >= 0 {
 			return misfit("%s: line %d: it has only words, as a row of units has, and would make text of column %q, whose other values are numbers or dates; "+

@@ -177,7 +177,7 @@ func (t *deltaTable) field(name string, typ *deltaType) (f piece.Field, err erro
 }
 
 func (t *deltaTable) file(name string, add *fileAction) (File, error) {
-	file := File{Name: name, Size: add.Size, TableFile: piece.TableFile{Schema: t.schema, Rows: -1}}
+	file := File{Name: name, Size: add.Size, Added: add.ModificationTime, TableFile: piece.TableFile{Schema: t.schema, Rows: -1}}
 	stats := []byte(cmp.Or(add.Stats, string(add.StatsParsed)))
 	file.readStats = func(file *File) { t.readStats(file, stats) }
 	var counted struct{ NumRecords *int64 }

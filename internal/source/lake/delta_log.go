@@ -42,12 +42,13 @@ type action struct {
 }
 
 type fileAction struct {
-	Path            string
-	PartitionValues map[string]*string
-	Size            int64
-	Stats           string
-	StatsParsed     json.RawMessage `json:"stats_parsed"`
-	DeletionVector  *vectorDescriptor
+	Path             string
+	PartitionValues  map[string]*string
+	Size             int64
+	ModificationTime int64
+	Stats            string
+	StatsParsed      json.RawMessage `json:"stats_parsed"`
+	DeletionVector   *vectorDescriptor
 }
 
 // overhead is about what an action takes in memory, beyond the bytes of its text.

@@ -57,6 +57,8 @@ type File struct {
 	piece.TableFile
 	// Partition is named as a Hive folder would be.
 	Partition string
+	// Added is higher for a file that came later: Iceberg's sequence number, or the time of writing in Delta's log.
+	Added int64
 
 	stats     []piece.Stats
 	readStats func(*File) // in the child

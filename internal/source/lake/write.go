@@ -156,7 +156,17 @@ func (t *target) specOf(id int32) (spec iceberg.PartitionSpec, _ error) {
 	} else if err := json.Unmarshal(t.specs[i], &spec); err != nil {
 		return spec, fmt.Errorf("read its partition spec %d: %w", id, err)
 	}
-	return spec, nil
+	// The names become those of a manifest's Avro fields, which allow few characters. Readers go by the IDs.
+	var fields []iceberg.PartitionField
+	for _, field := range spec.Fields() {
+		safe, err := iceberg.SanitizeColumnNames(iceberg.NewSchema(0, iceberg.NestedField{ID: 1, Name: field.Name, Type: iceberg.PrimitiveTypes.String}))
+		if err != nil {
+			return spec, fmt.Errorf("read its partition spec %d: %w", id, err)
+		}
+		field.Name = safe.Field(0).Name
+		fields = append(fields, field)
+	}
+	return iceberg.NewPartitionSpecID(spec.ID(), fields...), nil
 }
 
 // pathFor gives the URI of a new file, whose kind is data or metadata.
