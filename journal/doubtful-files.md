@@ -28,3 +28,4 @@ Numbers such as `1,234.5` and `1,5` stay text, as they are written. No value cha
 - The property test ran once with 600 seeds, in three minutes, and found [M2660](bugs/M2660.md). CI runs the first 40.
 - It also showed that JSON strings and other JSON values make a `JSON` column in one load, but stay text if the strings came first. Both keep every value.
   Refusing either would stop loads that are documented to work, so that difference stays, and docs/files.md names it.
+- The 67 variants were loaded again, with 23 of JSON lines. Totals, units, bare separators and spaces are now refused by their cause, and the two forms of numbers stay text.
