@@ -44,6 +44,7 @@ and an ordinary night must run unattended. So something is owed if it is a habit
 - A site without date folders needs one seal for the days inside a load of many days.
 - A mistyped date in the past holds jobs without a filter, until it is dropped or sealed.
 - A table that is named in hours east of UTC, and has not yet been loaded on three days, may wait for hours that are not over, unless the job has `--time-zone`.
+- Reading and judging ninety days of hours at seven sites allocates 53 MB, where it took 31 MB (`BenchmarkNinetiethNight`). The machine was too busy to compare times.
 
 ## What remains a warning, or unseen
 

@@ -401,6 +401,16 @@ func (c *Calendar) IsStray(partition string) bool {
 	return dated && c.stray[p.Start]
 }
 
+// WasPassedOver reports whether no site has rows of a partition's period, though the table has later ones.
+func (c *Calendar) WasPassedOver(partition string) bool {
+	p, dated := c.columns.Parse(partition)
+	return dated && p.End.Before(c.reached) && !slices.ContainsFunc(c.loaded, overlapping(p))
+}
+
+func overlapping(p period.Period) func(period.Period) bool {
+	return func(q period.Period) bool { return q.Start.Before(p.End) && p.Start.Before(q.End) }
+}
+
 // current reports whether a period may be taken for the table's present: it is
 // neither in the future nor a stray.
 func (c *Calendar) current(p period.Period) bool { return !p.Start.After(c.now) && !c.stray[p.Start] }

@@ -215,7 +215,7 @@ func (c *Calendar) isOnBeat(midnight time.Time) bool {
 }
 
 func (c *Calendar) isWithdrawn(p period.Period) bool {
-	return slices.ContainsFunc(c.withdrawn, func(q period.Period) bool { return q.Start.Before(p.End) && p.Start.Before(q.End) })
+	return slices.ContainsFunc(c.withdrawn, overlapping(p))
 }
 
 // isFirstWeekend reports whether a day is in a gap of just a Saturday and a Sunday, of a table that has never had either. It takes a second week to show other days of rest.
@@ -247,18 +247,14 @@ func (c *Calendar) findSteadiness() {
 	for _, p := range c.loaded[1:] {
 		before := missing
 		for at := covered.Add(day - 1).Truncate(day); p.Start.Sub(covered) <= longestGap && !at.Add(day).After(p.Start); at = at.Add(day) {
-			if c.isOnBeat(at) && !c.isSettled(at) {
+			skipped := period.Period{Start: at, End: at.Add(day)}
+			if c.isOnBeat(at) && !c.isWithdrawn(skipped) && !slices.ContainsFunc(c.sites, func(h history) bool { return h.has(skipped) }) {
 				missing++
 			}
 		}
 		breaks, covered = breaks+min(1, missing-before), p.End
 	}
 	c.steady = len(c.days) >= usualAfter && missing < len(c.days) && isSteady(breaks, len(c.days))
-}
-
-func (c *Calendar) isSettled(midnight time.Time) bool {
-	p := period.Period{Start: midnight, End: midnight.Add(day)}
-	return c.isWithdrawn(p) || slices.ContainsFunc(c.sites, func(h history) bool { return h.has(p) })
 }
 
 // nextDue is when the period after the newest begins. The table may have no period for each

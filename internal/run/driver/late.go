@@ -45,6 +45,8 @@ type delay struct {
 	archived string
 	// label is one that partly loaded partitions lack, if the job reads others that they have.
 	label string
+	// passedOver says that no site has the partitions, and the table has later ones.
+	passedOver bool
 }
 
 // namedAtMost is how many delays, and partitions of each, a message spells out.
@@ -63,6 +65,9 @@ func (d delay) String() string {
 	what := strings.Join(d.partitions, ", ")
 	if len(d.partitions) > namedAtMost {
 		what = fmt.Sprintf("%s and %d more partitions", d.partitions[0], len(d.partitions)-1)
+	}
+	if d.passedOver {
+		return fmt.Sprintf("site %s %s %s of table %s, which no site has loaded though later ones have come", d.site, d.lack, what, d.table)
 	}
 	if d.label != "" {
 		return fmt.Sprintf("site %s has loaded only part of %s of table %s, without its usual %s", d.site, what, d.table, d.label)

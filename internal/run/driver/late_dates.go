@@ -80,18 +80,23 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 			v.advice[key], v.retirement[key] = advice, howToRetire(table, sites, site, partitions, in.Now)
 		}
 		if v.add(table, unloaded, found.Late); len(table.SealBy) == 0 {
-			v.noteLabels(table, found)
+			v.add(table, partly, found.LateLabels)
 			v.noteUnreached(table, found.Unreached, in.Spec.AllowPartial)
 		}
+		v.explain(table, dates, found)
 		v.doubt(table, found.Doubts)
 	})
 }
 
-func (v *MissingInput) noteLabels(table ledger.Table, found await.Judgement) {
-	v.add(table, partly, found.LateLabels)
+// explain adds to a table's delays what their partitions alone do not tell.
+func (v *MissingInput) explain(table ledger.Table, dates await.Dates, found await.Judgement) {
 	for i, d := range v.delays {
-		if d.lack == partly && d.table == table.Name {
+		switch {
+		case d.table != table.Name:
+		case d.lack == partly:
 			v.delays[i].label = found.Labels[d.site]
+		case d.lack == unloaded:
+			v.delays[i].passedOver = !slices.ContainsFunc(d.partitions, func(name string) bool { return !dates.First.WasPassedOver(name) })
 		}
 	}
 }

@@ -322,7 +322,7 @@ func (t *icebergTable) partition(file *File, spec partitionSpec, values map[int]
 			constant[f.ID] = true
 		case "year", "month", "day", "hour":
 			text, ok = periodName(value, p.Transform)
-			name += "_" + p.Transform
+			name = t.hiddenName(name, p.Transform)
 		default:
 			continue
 		}
@@ -332,6 +332,18 @@ func (t *icebergTable) partition(file *File, spec partitionSpec, values map[int]
 		file.partition(name, text, value == nil)
 	}
 	return constant, nil
+}
+
+// otherSuffixes mean the same to package period as the transforms' own names.
+var otherSuffixes = map[string]string{"year": "yyyy", "month": "utcmonth", "day": "utcday", "hour": "utchour"}
+
+// hiddenName avoids the name of a real column, whose values the partition would be taken to give.
+func (t *icebergTable) hiddenName(source, transform string) string {
+	name := source + "_" + transform
+	if slices.ContainsFunc(t.schema.Fields, func(f piece.Field) bool { return strings.EqualFold(f.Name, name) }) {
+		return source + "_" + otherSuffixes[transform]
+	}
+	return name
 }
 
 // findField also gives the field's name, with those of the structs around it.
