@@ -20,6 +20,11 @@ const (
 	openThenDone  = "(FROM trips WHERE id < 30 UNION ALL FROM trips WHERE id >= 30)"
 )
 
+// threeTimes is an expression whose bounds DuckDB knows, whatever it knows of a file's. Only the trip with id 1 has the middle time.
+func threeTimes(least, middle, greatest string) string {
+	return "(CASE WHEN id = 0 THEN TIMESTAMP '" + least + "' WHEN id = 1 THEN TIMESTAMP '" + middle + "' ELSE TIMESTAMP '" + greatest + "' END)"
+}
+
 // bugCases has cases for each of duckbug.Known. Plain DuckDB must get the first of them wrong.
 var bugCases = map[string][]bugCase{
 	"first-row-by-aggregate": {
@@ -109,11 +114,12 @@ var bugCases = map[string][]bugCase{
 		{sql: "SELECT DISTINCT regexp_matches(dock, '(?:)-A'), regexp_matches(dock, 'Do(?:)'), regexp_matches(dock, '(?:)-A', 'l') FROM trips", want: "true|true|false"},
 	},
 	"local-date-as-range": {
-		{"Europe/Berlin", "SELECT count(*) FROM late WHERE ts::DATE = '2024-10-27'", "6"},
+		{"Europe/Berlin", "SELECT count(*) FROM late WHERE TRY_CAST(ts AS DATE) = '2024-10-27'", "6"},
 		{"Europe/Berlin", "SELECT date(ts) AS d, count(*) FROM late GROUP BY date(ts) HAVING d <= '2024-10-27'", "2024-10-27|6"},
 	},
 	"bounds-of-time-of-day": {
 		{sql: "SELECT count(*) FROM trips WHERE ended::TIMETZ::TIME > '22:30:00'", want: "3"},
+		{sql: "SELECT count(*) FROM trips WHERE " + threeTimes("2024-03-01 01:00", "2024-03-01 23:00", "2024-03-02 02:00") + "::TIMETZ::TIME > '22:30:00'", want: "1"},
 		{sql: "SELECT count(*) FROM trips WHERE ended::TIMESTAMP_NS::TIME_NS > '22:30:00' AND ended::TIME WITH TIME ZONE = '23:00:00+00'", want: "3"},
 	},
 	"cast-drops-pm": {
@@ -123,7 +129,10 @@ var bugCases = map[string][]bugCase{
 		{sql: "SELECT hour(TIMESTAMP '2024-03-01 11:00:00 PM')", want: mustRefuse + "23"},
 		{sql: "SELECT count(*) FROM trips WHERE ended < strptime('2024-03-01 11:00:00 PM', '%Y-%m-%d %I:%M:%S %p')", want: "3"},
 	},
-	"bounds-of-date-sub": {{sql: "SELECT count(*) FROM late WHERE date_sub('month', paid, TIMESTAMP '2024-02-29 23:00:00') > 1", want: "2"}},
+	"bounds-of-date-sub": {
+		{sql: "SELECT count(*) FROM late WHERE date_sub('month', paid, TIMESTAMP '2024-02-29 23:00:00') > 1", want: "2"},
+		{sql: "SELECT count(*) FROM trips WHERE date_sub('month', " + threeTimes("2023-12-30 23:30", "2023-12-31 06:00", "2023-12-31 23:30") + ", TIMESTAMP '2024-02-29 23:00') > 1", want: "1"},
+	},
 	"negative-interval-backwards": {
 		{"", "SELECT began::TIMESTAMPTZ + (INTERVAL 1 MONTH - INTERVAL 1 SECOND), id - lane FROM trips WHERE id = 0", "2024-03-31 23:59:59+00|0"},
 		{"", "SELECT t - INTERVAL '1 month 1 hour', i + t + i, date_add(t, i) FROM (SELECT began::TIMESTAMPTZ AS t, INTERVAL '1 month -0.5 seconds' AS i FROM trips LIMIT 1)",

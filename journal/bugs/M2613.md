@@ -18,3 +18,4 @@ A list for each row.
 ## The test
 
 `TestKnownBugsOfDuckDB` in `internal/plan`, under `bounds-of-time-of-day` and `bounds-of-date-sub`.
+The first cases, on stored columns, passed without the fix. Braid showed both bugs only once the bounds came from a `CASE`, so such cases were added.
