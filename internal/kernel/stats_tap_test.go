@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/textfile"
 	"braid/internal/lab/tier"
 )
 
@@ -57,7 +58,7 @@ func TestTheTapGivesTheStatisticsOfEveryOrderedType(t *testing.T) {
 	for _, line := range lines {
 		text.WriteString(strings.Join(line, ",") + "\n")
 	}
-	equal(t, len(r.tapped(Conversion{Sources: []Source{r.source("a.csv", text.String())}, Columns: columns})[0].Stats), len(columns))
+	equal(t, len(r.tapped(Conversion{Sources: []Source{r.source("a.csv", text.String())}, Columns: columns, Text: textfile.Options{TrustRows: true}})[0].Stats), len(columns))
 }
 
 func TestTheTapFollowsSplitsThatEndInsideFiles(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -237,9 +238,18 @@ func mayDifferIn(t Table) func(named, stored string) bool {
 		return slices.ContainsFunc(types.Parse(named), func(term partition.Term) bool {
 			its, _ := types.Parse(stored).Term(term.Column)
 			if _, isTime := term.Value.Time(); isTime {
-				return strings.Contains(term.Text(), ":") != strings.Contains(its.Text(), ":") && withHours()[term.Column]
+				return leavesOutShift(term, its) || leavesOutShift(its, term) ||
+					strings.Contains(term.Text(), ":") != strings.Contains(its.Text(), ":") && withHours()[term.Column]
 			}
 			return term.Value.Kind == partition.Number && term.Text() != its.Text() && !partition.IsTimeField(its.Name())
 		})
 	}
+}
+
+var zoneOfTime = regexp.MustCompile(`:[\d:.]+ ?(Z|UTC|[+-][\d:]+)$`)
+
+// leavesOutShift reports whether one time has no zone, and so may be meant in the other's, which is not UTC.
+func leavesOutShift(bare, other partition.Term) bool {
+	zone := zoneOfTime.FindStringSubmatch(other.Text())
+	return zone != nil && strings.ContainsAny(zone[1], "123456789") && !zoneOfTime.MatchString(bare.Text())
 }

@@ -86,7 +86,13 @@ func (k Kind) read(spelled string) Value {
 	return Value{k, plain}
 }
 
+// mayBeCode finds the numbers that are as often versions or hashes, where 1.10 is not 1.1, and 1e2 is not 100.
+var mayBeCode = regexp.MustCompile(`^\d+(\.\d*[1-9]\d*|[eE]\d+)$`)
+
 func guess(spelled string) (v Value) {
+	if mayBeCode.MatchString(spelled) {
+		return Text.read(spelled)
+	}
 	for _, k := range []Kind{Number, Instant, Clock} {
 		if v = k.read(spelled); v.Kind != Text {
 			return v

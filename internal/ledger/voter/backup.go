@@ -30,6 +30,7 @@ import (
 	"braid/internal/base/codec"
 	"braid/internal/base/crash"
 	"braid/internal/base/ctxtime"
+	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/kv"
@@ -129,11 +130,11 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 	if err != nil {
 		return fmt.Errorf("read the ledger's former members: %w", err)
 	}
-	earlier, after, err := lastKnown(dir, memoDir, self)
+	earlier, highest, after, err := lastKnown(dir, memoDir, self)
 	if err != nil {
 		return fmt.Errorf("nothing was changed, since the node's earlier restores are unknown: %w", err)
 	}
-	memberList := MemberList{Origin: Origin{max(uint64(time.Now().Unix()/60), after+1), after, self, former}, Members: []Member{member}}
+	memberList := MemberList{Origin: Origin{max(uint64(time.Now().Unix()/60), highest+1), after, self, former}, Members: []Member{member}}
 	if err := errors.Join(syncTree(restored), writeEarlier(restored, earlier), writeSeat(restored, member.Seat, memberList)); err != nil {
 		return err
 	}
@@ -143,14 +144,18 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 	return takePlace(restored, dir)
 }
 
-// lastKnown gives a stopped node's memo, and the highest era that it has met.
-func lastKnown(dir, memoDir string, self piece.Node) (_ memo, era uint64, err error) {
+// lastKnown gives a stopped node's memo, the highest era on its disks, and the highest that it has met.
+// A restore that it never started is no sign that it knew of any other.
+func lastKnown(dir, memoDir string, self piece.Node) (_ memo, highest, met uint64, err error) {
 	_, last, err := readSeat(dir, self)
 	if err != nil && !errors.Is(err, errSeatDamaged) && !errors.Is(err, errVersion) { // a restore is the remedy for those
-		return memo{}, 0, err
+		return memo{}, 0, 0, err
 	}
 	m, err := readMemo(memoDir)
-	return m, max(last.Era, m.Era), err
+	if met = last.Era; last.RestoredAt == self && !look.MayExist(filepath.Join(dir, marksFile)) {
+		met = last.After
+	}
+	return m, max(last.Era, m.Era), max(met, m.Era), err
 }
 
 // soundCopy makes the database that a restore takes, in the folder work, and checks all its records.

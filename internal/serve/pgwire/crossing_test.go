@@ -41,7 +41,7 @@ func binaryCopies(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 func postgresForms(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 	for sql, want := range map[string]string{
 		"port = ANY('{}') FROM sea_legs": "f", "port <> ALL('{}') FROM sea_legs": "t", `port = ANY('{"HAM",NULL}'::text[]) FROM sea_legs`: "t",
-		"'{1.50,1.255}'::text[] FROM sea_legs": "{1.50,1.255}", "'{}'::json FROM sea_legs": "{}", "'{0.2514}'::numeric[] FROM sea_legs": "{0.2514}",
+		"'{007,1}'::text[] FROM sea_legs": "{007,1}", "'{}'::json FROM sea_legs": "{}", "round(2.675::REAL::numeric, 2) FROM sea_legs": "2.68",
 		"round(100 / CAST(nullif(rate, 0) AS NUMERIC)) FROM sea_legs": "71429", "rate::numeric / 2 FROM sea_legs": "0.0007",
 		"round(kg::numeric, 2) FROM sea_legs": "1.23", "round(CAST(kg AS numeric), 4) FROM sea_legs": "1.2346",
 		`count(*) FROM pg_class WHERE relname LIKE 'sea\_legs'`: "1", `count(*) FROM pg_class WHERE relname = 'sea_legs' AND relname NOT ILIKE 'SEA\_%'`: "0",

@@ -64,7 +64,12 @@ func arrayLiteral(p *parser) string {
 	if !isText || p.done() || opening != "" && p.words[0].text != ")" || opening == "" && !arrayCast.MatchString(p.sql[p.words[0].offset:]) {
 		return ""
 	}
-	if list, err := value.List(text, literal); err == nil {
+	mayChange := false // DuckDB would round such an element or drop a part of it, where it refuses the whole array
+	list, err := value.List(text, func(element string) string {
+		mayChange = mayChange || value.MayChange(element) || value.NeedsType([]byte(element))
+		return literal(element)
+	})
+	if err == nil && !mayChange {
 		return opening + "(" + list + ")"
 	}
 	return ""

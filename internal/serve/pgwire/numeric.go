@@ -46,10 +46,13 @@ func withNumericWidths(sql string) (string, error) {
 			if !known {
 				return sql, errorf(unsupported, "a cast to numeric would round a computed fraction to three places; state a width, as in numeric(38, 10), or cast to double precision")
 			}
-			if scale = max(scale, use.places, placesOf(unquoted(next))); use.divides { // the last is for numeric '0.2514'
-				types, forms = append(types, w), append(forms, "DOUBLE")
+			scale = max(scale, use.places, placesOf(unquoted(next))) // the last is for numeric '0.2514'
+			wider := fmt.Sprintf("DECIMAL(%d,%d)", min(maxDigits, wholeDigits+scale), scale)
+			if use != (castUse{}) {
+				more := use.forms(wider, read.at(len(read.words)-1) == "as")
+				types, forms = append(types, words[i:i+len(more)]...), append(forms, more...)
 			} else if scale > places {
-				types, forms = append(types, w), append(forms, fmt.Sprintf("DECIMAL(%d,%d)", min(maxDigits, wholeDigits+scale), scale))
+				types, forms = append(types, w), append(forms, wider)
 			}
 		}
 		read.add(w.text)

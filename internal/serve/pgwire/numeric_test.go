@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 )
@@ -79,12 +80,14 @@ func TestTheCastsToNumericThatReportsCommonlyHaveAreLeftAlone(t *testing.T) {
 }
 
 func TestACastWhoseTypeNobodySeesKeepsMorePlaces(t *testing.T) {
-	for items, typ := range map[string]string{
-		"round(percentile_cont(0.95) WITHIN GROUP (ORDER BY kg)::numeric, 2)": "DECIMAL(24,9)", "round(avg(kg)::numeric, 2)": "DECIMAL(24,9)",
-		"round(CAST(kg AS numeric))": "DECIMAL(22,7)", "0.5, t.kg::numeric / 2.5": "DOUBLE", "a / CAST(nullif(b, 0) AS numeric)": "DOUBLE",
-		"a // b::numeric": "numeric", "a / b::numeric::int": "numeric", "a / numeric": "numeric",
+	for items, want := range map[string]string{
+		"round(percentile_cont(0.95) WITHIN GROUP (ORDER BY kg)::numeric, 2)": "round(percentile_cont(0.95) WITHIN GROUP (ORDER BY kg)::VARCHAR::DECIMAL(24,9), 2)",
+
+		"round(avg(kg)::numeric, 2)": "round(avg(kg)::VARCHAR::DECIMAL(24,9), 2)", "round(CAST(kg AS numeric))": "round(CAST(kg AS VARCHAR)::DECIMAL(22,7))",
+		"0.5, t.kg::numeric / 2.5": "0.5, t.kg::VARCHAR::DOUBLE / 2.5", "a / CAST(nullif(b, 0) AS numeric)": "a / CAST(nullif(b, 0) AS VARCHAR)::DOUBLE",
+		"a // b::numeric": "", "a / b::numeric::int": "", "a / numeric": "", "a * b::numeric / c": "", "a % -b::numeric / c": "", "a / TRY_CAST(b AS numeric)": "",
 	} {
-		if got, err := withNumericWidths("SELECT " + items); got != "SELECT "+strings.Replace(items, "numeric", typ, 1) || err != nil {
+		if got, err := withNumericWidths("SELECT " + items); got != "SELECT "+cmp.Or(want, items) || err != nil {
 			t.Errorf("%s became %s, %v", items, got, err)
 		}
 	}

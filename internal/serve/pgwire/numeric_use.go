@@ -1,13 +1,20 @@
 package pgwire
 
-import "strconv"
+import (
+	"strconv"
+
+	"braid/internal/plan/syntax"
+)
+
+// multiplies lists the operators that take their right side before a division after it can.
+var multiplies = syntax.Set("* / %")
 
 // A castUse is what a query does with a cast to numeric, where the client never sees the cast's own type. A column that
 // is cast there can keep more than DuckDB's three places.
 type castUse struct {
 	// divides says that the cast is one side of a division, which DuckDB does in doubles anyway. SQLAlchemy adds such casts by itself.
 	divides bool
-	// places is how many round(x::numeric, n) needs so as not to round twice. Many more would show a double's binary error, and round 2.675 down.
+	// places is how many round(x::numeric, n) needs so as not to round twice.
 	places int
 }
 
@@ -25,7 +32,7 @@ func (p *phrase) useOfCast(after []word) castUse {
 		return ""
 	}
 	if p.at(len(p.words)-1) == "as" {
-		if next(0) != ")" {
+		if next(0) != ")" || p.at(start-2) != "cast" { // the second cast of a TRY_CAST could fail
 			return castUse{}
 		}
 		start, after = start-2, after[1:]
@@ -34,6 +41,22 @@ func (p *phrase) useOfCast(after []word) castUse {
 		n, _ := strconv.Atoi(next(1)) // there may be none
 		return castUse{places: min(n, mostPlaces) + sparePlaces}
 	}
-	isDivisor, isDividend := p.at(start-1) == "/" && p.at(start-2) != "/", next(0) == "/" && next(1) != "/"
+	for (p.at(start-1) == "-" || p.at(start-1) == "+") && multiplies[p.at(start-2)] { // a sign
+		start--
+	}
+	isDivisor := p.at(start-1) == "/" && p.at(start-2) != "/"
+	isDividend := next(0) == "/" && next(1) != "/" && !multiplies[p.at(start-1)]
 	return castUse{divides: isDividend || isDivisor && next(0) != "::" && next(0) != "["}
+}
+
+// forms gives what takes the place of the type and, in CAST(x AS numeric), of the bracket after it.
+// The cast goes through text, since more places would show the binary error of a REAL or a DOUBLE, and round 2.675 down.
+func (u castUse) forms(typ string, inBrackets bool) []string {
+	if u.divides {
+		typ = "DOUBLE"
+	}
+	if inBrackets {
+		return []string{"VARCHAR", ")::" + typ}
+	}
+	return []string{"VARCHAR::" + typ}
 }

@@ -61,10 +61,17 @@ func (s spells[K]) length(now time.Time, thing K) time.Duration {
 	return 0
 }
 
-// superseded lists the kept outputs that do not have their names any more.
+// superseded lists the kept outputs that do not have their names any more. One whose name is held in another case stays until it
+// expires, since up to disk format 9 those were two names.
 func superseded(jobs []ledger.Job, names ledger.Names) (ids []ledger.JobID) {
+	heldAs := map[string]string{}
 	for _, j := range jobs {
-		if j.Life(j.Attempt) == ledger.Kept && j.Name != "" && !names.HeldBy(j) {
+		if names.HeldBy(j) {
+			heldAs[sqltext.Fold(j.Name)] = j.Name
+		}
+	}
+	for _, j := range jobs {
+		if cmp.Or(heldAs[sqltext.Fold(j.Name)], j.Name) == j.Name && j.Life(j.Attempt) == ledger.Kept && j.Name != "" && !names.HeldBy(j) {
 			ids = append(ids, j.ID)
 		}
 	}

@@ -30,6 +30,11 @@ func TestExpiry(t *testing.T) {
 		t.Error("a job with an output, or one that runs, would be forgotten")
 	}
 	jobs := []ledger.Job{named, unnamed}
+	inOtherCase := []ledger.Job{named, named}
+	inOtherCase[1].ID, inOtherCase[1].Name = "new", "Out"
+	if got := superseded(inOtherCase, map[string]ledger.JobID{"out": "new"}); len(got) > 0 {
+		t.Errorf("a name in another case has replaced %v", got)
+	}
 	if got := fmt.Sprint(superseded(jobs, map[string]ledger.JobID{"out": "old"}), superseded(jobs, map[string]ledger.JobID{"out": "new"})); got != "[] [old]" {
 		t.Errorf("superseded: %s", got)
 	}
