@@ -105,6 +105,8 @@ var bugCases = map[string][]bugCase{
 		{sql: "SELECT approx_quantile(celsius, 0.999), approx_quantile(celsius::INT, [0, 0.999]) FROM trips", want: "-18.0|[-22, -18]"},
 		{sql: "SELECT DISTINCT approx_quantile(celsius, 0.999) FILTER (celsius < -18) OVER (PARTITION BY lane) FROM trips", want: "-19.0"},
 		{sql: "SELECT approx_quantile(if(id = 1, 'nan', celsius), 0.999), approx_quantile(began, 0.5) FROM trips", want: "-18.0|2024-03-01 00:00:00"},
+		{sql: `SELECT "0_approx_quantile(celsius, 0.999)" FROM (PIVOT trips ON lane IN (0, 7) USING approx_quantile(celsius, 0.999), min(id) GROUP BY dock)`, want: "-18.0"},
+		{sql: "FROM (PIVOT trips ON lane IN (0, 7) USING approx_quantile(celsius, [0, 0.999]) GROUP BY dock)", want: "Dock-A|[-22.0, -18.0]|"},
 		{sql: "SELECT approx_quantile(celsius, 0.5), approx_quantile(celsius, [0.5]) FROM trips WHERE id < 0", want: "|"},
 	},
 	"suffix-ignores-collation": {

@@ -20,7 +20,11 @@ func Rewrite(ask Ask, query Node, picks func(Node) bool, change func(Node) error
 		return true
 	})
 	query.Walk(func(n Node) bool {
-		for _, item := range n.Children("select_list") {
+		items := n.Children("select_list")
+		if len(n.List("aggregates")) > 1 { // a PIVOT then names its columns after them
+			items = n.Children("aggregates")
+		}
+		for _, item := range items {
 			if item.Text("alias") == "" && item.Any(func(part Node) bool { return part.Flag(mark) }) {
 				unnamed = append(unnamed, item)
 			}

@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
 )
@@ -85,11 +87,14 @@ func (q *query) markRows(selection syntax.Node, table string) error {
 	if err != nil {
 		return err
 	}
+	// An alias or a column of the table's name hides the table as a value.
+	isHidden := slices.ContainsFunc(q.stored, func(c piece.Column) bool { return syntax.Fold(c.Name) == table }) ||
+		q.tree.Any(func(n syntax.Node) bool { return n.Text("class") != "" && syntax.Fold(n.Text("alias")) == table })
 	for _, n := range ownNodes(selection) {
 		switch of := syntax.Fold(n.Text("relation_name")); {
 		case countedIn(selection, n) == table:
 			recall(n, "count", holder.Children("select_list")[0].Clone())
-		case syntax.WordOf(n) == table, isStar(n) && n["expr"] != nil:
+		case syntax.WordOf(n) == table && !isHidden, isStar(n) && n["expr"] != nil:
 			return refuse(fmt.Sprintf("count(%s.*) after a join cannot stand beside COLUMNS(...) or the bare name %[1]s; count a column of %[1]s that is never NULL", table))
 		case isStar(n) && (of == "" || of == table):
 			n["exclude_list"] = append(n.List("exclude_list"), mark)

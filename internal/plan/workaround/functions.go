@@ -91,6 +91,10 @@ func (q *query) capQuantiles() error {
 		if err := finite.Spell(q.ask, "CASE WHEN coalesce(isfinite(TRY_CAST(#1 AS DOUBLE)), true) THEN #1 END", finite); err != nil {
 			return err
 		}
+		if q.isPivoted(call) {
+			recall(call, "quantile_disc", finite, args[1])
+			return nil
+		}
 		return call.Spell(q.ask, form, call, recall(call.Clone(), "max", finite))
 	})
 }

@@ -47,7 +47,7 @@ func (q *query) countLocalDays() error {
 		return nil
 	}
 	return q.rewriteCalls(functions, []string{"part", "startdate", "enddate"}, func(call syntax.Node, args []syntax.Node) error {
-		if len(args) != 3 {
+		if len(args) != 3 || slices.ContainsFunc(args, func(e syntax.Node) bool { return e.Child("literal").Text("kind") == "NULL_LITERAL" }) {
 			return nil
 		}
 		local := func(own, other int) string {
@@ -110,7 +110,13 @@ func (q *query) keepLastWords() error {
 	}
 	form := "CASE WHEN typeof(#1) = 'VARCHAR' THEN cast_to_type(regexp_replace((#1)::VARCHAR, " + sqltext.Quote(droppedWord.String()) + `, '\1, which needs strptime'), #1) ELSE #1 END`
 	return q.rewriteCasts(names, []string{"VARCHAR"}, targets,
-		func(cast syntax.Node) error { return cast.Child("child").Spell(q.ask, form, cast.Child("child")) })
+		func(cast syntax.Node) error {
+			text := cast.Child("child")
+			if q.isPivoted(cast) && text.Any(func(n syntax.Node) bool { return functionOf(n) != "" }) { // the form would repeat an aggregate
+				return nil
+			}
+			return text.Spell(q.ask, form, text)
+		})
 }
 
 // castSubqueriesInZone writes out the casts that IN, ANY and ALL would make in UTC.

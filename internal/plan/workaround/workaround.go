@@ -9,6 +9,7 @@
 package workaround
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -192,6 +193,15 @@ func recall(call syntax.Node, function string, args ...syntax.Node) syntax.Node 
 	call["function_name"], call["arguments"] = function, arguments
 	call["catalog"], call["schema"], call["qualified_name"] = "", "", map[string]any{"path": []any{function}}
 	return call
+}
+
+// isPivoted reports whether an expression is part of a PIVOT's USING, which must call exactly one aggregate.
+func (q *query) isPivoted(e syntax.Node) bool {
+	return q.tree.Any(func(n syntax.Node) bool {
+		return n.Text("type") == "PIVOT" && slices.ContainsFunc(n.Children("aggregates"), func(item syntax.Node) bool {
+			return item.Any(func(part syntax.Node) bool { return reflect.DeepEqual(part, e) })
+		})
+	})
 }
 
 // textOf gives the value of a string literal.
