@@ -14,17 +14,18 @@ with plain("a/1", "b/1", "c/1") as c:
         return path.relative_to(c.root).parts[0][0]
 
     c.load("a", "customers", ["ann@example.net", "bob@example.net"])
+    # An output's sites go by the links' measured rates, so only a rule makes sure that both tables have a copy at c.
+    outside = "c"
+    c.must("declare", "customers", "--stay-in", "a,c")
     c.must("sql", "CREATE TABLE mailing AS FROM customers", site="a")
     held = stored(c, "job-")
     c.must("backup", c.root / "backup")
-    outside = max(map(site_of, held))
-    for n in range(100):  # until one has a copy at the same site
-        c.must("sql", f"CREATE TABLE control{n} AS SELECT k, {n} AS n FROM customers", site=outside)
-        if control := {path for path in stored(c, "job-") - held if site_of(path) == outside}:
-            break
-    assert control and outside != "a"
+    c.must("sql", "CREATE TABLE control AS SELECT k, 1 AS n FROM customers", site="a")
+    control = {path for path in stored(c, "job-") - held if site_of(path) == outside}
+    assert control and outside in map(site_of, held)
+    c.must("declare", "customers", "--end-stay-in")
 
-    rule = "declare", "customers", "--stay-in", ",".join(sorted(set("abc") - {outside}))
+    rule = "declare", "customers", "--stay-in", "a,b"
     eventually(lambda: "outputs at other sites" not in c.must(*rule), "the declaration listed no outputs")
     eventually(lambda: not control & stored(c), "the control's copy left the site")
     await_sweeps(c)

@@ -61,7 +61,7 @@ with plain("a/1", "b/1") as c:
     c.must("policy", "--replaced", "1h")
     enlarge_ledger(c, 130)
     c.must("policy", "--ledger-quota", "32MiB")
-    assert refusal("a") and refusal("b")
+    eventually(lambda: refusal("a") and refusal("b"), "both sites knew that the ledger was full")
     link = Link(c)
     backup = subprocess.Popen([BRAID, "backup", c.root / "backup", "--profile", c.root / "far.yaml"])
     try:

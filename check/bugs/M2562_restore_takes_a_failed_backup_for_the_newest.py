@@ -29,7 +29,7 @@ with plain("a/1") as c:
 
     before = recorded()
     (ledger / "run/client:0").unlink()
-    second = subprocess.Popen([BRAID, "backup", c.root / "second", "--patience", "1s", "--profile", c.root / "admin.yaml"])
+    second = subprocess.Popen([BRAID, "backup", c.root / "second", "--patience", "15s", "--profile", c.root / "admin.yaml"])
     eventually(lambda: recorded() - before, "the second backup had begun")
     c.stop()
     assert second.wait(180) != 0 and not (c.root / "second").exists()

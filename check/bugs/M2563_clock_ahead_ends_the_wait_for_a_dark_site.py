@@ -22,7 +22,7 @@ def play(hours):
         c.stop(f"{stays}/1")
         c.start(f"{stays}/1", with_clock(c, hours / 24))
         eventually(lambda: c.run("policy", "--history", "700h", site=stays)[0] == 0, "the ledger took a write again")
-        c.until(lambda: len(holders()) == 3, 60)  # waiting gives no sign
+        c.until(lambda: len(holders()) == 3, 300 if hours else 60)  # waiting gives no sign, and a slow copy must not pass for it
         return holders()
 
 

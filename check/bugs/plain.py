@@ -128,7 +128,9 @@ def with_clock(c, days):
     """A copy of the binary whose time.Now is so many days ahead. The machine's clock is not touched."""
     image, epoch = BRAID.read_bytes(), 2682288000  # the seconds from 1885 to 1970, which only time.Now adds
     assert image.count(epoch.to_bytes(4, "little")) == 1
-    (path := c.root / f"braid{days}").write_bytes(image.replace(epoch.to_bytes(4, "little"), (epoch + int(days * 86400)).to_bytes(4, "little")))
+    path, image = c.root / f"braid{days}", image.replace(epoch.to_bytes(4, "little"), (epoch + int(days * 86400)).to_bytes(4, "little"))
+    # Another process writes it. Otherwise a child that another thread is starting could hold it open, and it could not be run ("text file busy").
+    subprocess.run(["tee", path], input=image, stdout=subprocess.DEVNULL, check=True)
     path.chmod(0o755)
     return (path,)
 

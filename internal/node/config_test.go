@@ -99,6 +99,7 @@ func TestADataFoldersFormatIsNeverGuessed(t *testing.T) {
 		{damaged, "format: 11\nnode: a/0\n", "is in format 11"},
 		{"format: 4\nnode: a/0\n", absent, ""},
 		{"format: 5\nnode: a/0\n", "format: 5\nnode: a/0\n", ""},
+		{"format: 9\nnode: a/0\n", absent, ""},
 		{damaged, today, ""},
 		{today, absent, ""},
 	} {
