@@ -11,13 +11,14 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
 
 The reproduction was Z3's. It ran the checkout's binary as another user, and that clone lay in a folder which only root could enter. It now runs a copy, and asserts what it did.
-Nobody else has checked that change.
+A second reader, a model, read that change and ran the script. It is as strict: the user, the modes and the verdict are the same, and the control shows that the copy runs.
 
 ## Failures outside a full run
 
 - `TestAMemberThatDiffersFromTheOthersCostsTheSeat` timed out once. [M2312](bugs/M2312.md) has the likely cause.
 - In a run of all reproductions at 775773e2, that of M2268 broke. It stopped two nodes to end the quorum while they were still learners, as it then did in five of ten tries.
-  `plain()` now waits until three nodes vote, in every cluster that gets three. That only adds a wait to the set-up, and nobody else has checked it.
+  `plain()` now waits until three nodes vote, in a cluster of three nodes or more, unless it has just two sites.
+  A second reader, a model, read that and ran M2268. It only adds a wait to the set-up, and a wait in vain breaks the script, so nothing is looser.
 - In that run of 434, the only other failure was that of [M2247](bugs/M2247.md), which showed a backup that never ended.
 - The tests of `run/compact` once never began. Their source was rebased between the build of the tests and that of the nodes, across the commit that refuses older clients. That is the likely cause; they passed from one commit.
 - Three tests of `run/compact` died without a verdict while their process was being paused on purpose, probably from a hang-up signal when their shell ended. That was not confirmed.

@@ -14,4 +14,6 @@ so the recipes differed even without the zone, and the planted bug did no harm.
 
 **New.** It groups by `day(instant)`, which has the same SQL in both zones. Its demands are the same.
 
-Not yet checked.
+## The check
+
+A second reader, a model, read the old and the new. It ran neither. Both are as strict: a written answer demands more than agreement with DuckDB, and the planted bug must still give a wrong answer.

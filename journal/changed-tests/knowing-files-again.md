@@ -9,4 +9,7 @@ The other new field, `Size`, is compared.
 
 It ignored the exit code of the stray copy's load, and now demands a refusal. It is still expected to fail, on the attached table.
 
-Not yet checked.
+## The check
+
+A second reader, a model, read the old and the new. Both are as strict. Two files cannot share an inode, and all that comes from their bytes is still compared.
+It ran only the script, which gets its refusal and still shows the bug.

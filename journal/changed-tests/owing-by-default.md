@@ -18,4 +18,10 @@
 | Y33's control | A warning | A wait |
 | Y7's trial | A zone that came nearer to UTC late in UTC's day, until it was UTC | Always Osaka's. From 22:00 UTC the old trial's names did not show any zone |
 
-Not yet checked.
+## The check
+
+A second reader, a model, read the old and the new. They are as strict or stricter: a wait with its reason took the place of a warning, of silence or of any failure.
+`late.txtar` now demands that the reader too is marked as partial. Two things are covered less, both because the rule changed.
+No test has a range of between 5 and 999,999 numbers, so the limit of 10,000 is not pinned. And the tutorial's only query without a filter on the sealed table is now that of `frame.py`.
+
+It ran the twelve scripts, `late.txtar`, the tutorial and `TestAJobThatHadToWaitIsWarnedToo` [on other dates](since-66e960da.md). The other Go tests were only read.

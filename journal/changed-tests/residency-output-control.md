@@ -7,4 +7,7 @@ It submitted a small job again and again, and counted on the output coming to li
 The step now reads a table whose own rule names a and d, so the output must lie at d. It demands the same finding. No step that runs with the real rule changed.
 The step's other findings do not depend on a choice: every site has a voter, and the job's driver logs why it failed.
 
-Not yet checked.
+## The check
+
+A second reader, a model, read the old and the new. It did not run the test. The finding that it demands is the same, d is outside the region, and a rule of two sites leaves an output no choice.
+The step no longer shows that an output of `customers` may leave once its rule has ended. Its purpose is to show that the search finds such a file, and for that it is as strict.

@@ -2,4 +2,6 @@
 
 `TestTheTapGivesTheStatisticsOfEveryOrderedType` converts a CSV file whose last row has only delimiters, which the loader now refuses. It passes `TrustRows`, and has the same file and assertions.
 
-Not yet checked.
+## The check
+
+A second reader, a model, read the old and the new. It did not run the test, which is as strict: the option only lets the same rows through.
