@@ -288,6 +288,16 @@ func (t Table) settles(s FailedLoad) func(partition string) bool {
 	}
 }
 
+// owedPartitions lists the partitions of those that are no drops.
+func owedPartitions(failedLoads []FailedLoad) (partitions []string) {
+	for _, s := range failedLoads {
+		if !s.Dropped {
+			partitions = append(partitions, s.Partitions...)
+		}
+	}
+	return partitions
+}
+
 // Failures gives a site's open failed loads, without the drops.
 func (t Table) Failures(site piece.Site) []FailedLoad {
 	t.FailedLoads = slices.DeleteFunc(slices.Clone(t.FailedLoads), func(s FailedLoad) bool { return s.Site != site || s.Dropped })

@@ -92,6 +92,8 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 	offered := len(offer.Sources)
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, today); len(offer.Sources) == 0 && len(passedOver) > 0 {
 		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
+	} else if len(passedOver) > 0 && len(offer.Replace) > 0 {
+		offer.Replace = stillToReplace(now, site, offer, today)
 	}
 	c, err := l.compareWith(ctx, loadsLike(now, offer), site, offer)
 	if err != nil {
@@ -256,6 +258,12 @@ func (l *Ledger) Load(ctx context.Context, id piece.Owner) (Load, error) {
 		}
 		return decodeLoad(kvs[0])
 	})
+}
+
+// Repeats reports whether l may be another try at the load with this id and these Files. It is not if it was in the table
+// before that one began, which then reads the same files anew to replace it.
+func (l Load) Repeats(id piece.Owner, files piece.ID) bool {
+	return l.Files == files && (l.Since == 0 || l.Since > versionIn(id))
 }
 
 // isGone reports whether a load that has no record is dead, and not merely unknown to this voter.

@@ -35,6 +35,8 @@ type Replacement struct {
 	Named string `cbor:"Named"`
 	// Holders counts the sites that held the rows which the load replaced.
 	Holders int `cbor:"Holders,omitempty"`
+	// Owed says that a failed load owed files to this partition when it was replaced.
+	Owed bool `cbor:"1,keyasint,omitempty"`
 }
 
 // A scope is a set of partitions' names, as they are spelled. To compare partitions, use a partition.Set.
@@ -289,12 +291,12 @@ func (t *txn) swapReplaced(h history, load Load, replace []string) error {
 		return err
 	}
 	going := now.within(load.Site, replace...)
-	holders := holdersOf(going)
+	holders, owed := holdersOf(going), overlapsAny(owedPartitions(now.Failures(load.Site)))
 	for _, old := range going {
 		record, _ := h.load(old.ID)
 		t.rewrite(record, func(p Partition) Partition {
 			if names := replaced.Covering(p.Name); p.Until == 0 && len(names) > 0 {
-				p.Until, p.Replaced = h.Version+1, &Replacement{By: load.ID, At: at, Named: names[0], Holders: holders}
+				p.Until, p.Replaced = h.Version+1, &Replacement{By: load.ID, At: at, Named: names[0], Holders: holders, Owed: owed(p.Name)}
 			}
 			return p
 		})
@@ -449,11 +451,13 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 }
 
 // addedBy gives what a replacement had added beside the rows that it replaced. Nothing comes back there, so to revert it is to drop those.
+// So it is where files were owed, and fewer come back than go. Without a debt, more files may only be the same rows, cut otherwise.
 func (h history) addedBy(id piece.Owner, old []Load) losses {
-	added, returning, types := losses{}, map[string]int64{}, h.types()
+	added, returning, going, owed, types := losses{}, map[string]Partition{}, map[string]int{}, map[string]bool{}, h.types()
 	for _, load := range old {
 		for _, p := range load.Partitions {
-			returning[types.Key(p.Name)] += p.Rows
+			key := types.Key(p.Name)
+			returning[key], owed[key] = returning[key].plus(p), owed[key] || p.Replaced.Owed
 		}
 	}
 	for _, load := range h.latest().Loads {
@@ -461,7 +465,9 @@ func (h history) addedBy(id piece.Owner, old []Load) losses {
 			continue
 		}
 		for _, p := range load.Partitions {
-			if rows, returns := returning[types.Key(p.Name)]; !returns || rows == 0 && p.Rows > 0 {
+			key := types.Key(p.Name)
+			going[key] += p.Files
+			if back, returns := returning[key]; !returns || back.Rows == 0 && p.Rows > 0 || owed[key] && back.Files < going[key] {
 				added.add(load, p.Name)
 			}
 		}

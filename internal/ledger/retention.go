@@ -333,6 +333,26 @@ func (t Table) passOverExpired(sources []Source, now time.Time) (kept []Source, 
 	return kept, notes
 }
 
+// stillToReplace leaves out of a replacement the partitions whose files were all passed over, and whose rows are all about to expire.
+// It has no rows to put in their place, and only expiry records them as gone.
+func stillToReplace(t Table, site piece.Site, offer Offer, now time.Time) []string {
+	isOld, expiring, lasting := t.wouldExpire(now), offer.types.Set(), offer.types.Set()
+	partitions := partitionsOf(offer.Sources, nil)
+	for _, load := range t.within(site, offer.Replace...) {
+		partitions = append(partitions, load.Partitions...)
+	}
+	for _, p := range partitions {
+		set := lasting
+		if isOld(p.Name) {
+			set = expiring
+		}
+		for _, name := range offer.types.Lineage(p.Name) {
+			set.Add(name)
+		}
+	}
+	return except(offer.Replace, func(name string) bool { return expiring.Has(name) && !lasting.Has(name) })
+}
+
 // notePassedOver records as expired those of a site's partitions that a load passes over. Otherwise
 // a job that asks for their dates would take them for empty. On most nights it has nothing to write.
 func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Site, partitions []string, now time.Time) error {
@@ -343,7 +363,7 @@ func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Sit
 		h, err := t.history(tableID(table.Name))
 		if r, changed := h.latest().passingOver(site, partitions, now); err == nil && changed {
 			r.Skipped = skippedBy(h.latest(), r.Horizon, now)
-			h.Retention, h.Retention.back = r, nil
+			h.Retention, h.Retention.back = r.withOwed(h.latest()), nil
 			t.extend(h.head)
 		}
 		return err
@@ -428,6 +448,7 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 		}
 	}
 	if len(t.Writes) > 0 {
+		h.Retention = h.Retention.withOwed(before)
 		h.Retention.Skipped = skippedBy(before, horizon, now)
 		t.Delete(gonePrefix+loadIDsFrom(table, 0), clientv3.WithRange(gonePrefix+loadIDsFrom(table, h.BegunBefore)))
 		t.advance(h.head)
@@ -442,6 +463,19 @@ func (r Retention) afterExpiryOf(load Load, columns []piece.Column, version int6
 		r.Advanced, r.Reopened = version, false
 	}
 	r.Gone = r.withDays(r.Gone, load.Partitions)
+	return r
+}
+
+// withOwed records as passed over the days of a table's failed loads that r settles. They hold no job from now on, and must not seem empty.
+func (r Retention) withOwed(t Table) Retention {
+	owed := owedPartitions(t.OpenFailedLoads())
+	t.Retention = r.given(t.Loads)
+	still := scopeOf(owedPartitions(t.OpenFailedLoads()))
+	var settled []Partition
+	for _, name := range except(owed, still.has) {
+		settled = append(settled, Partition{Name: name})
+	}
+	r.Gone, r.PassedOver = r.withDays(r.Gone, settled), r.withDays(r.PassedOver, settled)
 	return r
 }
 

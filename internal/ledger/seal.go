@@ -128,7 +128,7 @@ func (h history) lastLoadUnder(seal Seal) (revision int64) {
 func (t Table) stillLoading(seal Seal) (Load, bool) {
 	covers := t.shutOutBy(seal)
 	for _, open := range t.Loading {
-		retried := func(load Load) bool { return load.Site == open.Site && load.Files == open.Files }
+		retried := func(load Load) bool { return load.Site == open.Site && load.Repeats(open.ID, open.Files) }
 		if open.Site == seal.Site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return covers(p.Name) }) && !slices.ContainsFunc(t.Loads, retried) {
 			return open, true
 		}

@@ -112,7 +112,7 @@ func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.A
 
 // brings reports whether a load is an awaited one, or another try at it.
 func brings(l ledger.Load, awaited ledger.AwaitedLoad) bool {
-	return l.ID == awaited.ID || l.Files == awaited.Files && loadedAt(l) == awaited.Site
+	return l.ID == awaited.ID || l.Repeats(awaited.ID, awaited.Files) && loadedAt(l) == awaited.Site
 }
 
 // onlyAwaited leaves out the open loads that withLoads would pass over, so that the planner is not asked about them.
@@ -138,7 +138,7 @@ func (v MissingInput) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Ta
 		same := func(l ledger.Load) bool { return brings(l, load) }
 		// A job that first looked during the search knows only the announcement, which leaves no failure once its real load has begun.
 		began := func(l ledger.Load) bool {
-			return l.Announcement == load.ID && !slices.ContainsFunc(table.Loads, func(rerun ledger.Load) bool { return rerun.Files == l.Files && loadedAt(rerun) == load.Site })
+			return l.Announcement == load.ID && !slices.ContainsFunc(table.Loads, func(rerun ledger.Load) bool { return rerun.Repeats(l.ID, l.Files) && loadedAt(rerun) == load.Site })
 		}
 		var owed []string // a search may since have shown that it has nothing which the job reads, or it may have been forgone
 		for _, now := range v.open {

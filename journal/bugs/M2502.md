@@ -1,0 +1,37 @@
+# M2502: Once one partition of an expired day is loaded again, jobs finish without the day's other expired rows and have no warning
+
+Kind: wrong answer
+Status: open
+
+## Who found it
+
+The tester of the core found it by reading the code, and then played it on real nodes.
+
+## How it showed
+
+It takes plain use, and showed in both of two runs. A day expires, the policy is ended, and the operator loads back a part of that day. Until then, each of these queries fails as expired. Afterwards each has exit code 0 and no warning.
+
+| What is loaded again | Filter | Rows |
+|---|---|---|
+| `region=eu` | The day, and `region = 'us'` | 0 for 1 |
+| One of two hours | The day | 1 for 2 |
+| One of two sites of an `--irregular` table | The day | 1 for 2 |
+
+Once every expired day has some row back, a query without a filter loses its warning too. Unlike in M2350, braid has had these rows, and deleted them itself.
+
+## The promise
+
+Promise 17e: a later job that may reach expired rows fails or warns. docs/retention.md also says that once one site has loaded such a date, jobs wait for the other sites.
+
+## The cause
+
+`Retention.given` (internal/ledger/retention.go) takes a whole day as back at all sites as soon as any load has one row of it. `askAbout` (internal/run/driver/late.go) then asks only about `StillGone`. The rest is left to the rules for late sites,
+which do not apply to an irregular table, and find no earlier day by which to miss a region or an hour. This came with the fix of C17.
+
+## The proposed fix
+
+Keep for each site how many rows expired in each span, and take a day as back only for the sites that have loaded or sealed it. Until a site has as many rows again, or has sealed the day, warn as after a drop of part of a date.
+
+## Why it is open
+
+The ledger does not record what expired at each site, and there was no time to add that. No fix has been tried.
