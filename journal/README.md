@@ -111,6 +111,12 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Old disks](old-disks.md): a disk is current only on proof, by seat and by era
 - [Who belongs to the cluster](who-belongs.md): sites are records of the ledger, and a removal is one guarded write
 - [What a replacement may take out](matching-replacements.md): files and folders match one to one
+- [Owing by default](owing-by-default.md): a site owes each period, and each hour and label that it has a habit of; what only a seal can show
+- [Partitions as values](partition-values.md): names are compared by their typed values, and a doubt never deletes
+- [Knowing a file again](knowing-files-again.md): by its bytes and their length, whatever its path or the options
+- [Doubtful files](doubtful-files.md): lines that may not be rows are refused, with one flag to accept them
+- [DuckDB's bugs](duckdb-bugs.md): one table of optimizers to turn off, rewrites and refusals, and what each costs
+- [Names](names.md): one way to fold a job's name, and its jobs leave the history oldest first
 
 ## Users and operators
 
