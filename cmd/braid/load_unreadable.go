@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -42,8 +43,22 @@ func (s *session) refuseGuessedLoad(ctx context.Context, spec load.Spec, args []
 	for i, name := range args {
 		spec.Table, spec.Paths = name, slices.DeleteFunc(slices.Clone(args[i+1:]), func(path string) bool { _, err := os.Lstat(path); return err != nil })
 		if len(spec.Paths) > 0 && slices.ContainsFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, name) }) {
+			spec.Paths = withoutFlagValues(spec.Paths)
 			return s.refuseLoad(ctx, spec, why)
 		}
 	}
 	return cmp.Or(err, errors.New("the command names no table with files"))
+}
+
+// withoutFlagValues leaves out a file that follows a flag, lies in no partition and is of another kind than all other paths, as in --profil a.yaml.
+func withoutFlagValues(paths []string) []string {
+	data := slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && !info.IsDir() && !strings.Contains(path, "=") && strings.HasPrefix(os.Args[max(0, slices.Index(os.Args, path)-1)], "-") &&
+			!slices.ContainsFunc(paths, func(other string) bool { return other != path && filepath.Ext(other) == filepath.Ext(path) })
+	})
+	if len(data) == 0 {
+		return paths
+	}
+	return data
 }

@@ -5,6 +5,7 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -96,13 +97,27 @@ func undatedLoads(table Table) []Load {
 	return except(table.Loads, func(load Load) bool { return dated[load.Origin()] })
 }
 
-// boundingDays names the first and the last day in a load's rows as partitions. Nothing shows that it has the days between them.
+// boundingDays names the first and the last date in a load's rows as partitions. Nothing shows that it has
+// those between them. If two columns of the date vary, as a month and a day may, their bounds show no date at all.
 func boundingDays(load Load, dates period.Columns) (names []string) {
-	for _, s := range load.Stats {
-		for _, bound := range []string{s.Min, s.Max} {
-			if p, dated := dates.Parse(s.Column + "=" + bound); dated && p.End.Sub(p.Start) == wholeDay {
-				names = append(names, p.Name)
+	spell := func(bound func(piece.Stats) string) (period.Period, bool) {
+		var terms []string
+		for _, column := range dates {
+			if i := slices.IndexFunc(load.Stats, func(s piece.Stats) bool { return strings.EqualFold(s.Column, column) }); i >= 0 {
+				terms = append(terms, load.Stats[i].Column+"="+bound(load.Stats[i]))
 			}
+		}
+		return dates.Parse(strings.Join(terms, "/"))
+	}
+	least, greatest := func(s piece.Stats) string { return s.Min }, func(s piece.Stats) string { return s.Max }
+	first, _ := spell(least)
+	dates = except(dates, first.ClockColumns().Has)
+	if len(except(load.Stats, func(s piece.Stats) bool { return !dates.Has(s.Column) || s.Min == s.Max })) > 1 {
+		return nil
+	}
+	for _, bound := range []func(piece.Stats) string{least, greatest} {
+		if p, dated := spell(bound); dated && p.Start.Equal(p.Start.Truncate(wholeDay)) && (p.End.Sub(p.Start) <= wholeDay || len(p.Columns()) == len(dates)) {
+			names = append(names, p.Name)
 		}
 	}
 	return names

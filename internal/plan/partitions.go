@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -167,6 +168,9 @@ func (q PartitionQuestion) named(d *duck, filter reach.Filter, columns []piece.C
 	return filter.Passing(d.ask, columns, rel.Keep(partitions, func(p string) bool { return !slices.Contains(begun, valuesOf(p)) }))
 }
 
+// withinAYear matches a week or a day that is numbered after its year, such as 202653.
+var withinAYear = regexp.MustCompile(`^20\d{4,5}$`)
+
 // sequenceOf goes by a column's type, and by its begun terms. Numbers that only spell a date, or that have
 // never followed each other, as those of depots may not, say nothing of the numbers between them.
 func (q PartitionQuestion) sequenceOf(column, typ string, terms []string) reach.Sequence {
@@ -179,6 +183,9 @@ func (q PartitionQuestion) sequenceOf(column, typ string, terms []string) reach.
 	numbers := map[int64]bool{}
 	for _, term := range terms {
 		_, value, _ := strings.Cut(term, "=")
+		if withinAYear.MatchString(value) {
+			return reach.NoSequence
+		}
 		if n, err := strconv.ParseInt(value, 10, 64); err == nil {
 			if numbers[n] = true; numbers[n-1] || numbers[n+1] {
 				return reach.Numbers

@@ -15,6 +15,7 @@
 | `internal/plan/partitions_test.go`, filters that name no seal | `batch BETWEEN 0 AND 100` | `BETWEEN 0 AND 999999`. Shorter ranges name their numbers in `TestARangeOfACounterNamesEachOfItsNumbers` |
 | The scripts of Y1, Y2, Y7, Y12, Y13, Y26, Y30 to Y34 and W13 | Any failure, and most a warning too | A wait with its reason. Y31 also demands the answer once the file has come |
 | Two queries of `docs/tutorial.md` | No warning without a filter, on a sealed table that ends days ago | The same output, with an upper bound. Without one they now warn that the next day is missing, as on any other table (Y34) |
+| The model test, with an open filter east of UTC | A wait for the last day's deliveries, if a daily site had begun it | Either outcome there, since that day is not over in UTC (M2714). This is looser |
 | Y33's control | A warning | A wait |
 | Y7's trial | A zone that came nearer to UTC late in UTC's day, until it was UTC | Always Osaka's. From 22:00 UTC the old trial's names did not show any zone |
 

@@ -59,6 +59,8 @@ type spelling struct {
 var spellings = []spelling{
 	{"2006-01-02", day}, {"20060102", day}, {"2006-1-2", day}, {"2006_01_02", day}, {"2006.01.02", day}, {"2006/01/02", day},
 	{"2006-01-02 15:04:05", second}, {"2006-01-02T15:04:05", second}, {"2006-01-02T15:04:05Z07:00", second}, {"2006-01-02 15:04:05Z07", second},
+	{"2006-01-02 15:04:05Z07:00", second}, {"2006-01-02T15:04:05Z07", second}, {"2006-01-02 15:04:05Z0700", second}, {"2006-01-02T15:04:05Z0700", second},
+	{"2006-01-02 15:04:05 UTC", second},
 	{"2006-01-02 15:04", minute}, {"2006-01-02T15:04", minute}, {"2006-01-02-15-04", minute},
 	{"2006-01-02 15", hour}, {"2006-01-02T15", hour}, {"2006-01-02-15", hour}, {"2006010215", hour},
 	{"2006-01", month}, {"200601", month},
@@ -292,10 +294,19 @@ func (u unit) after(start time.Time) time.Time {
 func (p Period) At(start time.Time) Period {
 	var name []string
 	for _, t := range p.terms {
-		name = append(name, t.column+"="+strings.ReplaceAll(start.In(t.zone()).Format(t.layout), "/", "%2F"))
+		name = append(name, t.column+"="+strings.ReplaceAll(t.format(start), "/", "%2F"))
 	}
 	p.Name, p.Labels, p.Start, p.End = strings.Join(name, "/"), "", start, p.unit.after(start)
 	return p
+}
+
+// format spells another time as the term spells its own.
+func (t term) format(at time.Time) string {
+	text := at.In(t.zone()).Format(t.layout)
+	if t.layout == "15" && len(t.value) == 1 { // no layout gives an hour without its leading zero
+		return strings.TrimPrefix(text, "0")
+	}
+	return text
 }
 
 // zone has the offset that a term's value spells, if any.
@@ -313,7 +324,7 @@ func (p Period) SpellsAlike(other Period) bool {
 	return slices.EqualFunc(p.terms, other.terms, func(own, t term) bool {
 		value := unescaper.Replace(t.value)
 		at, err := time.Parse(t.layout, value)
-		return err == nil && at.In(own.zone()).Format(own.layout) == value
+		return err == nil && own.format(at) == value
 	})
 }
 

@@ -460,7 +460,7 @@ func (c *Calendar) Candidates() (partitions []string) {
 	for _, site := range c.sites {
 		listed := map[*string]bool{}
 		for _, g := range site.gaps {
-			partitions = append(partitions, g.period.Name, cmp.Or(g.label, g.period.Name))
+			partitions = append(partitions, g.name(), g.period.Name, cmp.Or(g.label, g.period.Name))
 			if (g.firm || !c.hasGoneOn(site, g.period)) && len(g.others) > 0 && !listed[&g.others[0]] { // a period's gaps share the list
 				partitions, listed[&g.others[0]] = append(partitions, g.others...), true
 			}

@@ -28,7 +28,7 @@ func (c *Calendar) doubts(needs []need) (doubts []string) {
 				doubts = append(doubts, "no site has loaded "+n.paused[i].Name)
 			}
 			for _, g := range site.gaps {
-				if g.word && n.reaches(g) && n.endsWith(g.period) && !c.holds(site, g, n) {
+				if (g.word || g.firm) && n.reaches(g) && n.endsWith(g.period) && !c.holds(site, g, n) {
 					doubts = append(doubts, fmt.Sprintf("site %s usually has %s, but not in %s", site.Name, g.label, g.period.Name))
 				}
 			}

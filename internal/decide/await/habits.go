@@ -34,6 +34,9 @@ type gap struct {
 	word bool
 }
 
+// name is that of the missing partition.
+func (g gap) name() string { return strings.TrimSuffix(g.period.Name+"/"+g.label, "/") }
+
 // A delivery is what a site has of one period.
 type delivery struct {
 	period period.Period
@@ -49,12 +52,14 @@ func (d delivery) has(item string) bool {
 // A series is deliveries that should resemble each other, the oldest first.
 type series []delivery
 
-// add must be given the periods in order, and sorted must follow.
+// add must be given the periods in order, and sorted must follow. An empty item only shows that the period has begun.
 func (s series) add(p period.Period, item string, site history) series {
 	if len(s) == 0 || !s[len(s)-1].period.Start.Equal(p.Start) {
 		s = append(s, delivery{period: p, sealed: site.hasSealed(p)})
 	}
-	s[len(s)-1].items = append(s[len(s)-1].items, item)
+	if item != "" {
+		s[len(s)-1].items = append(s[len(s)-1].items, item)
+	}
 	return s
 }
 
@@ -127,7 +132,7 @@ func (s series) eachAbsence(item string, places []int, sealed func(delivery, str
 			continue
 		}
 		// If no item stays, they have all been succeeded by others, as week=1 is by week=2.
-		habit = habit && (run == 0 || slices.ContainsFunc(s[i-1].items, s[i].has))
+		habit = habit && (run == 0 || len(s[i].items) == 0 || slices.ContainsFunc(s[i-1].items, s[i].has))
 		if sealed(s[i], item) {
 			excused++
 			habit = habit && excused < usualAfter
@@ -172,10 +177,10 @@ type labelled struct {
 // missingLabels judges each column alone, since a counter such as batch=17 beside region=us makes every
 // combination new. The columns that are steady are then judged together, if their combinations are steady too.
 func (h history) missingLabels(partitions []labelled) (missing []gap) {
-	columns := map[string]bool{}
+	columns := map[string]bool{} // true for those that hold words
 	for _, p := range partitions {
 		for _, t := range p.terms {
-			columns[t.Column] = true
+			columns[t.Column] = columns[t.Column] || isWord(partition.Partition{t}, p.period)
 		}
 	}
 	var together []string
@@ -186,6 +191,11 @@ func (h history) missingLabels(partitions []labelled) (missing []gap) {
 		} else {
 			missing = append(missing, gaps...)
 		}
+	}
+	maps.DeleteFunc(columns, func(_ string, words bool) bool { return !words })
+	if len(columns) > 1 { // a combination may be missing while each of its values is there
+		gaps, _ := h.gapsBy(partitions, slices.Collect(maps.Keys(columns))...)
+		missing = append(missing, weakened(gaps)...)
 	}
 	if len(together) > 1 {
 		if gaps, steady := h.gapsBy(partitions, together...); steady {
@@ -199,6 +209,7 @@ func (h history) missingLabels(partitions []labelled) (missing []gap) {
 // each time of day is compared with itself, once there are enough days for that.
 func (h history) gapsBy(partitions []labelled, columns ...string) (all []gap, steady bool) {
 	byTime, spelled, words := map[time.Duration]series{}, map[string]string{}, map[string]bool{}
+	var recent series
 	lastDay := h.loaded[len(h.loaded)-1].Start.Truncate(day)
 	byHour := !h.daily && lastDay.Sub(h.loaded[0].Start.Truncate(day)) >= (usualAfter-1)*day
 	for _, p := range partitions {
@@ -211,19 +222,28 @@ func (h history) gapsBy(partitions []labelled, columns ...string) (all []gap, st
 			since = timeOfDay(p.period.Start)
 		}
 		key := terms.Key()
-		spelled[key], words[key] = spell(terms), strings.Contains("/"+p.period.Labels+"/", "/"+spell(terms)+"/")
+		if slices.ContainsFunc(terms, func(t partition.Term) bool { return t.Value.Kind == partition.Null }) {
+			key = "" // nobody owes rows that lack a value
+		}
+		spelled[key], words[key] = spell(terms), isWord(terms, p.period)
 		byTime[since] = byTime[since].add(p.period, key, h)
+		if byHour && h.loaded[len(h.loaded)-1].Start.Sub(p.period.Start) < 2*day {
+			recent = recent.add(p.period, key, h)
+		}
 	}
+	young := recent.sorted().justBroken()
 	steady = true
 	for _, since := range slices.Sorted(maps.Keys(byTime)) {
 		s := byTime[since].sorted()
 		// A number that is alone in each period, as in week=2, only names the period again.
-		if !slices.ContainsFunc(s, func(d delivery) bool { return len(d.items) > 1 || words[d.items[0]] }) {
+		if !slices.ContainsFunc(s, func(d delivery) bool { return len(d.items) > 1 || len(d.items) == 1 && words[d.items[0]] }) {
 			steady = false
 			continue
 		}
 		gaps, isSteady := s.gaps(func(d delivery, _ string) bool { return d.sealed })
-		steady = steady && isSteady
+		if steady = steady && isSteady; len(young) > 0 && timeOfDay(young[0].period.Start) == since {
+			gaps = append(gaps, young...)
+		}
 		others := map[time.Time][]string{}
 		for _, g := range gaps {
 			for i := len(others[g.period.Start]); i < len(g.others); i++ {
@@ -233,6 +253,27 @@ func (h history) gapsBy(partitions []labelled, columns ...string) (all []gap, st
 		}
 	}
 	return all, steady
+}
+
+// justBroken lists what the last of some hours lacks and those just before it had, unless it stopped at that hour on the day before too.
+func (s series) justBroken() []gap {
+	gaps, _ := s.gaps(func(d delivery, _ string) bool { return d.sealed })
+	gaps = slices.DeleteFunc(gaps, func(g gap) bool {
+		i := slices.IndexFunc(s, func(d delivery) bool { return d.period.Start.Equal(g.period.Start.Add(-day)) })
+		return !g.period.Start.Equal(s[len(s)-1].period.Start) || !s[len(s)-2].has(g.label) || i > 0 && s[i-1].has(g.label) && !s[i].has(g.label)
+	})
+	return weakened(gaps)
+}
+
+func weakened(gaps []gap) []gap {
+	for i := range gaps {
+		gaps[i].firm = false
+	}
+	return gaps
+}
+
+func isWord(terms partition.Partition, p period.Period) bool {
+	return strings.Contains("/"+p.Labels+"/", "/"+spell(terms)+"/")
 }
 
 func spell(terms partition.Partition) string {
@@ -246,7 +287,7 @@ func spell(terms partition.Partition) string {
 // A labeller finds the terms of a name that something may be delivered for. It remembers them, since most recur.
 type labeller map[string]partition.Partition
 
-// of leaves out every date, since each has its own calendar. A NULL and a bucket of a hash come only with the rows that happen to need them.
+// of leaves out every date, since each has its own calendar. A numbered bucket of a hash comes only with the rows that happen to need it.
 func (known labeller) of(name string, dates period.Columns) partition.Partition {
 	rest := withoutColumns(name, dates)
 	terms, found := known[rest]
@@ -257,7 +298,7 @@ func (known labeller) of(name string, dates period.Columns) partition.Partition 
 		terms = known.of(rest, other.Columns())
 	} else {
 		terms = slices.DeleteFunc(partition.Guess(rest), func(t partition.Term) bool {
-			return t.Value.Kind == partition.Null || strings.Contains(t.Column, "_bucket")
+			return t.Value.Kind == partition.Number && strings.HasSuffix(t.Column, "_bucket")
 		})
 	}
 	known[rest] = terms

@@ -2,7 +2,6 @@ package await
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"time"
 
@@ -27,11 +26,12 @@ func (c *Calendar) Late(filters Filters) map[piece.Site][]string {
 
 func (c *Calendar) late(needs []need, offset time.Duration) map[piece.Site][]string {
 	return c.bySite(needs, func(site history, n need) []period.Period {
-		clock := c.clockOf(site, offset)
+		clock, shown := c.clockOf(site, offset), c.now.Add(site.lead)
 		isOver := func(p period.Period) bool { // a job that asks for its own yesterday means all of it
 			return !p.End.After(clock) || !p.End.After(c.now.Add(offset).Truncate(day))
 		}
-		needed := slices.Concat(n.loaded, n.unloaded, keep(n.hours, isOver), keep(n.ahead, func(p period.Period) bool { return !p.Start.After(clock) }))
+		needed := slices.Concat(n.loaded, n.unloaded, keep(n.hours, isOver), keep(n.ahead, func(p period.Period) bool { return !p.End.After(shown) }),
+			keep(n.behind, func(p period.Period) bool { return !c.hasGoneOn(site, p) }))
 		newest := c.firstNightOf(needed)
 		missing := keep(needed, func(p period.Period) bool { return c.owes(site, p, newest) })
 		for _, g := range site.gaps {
@@ -82,7 +82,7 @@ func (c *Calendar) lateLabels(needs []need) (periods map[piece.Site][]string, la
 
 // reaches reports whether a gap is a label that the filter would read.
 func (n need) reaches(g gap) bool {
-	return g.label != "" && n.filter[g.label] && n.filter.passes(g.period)
+	return g.label != "" && n.filter[g.label] && n.filter.passes(g.period) && n.filter[g.name()]
 }
 
 // readsBeside reports whether the filter passes any label that a gap's period has.
@@ -94,15 +94,11 @@ func (n need) endsWith(p period.Period) bool {
 	return len(n.loaded) > 0 && n.loaded[len(n.loaded)-1].Start.Equal(p.Start)
 }
 
-// growsByDay matches the labels whose values come one after the other as a day goes on, such as eventHour=5 or batch=3.
-var growsByDay = regexp.MustCompile(`(?i)(hour|hr|hh|minute|time|slot|shift|batch|run|part|seq)(_?(id|no|num|number|of_?day))?=`)
-
 // holds reports whether a missing label holds a job that would read it. A habit does, unless the job asks for what has come
-// and the label's time may not have come.
-// Without a habit, it must be all that the job would read of the site's last period.
+// and the period is not over. Without a habit, it must be all that the job would read of the site's last period.
 func (c *Calendar) holds(site history, g gap, n need) bool {
 	p, goneOn := g.period, c.hasGoneOn(site, g.period)
-	if g.firm && !c.stray[p.Start] && (n.bounded || goneOn || !p.End.After(c.clockOf(site, 0)) || !p.Start.After(c.now) && !growsByDay.MatchString(g.label)) {
+	if g.firm && !c.stray[p.Start] && (n.bounded || goneOn || !p.End.After(c.clockOf(site, 0))) {
 		return true
 	}
 	return n.endsWith(p) && !goneOn && !n.readsBeside(g)

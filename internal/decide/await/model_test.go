@@ -150,7 +150,7 @@ func TestJustAWithheldDeliveryHoldsAJobUntilItIsSealed(t *testing.T) {
 		// Without an upper bound a job asks for what has come, and the table may end where the mishap begins.
 		mayBeTheEnd := q.open && slices.ContainsFunc(w.deliveries, func(d delivery) bool { return withheld(d) && d.day == w.days-1 }) &&
 			!slices.ContainsFunc(w.deliveries, func(d delivery) bool {
-				return !withheld(d) && d.day == w.days-1 && (d.hour < 0 || d.hour == 23 && w.offset <= 0)
+				return !withheld(d) && d.day == w.days-1 && (d.hour < 0 || d.hour == 23) && w.offset <= 0
 			})
 		sites := w.load(withheld)
 		waits := w.awaited(sites, q)

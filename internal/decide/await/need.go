@@ -45,6 +45,8 @@ type need struct {
 	loaded, unloaded []period.Period
 	// A site's clock decides whether it owes these: hours must be over, and ahead must have begun.
 	hours, ahead []period.Period
+	// behind are owed only by the sites that have nothing later, and so cannot have skipped them.
+	behind []period.Period
 	// early are those that the filter passes and that cannot be expected yet.
 	early []period.Period
 	// overdue would have come by now if the table is still being loaded, which nothing shows.
@@ -98,6 +100,10 @@ func (c *Calendar) needOf(filter filter, until time.Time, asked bool) need {
 		between := firstFrom(unloaded, c.reached)
 		c.needSkipped(&n, l, unloaded[:between], bounded && !filter.passesAny(l.longAgo), len(loaded) == 0)
 		if bounded {
+			due, isKept := c.nextDue(newest), l.keptTimes()
+			n.behind = append(n.behind, keep(unloaded[:between], func(p period.Period) bool {
+				return !p.Start.Before(due) && isKept(p) || l.isUsualHour(p) && !p.End.After(c.now)
+			})...)
 			c.needComing(&n, l, unloaded[between:], newest, until)
 		} else if asked {
 			c.needNext(&n, l, unloaded[between:], !slices.ContainsFunc(loaded, func(p period.Period) bool { return !c.stray[p.Start] }), until)
@@ -135,7 +141,7 @@ func (c *Calendar) needSkipped(n *need, l layout, skipped []period.Period, named
 		case lengthOf(p) < day && c.days[midnight]: // other filters go by each site's own habits
 			return named && !isDayOfRest(midnight, func(at time.Time) bool { return slices.Contains(l.times[at], timeOfDay(p.Start)) })
 		default:
-			return (lengthOf(p) > day || c.isOnBeat(midnight)) && (named || c.steady && c.gapAround(p) <= longestGap && !c.isFirstWeekend(midnight) && !c.isWithdrawn(p))
+			return (lengthOf(p) > day && c.step < 2*lengthOf(p)-week || c.isOnBeat(midnight)) && (named || c.steady && c.gapAround(p) <= longestGap && !c.isFirstWeekend(midnight) && !c.isWithdrawn(p))
 		}
 	})
 	if !named {

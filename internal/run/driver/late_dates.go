@@ -68,6 +68,7 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 			return
 		}
 		found := dates.Judge(filters, table.Retention.HasExpired)
+		doubtUnsealable(table, dates, &found)
 		for site, partitions := range found.Late {
 			advice := adviceOn(table, partitions, in.Now)
 			if i := slices.IndexFunc(partitions, dates.First.IsStray); i >= 0 {
@@ -86,6 +87,21 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 		v.explain(table, dates, found)
 		v.doubt(table, found.Doubts)
 	})
+}
+
+// doubtUnsealable only warns of a date that all sites have passed over, if the table's seals have no date. Nothing could end that wait.
+func doubtUnsealable(table ledger.Table, dates await.Dates, found *await.Judgement) {
+	if len(table.SealBy) == 0 || len(found.Late) == 0 || slices.ContainsFunc(table.Begun(), func(seal string) bool { _, dated := period.Parse(seal); return dated }) {
+		return
+	}
+	for _, site := range slices.Sorted(maps.Keys(found.Late)) {
+		if i := slices.IndexFunc(found.Late[site], dates.First.WasPassedOver); i >= 0 {
+			found.Doubts = slices.Compact(append(found.Doubts, "no site has loaded "+found.Late[site][i]))
+		}
+		if found.Late[site] = slices.DeleteFunc(found.Late[site], dates.First.WasPassedOver); len(found.Late[site]) == 0 {
+			delete(found.Late, site)
+		}
+	}
 }
 
 // explain adds to a table's delays what their partitions alone do not tell.

@@ -1,0 +1,45 @@
+"""A job waits for a site's usual labels (promise 6a).
+
+Of yesterday, only the folder of rows without a region has come. The control has region=us too.
+"""
+import datetime
+import re
+
+from plain import LACKS_INPUT, plain
+from trial import verdict
+
+TODAY = datetime.datetime.now(datetime.UTC).date()
+
+
+def ago(days):
+    return TODAY - datetime.timedelta(days)
+
+
+def export(partitions):
+    """A new folder with one row in each partition."""
+    root = c.root / f"export{next(c.serial)}"
+    for partition in partitions:
+        (root / partition).mkdir(parents=True)
+        (root / partition / "rows.csv").write_text(f"k\n{next(c.serial)}\n")
+    return root
+
+
+def count(table, where="true"):
+    """The number of rows, or None if the job waits; and its warnings, or why it waits."""
+    code, out, error = c.answer_or_wait(f"SELECT 'n' || count(*) AS c FROM {table} WHERE {where}", lasting=3)
+    assert code == 0 or LACKS_INPUT.search(error), error
+    return None if code else int(re.search(r"n(\d+)", out)[1]), error
+
+
+with plain("a/1") as c:
+
+    def play(table, others):
+        null = "__HIVE_DEFAULT_PARTITION__"
+        c.must("load", table, export(f"day={ago(days)}/region={r}" for days in range(2, 8) for r in (null, "eu", "us")))
+        c.must("load", table, export(f"day={ago(1)}/region={r}" for r in [null, *others]))
+        return count(table, f"day = '{ago(1)}' AND region = 'eu'")
+
+    control = play("control", ["us"])
+    assert control[0] is None, control
+    seen = play("scans", [])
+    verdict(seen[0] is None, seen)
