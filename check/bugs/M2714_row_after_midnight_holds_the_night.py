@@ -4,10 +4,13 @@ All days up to yesterday have both regions. The last export has one row of today
 """
 import datetime
 import re
+import time
 
 from plain import LACKS_INPUT, plain
 from trial import verdict
 
+if (left := 86400 - time.time() % 86400) < 600:  # today must not end under the test
+    time.sleep(left + 1)
 TODAY = datetime.datetime.now(datetime.UTC).date()
 
 

@@ -21,8 +21,10 @@
 
 ## The check
 
-A second reader, a model, read the old and the new. They are as strict or stricter: a wait with its reason took the place of a warning, of silence or of any failure.
+A second reader, a model, read the old and the new. All but the model test are as strict or stricter: a wait with its reason took the place of a warning, of silence or of any failure.
 `late.txtar` now demands that the reader too is marked as partial. Two things are covered less, both because the rule changed.
 No test has a range of between 5 and 999,999 numbers, so the limit of 10,000 is not pinned. And the tutorial's only query without a filter on the sealed table is now that of `frame.py`.
+
+The model test is looser, and stays so because the rule is: [M2714](../bugs/M2714.md) gave up that wait. It still demands that a whole night runs, and that a bounded filter waits.
 
 It ran the twelve scripts, `late.txtar`, the tutorial and `TestAJobThatHadToWaitIsWarnedToo` [on other dates](since-66e960da.md). The other Go tests were only read.
