@@ -17,7 +17,7 @@ The developer who mended DuckDB's other bugs found it, by [running DuckDB's late
 | Texts | `ILIKE` with `İ` in the pattern (061dc6e576e). A decimal with many leading zeros and an exponent. `strip_accents` of a NUL |
 | JSON | `json_merge_patch` of something else than an object keeps nulls (52b59b7729e). Keys with quotes, or of digits in `j['0']` |
 | Functions | `fill` beyond the known values, `entropy` of intervals, `count(struct.*)` after an outer join, `quantile_cont` of very large decimals, a running `list` of arrays, a field of a `list_select` past the end |
-| Times | PM is still dropped by a cast of a text column that the query does not write, and by a cast of a call's result in a PIVOT's USING. `time_bucket` of a `TIMESTAMPTZ_NS` with an offset (b7ed26028f9). `strptime` with both `%z` and `%Z` in one format. Filters on infinite dates, and on a `TRY_CAST` of dates after the year 294,246 (c14062d5e48) |
+| Times | PM is still dropped by a cast of a text column that the query does not write, by a cast of a call's result in a PIVOT's USING, and by a cast of `COLUMNS(...)` of mixed types in an UNPIVOT's ON. `time_bucket` of a `TIMESTAMPTZ_NS` with an offset (b7ed26028f9). `strptime` with both `%z` and `%Z` in one format. Filters on infinite dates, and on a `TRY_CAST` of dates after the year 294,246 (c14062d5e48) |
 | Rare types | Arithmetic on `BIGNUM`, and NULLs in a `UNION` |
 
 ## What has been done

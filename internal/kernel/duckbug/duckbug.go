@@ -63,7 +63,7 @@ var Known = []Bug{
 	{Name: "subquery-cast-in-utc", Upstream: "650d355eba1", Remedy: Rewrite},
 	// When two partial results are merged, a row whose key is NULL can win.
 	{Name: "arg-min-nulls-last", Upstream: "ed14bca899e", Remedy: Rewrite},
-	// least and greatest compare an INTERVAL or a TIMETZ as it is stored, so that 48 hours are less than one day.
+	// least and greatest compare an INTERVAL or a TIMETZ as it is stored, so that 48 hours are less than one day. They also ignore a collation.
 	{Name: "least-of-intervals", Upstream: "f8b138be95a", Remedy: Rewrite},
 	// A comparison of date_trunc with a constant becomes a wrong range, for hours of a DATE and where clocks change.
 	{Name: "date-trunc-as-range", Upstream: "8363bc28a41 06468032a1d", Remedy: Rewrite},

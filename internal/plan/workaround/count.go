@@ -78,6 +78,24 @@ func findTable(ref syntax.Node, name string) syntax.Node {
 	return findTable(ref.Child("right"), name)
 }
 
+// mayReadWholeRow reports whether a SELECT has a table's bare name, other than to sort by an alias of that name.
+func mayReadWholeRow(selection syntax.Node, table string) bool {
+	uses := 0
+	selection.Walk(func(n syntax.Node) bool {
+		if syntax.WordOf(n) == table || syntax.Fold(n.Text("schema")) == table { // as in t.to_json()
+			uses++
+		}
+		return true
+	})
+	isAlias := slices.ContainsFunc(selection.Children("select_list"), func(item syntax.Node) bool { return syntax.Fold(item.Text("alias")) == table })
+	for _, term := range sortTerms(selection) {
+		if isAlias && syntax.WordOf(term) == table {
+			uses--
+		}
+	}
+	return uses > 0
+}
+
 func (q *query) markRows(selection syntax.Node, table string) error {
 	ref, mark := findTable(selection.Child("from_table"), table), "braid_row_of_"+table
 	if ref == nil { // it is a struct
@@ -90,17 +108,25 @@ func (q *query) markRows(selection syntax.Node, table string) error {
 	// An alias or a column of the table's name hides the table as a value.
 	isHidden := slices.ContainsFunc(q.stored, func(c piece.Column) bool { return syntax.Fold(c.Name) == table }) ||
 		q.tree.Any(func(n syntax.Node) bool { return n.Text("class") != "" && syntax.Fold(n.Text("alias")) == table })
+	inner, field := holder.Child("from_table").Child("subquery").Child("node"), "from_table"
+	isApart := mayReadWholeRow(selection, table)
+	if isApart { // the column is joined to the table, since it would otherwise be a field of that row
+		if holder, err = syntax.Parse(q.ask, fmt.Sprintf("SELECT %s FROM t CROSS JOIN (SELECT true AS %[1]s) AS %s", sqltext.Name(mark), sqltext.Name("braid_beside_"+table))); err != nil {
+			return err
+		}
+		inner, field = holder.Child("from_table"), "left"
+	}
 	for _, n := range ownNodes(selection) {
 		switch of := syntax.Fold(n.Text("relation_name")); {
 		case countedIn(selection, n) == table:
 			recall(n, "count", holder.Children("select_list")[0].Clone())
 		case syntax.WordOf(n) == table && !isHidden, isStar(n) && n["expr"] != nil:
 			return refuse(fmt.Sprintf("count(%s.*) after a join cannot stand beside COLUMNS(...) or the bare name %[1]s; count a column of %[1]s that is never NULL", table))
-		case isStar(n) && (of == "" || of == table):
+		case isStar(n) && (of == "" || of == table && !isApart):
 			n["exclude_list"] = append(n.List("exclude_list"), mark)
 		}
 	}
-	holder.Child("from_table").Child("subquery").Child("node")["from_table"] = map[string]any(maps.Clone(ref))
+	inner[field] = map[string]any(maps.Clone(ref))
 	clear(ref)
 	maps.Copy(ref, holder.Child("from_table"))
 	return nil

@@ -26,7 +26,7 @@ func (q *query) orderNullsByKey() error {
 // aggregateLeast has least and greatest compare as the aggregates min and max do.
 func (q *query) aggregateLeast() error {
 	functions := syntax.Set("least greatest")
-	if !q.mayCall(functions, "INTERVAL", "TIME WITH TIME ZONE") {
+	if !q.tree.Any(syntax.MentionsCollation) && !q.mayCall(functions, "INTERVAL", "TIME WITH TIME ZONE") {
 		return nil
 	}
 	return q.rewriteCalls(functions, nil, func(call syntax.Node, args []syntax.Node) error {

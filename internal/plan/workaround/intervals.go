@@ -34,9 +34,20 @@ func (q *query) addIntervalsInSteps() error {
 		return err
 	}
 	const place = "interval_place" // noted before any call changes, since that changes the spelling of those around it
+	seen := map[string]int{}
 	return q.rewrite(func(n syntax.Node) (picked bool) {
-		if q.mayAddMixedInterval(n) && places[unqualified(n)] > 0 {
-			n[place], picked = places[unqualified(n)]-1, true
+		if !q.mayAddMixedInterval(n) {
+			return false
+		}
+		spelled := unqualified(n)
+		alike, turn := places[spelled], seen[spelled]
+		seen[spelled]++
+		at := slices.Max(append([]int{0}, alike...)) // a call that was not bound follows its twin, as in GROUP BY
+		if turn < len(alike) && alike[turn] != 0 {
+			at = alike[turn]
+		}
+		if at > 0 {
+			n[place], picked = at-1, true
 		}
 		return picked
 	}, func(call syntax.Node) error {
@@ -74,21 +85,24 @@ func (q *query) mayAddMixedInterval(n syntax.Node) bool {
 	})
 }
 
-// intervalPlaces finds the calls that move an instant by an interval. It says, by each one's unqualified spelling,
-// which argument is the interval, counting from 1. A bound call has the place in the SQL at which it was written.
-func (q *query) intervalPlaces() (map[string]int, error) {
+// intervalPlaces finds the calls that move an instant by an interval. For the calls of each unqualified spelling, in the order of Walk,
+// it says which argument is the interval, counting from 1. It has -1 for a call of other types, and 0 for one that the bound plan lacks.
+// A bound call has the place in the SQL at which it was written.
+func (q *query) intervalPlaces() (map[string][]int, error) {
 	sql, err := syntax.Print(q.ask, q.tree)
 	if err != nil {
 		return nil, err
 	}
 	printed, err := syntax.Parse(q.ask, sql)
 	where := func(n syntax.Node) string { return fmt.Sprint(n["query_location"], " ", n["query_location_length"]) }
-	byLocation, places := map[string]int{}, map[string]int{}
+	byLocation, places := map[string]int{}, map[string][]int{}
 	q.bound().Walk(func(n syntax.Node) bool {
 		if additions[boundFunctionOf(n)] && slices.Contains(instants, n.Child("return_type").Text("id")) {
 			byLocation[where(n)] = 1 + slices.IndexFunc(n.Children("arguments"), func(typ syntax.Node) bool { return typ.Text("id") == "INTERVAL" })
 		} else if slices.Contains(instants, n.Child("value").Child("type").Text("id")) { // perhaps a folded call on the alias of a constant
 			byLocation[where(n)] = 2
+		} else if additions[boundFunctionOf(n)] && byLocation[where(n)] == 0 {
+			byLocation[where(n)] = -1
 		}
 		return true
 	})
@@ -98,7 +112,7 @@ func (q *query) intervalPlaces() (map[string]int, error) {
 			if types := q.constantTypes(n); slices.Contains(types, "INTERVAL") && (place > 0 || slices.Contains(instants, types[0]) || slices.Contains(instants, types[1])) {
 				place = 1 + slices.Index(types, "INTERVAL")
 			}
-			places[unqualified(n)] = max(place, places[unqualified(n)])
+			places[unqualified(n)] = append(places[unqualified(n)], place)
 		}
 		return true
 	})

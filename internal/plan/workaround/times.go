@@ -46,15 +46,25 @@ func (q *query) countLocalDays() error {
 	if !q.zoned || !q.mayCall(functions, instants...) {
 		return nil
 	}
+	const truncated = "date_trunc('second', %s)::TIMESTAMP" // the cast alone would round nanoseconds up into the next day
+	probe := &query{ask: q.ask, tree: q.tree.Clone()}
+	if probe.countDaysBetween(functions, truncated) == nil && probe.bound() == nil && q.bound() != nil {
+		return q.countDaysBetween(functions, "(%s)::VARCHAR::DATE") // slower, but it also binds for a TIME and for a column without a type
+	}
+	return q.countDaysBetween(functions, truncated)
+}
+
+// countDaysBetween puts both times of each call that counts days, or longer periods, into a form that makes them local.
+func (q *query) countDaysBetween(functions map[string]bool, localForm string) error {
 	return q.rewriteCalls(functions, []string{"part", "startdate", "enddate"}, func(call syntax.Node, args []syntax.Node) error {
 		if len(args) != 3 || slices.ContainsFunc(args, func(e syntax.Node) bool { return e.Child("literal").Text("kind") == "NULL_LITERAL" }) {
 			return nil
 		}
 		local := func(own, other int) string {
 			if _, isText := textOf(args[own-1]); isText { // which may have an offset, and takes the other time's type
-				return fmt.Sprintf("date_trunc('second', cast_to_type(#%d, #%d))::TIMESTAMP", own, other)
+				return fmt.Sprintf(localForm, fmt.Sprintf("cast_to_type(#%d, #%d)", own, other))
 			}
-			return fmt.Sprintf("date_trunc('second', #%d)::TIMESTAMP", own) // the cast alone would round nanoseconds up into the next day
+			return fmt.Sprintf(localForm, fmt.Sprint("#", own))
 		}
 		form := "date_diff(#1, " + local(2, 3) + ", " + local(3, 2) + ")"
 		if _, isText := textOf(args[0]); !isText {
@@ -108,10 +118,14 @@ func (q *query) keepLastWords() error {
 	if q.tree.Any(saysSo) || q.tree.Any(hasWord) && q.bound().Any(castsLiteral) {
 		return refuseForm("a time that ends in AM, PM or BC", "write the hour from 0 to 23, and (BC) after the date")
 	}
-	form := "CASE WHEN typeof(#1) = 'VARCHAR' THEN cast_to_type(regexp_replace((#1)::VARCHAR, " + sqltext.Quote(droppedWord.String()) + `, '\1, which needs strptime'), #1) ELSE #1 END`
+	replacement := sqltext.Quote(droppedWord.String()) + `, '\1, which needs strptime'`
+	form := "CASE WHEN typeof(#1) = 'VARCHAR' THEN cast_to_type(regexp_replace((#1)::VARCHAR, " + replacement + "), #1) ELSE #1 END"
 	return q.rewriteCasts(names, []string{"VARCHAR"}, targets,
 		func(cast syntax.Node) error {
 			text := cast.Child("child")
+			if q.isUnpivoted(cast) { // this form names the column once, but binds only if that is a text
+				return q.spellIfBound(text, "regexp_replace(#1, "+replacement+")")
+			}
 			if q.isPivoted(cast) && text.Any(func(n syntax.Node) bool { return functionOf(n) != "" }) { // the form would repeat an aggregate
 				return nil
 			}

@@ -9,6 +9,7 @@
 package workaround
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -202,6 +203,24 @@ func (q *query) isPivoted(e syntax.Node) bool {
 			return item.Any(func(part syntax.Node) bool { return reflect.DeepEqual(part, e) })
 		})
 	})
+}
+
+// isUnpivoted reports whether an expression is part of an UNPIVOT's ON, which must name its column exactly once.
+func (q *query) isUnpivoted(e syntax.Node) bool {
+	return q.tree.Any(func(n syntax.Node) bool {
+		return n.Child("star_expr").Any(func(part syntax.Node) bool { return reflect.DeepEqual(part, e) })
+	})
+}
+
+// spellIfBound puts an expression in the place of #1 in a form, unless the query then has no bound plan.
+func (q *query) spellIfBound(e syntax.Node, form string) error {
+	written := maps.Clone(e)
+	err := e.Spell(q.ask, form, e)
+	if err == nil && q.bound() == nil {
+		clear(e)
+		maps.Copy(e, written)
+	}
+	return err
 }
 
 // textOf gives the value of a string literal.
