@@ -49,9 +49,9 @@ func (r *requestIDs) restart(resendID string) {
 // rewind gives the next message the ids of this one, whose outcome is unknown. The client may well send it again with no new SET.
 func (r *requestIDs) rewind() { r.taken = maps.Clone(r.answered) }
 
-// settle follows a message after which only a SET can change the id.
-func (r *requestIDs) settle(resendID string) {
-	maps.DeleteFunc(r.taken, func(id string, _ int) bool { return id != resendID })
+// settle follows a message after which only a SET can change the id, or a RESET bring back the one that the connection began with.
+func (r *requestIDs) settle(resendID, atStart string) {
+	maps.DeleteFunc(r.taken, func(id string, _ int) bool { return id != resendID && id != atStart })
 	r.answered = maps.Clone(r.taken)
 }
 

@@ -151,7 +151,7 @@ func (s *session) ready() error {
 	if s.transaction == nil {
 		status = 'I'
 		s.settle(!s.skipping)
-		s.requests.settle(s.settings[resendSetting])
+		s.requests.settle(s.settings[resendSetting], s.defaults[resendSetting])
 		s.closePortals(func(p *portal) bool { return !p.hold })
 	}
 	s.skipping, s.committed = false, 0
