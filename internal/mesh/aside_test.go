@@ -3,7 +3,9 @@ package mesh_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -250,23 +252,26 @@ func TestALeadThatCanOpenNoConnectionStandsAsideAndNotItsNeighbours(t *testing.T
 	tier.Slow(t)
 	t.Parallel()
 	for name, nodes := range map[string][]piece.Node{"a site of two": {"a/0", "a/1", "b/0"}, "a lone site of three": {"a/0", "a/1", "a/2"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var mute piece.Node
-			c, wall := startWalled(t, func(from, _ piece.Node) bool { return from == mute }, nodes...)
-			mute, _ = c.Mesh("a/0").Lead("a")
-			others := slices.DeleteFunc(c.Mesh(mute).Live(), func(n piece.Node) bool { return n == mute })
-			wall.Store(true)
-			meshtest.Eventually(t, "it stands aside", func() bool {
-				return strings.Contains(c.Mesh(others[0]).WhyAside(t.Context(), mute), "cannot connect to any of its neighbours")
+		// A lead that cannot even dial itself fails two checks, and whichever comes first gives the reason.
+		for dialsItself, reason := range map[bool]string{true: "cannot connect to any of its neighbours", false: "cannot connect to any of its neighbours|neither to its own address"} {
+			t.Run(fmt.Sprint(name, ", dialling itself: ", dialsItself), func(t *testing.T) {
+				t.Parallel()
+				var mute piece.Node
+				c, wall := startWalled(t, func(from, to piece.Node) bool { return from == mute && (to != mute || !dialsItself) }, nodes...)
+				mute, _ = c.Mesh("a/0").Lead("a")
+				others := slices.DeleteFunc(c.Mesh(mute).Live(), func(n piece.Node) bool { return n == mute })
+				wall.Store(true)
+				meshtest.Eventually(t, "it stands aside", func() bool {
+					return regexp.MustCompile(reason).MatchString(c.Mesh(others[0]).WhyAside(t.Context(), mute))
+				})
+				meshtest.Eventually(t, "another leads", func() bool {
+					lead, _ := c.Mesh(others[0]).Lead("a")
+					return slices.Contains(others, lead)
+				})
+				wall.Store(false)
+				c.Settle()
 			})
-			meshtest.Eventually(t, "another leads", func() bool {
-				lead, _ := c.Mesh(others[0]).Lead("a")
-				return slices.Contains(others, lead)
-			})
-			wall.Store(false)
-			c.Settle()
-		})
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ Keep the count of the connection's default id in `settle`.
 
 ## The fix
 
-The count of the id that a connection began with is kept too.
+The count of the id that a connection began with is kept too, and a `RESET` does not begin it again as a `SET` does.
 
 ## What it cost
 

@@ -90,7 +90,7 @@ func (k Kind) read(spelled string) Value {
 var mayBeCode = regexp.MustCompile(`^\d+(\.\d*[1-9]\d*|[eE]\d+)$`)
 
 func guess(spelled string) (v Value) {
-	if mayBeCode.MatchString(spelled) {
+	if strings.ContainsAny(spelled, ".eE") && mayBeCode.MatchString(spelled) {
 		return Text.read(spelled)
 	}
 	for _, k := range []Kind{Number, Instant, Clock} {
@@ -137,6 +137,9 @@ var (
 
 // plainNumber works on the digits, since a float would make one of two long ids. It gives "" for what is no number.
 func plainNumber(text string) string {
+	if text != "" && strings.Trim(text, "0123456789") == "" { // most are, and each of a loader's notices reads all open loads' names
+		return cmp.Or(strings.TrimLeft(text, "0"), "0")
+	}
 	m := number.FindStringSubmatch(text)
 	if m == nil || m[2]+m[3] == "" {
 		return ""

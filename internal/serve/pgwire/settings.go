@@ -243,7 +243,8 @@ func (s *session) reset(name string, local bool) error {
 	if err != nil {
 		return err
 	}
-	return s.set(name, s.defaults[d.name], local)
+	s.change(local, func(old settings) settings { return old.with(d.name, s.defaults[d.name]) })
+	return nil
 }
 
 // settingName reads the name in SET, RESET or SHOW.
