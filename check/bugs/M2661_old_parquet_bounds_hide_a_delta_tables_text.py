@@ -28,4 +28,5 @@ with plain("a/1") as c:
     deltalake.convert_to_deltalake(folder)
     c.must("attach", "depots", folder)
     seen = in_lyon("depots")
-    verdict(seen == ["1"], seen)
+    joined = c.must("sql", "--format", "csv", "SELECT count(*) FROM depots JOIN (VALUES ('Bonn'), ('Örebro')) AS wanted(city) USING (city)").splitlines()[1:]
+    verdict(seen == ["1"] and joined == ["2"], (seen, joined))

@@ -65,12 +65,13 @@ func (c clerk) schemaOfAvro(path string) (Schema, error) {
 	}
 	defer scan.Close()
 	columns, err := c.describe(noRows(scan.Columns)) // which spells the types as the ledger has them
+	var empty []string
 	if first, err := scan.source.Open(nil)(); err != nil {
 		return Schema{}, err
 	} else if first == nil {
-		columns = untyped(columns)
+		columns, empty = withoutGuesses(columns)
 	}
-	return Schema{Path: path, Format: fileformat.Avro, Columns: columns}, cmp.Or(err, refuseNamesakes(path, columns))
+	return Schema{Path: path, Format: fileformat.Avro, Columns: columns, Empty: empty}, cmp.Or(err, refuseNamesakes(path, columns))
 }
 
 // withAvroAsParquet calls convert with a Parquet file in the place of each Avro file. Its error names the originals.

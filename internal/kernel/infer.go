@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"regexp"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -214,8 +215,11 @@ func (c clerk) schemaOf(path string, format fileformat.Format) (_ Schema, err er
 	if err := cmp.Or(err, refuseNamesakes(path, schema.Stored)); err != nil {
 		return schema, err
 	}
+	if schema.Columns, err = c.withInstants(path, schema.Stored, footer); err != nil {
+		return schema, err
+	}
 	if hasRows, err := c.hasRows(path); !hasRows {
-		schema.Columns = untyped(schema.Stored)
+		schema.Columns, schema.Empty = withoutGuesses(schema.Columns)
 		return schema, err
 	}
 	notes, err := notesOf(c.db, literally([]string{path})[0])
@@ -224,10 +228,7 @@ func (c clerk) schemaOf(path string, format fileformat.Format) (_ Schema, err er
 	}
 	empty, err := c.db.Script("SELECT path_in_schema FROM parquet_metadata(" + sqltext.List(literally([]string{path})) +
 		") GROUP BY ALL HAVING bool_and(stats_null_count IS NOT DISTINCT FROM row_group_num_rows) ORDER BY ALL")
-	if schema.Empty = slices.Concat(empty...); err != nil {
-		return schema, err
-	}
-	schema.Columns, err = c.withInstants(path, schema.Stored, footer)
+	schema.Empty = slices.Concat(empty...)
 	return schema, err
 }
 
@@ -236,13 +237,20 @@ func (c clerk) hasRows(parquet string) (bool, error) {
 	return len(rows) > 0, err
 }
 
-// untyped is for the columns of a file without rows. Its types say nothing: pandas calls every empty column a DOUBLE.
-func untyped(columns []piece.Column) []piece.Column {
-	columns = slices.Clone(columns)
-	for i := range columns {
-		columns[i].Type = textfile.NoType
+// statedType matches the types that no writer gives a column for want of values.
+var statedType = regexp.MustCompile(`^(DECIMAL|DATE|TIME|BIGINT)`)
+
+// withoutGuesses is for the columns of a file without rows, and also names them. Its types count only if one of them shows
+// that the writer had a schema. A DOUBLE never does, since pandas calls every empty column that.
+func withoutGuesses(stored []piece.Column) (columns []piece.Column, names []string) {
+	hasSchema := slices.ContainsFunc(stored, func(c piece.Column) bool { return statedType.MatchString(c.Type) })
+	for _, c := range stored {
+		if !hasSchema || c.Type == "DOUBLE" {
+			c.Type = textfile.NoType
+		}
+		columns, names = append(columns, c), append(names, c.Name)
 	}
-	return columns
+	return columns, names
 }
 
 func (c clerk) infer(all *inference) (_ *Inference, err error) {

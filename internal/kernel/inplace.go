@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
+	"braid/internal/kernel/duck"
 )
 
 // A Plain is a user's own Parquet file, read as it is.
@@ -39,7 +40,7 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 	var split Converted
 	var misleads bool
 	if err = v.checkParquet(path); err == nil {
-		misleads, err = c.hasSignedBounds(path)
+		misleads, err = hasSignedBounds(c.db, literally([]string{path})[0])
 	}
 	if err == nil && (misleads || v.respelled[path] != nil) {
 		return []Converted{{Respelled: true}}, nil
@@ -59,9 +60,9 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 }
 
 // hasSignedBounds reports whether text or decimals have only Parquet's deprecated bounds. Old writers found those by comparing
-// signed bytes, and DuckDB would skip rows by them.
-func (c clerk) hasSignedBounds(path string) (bool, error) {
-	rows, err := c.db.Script("SELECT 1 FROM parquet_metadata(" + sqltext.List(literally([]string{path})) +
+// signed bytes, and DuckDB would skip rows by them. It takes the path as DuckDB should have it.
+func hasSignedBounds(db *duck.DB, path string) (bool, error) {
+	rows, err := db.Script("SELECT 1 FROM parquet_metadata(" + sqltext.List([]string{path}) +
 		") WHERE type LIKE '%BYTE_ARRAY' AND (stats_min IS NOT NULL AND stats_min_value IS NULL OR stats_max IS NOT NULL AND stats_max_value IS NULL) LIMIT 1")
 	return len(rows) > 0, err
 }

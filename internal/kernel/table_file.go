@@ -156,7 +156,17 @@ func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, 
 	if file.Schema.ByID && !p.byID && !slices.ContainsFunc(file.Schema.Fields, func(f piece.Field) bool { return len(f.Stored) > 0 }) {
 		return r, errorf(Query, "its columns have no field IDs, and its table has no name mapping to find them by")
 	}
-	r.selected = join(columns, func(_ int, c piece.Column) string { return p.column(c, root) + " AS " + sqltext.Name(c.Name) })
+	misleads, err := hasSignedBounds(e.db, cell)
+	if err != nil {
+		return r, err
+	}
+	r.selected = join(columns, func(_ int, c piece.Column) string {
+		value := p.column(c, root)
+		if misleads && mayBeBytes.MatchString(c.Type) { // DuckDB does not follow bounds through a lambda
+			value = "list_transform([" + value + "], lambda same: same)[1]"
+		}
+		return value + " AS " + sqltext.Name(c.Name)
+	})
 	n, err := notesOf(e.db, cell)
 	if err != nil {
 		return r, err
@@ -168,6 +178,9 @@ func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, 
 	r.where, err = deletes.joins(&p, root)
 	return r, cmp.Or(err, p.err)
 }
+
+// mayBeBytes matches a type that Parquet may store, at some depth, as an array of bytes.
+var mayBeBytes = regexp.MustCompile(`VARCHAR|BLOB|DECIMAL|UUID`)
 
 // storedFieldsOf is a query for what parseStored takes.
 func storedFieldsOf(path string) string {

@@ -8,6 +8,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
+	"unicode"
 
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
@@ -125,10 +127,28 @@ func (c *comparison) lookalikes(sources []Source) (found []Lookalike, err error)
 }
 
 // isRenamedCopyOf reports whether a source has nearly all of a file's rows, under a name that the next snapshot would not
-// have. A program gives that the same name, or one with a date or a serial number.
+// have. A program gives that the same name, or one that follows its partition.
 func (s Source) isRenamedCopyOf(other Source) bool {
-	return s.Fingerprint.Name != other.Fingerprint.Name && s.Path != "" && !strings.ContainsAny(fileformat.Stem(path.Base(s.Path)), "0123456789") &&
-		s.Fingerprint.hasNearlyAllRowsOf(other.Fingerprint)
+	return s.Fingerprint.Name != other.Fingerprint.Name && s.Path != "" && !s.isNamedInSeries() && s.Fingerprint.hasNearlyAllRowsOf(other.Fingerprint)
+}
+
+// isNamedInSeries reports whether a file's name has a number, a weekday, a month, or a word of its partition's values.
+func (s Source) isNamedInSeries() bool {
+	words := func(text string) []string {
+		return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+	}
+	var values []string
+	for folder := range strings.SplitSeq(s.Partition, "/") {
+		_, value, _ := strings.Cut(folder, "=")
+		values = append(values, words(value)...)
+	}
+	stem := fileformat.Stem(path.Base(s.Path))
+	return strings.ContainsAny(stem, "0123456789") || slices.ContainsFunc(words(stem), func(word string) bool {
+		return slices.Contains(values, word) || slices.ContainsFunc([]string{"Mon", "Monday", "Jan", "January"}, func(layout string) bool {
+			_, err := time.Parse(layout, word)
+			return err == nil
+		})
+	})
 }
 
 func (c *comparison) misplaced(s Source, f *loadedFile, sign string) string {

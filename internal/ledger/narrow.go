@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -41,6 +42,8 @@ func (h history) narrowed(goes func(Load, Partition) bool, undo undoing) head {
 	for _, c := range now.Columns {
 		own, widenings := []piece.Column{c}, h.Widenings
 		switch i := slices.IndexFunc(was.Columns, func(d piece.Column) bool { return d.Name == c.Name }); {
+		case i >= 0 && undo == rowsOnly && was.Columns[i].Type == unknown: // queries of the other partitions need a type to bind
+		case undo == typesToo && h.namesTypeOf(c.Name) && (i < 0 || was.Columns[i].Type == unknown):
 		case i >= 0:
 			// The same files must be able to come again. An old shape does not say what allowed that.
 			if _, err := AgreeByValues(drift.Schema{Columns: was.Columns[i : i+1], Widenings: was.Widenings}, drift.Schema{Columns: own}); err == nil && was.Columns[i] != c {
@@ -60,6 +63,17 @@ func (h history) narrowed(goes func(Load, Partition) bool, undo undoing) head {
 	narrow := h.reshaped(columns)
 	narrow.Widenings = slices.Sorted(slices.Values(allowed))
 	return narrow
+}
+
+// namesTypeOf reports whether some load had --type for a column, whose type then did not come from a bad file.
+func (h history) namesTypeOf(column string) bool {
+	flag := regexp.MustCompile(`(?i)--type[ =]['"]?` + regexp.QuoteMeta(strings.ToValidUTF8(column, "")) + "=")
+	for _, load := range h.committed {
+		if flag.MatchString(load.Options) {
+			return true
+		}
+	}
+	return false
 }
 
 // newestRows gives the versions in which the newest rows that stay, and the newest that go, were written. Replaced rows that can come back count.

@@ -82,15 +82,19 @@ func (c *comparison) pairMoved(fits func(*loadedFile) bool) {
 // loadedElsewhere has the unpaired files that SkipLoaded passes over, each for one loaded file of another partition or site.
 //
 // A script keeps that flag for good, and a small file may well be the same every night and at every site. So it is not passed
-// over if the offer shows that its bytes recur, or if its partition has other files that the table lacks.
+// over if the offer shows that its bytes recur, or if its partition has other files that the table lacks. Those do
+// not matter if it has the loaded file's inode, since it is then that very file in a renamed folder.
 func (c *comparison) loadedElsewhere() map[*Source]bool {
 	if !c.SkipLoaded {
 		return nil
 	}
 	spare, recurs, isNew, passed := map[piece.ID]int{}, map[piece.ID]bool{}, scope{}, map[*Source]bool{}
+	inodes := map[uint32]piece.ID{}
 	for _, f := range c.loaded {
 		if f.offered == nil {
-			spare[f.content()]++
+			if spare[f.content()]++; f.Fingerprint.Inode != 0 && !c.paths.isReused(f) {
+				inodes[f.Fingerprint.Inode] = f.content()
+			}
 		} else {
 			recurs[f.content()] = true
 		}
@@ -102,7 +106,8 @@ func (c *comparison) loadedElsewhere() map[*Source]bool {
 	}
 	for i := range c.Sources {
 		s := &c.Sources[i]
-		if c.same[s] == nil && spare[s.content()] > 0 && !recurs[s.content()] && (s.Fingerprint.hasManyRows() || !isNew[s.Partition]) {
+		isNoChance := s.Fingerprint.isLarge() || inodes[s.Fingerprint.Inode] == s.content()
+		if c.same[s] == nil && spare[s.content()] > 0 && !recurs[s.content()] && (isNoChance || !isNew[s.Partition]) {
 			spare[s.content()]--
 			passed[s] = true
 		}
@@ -110,12 +115,15 @@ func (c *comparison) loadedElsewhere() map[*Source]bool {
 	return passed
 }
 
+// isLarge also holds for a long Parquet file whose first rows, which alone are sampled, are alike.
+func (f Fingerprint) isLarge() bool { return f.hasManyRows() || f.Outline != 0 }
+
 // judgeEqual is judge for a file that has the bytes of a loaded one, and is not taken to be that one.
 func (c *comparison) judgeEqual(s *Source, f *loadedFile) (isNew bool, doubt string) {
-	isNoChance := f.Partition == s.Partition && f.load.knownAt(c.site) && s.Fingerprint.hasManyRows()
+	isNoChance := f.Partition == s.Partition && f.load.knownAt(c.site) && s.Fingerprint.isLarge()
 	switch renamed := c.byInode[inodeOf(*s)]; {
 	case c.SkipLoaded:
-		return c.Append && !isNoChance, fmt.Sprintf("%s has the same bytes as %s, but does not seem to be that file, so --skip-loaded does not cover it.\n"+
+		return c.Append && !isNoChance && renamed == nil, fmt.Sprintf("%s has the same bytes as %s, but does not seem to be that file, so --skip-loaded does not cover it.\n"+
 			"  If it is a copy: move it away.\n"+
 			"  If its rows are new, and only equal: load it by itself, with --append and without --skip-loaded.", s.Path, f.describe())
 	case c.Append && (renamed != nil || isNoChance && c.paths.hasLeft(f)): // compressing it gives it another inode
@@ -127,17 +135,37 @@ func (c *comparison) judgeEqual(s *Source, f *loadedFile) (isNew bool, doubt str
 }
 
 // beginnings lists, for some sources, the loaded files with whose bytes they may begin. Only the loader can tell.
-// A few rows may begin another file by chance, so those count only if their file has left its path.
+// A few rows may begin another file by chance, so those count only if their file may have been rotated.
 func (c *comparison) beginnings(sources []Source) (found []Lookalike) {
 	for _, s := range sources {
 		is := s.Fingerprint
 		for _, f := range slices.Compact(slices.Clone(c.byClue[clue{s.Partition, is.FirstRow}])) {
-			if was := f.Fingerprint; 0 < was.Size && was.Size < is.Size && was.FirstRow == is.FirstRow && (was.hasManyRows() && is.SharesRows(was) || c.paths.hasLeft(f)) {
+			if was := f.Fingerprint; 0 < was.Size && was.Size < is.Size && was.FirstRow == is.FirstRow && (was.hasManyRows() && is.SharesRows(was) || c.mayHaveBecome(f, s)) {
 				found = append(found, Lookalike{Source: s.ID, Of: f.Source, MayBegin: true, Refusal: fmt.Sprintf("%s begins with all %d bytes of %s, whose rows would count twice.\n"+
 					"  To put it in that file's place: %s.\n"+
-					"  To add only the later rows: load them from a file of their own, and move this one away.", s.Path, was.Size, f.describe(), c.howToReplace(f))})
+					"  To add only the later rows: load them from a file of their own, and move this one away.%s", s.Path, was.Size, f.describe(), c.howToReplace(f), ifByChance(was))})
 			}
 		}
 	}
 	return found
+}
+
+// mayHaveBecome reports whether a loaded file has left its path as a rotated log does. In a spool every old file has left,
+// so it must be from its folder's last load, or another file than s must have taken its path.
+func (c *comparison) mayHaveBecome(f *loadedFile, s Source) bool {
+	if !c.paths.hasLeft(f) {
+		return false
+	}
+	newest := slices.IndexFunc(c.loaded, func(other *loadedFile) bool {
+		return other.Fingerprint.RealFolder == f.Fingerprint.RealFolder && other.load.knownAt(c.site)
+	})
+	hasItsPath := slices.ContainsFunc(s.Fingerprint.Paths, func(path uint64) bool { return slices.Contains(f.Fingerprint.Paths, path) })
+	return c.loaded[newest].load == f.load || c.paths.isReused(f) && !hasItsPath
+}
+
+func ifByChance(beginning Fingerprint) string {
+	if beginning.hasManyRows() {
+		return ""
+	}
+	return "\n  If all its rows are new, and only begin alike: move it to another folder, and load that with --append."
 }

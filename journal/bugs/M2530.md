@@ -24,7 +24,7 @@ Braid reads an attached Parquet file in place, and DuckDB skips row groups by th
 
 ## The fix
 
-`survey` in `kernel/inplace.go` has an attached file converted if a column of bytes has only the deprecated bounds. Files of Delta and Iceberg tables are not mended: that is [M2661](M2661.md).
+`survey` in `kernel/inplace.go` has an attached file converted if a column of bytes has only the deprecated bounds. For files of Delta and Iceberg tables, see [M2661](M2661.md).
 
 ## What it cost
 

@@ -145,10 +145,17 @@ func (formats dateFormats) refine(k kind, b []byte) kind {
 		return k
 	case k != integer:
 		return kindOfString(iso)
+	case !isLikelyDate(string(iso)):
+		return k
 	case kindOfString(iso) == date:
 		return digitDate
 	}
 	return digitTime
+}
+
+// isLikelyDate tells a date from an ID that only has as many digits. The last day of 9999 is the usual mark for no end.
+func isLikelyDate(iso string) bool {
+	return "1800" <= iso && iso < "2200" || strings.HasPrefix(iso, "9999-12-31")
 }
 
 func (s *Shape) inferJSON(l *lines, options Options, extent Extent) error {

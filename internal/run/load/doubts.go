@@ -78,6 +78,12 @@ func (l chooser) refuseIdleDateFormat(columns []piece.Column) error {
 		return nil
 	}
 	hasValues := false
+	hasDates := slices.ContainsFunc(columns, func(c piece.Column) bool {
+		return indexOf(l.Partitions, c.Name) < 0 && c.Type != textfile.NoType && textfile.MayHoldDates(c.Type) && slices.ContainsFunc(slices.Collect(maps.Values(l.Shapes)), func(s *textfile.Shape) bool {
+			values := s.Field(c.Name)
+			return values != nil && values.Formatted
+		})
+	})
 	for _, c := range columns {
 		for _, format := range slices.Sorted(maps.Keys(l.Shapes)) {
 			values := l.Shapes[format].Field(c.Name)
@@ -87,6 +93,7 @@ func (l chooser) refuseIdleDateFormat(columns []piece.Column) error {
 			}
 			keep := "--type " + sqltext.Quote(c.Name+"="+c.Type)
 			switch some, all := values.UnreadDates(c.Type); {
+			case hasDates && c.Type == "BIGINT" && !l.isUntyped(c.Name): // the flag is for another column, and tonight's IDs only look like dates
 			case all:
 				return misfit("%s: column %q has dates as --date-format describes them, but is %s in the table or in other files; keep them as they are written with %s, or load them into another table",
 					l.fileWith(c.Name), c.Name, c.Type, keep)
