@@ -28,7 +28,7 @@ func TestAvroGivesTheValuesThatWereWrittenOrIsRefused(t *testing.T) {
 		"its folder":   {files: []string{"n=1/a.avro", snappy}, want: `n=1/a.avro: row 2: "9007199254740993" in column "n" differs from the folder's`},
 	}
 	for name, want := range map[string]string{
-		"null": cities, "deflate": cities, "snappy": cities, "zstandard": cities, "no-rows": `n "NULL"`,
+		"null": cities, "deflate": cities, "snappy": cities, "zstandard": cities, "no-rows": "n BIGINT",
 		"plain": `b BOOLEAN, i INTEGER, f FLOAT, d DOUBLE, y BLOB, e VARCHAR, u UUID, s VARCHAR, z "NULL" / true|-2147483648|-0.1|nan|\x00\xFF|B|` +
 			"80000000-0000-0000-8000-000000000005|00000000-0000-0000-0000-000000000007|∅ / ∅|∅|∅|∅|∅|∅|∅|∅|∅",
 		"times": "d DATE, tm TIME, tu TIME, zm " + textfile.Zoned + ", zu " + textfile.Zoned + ", zn TIMESTAMPTZ_NS, lm TIMESTAMP, ln TIMESTAMP_NS / " +

@@ -1,0 +1,6 @@
+# The types of a file without rows
+
+The case `no-rows` of `TestAvroGivesTheValuesThatWereWrittenOrIsRefused` expected an Avro file's `long` column to have no type.
+That was the bug [M2743](../bugs/M2743.md), so it now expects `n BIGINT`. The comparison is still exact.
+
+Not yet checked.
