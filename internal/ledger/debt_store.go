@@ -165,10 +165,8 @@ func readAccount(t *txn, h history, site piece.Site) (*account, error) {
 		}
 		a.debts[d.Loader] = d
 	}
-	isSettled := now.settles(entry)
-	a.strike(func(_ string, part OwedPart) bool {
-		return isSettled(part.Partition) || !slices.ContainsFunc(entry.Partitions, func(name string) bool { return selects(name, part.Partition) })
-	})
+	isSettled, isNamed := now.settles(entry), anySelects(entry.Partitions)
+	a.strike(func(_ string, part OwedPart) bool { return isSettled(part.Partition) || !isNamed(part.Partition) })
 	return a, nil
 }
 

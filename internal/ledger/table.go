@@ -282,9 +282,22 @@ func (d Declaration) sealName(partition string) (name string, ok bool) {
 }
 
 // selects reports whether every column=value of the selector is in a partition, whatever the columns' types.
-func selects(selector, name string) bool {
+func selects(selector, name string) bool { return anySelects([]string{selector})(name) }
+
+// anySelects is selects for many names, and reads the selectors only once.
+func anySelects(selectors []string) func(name string) bool {
 	var asText partition.Types
-	return asText.Parse(selector).Contains(asText.Parse(name))
+	var parsed []partition.Partition
+	for _, selector := range selectors {
+		parsed = append(parsed, asText.Parse(selector))
+	}
+	return func(name string) bool {
+		if slices.Contains(selectors, "") || slices.Contains(selectors, name) {
+			return true
+		}
+		p := asText.Parse(name)
+		return slices.ContainsFunc(parsed, func(selector partition.Partition) bool { return selector.Contains(p) })
+	}
 }
 
 // typesOf gives the types by which a table's partitions are compared.
