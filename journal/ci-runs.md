@@ -6,6 +6,8 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 |---|---|---|
 | 114da1e8 | Other builds and tests, at a load average of up to 200 | Two tests failed, and the run ended after 40 minutes, before the reproductions |
 | 274adc0b | Nothing | One reproduction of 440 broke, and all else passed, in 41 minutes |
+| 66e960da | Nothing; this was CI itself | One test failed, for [a choice of sites that it took for granted](changed-tests/residency-output-control.md). The reproductions did not run |
+| 25f2487d | Other builds and tests | The quick tests failed after 4 minutes, on [a file that the loader now refuses](changed-tests/tap-of-null-rows.md) |
 
 `TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
@@ -23,4 +25,12 @@ A second reader, a model, read that change and ran the script. It is as strict: 
 - The tests of `run/compact` once never began. Their source was rebased between the build of the tests and that of the nodes, across the commit that refuses older clients. That is the likely cause; they passed from one commit.
 - Three tests of `run/compact` died without a verdict while their process was being paused on purpose, probably from a hang-up signal when their shell ended. That was not confirmed.
 - Two seeds of the recorded check were stopped after nine minutes on crowded cores, and have no verdict. One had given up waiting for two sorts, which was not traced.
-  So the operator's new `braid forgo` before a site's removal, in `check/upkeep.py`, has not been played.
+- The race tests and the reproductions of 66e960da ran beside other work, at a load average of up to 150. All 440 reproductions came out as expected. One test of the mesh failed, which was [M2680](bugs/M2680.md).
+  The test of stored keys failed too, since that run was built with `-trimpath` and had no `GOROOT`.
+- The race tests of b40e7e42 ran at a load average of up to 360. Beside that same refused file, and a list of open bugs that was not yet up to date, two tests failed.
+  One [raced two checks](changed-tests/mute-lead.md). `TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated` ran out of its two minutes: since partitions are compared by value, each notice parsed every owed name again and again, partly by patterns.
+  That is mended, and the test is unchanged. It then took 54 s of CPU time under the race detector, and parsing no longer showed in its profile.
+- J1 failed twice on three crowded cores, once with a job that did not finish after its input had come. Both outputs were cut, so **the cause is not known.** Its jobs have 30 s, which may be it.
+  It has passed in every later run, one of them on a single crowded core and three at a load average of 300.
+- Seed 16201 of the recorded check failed, on a build from just before b16f6b65. Three clients ran out of patience within two seconds, while other tests had the load average at about 360, and no site of the region went dark.
+  It found no wrong answer or loss in 5,213 calls under 43 faults, and `braid forgo` was played. It was not played again.

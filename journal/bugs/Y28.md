@@ -23,3 +23,5 @@ An empty file no longer declares a new table's types. `--type` does.
 ## The test
 
 `TestOneLoadUnitesTypesWithoutChangingAValue` and the seeded `TestTheSameFilesGiveTheSameTableInOneLoadOrSeveral` in `internal/run/load`, and the script in `check/bugs`.
+
+[M2743](M2743.md) narrowed this fix, so some files without rows give their types again.

@@ -5,4 +5,6 @@ If the lead's own check comes first, its neighbour never raises the other. With 
 
 The test now plays each site twice. With the lead able to dial itself, only the old check can apply, and the old words are demanded. With the old firewall, either reason will do. All other assertions are the same in both.
 
-Not yet checked.
+## The check
+
+A second reader (a model) read both, and ran nothing. The new test is as strict: a lead that can dial itself always passes its own check, so that variant demands the old words. The reader found no new race.
