@@ -34,3 +34,4 @@ A second reader, a model, read that change and ran the script. It is as strict: 
   It has passed in every later run, one of them on a single crowded core and three at a load average of 300.
 - Seed 16201 of the recorded check failed, on a build from just before b16f6b65. Three clients ran out of patience within two seconds, while other tests had the load average at about 360, and no site of the region went dark.
   It found no wrong answer or loss in 5,213 calls under 43 faults, and `braid forgo` was played. It was not played again.
+- All 515 reproductions ran forty at a time, just before 479197ae. Two were not as expected: [X5 and M2563](changed-tests/restore-after-a-query.md), each for a race in its set-up.

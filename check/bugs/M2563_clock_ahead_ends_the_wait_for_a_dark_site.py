@@ -3,6 +3,7 @@
 One of an output's two sites goes dark. The other restarts with its clock six hours ahead, and must still wait for four hours.
 In the control it restarts with a right clock.
 """
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from plain import plain, with_clock
@@ -18,7 +19,8 @@ def play(hours):
         c.must("submit", "--wait", "--name", "rollup", "SELECT 1")
         stays, dark = holders()
         c.stop(f"{dark}/1")
-        eventually(lambda: "waits for a return until" in c.run("status", "rollup", site=stays)[1], "the absence was recorded")
+        # The status counts from four hours even before there is a record.
+        eventually(lambda: re.search(r"3h59m[0-4]?\ds|3h5[0-8]m", c.run("status", "rollup", site=stays)[1]), "the absence was recorded")
         c.stop(f"{stays}/1")
         c.start(f"{stays}/1", with_clock(c, hours / 24))
         eventually(lambda: c.run("policy", "--history", "700h", site=stays)[0] == 0, "the ledger took a write again")

@@ -6,7 +6,7 @@ The control is the same without the removals: the two then give up their seats, 
 """
 
 from plain import plain
-from trial import verdict
+from trial import eventually, verdict
 
 LOST = ("a/2", "a/3")
 
@@ -17,7 +17,10 @@ def play(remove):
         c.load(None, "t", [1, 2])
         # Clients choose among a profile's nodes, so this one names just those that come back.
         (c.root / "loader.yaml").write_text((c.root / "a.yaml").read_text().replace(c.nodes["a/1"], c.nodes["a/2"]))
-        assert c.sql("SELECT sum(k) FROM t")[1] == ["3"]  # at a/1, whose copy of the ledger so has the load
+        # This is at a/1, whose copy of the ledger so has the load. The output is kept, since that copy might lack its drop.
+        c.must("submit", "--wait", "--name", "total", "SELECT sum(k) FROM t")
+        assert c.must("get", "total", "-").splitlines()[1:] == ["3"]
+        eventually(lambda: b"total" in (c.folder("a/1") / "data/ledger/etcd/member/snap/db").read_bytes(), "the job was in a/1's database")
         c.stop()
         c.must("restore", "--own-copy", "--config", c.folder("a/1") / "node.yaml")
         c.start("a/1")
