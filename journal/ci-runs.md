@@ -8,6 +8,7 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 | 274adc0b | Nothing | One reproduction of 440 broke, and all else passed, in 41 minutes |
 | 66e960da | Nothing; this was CI itself | One test failed, for [a choice of sites that it took for granted](changed-tests/residency-output-control.md). The reproductions did not run |
 | 25f2487d | Other builds and tests | The quick tests failed after 4 minutes, on [a file that the loader now refuses](changed-tests/tap-of-null-rows.md) |
+| d1563f91 | Nothing, until the race tests had failed | One test failed, for [a slice that it did not expect](changed-tests/slices-after-chaos.md). The reproductions ran apart, and M1760's broke |
 
 `TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).

@@ -139,6 +139,10 @@ func (r *run) checkLeftovers(ctx context.Context, a *analyst) error {
 			return err
 		}
 	}
+	// A query that has recurred may have got slices, and those rightly stay for as long as its input does.
+	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--slices", "off"); err != nil {
+		return err
+	}
 	return r.eventually(ctx, func() error {
 		for _, n := range r.cluster.Nodes("") {
 			paths, err := n.Stored()

@@ -67,11 +67,15 @@ func (r *run) writeDay(ctx context.Context, day int64) error {
 	for i, site := range r.holders[:diarists] {
 		sites.Go(func() error {
 			// A try that a fault cut short may be given up only after the next has ended. The seal then asks for the loads again.
-			for again := true; again; {
+			for again, tries := true, 0; again; tries++ {
 				var loads errgroup.Group
 				for _, page := range []int{i, commonPage} {
+					var flags []string
+					if page == commonPage && tries >= 2 { // a plain repeat settles nothing if it is refused
+						flags = []string{"--skip-loaded"}
+					}
 					loads.Go(func() error {
-						return r.writePage(ctx, site.Name, filepath.Join(dir, fmt.Sprint(site.Name, page)), day, page)
+						return r.writePage(ctx, site.Name, filepath.Join(dir, fmt.Sprint(site.Name, page)), day, page, flags)
 					})
 				}
 				again = false
@@ -92,7 +96,7 @@ func (r *run) writeDay(ctx context.Context, day int64) error {
 	return err
 }
 
-func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day int64, page int) error {
+func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day int64, page int, flags []string) error {
 	rows := "page,line\n"
 	for line := range pageRows {
 		rows += fmt.Sprintf("%d,%d-%d-%d\n", page, day, page, line)
@@ -107,7 +111,7 @@ func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day in
 			r.countRace()
 		}
 		return lost
-	}, "load", "--workers", "1", "diary", dir)
+	}, slices.Concat([]string{"load", "--workers", "1"}, flags, []string{"diary", dir})...)
 }
 
 // insist repeats a command until it works, or fails in a way that is expected.
