@@ -193,11 +193,11 @@ func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) 
 	if n.Stage == Searching {
 		return debtOf(n.Run, byArguments, found, 0, func(string, FoundFile) bool { return true }), nil
 	}
-	var searched []string // the command may fail before it offers them
+	var searched []Partition // the command may fail before it offers them
 	partitions := map[string]bool{}
 	for _, f := range n.Found {
 		if partitions[f.Partition] = true; len(f.Unsearched) == 0 {
-			searched = append(searched, f.Partition)
+			searched = append(searched, Partition{Name: f.Partition, Files: len(f.Listed)})
 		}
 	}
 	if err := l.notePassedOver(ctx, table, n.Loader.Site(), searched, today); err != nil {

@@ -85,7 +85,7 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 	partitions, today := partitionsOf(offer.Sources, nil), timeOfLoads(ctx, l, now.Retention)
 	if err := refuseRestrictedNames(ctx, l, id, partitions); err != nil {
 		return Loading{}, err
-	} else if err := l.notePassedOver(ctx, now, site, partitionNames(partitions), today); err != nil {
+	} else if err := l.notePassedOver(ctx, now, site, partitions, today); err != nil {
 		return Loading{}, err
 	}
 	var passedOver []string

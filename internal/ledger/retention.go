@@ -56,6 +56,10 @@ type Retention struct {
 	Horizon time.Time `cbor:"Horizon,omitzero"`
 	// Skipped has the nights that each site owed when the horizon passed them, if a second date may have kept their rows.
 	Skipped map[piece.Site][]string `cbor:"1,keyasint,omitempty"`
+	// FileSums has a checksum of each site's files that have expired, and DayRows counts the rows of the newest such days,
+	// by their numbers since 1970. Both leave out what expired under disk format 10 or less.
+	FileSums map[piece.Site]int64 `cbor:"2,keyasint,omitempty"`
+	DayRows  map[int64]int64      `cbor:"3,keyasint,omitempty"`
 
 	back func() map[time.Time]bool // the days that have been; nil unless Reopened
 }
@@ -144,14 +148,22 @@ func (r Retention) StillGone() []string { return r.stillGoneOf(r.Gone) }
 // NeverLoaded names those of them that were passed over.
 func (r Retention) NeverLoaded() []string { return r.stillGoneOf(r.PassedOver) }
 
-func (r Retention) stillGoneOf(spans []span) (partitions []string) {
+func (r Retention) stillGoneOf(spans []span) []string {
+	return except(r.periodsOf(spans), func(name string) bool {
+		if r.back == nil {
+			return false
+		}
+		p, _ := r.By.Parse(name)
+		return r.back()[p.Start.Truncate(wholeDay)]
+	})
+}
+
+func (r Retention) periodsOf(spans []span) (partitions []string) {
 	like := r.newest()
 	for _, gone := range spans {
 		for at := gone.From.UTC(); at.Before(gone.To); {
 			p := like.At(at)
-			if r.back == nil || !r.back()[at.Truncate(wholeDay)] {
-				partitions = append(partitions, p.Name)
-			}
+			partitions = append(partitions, p.Name)
 			at = slices.MaxFunc([]time.Time{p.End, at.Add(time.Hour)}, time.Time.Compare)
 		}
 	}
@@ -355,7 +367,7 @@ func stillToReplace(t Table, site piece.Site, offer Offer, now time.Time) []stri
 
 // notePassedOver records as expired those of a site's partitions that a load passes over. Otherwise
 // a job that asks for their dates would take them for empty. On most nights it has nothing to write.
-func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Site, partitions []string, now time.Time) error {
+func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Site, partitions []Partition, now time.Time) error {
 	if _, changed := table.passingOver(site, partitions, now); !changed {
 		return nil
 	}
@@ -370,28 +382,17 @@ func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Sit
 	})
 }
 
-func (t Table) passingOver(site piece.Site, partitions []string, now time.Time) (r Retention, changed bool) {
-	isOld, offered := t.wouldExpire(now), partitions
-	if partitions = slices.DeleteFunc(slices.Clone(partitions), func(name string) bool { return !isOld(name) }); len(partitions) == 0 {
+func (t Table) passingOver(site piece.Site, partitions []Partition, now time.Time) (r Retention, changed bool) {
+	isOld := t.wouldExpire(now)
+	skipped := except(partitions, func(p Partition) bool { return !isOld(p.Name) })
+	if len(skipped) == 0 {
 		return r, false
 	}
 	r = t.Retention
 	r.By, r.Horizon = t.DateColumns(), t.horizon(r.Days, now)
-	// A day that is about to expire is left to that, which knows the bounds of its rows.
-	var expiring []Partition
-	for _, load := range t.expiring(r.Horizon) {
-		expiring = append(expiring, load.Partitions...)
-	}
-	known := r.withDays(r.Gone, expiring)
-	var unknown []Partition
-	for _, name := range partitions {
-		p, _ := r.By.Parse(name)
-		if !slices.ContainsFunc(known, func(s span) bool { return !p.Start.Before(s.From) && !p.End.After(s.To) }) {
-			unknown = append(unknown, Partition{Name: name})
-		}
-	}
-	if !t.offersInheritedHistory(site, offered) {
-		r = r.withBegan(site, r.datesOf(slices.DeleteFunc(partitions, t.mistypedAt(site, offered...))))
+	unknown := r.neverRead(site, skipped, t.expiring(r.Horizon))
+	if offered := partitionNames(partitions); !t.offersInheritedHistory(site, offered) {
+		r = r.withBegan(site, r.datesOf(slices.DeleteFunc(partitionNames(skipped), t.mistypedAt(site, offered...))))
 	}
 	r.PassedOver = r.withDays(r.PassedOver, unknown)
 	return r.afterExpiryOf(Load{Site: site, Partitions: unknown}, t.Columns, t.Version), len(unknown) > 0 || r.Began[site] != t.Retention.Began[site]
@@ -436,7 +437,7 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 			h.LastDropped[load.Origin()] = max(h.LastDropped[load.Origin()], slices.Max(real))
 			h.Retention = h.Retention.withBegan(load.Origin(), h.Retention.datesOf(real))
 		}
-		h.Retention = h.Retention.afterExpiryOf(load, h.latest().Columns, h.Version)
+		h.Retention = h.Retention.counting(load).afterExpiryOf(load, h.latest().Columns, h.Version)
 		if begun := versionIn(load.ID); begun < h.Version { // or else the id is forged
 			h.BegunBefore = max(h.BegunBefore, begun)
 		}

@@ -1,7 +1,7 @@
 # M2500: A job is not warned that it lacks a site's files which retention skipped, if another site's rows of that day have expired
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,10 +21,16 @@ Promise 17e. docs/retention.md says: "Braid knows no column bounds for skipped f
 `Table.passingOver` (internal/ledger/retention.go) adds a day to `PassedOver` only if it is neither in `Gone` nor about to expire. But the bounds of such a day cover only the rows that were loaded. They say nothing of another site's files,
 or of a file that came later at the same site.
 
-## The proposed fix
+## The fix
 
-Count a skipped file as known only if its own site's rows of that day have expired, and with no fewer files or bytes than are now offered. Otherwise add the day to `PassedOver`.
+The table keeps, for each site, a checksum of how many files expired on which days (`ledger/retention_counts.go`). Skipped files have known bounds only if they have that checksum, as when a site loads one growing folder. Otherwise all their days count as never read.
 
-## Why it is open
+A count for each site and day would be exact, but would add some 20 KB to a record that every load writes. Taking every skipped file for unread needs no record, but warns on every ordinary night.
 
-The ledger does not record which days expired at which site, and there was no time to add that. No fix has been tried.
+## What it cost
+
+A site that prunes its folder later than the table does, or has several loaders, now gets the warning for filters that do not name the date. So does a table whose rows expired under an earlier release.
+
+## The test
+
+`check/bugs/M2500_skipped_files_of_an_expired_day_give_no_warning.py`, which shows the bug without the fix. So does `TestSkippedFilesHaveKnownBoundsOnlyIfTheyAreThoseThatExpired` in `internal/ledger`.

@@ -1,7 +1,7 @@
 # M2502: Once one partition of an expired day is loaded again, jobs finish without the day's other expired rows and have no warning
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -28,10 +28,14 @@ Promise 17e: a later job that may reach expired rows fails or warns. docs/retent
 `Retention.given` (internal/ledger/retention.go) takes a whole day as back at all sites as soon as any load has one row of it. `askAbout` (internal/run/driver/late.go) then asks only about `StillGone`. The rest is left to the rules for late sites,
 which do not apply to an irregular table, and find no earlier day by which to miss a region or an hour. This came with the fix of C17.
 
-## The proposed fix
+## The fix
 
-Keep for each site how many rows expired in each span, and take a day as back only for the sites that have loaded or sealed it. Until a site has as many rows again, or has sealed the day, warn as after a drop of part of a date.
+The table counts the expired rows of its newest 92 such days. A job that may read a day which is back with fewer rows is warned, until the sites that had begun by then have sealed it (`Table.PartlyBack`). That is the rule for a drop of part of a date, and a warning is what promise 17e asks for.
 
-## Why it is open
+## What it cost
 
-The ledger does not record what expired at each site, and there was no time to add that. No fix has been tried.
+About 1 KB in the table's record. A day without a count, since it is older or expired under an earlier release, warns until it is sealed, even if all its rows are back.
+
+## The test
+
+`check/bugs/M2502_one_reloaded_partition_hides_that_the_rest_has_expired.py`, which shows the bug without the fix. `TestAnExpiredDayIsPartlyBackUntilItHasAllItsRowsOrIsSealed` in `internal/ledger` tests how the warning ends.

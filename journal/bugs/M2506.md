@@ -1,7 +1,7 @@
 # M2506: A job starts on a late site's first file, without the 5 s of quiet, if that file's load had failed before
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## Who found it
 
@@ -21,10 +21,16 @@ docs/waiting.md says: "When a late site's data arrives, the job starts once that
 `settling.note` (internal/run/driver/settle.go) remembers only the lacks `unloaded`, `partly` and `unreached`. But `MissingInput.add` keeps one reason for each site, and `abandoned` takes the place of `unloaded`.
 By reading, `withLoads` does the same with `loading`, for a job that is submitted during the site's first load. A new driver also forgets which sites were late.
 
-## The proposed fix
+## The fix
 
-Note that a site lacks a date before the reasons are merged for the message. Have a driver that takes over a waiting job give one quiet period too.
+`MissingInput` keeps the reasons that it leaves out of the message, and `settling.note` reads those too. That covers a failed first load, and one that was under way when the job came.
 
-## Why it is open
+A new driver still forgets which sites were late. It sees what a job that is submitted at that moment sees, which is the limit of [M2350](M2350.md).
 
-A fix delays jobs after every failed load of a late site, and there was no time to test that. None has been tried. The script goes by elapsed time, so it can miss the bug on a crowded machine.
+## What it cost
+
+Such a job starts 5 s later, unless the site seals the date.
+
+## The test
+
+`check/bugs/M2506_job_starts_on_the_first_file_of_a_late_site_whose_load_had_failed.py`, which shows the bug without the fix. So does `TestALateSiteWhoseLoadFailedMayLoadTheRestToo` in `internal/run/driver`, without a clock.

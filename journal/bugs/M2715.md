@@ -1,7 +1,7 @@
 # M2715: With `--seal-by day,region`, a job with an open filter finishes without a region that is neither loaded nor sealed
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,6 +22,14 @@ docs/waiting.md: "A site must deliver its usual labels and hours on every date t
 
 `askAboutDates` in `internal/run/driver/late_dates.go` skips `noteLabels` for any table with `SealBy`. Also, `parseAll` reads the seal `day=X/region=eu` as one of all day X, so there is no gap and no warning.
 
-## The proposed fix
+## The fix
 
-Let a seal with labels cover only those labels. Report a usual label that is missing under `--seal-by` as a missing seal.
+A seal that names labels covers only those (`history.hasSealedLabel`), and missing labels now hold jobs in any table whose seals have a date. A day that has such a seal and no rows owes its other labels too.
+
+## What it cost
+
+With `--seal-by day,region`, a region that closes must be sealed for three more days, as in a table without a declaration.
+
+## The test
+
+`check/bugs/M2715_seal_of_one_label_stands_for_the_day.py`, which shows the bug without the fix. `TestASealOfOneLabelSaysNothingOfAnother` in `internal/decide/await` has the other cases.

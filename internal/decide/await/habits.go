@@ -214,7 +214,7 @@ func (h history) gapsBy(partitions []labelled, columns ...string) (all []gap, st
 	byHour := !h.daily && lastDay.Sub(h.loaded[0].Start.Truncate(day)) >= (usualAfter-1)*day
 	for _, p := range partitions {
 		terms := slices.DeleteFunc(slices.Clone(p.terms), func(t partition.Term) bool { return !slices.Contains(columns, t.Column) })
-		if len(terms) < len(columns) {
+		if len(terms) < len(columns) && len(p.terms) > 0 {
 			continue
 		}
 		var since time.Duration
@@ -240,7 +240,9 @@ func (h history) gapsBy(partitions []labelled, columns ...string) (all []gap, st
 			steady = false
 			continue
 		}
-		gaps, isSteady := s.gaps(func(d delivery, _ string) bool { return d.sealed })
+		gaps, isSteady := s.gaps(func(d delivery, key string) bool {
+			return d.sealed && h.hasSealedLabel(d.period, partition.Guess(spelled[key]))
+		})
 		if steady = steady && isSteady; len(young) > 0 && timeOfDay(young[0].period.Start) == since {
 			gaps = append(gaps, young...)
 		}

@@ -95,3 +95,15 @@ func TestAPauseThatSitesHaveInCommonHoldsOnlyTheJobsThatNameIt(t *testing.T) {
 	}, waits)
 	judge(t, []story{{"both paused", site, site, map[string]string{"true": "no site has loaded day=2026-12-30"}}}, doubts)
 }
+
+func TestASealOfOneLabelSaysNothingOfAnother(t *testing.T) {
+	const eu, us = date + "/region=eu", date + "/region=us"
+	upTo := func(euLoaded, usSealed int) await.Site {
+		return await.Site{Loaded: slices.Concat(days(eu, -9, euLoaded), days(us, -9, 3)), Sealed: slices.Concat(days(eu, -9, 4), days(us, -9, usSealed))}
+	}
+	judge(t, []story{
+		alone("one is loaded and sealed", upTo(4, 3), map[string]string{"true": "a: day=2027-01-04", "region = 'eu'": ""}),
+		alone("one is sealed without rows", upTo(3, 3), map[string]string{"day >= '2027-01-03'": "a: day=2027-01-04", "region = 'eu'": ""}),
+		alone("both are sealed", upTo(4, 4), map[string]string{"true": ""}),
+	}, waits)
+}

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/period"
 )
 
@@ -22,6 +23,8 @@ type history struct {
 	// starts and ends are those of the times that its rows stand for, each sorted.
 	starts, ends []time.Time
 	seals        []period.Period
+	// sealedLabels are the seals that name labels beside their date, as in a table that is sealed by day and region.
+	sealedLabels []labelled
 	// skipped are those of Site.Skipped that are periods of this calendar, and that it has not made good since.
 	skipped []period.Period
 	labels  []string
@@ -44,6 +47,13 @@ func (c *Calendar) historyOf(site Site, periods map[string]period.Period, labels
 		}
 	}
 	h.loaded, h.seals = sortedSet(h.loaded), c.parseAll(site.Sealed)
+	for _, name := range site.Sealed {
+		if terms := labels.of(name, c.columns); len(terms) > 0 {
+			if p, ok := c.columns.Parse(name); ok {
+				h.sealedLabels = append(h.sealedLabels, labelled{p, terms})
+			}
+		}
+	}
 	h.active = sortedSet(slices.Concat(h.loaded, h.seals))
 	if h.signs = sortedSet(slices.Concat(h.active, c.parseAll(site.Empty))); len(h.signs) > 0 {
 		h.earliest = h.signs[0].Start
@@ -56,6 +66,7 @@ func (c *Calendar) historyOf(site Site, periods map[string]period.Period, labels
 	for i := 1; i < len(starts); i++ {
 		h.daily = h.daily && !starts[i].Truncate(day).Equal(starts[i-1].Truncate(day))
 	}
+	partitions = append(partitions, h.onlySealed()...)
 	slices.SortFunc(partitions, func(a, b labelled) int { return byStart(a.period, b.period) })
 	h.gaps, h.lead = slices.Concat(h.missingHours(c.layouts), h.missingLabels(partitions)), leadOf(site, periods)
 	return h
@@ -159,6 +170,30 @@ func (h history) hasSealed(p period.Period) bool {
 	return slices.ContainsFunc(h.seals, func(seal period.Period) bool {
 		return seal.Contains(p) || p.Contains(seal) && lengthOf(seal) <= time.Minute // a timestamp stands for its period
 	})
+}
+
+// hasSealedLabel reports whether the seals of a period, which must have some, cover a label. That of region=eu says nothing of region=us.
+func (h history) hasSealedLabel(p period.Period, label partition.Partition) bool {
+	covered := true
+	for _, seal := range h.sealedLabels {
+		if seal.period.Contains(p) {
+			if covered = seal.terms.Overlaps(label); covered {
+				break
+			}
+		}
+	}
+	return covered
+}
+
+// onlySealed gives an entry without terms for each period that has seals of labels, and no rows. Its other labels may still be owed.
+func (h history) onlySealed() (periods []labelled) {
+	for _, seal := range h.sealedLabels {
+		p := seal.period
+		if i := firstFrom(h.loaded, p.Start); i > 0 && i == firstFrom(h.loaded, p.End) && lengthOf(h.loaded[i-1]) == lengthOf(p) {
+			periods = append(periods, labelled{period: p})
+		}
+	}
+	return periods
 }
 
 // mayHaveRowsFor is false if the filter rules out all that the site has ever

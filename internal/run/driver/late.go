@@ -49,6 +49,9 @@ type delay struct {
 	passedOver bool
 }
 
+// sameSource reports whether two delays are of one table and site.
+func (d delay) sameSource(other delay) bool { return d.table == other.table && d.site == other.site }
+
 // namedAtMost is how many delays, and partitions of each, a message spells out.
 const namedAtMost = 5
 
@@ -82,6 +85,8 @@ type MissingInput struct {
 	// expired are those of the Warnings that tell of rows which a retention policy has dropped.
 	expired []string
 	delays  []delay
+	// outranked are the delays that another reason for the same site has displaced.
+	outranked []delay
 	// open are the loads under way that add to partitions which the job may read.
 	open []ledger.AwaitedLoad
 	// advice has a further remedy for some tables and sites that have not loaded.
@@ -174,6 +179,7 @@ func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *ledger
 		}
 		q.ask(question, func(passed plan.PartitionAnswer) { v.noteExpired(q, table, passed, bounded) })
 	}
+	in.askAboutReloaded(q, v, table)
 	v.askAboutColumns(q, table)
 	v.askAboutAttached(q, table)
 }
@@ -207,15 +213,18 @@ func (v *MissingInput) add(table ledger.Table, lack lack, bySite map[piece.Site]
 		if lack != abandoned && lack != unloaded {
 			d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired)
 		}
-		if lack == unloaded && len(table.SealBy) > 0 {
+		if (lack == unloaded || lack == partly) && len(table.SealBy) > 0 {
 			d.seals = sealsFor(table.Begun(), d.partitions)
 		}
-		switch i := slices.IndexFunc(v.delays, func(known delay) bool { return known.table == table.Name && known.site == site }); {
+		switch i := slices.IndexFunc(v.delays, d.sameSource); {
 		case len(d.partitions) == 0:
 		case i < 0:
 			v.delays = append(v.delays, d)
 		case (lack == abandoned || lack == incomplete) && v.delays[i].lack != abandoned:
+			v.outranked = append(v.outranked, v.delays[i])
 			v.delays[i] = d
+		case v.delays[i].lack != unsealed:
+			v.outranked = append(v.outranked, d)
 		}
 	}
 }

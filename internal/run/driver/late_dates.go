@@ -80,8 +80,10 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 			key := ledger.Shortfall{Table: table.Name, Site: site}
 			v.advice[key], v.retirement[key] = advice, howToRetire(table, sites, site, partitions, in.Now)
 		}
-		if v.add(table, unloaded, found.Late); len(table.SealBy) == 0 {
+		if v.add(table, unloaded, found.Late); len(found.LateLabels) > 0 && sealsDates(table) {
 			v.add(table, partly, found.LateLabels)
+		}
+		if len(table.SealBy) == 0 {
 			v.noteUnreached(table, found.Unreached, in.Spec.AllowPartial)
 		}
 		v.explain(table, dates, found)
@@ -89,9 +91,14 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 	})
 }
 
+// sealsDates reports whether a seal of the table can name a date.
+func sealsDates(table ledger.Table) bool {
+	return len(table.SealBy) == 0 || slices.ContainsFunc(table.Begun(), func(seal string) bool { _, dated := period.Parse(seal); return dated })
+}
+
 // doubtUnsealable only warns of a date that all sites have passed over, if the table's seals have no date. Nothing could end that wait.
 func doubtUnsealable(table ledger.Table, dates await.Dates, found *await.Judgement) {
-	if len(table.SealBy) == 0 || len(found.Late) == 0 || slices.ContainsFunc(table.Begun(), func(seal string) bool { _, dated := period.Parse(seal); return dated }) {
+	if len(found.Late) == 0 || sealsDates(table) {
 		return
 	}
 	for _, site := range slices.Sorted(maps.Keys(found.Late)) {
@@ -247,6 +254,22 @@ func (v *MissingInput) noteExpired(q *questionnaire, table ledger.Table, passed 
 			v.delays = slices.Insert(v.delays, 0, delay{table: table.Name, lack: expired, partitions: []string{newest}})
 		}
 	})
+}
+
+// askAboutReloaded warns a job that may read a date which had expired, and of which only some rows have been loaded again.
+func (in Inspection) askAboutReloaded(q *questionnaire, v *MissingInput, table ledger.Table) {
+	bySite := table.PartlyBack()
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		// A site that cannot seal could never end the warning.
+		if len(bySite[site]) == 0 || in.sites.standing(site) == mesh.Removed || len(table.Sites) > 0 && !slices.Contains(table.Sites, site) {
+			continue
+		}
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: bySite[site]}, func(passed plan.PartitionAnswer) {
+			if read := passedByAny(passed); len(read) > 0 {
+				v.doubt(table, []string{fmt.Sprintf("not all the expired rows of %s are known to be back, and site %s has not sealed that since", read[0], site)})
+			}
+		})
+	}
 }
 
 // noteUnreached only warns a job that may be partial, which would otherwise go without all the rows that those sites have.

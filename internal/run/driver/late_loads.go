@@ -155,8 +155,9 @@ func (v MissingInput) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Ta
 			continue
 		}
 		// What the load brings need not be told twice.
+		v.outranked = slices.Concat(v.outranked, slices.DeleteFunc(slices.Clone(v.delays), func(known delay) bool { return !known.sameSource(d) }))
 		v.delays = slices.DeleteFunc(v.delays, func(known delay) bool {
-			return known.table == d.table && known.site == d.site && (known.lack == unloaded || known.lack == d.lack) && slices.Equal(known.partitions, d.partitions)
+			return known.sameSource(d) && (known.lack == unloaded || known.lack == d.lack) && slices.Equal(known.partitions, d.partitions)
 		})
 		v.delays = append(v.delays, d)
 	}

@@ -27,8 +27,9 @@ type settling struct {
 // note remembers the sites that are behind now.
 func (s *settling) note(v MissingInput) {
 	s.began = time.Time{}
-	for _, d := range v.delays {
-		if (d.lack == unloaded || d.lack == partly || d.lack == unreached) && !slices.ContainsFunc(s.late, func(known delay) bool { return known.table == d.table && known.site == d.site }) {
+	for _, d := range slices.Concat(v.delays, v.outranked) {
+		late := d.lack == unloaded || d.lack == partly || d.lack == unreached
+		if late && slices.ContainsFunc(v.delays, d.sameSource) && !slices.ContainsFunc(s.late, d.sameSource) {
 			s.late = append(s.late, d)
 		}
 	}

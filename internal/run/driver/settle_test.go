@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 )
 
@@ -36,5 +37,16 @@ func TestALateSiteMayLoadTheRestButNotForEver(t *testing.T) {
 		if waited != c.startsAfter {
 			t.Errorf("%s: the job starts after %v, want %v", c.name, waited, c.startsAfter)
 		}
+	}
+}
+
+func TestALateSiteWhoseLoadFailedMayLoadTheRestToo(t *testing.T) {
+	table, day := ledger.Table{Name: "t"}, map[piece.Site][]string{"c": {"day=2027-01-04"}}
+	var v MissingInput
+	v.add(table, unloaded, day)
+	v.add(table, abandoned, day)
+	var s settling
+	if s.note(v); s.why([]ledger.Table{table}, time.Now()) == "" {
+		t.Error("the job starts on the site's first file")
 	}
 }

@@ -1,0 +1,49 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+func TestSkippedFilesHaveKnownBoundsOnlyIfTheyAreThoseThatExpired(t *testing.T) {
+	old, newest := file{"old", "day=2024-01-01"}, file{"newest", "day=2024-01-09"}
+	for name, c := range map[string]struct {
+		load func(f fixture)
+		want string
+	}{
+		"the same folder": {func(f fixture) { f.load("t", "a", old, newest, file{"next", "day=2024-01-10"}) }, "[]"},
+		"a late file": {func(f fixture) {
+			f.load("t", "a", old, file{"late", "day=2024-01-01"}, file{"next", "day=2024-01-10"})
+		}, "[day=2024-01-01]"},
+		"another site": {func(f fixture) { f.load("t", "b", old, file{"next", "day=2024-01-10"}) }, "[day=2024-01-01]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.load("t", "a", old, newest)
+			ok(0, f.Retain(f.ctx, "t", 2, true))
+			ok(f.Expire(f.ctx, time.Now()))
+			c.load(f)
+			f.same(f.table().Retention.NeverLoaded(), c.want)
+		})
+	}
+}
+
+func TestAnExpiredDayIsPartlyBackUntilItHasAllItsRowsOrIsSealed(t *testing.T) {
+	const day = "day=2024-01-01"
+	f, eu, us := setUp(t), file{"eu", day + "/region=eu"}, file{"us", day + "/region=us"}
+	f.load("t", "a", eu, file{"newest", "day=2024-01-09/region=eu"})
+	f.load("t", "b", us)
+	f.load("t", "c", file{"later", "day=2024-01-02/region=eu"})
+	ok(0, f.Retain(f.ctx, "t", 2, true))
+	ok(f.Expire(f.ctx, time.Now()))
+	ok(0, f.Retain(f.ctx, "t", 0, false))
+	f.same(f.table().PartlyBack(), "map[]")
+	f.load("t", "a", eu)
+	f.same(f.table().PartlyBack(), "map[a:["+day+"] b:["+day+"] c:[]]")
+	ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
+	f.same(f.table().PartlyBack(), "map[a:[] b:["+day+"] c:[]]")
+	f.load("t", "b", us)
+	f.same(f.table().PartlyBack(), "map[a:[] b:[] c:[]]")
+}
