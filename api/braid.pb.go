@@ -4912,7 +4912,9 @@ type AttachRequest struct {
 	// An Iceberg table's newest metadata file may be taken for its present state, without asking its catalog.
 	TrustNewest bool `protobuf:"varint,8,opt,name=trust_newest,json=trustNewest,proto3" json:"trust_newest,omitempty"`
 	// A file on a FUSE, SMB or 9p mount may be taken for unchanged while its size and times are.
-	TrustTimes    bool `protobuf:"varint,9,opt,name=trust_times,json=trustTimes,proto3" json:"trust_times,omitempty"`
+	TrustTimes bool `protobuf:"varint,9,opt,name=trust_times,json=trustTimes,proto3" json:"trust_times,omitempty"`
+	// The zone of those of a Delta table's partition times that have no offset, such as "Europe/Berlin".
+	WriterZone    string `protobuf:"bytes,10,opt,name=writer_zone,json=writerZone,proto3" json:"writer_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5008,6 +5010,13 @@ func (x *AttachRequest) GetTrustTimes() bool {
 		return x.TrustTimes
 	}
 	return false
+}
+
+func (x *AttachRequest) GetWriterZone() string {
+	if x != nil {
+		return x.WriterZone
+	}
+	return ""
 }
 
 // Which files are read, and how text is written in them. Each field is the flag of `braid load` with that name.
@@ -10433,7 +10442,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04late\x18\xa4\x02 \x01(\tR\x04late\x1a>\n" +
 	"\x10EmptiedRowsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe8\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x89\x03\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
@@ -10444,7 +10453,10 @@ const file_braid_proto_rawDesc = "" +
 	"\x06append\x18\a \x01(\bR\x06append\x12!\n" +
 	"\ftrust_newest\x18\b \x01(\bR\vtrustNewest\x12\x1f\n" +
 	"\vtrust_times\x18\t \x01(\bR\n" +
-	"trustTimes\x1a8\n" +
+	"trustTimes\x12\x1f\n" +
+	"\vwriter_zone\x18\n" +
+	" \x01(\tR\n" +
+	"writerZone\x1a8\n" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -33,4 +33,8 @@ with plain("a/1") as c:
     control = play("control", "2027-01-03T23:00:00.000000Z")
     assert control == ["true"], control
     seen = play("scans", "2027-01-04 00:00:00")
+    if seen is False:
+        for zone, want in ("UTC", "false"), ("Europe/Berlin", "true"):
+            c.must("attach", "scans", shared / "scans", "--writer-zone", zone, limit=180)
+            assert c.must("sql", "--format", "csv", "SELECT ts = copy FROM scans").splitlines()[1:] == [want], zone
     verdict(seen is False or seen == control, seen)

@@ -39,6 +39,7 @@ starts. Columns and partitions are then the table's own. See docs/table-formats.
 	// This reads a table whose catalog is out of reach. It is off because the newest metadata file may be of a commit
 	// that failed, so turn it on only if no writer can have left one. The gain was not measured. See
 	// journal/table-formats.md.
+	writerZone := cmd.Flags().String("writer-zone", "", "the `zone` of the Spark session that wrote a Delta table's timestamp partitions, such as UTC or Europe/Berlin")
 	trusting := cmd.Flags().Bool("trust-newest", false, "read an Iceberg table without its catalog, by its newest metadata file, which a failed commit may have left")
 	// This attaches a folder on a FUSE, SMB or 9p mount. It is off because two files with one size and time look the same there,
 	// so turn it on only if no file or folder is swapped for one that was written with it. See journal/attached-rows.md.
@@ -54,7 +55,7 @@ starts. Columns and partitions are then the table's own. See docs/table-formats.
 		}
 		var live display
 		done, err := s.Attach(ctx, &api.AttachRequest{
-			Table: args[0], Location: args[1], Types: types, Text: text, Append: *appending, TrustNewest: *trusting, TrustTimes: *byTimes,
+			Table: args[0], Location: args[1], Types: types, Text: text, Append: *appending, TrustNewest: *trusting, TrustTimes: *byTimes, WriterZone: *writerZone,
 		}, live.show)
 		if live.show(""); err != nil {
 			return err

@@ -35,6 +35,8 @@ type Attachment struct {
 	Snapshot *Snapshot `cbor:"Snapshot,omitempty"`
 	// TrustNewest says that an Iceberg table's newest metadata file may be taken for its present state.
 	TrustNewest bool `cbor:"TrustNewest,omitempty"`
+	// WriterZone is the zone of those of a Delta table's partition times that have no offset.
+	WriterZone string `cbor:"20,keyasint,omitempty"`
 	// TrustTimes says that a file's size and time may be taken for its version, on a mount that has no inodes to go by.
 	TrustTimes bool `cbor:"TrustTimes,omitempty"`
 	// Incomplete names the partitions that have lost rows or a _SUCCESS file, as brief does. Jobs that may read them wait.

@@ -120,10 +120,11 @@ func (f Fingerprint) isLarge() bool { return f.hasManyRows() || f.Outline != 0 }
 
 // judgeEqual is judge for a file that has the bytes of a loaded one, and is not taken to be that one.
 func (c *comparison) judgeEqual(s *Source, f *loadedFile) (isNew bool, doubt string) {
-	isNoChance := f.Partition == s.Partition && f.load.knownAt(c.site) && s.Fingerprint.isLarge()
+	isBeside := f.Partition == s.Partition && f.load.knownAt(c.site)
+	isNoChance := isBeside && s.Fingerprint.isLarge()
 	switch renamed := c.byInode[inodeOf(*s)]; {
-	case c.SkipLoaded:
-		return c.Append && !isNoChance && renamed == nil, fmt.Sprintf("%s has the same bytes as %s, but does not seem to be that file, so --skip-loaded does not cover it.\n"+
+	case c.SkipLoaded: // the two flags contradict each other for a file in the same partition
+		return c.Append && !isBeside && renamed == nil, fmt.Sprintf("%s has the same bytes as %s, but does not seem to be that file, so --skip-loaded does not cover it.\n"+
 			"  If it is a copy: move it away.\n"+
 			"  If its rows are new, and only equal: load it by itself, with --append and without --skip-loaded.", s.Path, f.describe())
 	case c.Append && (renamed != nil || isNoChance && c.paths.hasLeft(f)): // compressing it gives it another inode

@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,7 +26,7 @@ type partialWrite struct {
 	// Until has those that it did change, and that have not been overwritten since. It ends with the last of them.
 	Until []string `cbor:"3,keyasint"`
 	// Query is set if the statement named no partition. Its missing rows may then belong to other partitions than those of Until, so only an
-	// overwrite with the same query counts, which writes those too. It is parsedWrite.query, and is zero in a head of disk format 9.
+	// overwrite with the same query counts, which writes those too. It is from queryWithSources, and is zero in a head of disk format 9.
 	Query piece.ID `cbor:"4,keyasint,omitzero"`
 }
 
@@ -43,9 +44,31 @@ func (all partialWrites) after(j Job, edit Edit) partialWrites {
 		own.Within = strings.Join(j.Writes.Named, "/")
 		own.Until = []string{own.Within}
 	} else if len(added) > 0 && !j.Does(Rewrite) {
-		own.Until, own.Query = added, parseWrite(j.Spec).query
+		own.Until, own.Query = added, queryWithSources(j.Spec)
 	}
 	return append(next, own).bounded()
+}
+
+// queryWithSources is the same for statements that have one query, and the same views, macros and outputs behind its names.
+// A staging table that was made anew may hold fewer partitions, so a query on it is another query.
+func queryWithSources(s Spec) piece.ID {
+	var sources []string
+	target, _ := s.TableKey()
+	for _, use := range s.Uses {
+		if use.Key != target {
+			sources = append(sources, fmt.Sprint("revision ", use.Revision))
+		}
+	}
+	for _, job := range s.Inputs {
+		if s.Writes == nil || job != s.Writes.Table {
+			sources = append(sources, string(job))
+		}
+	}
+	query := parseWrite(s).query
+	if len(sources) == 0 {
+		return query
+	}
+	return piece.Name(query.String(), strings.Join(unionOf(sources, nil), ","))
 }
 
 func unionOf(some, others []string) []string {
@@ -63,7 +86,7 @@ func (all partialWrites) less(s Spec, edit Edit) (left partialWrites) {
 	}
 	var cleared selectors
 	cleared.add(1, clearedBy(s, edit.Replaces))
-	query := parseWrite(s).query
+	query := queryWithSources(s)
 	for _, w := range all {
 		if w.Query == (piece.ID{}) || w.Query == query {
 			w.Until = except(w.Until, cleared.selects)

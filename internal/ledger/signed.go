@@ -44,6 +44,9 @@ func (a Attachment) statement(table string) pki.Statement {
 	if flags := a.Text.String(); flags != "" { // one word, so it cannot be taken for a column and its type
 		words = append(words, flags)
 	}
+	if a.WriterZone != "" {
+		words = append(words, "--writer-zone "+a.WriterZone)
+	}
 	if a.Format != "" { // it has no types and no flags
 		return pki.State("attached table", append(words, a.Format, fmt.Sprint(a.TrustNewest))...)
 	}

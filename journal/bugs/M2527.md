@@ -1,7 +1,7 @@
 # M2527: A Delta table's timestamp partition is read hours off if Spark wrote it outside UTC without an offset
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,12 +22,16 @@ Promise 40b: a job gets the rows that the format's own library does. The last se
 
 Delta's protocol says that such a value is in the writer's zone, which the log does not record. `parseTime` in `internal/source/lake/delta.go` takes it for UTC.
 
-## The proposed fix
+## The fix
 
-Refuse a zoned partition value without an offset when the log shows that Spark wrote it, until the attachment names the writer's zone.
+Such a table is refused if the commit names Spark, or the file has Spark's kind of name, which is all that a checkpoint shows. The remedy is a new flag, `braid attach --writer-zone` (`lake/delta_zone.go`).
 
-No fix has been tried. A refusal alone would stop every such table that Spark wrote in UTC, which is read rightly today, so it needs that option first.
+Reading the value in each job's zone, as Spark does, would need no flag. But a job in UTC would then still be wrong in silence, and partitions' bounds would depend on the job.
+
+## What it cost
+
+A table that Spark wrote in UTC without offsets needs `--writer-zone UTC` once. One that is attached already is refused from its next commit.
 
 ## The test
 
-`check/bugs/M2527_delta_partition_time_of_spark_is_shifted.py` is expected to fail.
+`check/bugs/M2527_delta_partition_time_of_spark_is_shifted.py`, which shows the bug without the fix. It also checks the remedy, and that a wrong zone can be corrected.

@@ -1,7 +1,7 @@
 # M2725: a partial mark ends while rows are still missing, if the same overwrite is run on a view or a staging table that now holds fewer partitions
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,6 +21,14 @@ A mark ends only when the missing rows are written or unwanted: "only the same q
 
 `parseWrite` (ledger/segment_write.go) identifies a query by its text and time zone. The views, macros and tables behind its names, and the search path, do not count.
 
-## The proposed fix
+## The fix
 
-Add the revisions of the views and macros in `Spec.Uses`, and the jobs in `Spec.Inputs`, to the identity. A mark that came through a staging table then lasts until a named partition or the whole table is overwritten.
+A mark remembers the revisions of the views and macros that its query used, and the jobs whose outputs it read (`queryWithSources`). Only a statement with all of those ends it.
+
+## What it cost
+
+A mark that came through a staging table lasts until the whole table is overwritten, even if the staging table is then made in full. Naming the partition in the partial statement avoids that.
+
+## The test
+
+`check/bugs/M2725_overwrite_from_a_changed_view_ends_a_partial_mark.py`, which shows the bug without the fix.

@@ -71,6 +71,9 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		at.Text.Quote, at.Text.Escape = cmp.Or(q.New.Text.Quote, at.Text.Quote), cmp.Or(q.New.Text.Escape, at.Text.Escape)
 		at.Text.TrustRows = at.Text.TrustRows || q.New.Text.TrustRows
 	}
+	if q.New != nil && q.New.WriterZone != "" && origin.Format(at.Format) != origin.Delta {
+		return Answer{}, refusal{fmt.Errorf("--writer-zone is for a Delta table, and %s is none; leave the flag out", at.Location)}
+	}
 	l := &lister{desk: d, tell: tell, byUser: q.New != nil, contents: map[piece.ID]ledger.Fingerprint{}}
 	if at.Format != "" {
 		return l.listSnapshot(ctx, q, table, at)

@@ -59,8 +59,9 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 	before := at
 	if q.New != nil {
 		at.Append, at.TrustNewest = at.Append || q.Append, at.TrustNewest || q.New.TrustNewest
+		at.WriterZone = cmp.Or(q.New.WriterZone, at.WriterZone)
 	}
-	snapshot, err := lake.Reader{Places: l.Places, Pool: l.Pool, Dir: dir, TrustNewest: at.TrustNewest}.Open(ctx, origin.Format(at.Format), at.Location)
+	snapshot, err := lake.Reader{Places: l.Places, Pool: l.Pool, Dir: dir, TrustNewest: at.TrustNewest, WriterZone: at.WriterZone}.Open(ctx, origin.Format(at.Format), at.Location)
 	if err != nil {
 		return unread(err)
 	}
@@ -70,7 +71,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 		return Answer{}, err
 	}
 	sound := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.isLost(l.holders) })
-	same := at.Snapshot != nil && at.Snapshot.ID == snapshot.ID && at.Append == before.Append && at.TrustNewest == before.TrustNewest
+	same := at.Snapshot != nil && at.Snapshot.ID == snapshot.ID && at.Append == before.Append && at.TrustNewest == before.TrustNewest && at.WriterZone == before.WriterZone
 	if same && len(sound) == len(records) && q.New == nil {
 		return Answer{Since: at.Since, Listings: at.Listings}, nil
 	}

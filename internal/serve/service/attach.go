@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -40,7 +41,10 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 	if err := text.Check(); err != nil {
 		return nil, invalid("%v", err)
 	}
-	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types, Text: text, TrustNewest: req.TrustNewest, TrustTimes: req.TrustTimes}
+	if _, err := time.LoadLocation(req.WriterZone); err != nil || req.WriterZone == "Local" {
+		return nil, invalid("--writer-zone %q is no time zone; give one such as UTC or Europe/Berlin", req.WriterZone)
+	}
+	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types, Text: text, TrustNewest: req.TrustNewest, TrustTimes: req.TrustTimes, WriterZone: req.WriterZone}
 	answer, err := attach.Ask(ctx, s.Mesh, s.site, attach.Question{Table: req.Table, New: wanted, Append: req.Append, Ticket: req.Ticket})
 	if err != nil || answer.Ticket != 0 {
 		return &api.AttachResponse{Ticket: answer.Ticket, Doing: answer.Why}, err

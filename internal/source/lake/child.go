@@ -38,6 +38,7 @@ type errand struct {
 	Format        origin.Format
 	Location, Dir string
 	TrustNewest   bool
+	WriterZone    string
 }
 
 // A failure is an error on its way to the other process. It is zero if there is none.
@@ -137,7 +138,7 @@ var decodeLog = kernel.Define("decode a table's log", func(_ *kernel.Database, e
 type nodeClient struct{ *rpc.Client }
 
 func (n nodeClient) run(ctx context.Context, e errand) error {
-	s, err := decoder{n, e.Dir, e.TrustNewest}.open(ctx, e.Format, e.Location)
+	s, err := decoder{n, e.Dir, e.TrustNewest, e.WriterZone}.open(ctx, e.Format, e.Location)
 	if err != nil {
 		return err
 	}
@@ -276,7 +277,7 @@ func (r Reader) open(ctx context.Context, format origin.Format, location string)
 	}
 	go func() {
 		defer close(g.ended)
-		g.err = g.run(errand{format, location, r.Dir, r.TrustNewest}, cancel)
+		g.err = g.run(errand{format, location, r.Dir, r.TrustNewest, r.WriterZone}, cancel)
 	}()
 	select {
 	case <-g.ended:

@@ -56,8 +56,8 @@ func (p protocol) check(location string) error {
 
 // A deltaTable is the schema of one version.
 type deltaTable struct {
-	location, mapping string
-	schema            *piece.Schema
+	location, mapping, writerZone string
+	schema                        *piece.Schema
 	// keys has, for each column, the name by which the log gives its partition value and its statistics.
 	keys []string
 	// partitionedBy has the places of those columns, in order.
@@ -176,7 +176,7 @@ func (t *deltaTable) field(name string, typ *deltaType) (f piece.Field, err erro
 	return f, nil
 }
 
-func (t *deltaTable) file(name string, add *fileAction) (File, error) {
+func (t *deltaTable) file(name string, add *fileAction, bySpark bool) (File, error) {
 	file := File{Name: name, Size: add.Size, Added: add.ModificationTime, TableFile: piece.TableFile{Schema: t.schema, Rows: -1}}
 	stats := []byte(cmp.Or(add.Stats, string(add.StatsParsed)))
 	file.readStats = func(file *File) { t.readStats(file, stats) }
@@ -185,7 +185,7 @@ func (t *deltaTable) file(name string, add *fileAction) (File, error) {
 		file.Rows = *counted.NumRecords
 	}
 	for _, i := range t.partitionedBy {
-		if err := t.partition(&file, t.schema.Fields[i], add.PartitionValues, t.keys[i]); err != nil {
+		if err := t.partition(&file, t.schema.Fields[i], add.PartitionValues, t.keys[i], bySpark); err != nil {
 			return file, err
 		}
 	}
@@ -217,13 +217,18 @@ func (t *deltaTable) readStats(file *File, text []byte) {
 	}
 }
 
-func (t *deltaTable) partition(file *File, f piece.Field, values map[string]*string, key string) error {
+func (t *deltaTable) partition(file *File, f piece.Field, values map[string]*string, key string, bySpark bool) (err error) {
 	text, given := values[key]
 	// By the protocol an empty string is NULL in any type. But delta-rs keeps it in a string column, and users see what that reads.
 	isNull := text == nil || *text == "" && f.Type != "VARCHAR"
 	value, ok := "", given
 	if !isNull {
-		value, ok = partitionValue(*text, f.Type)
+		if value = *text; f.Type == withZone {
+			if value, err = t.withOffset(value, file.Name, bySpark); err != nil {
+				return err
+			}
+		}
+		value, ok = partitionValue(value, f.Type)
 		file.set(f.ID, value)
 	}
 	if !ok {
@@ -255,7 +260,7 @@ func (t *deltaTable) vector(d *vectorDescriptor) (vector piece.Deletes, err erro
 	return vector, unimplemented(t.location, fmt.Sprintf("a deletion vector stored as %q (%.40q)", d.StorageType, d.PathOrInlineDv), "")
 }
 
-// parseTime takes a time without an offset for UTC, as delta-rs does. Spark takes it for its session's.
+// parseTime takes a time without an offset for UTC.
 func parseTime(text string) (time.Time, bool) {
 	text = strings.Replace(text, " ", "T", 1)
 	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z07"} {

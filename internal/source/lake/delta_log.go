@@ -110,6 +110,7 @@ func (r decoder) openDelta(ctx context.Context, location string) (*Snapshot, err
 	if err != nil {
 		return nil, err
 	}
+	table.writerZone = r.writerZone
 	// A table may be removed, and made again up to the same version.
 	head, err := r.outside.Stat(ctx, l.head)
 	return &Snapshot{
@@ -328,7 +329,7 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		vector := cmp.Or(a.DeletionVector, new(vectorDescriptor))
 		return key{name, vector.StorageType + vector.PathOrInlineDv, vector.Offset}, err
 	}
-	settled, found := map[key]bool{}, totals{}
+	settled, found, bySpark := map[key]bool{}, totals{}, false
 	add := func(a action) error {
 		if a.Add == nil {
 			return nil
@@ -338,13 +339,14 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 			return err
 		}
 		found.Files, found.Bytes = found.Files+1, found.Bytes+a.Add.Size
-		file, err := table.file(k.name, a.Add)
+		file, err := table.file(k.name, a.Add, bySpark)
 		if err != nil || file.Rows == 0 {
 			return err
 		}
 		return each(file)
 	}
 	for _, commit := range l.commits {
+		bySpark = isBySpark(commit)
 		named := map[key]bool{} // the actions of one commit have no order
 		for _, a := range commit {
 			if file := cmp.Or(a.Add, a.Remove); file != nil {
@@ -359,6 +361,7 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		}
 		maps.Copy(settled, named)
 	}
+	bySpark = false
 	if err := l.addCheckpoint(ctx, add); err != nil {
 		return err
 	}

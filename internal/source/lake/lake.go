@@ -29,6 +29,8 @@ type Reader struct {
 	Dir string
 	// TrustNewest allows an Iceberg table whose commits a catalog decides to be read without that catalog.
 	TrustNewest bool
+	// WriterZone is the zone of those of a Delta table's partition times that have no offset.
+	WriterZone string
 }
 
 // A Snapshot is one state of a table.
@@ -90,6 +92,7 @@ type decoder struct {
 	outside     outside
 	dir         string
 	trustNewest bool
+	writerZone  string
 }
 
 // outside is what a decoder has its node do.
