@@ -6149,7 +6149,9 @@ type RevertRequest struct {
 	// The site that the caller means. A node at another site refuses.
 	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// The load that replaced the rows.
-	Load          string `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	Load string `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	// Go on though later loads keep a column as wide as this one made it.
+	KeepTypes     bool `protobuf:"varint,4,opt,name=keep_types,json=keepTypes,proto3" json:"keep_types,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6203,6 +6205,13 @@ func (x *RevertRequest) GetLoad() string {
 		return x.Load
 	}
 	return ""
+}
+
+func (x *RevertRequest) GetKeepTypes() bool {
+	if x != nil {
+		return x.KeepTypes
+	}
+	return false
 }
 
 type RevertResponse struct {
@@ -10551,11 +10560,13 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"kept_until\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\tkeptUntil\x12\x1a\n" +
 	"\breverted\x18\f \x01(\bR\breverted\x12\x16\n" +
-	"\x06origin\x18\x1e \x01(\tR\x06origin\"M\n" +
+	"\x06origin\x18\x1e \x01(\tR\x06origin\"l\n" +
 	"\rRevertRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\tR\x04load\"M\n" +
+	"\x04load\x18\x03 \x01(\tR\x04load\x12\x1d\n" +
+	"\n" +
+	"keep_types\x18\x04 \x01(\bR\tkeepTypes\"M\n" +
 	"\x0eRevertResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x03R\x04rows\x12'\n" +
 	"\areaders\x18\x02 \x03(\v2\r.braid.v1.JobR\areaders\"\x83\x01\n" +

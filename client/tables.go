@@ -97,8 +97,20 @@ func (c *Client) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsRe
 }
 
 // Revert undoes a load that replaced rows at the client's site.
-func (c *Client) Revert(ctx context.Context, table, load string) (*api.RevertResponse, error) {
-	return ask(ctx, c, api.BraidClient.Revert, &api.RevertRequest{Table: table, Site: c.site, Load: load})
+func (c *Client) Revert(ctx context.Context, table, load string, options ...RevertOption) (*api.RevertResponse, error) {
+	req := &api.RevertRequest{Table: table, Site: c.site, Load: load}
+	for _, apply := range options {
+		apply(req)
+	}
+	return ask(ctx, c, api.BraidClient.Revert, req)
+}
+
+// A RevertOption changes what Revert allows.
+type RevertOption func(*api.RevertRequest)
+
+// KeepTypes lets a revert go on though later loads keep a column as wide as its load made it.
+func KeepTypes(keep bool) RevertOption {
+	return func(req *api.RevertRequest) { req.KeepTypes = keep }
 }
 
 // A Load adds splits to a table at the client's site: all of them, at Commit,

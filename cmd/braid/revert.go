@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"braid/client"
 )
 
 func revertVerb() *cobra.Command {
@@ -16,8 +18,9 @@ replaced come back. They are kept for a day. A sealed partition needs an
 administrator. "braid loads TABLE" shows what can be brought back.`,
 		Args: cobra.ExactArgs(2),
 	}
+	keepTypes := cmd.Flags().Bool("keep-types", false, "go on though later loads keep a column as wide as this load made it")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		res, err := s.Revert(ctx, args[0], args[1])
+		res, err := s.Revert(ctx, args[0], args[1], client.KeepTypes(*keepTypes))
 		if err != nil {
 			return err
 		}

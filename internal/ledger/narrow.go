@@ -65,6 +65,30 @@ func (h history) narrowed(goes func(Load, Partition) bool, undo undoing) head {
 	return narrow
 }
 
+// refuseLastingType refuses the revert of a load if a column would keep the type to which that widened it, so that the rows
+// which come back would have other values than before. Later loads hold that type, and nothing records whether they need it.
+func refuseLastingType(h history, id piece.Owner, after []piece.Column) error {
+	const mostNamed = 10
+	loads := h.latest().Loads
+	for _, own := range except(loads, func(load Load) bool { return !load.isPartOf(id) }) {
+		for was, wide := range pairs(h.columnsAt(own.first()-1), h.columnsAt(own.first())) {
+			if was.Type == wide.Type || was.Type == unknown || !slices.Contains(after, wide) {
+				continue
+			}
+			var later []string
+			for _, load := range loads {
+				if load.Since > own.first() && !load.isPartOf(id) && len(later) < mostNamed {
+					later = append(later, string(load.ID))
+				}
+			}
+			return fmt.Errorf("%w: %s changed column %q from %s to %s, and later loads such as [%s] hold that type. To have %[4]s back, drop those with "+
+				"`braid drop --table %[7]s --load LOAD`, revert, and load their files again. To leave it a %[5]s, add --keep-types",
+				ErrInvalid, id, wide.Name, was.Type, wide.Type, strings.Join(later, " "), h.Name)
+		}
+	}
+	return nil
+}
+
 // namesTypeOf reports whether some load had --type for a column, whose type then did not come from a bad file.
 func (h history) namesTypeOf(column string) bool {
 	flag := regexp.MustCompile(`(?i)--type[ =]['"]?` + regexp.QuoteMeta(strings.ToValidUTF8(column, "")) + "=")

@@ -40,3 +40,13 @@ func TestADroppedPartitionCanBringItsTypeAgain(t *testing.T) {
 		f.same(f.table().Columns[0].Type, "BIGINT[]")
 	}
 }
+
+func TestARevertIsRefusedIfALaterLoadWouldKeepItsType(t *testing.T) {
+	f := setUp(t)
+	f.add("a", plainly, at(1, "day=1", "good"))
+	bad := ok(f.commit(ok(f.offer("a", replacing, at(1, "day=1", "bad"))), mangled))
+	ok(f.commit(ok(f.offer("b", plainly, at(2, "day=2", "later"))), mangled))
+	f.is(errOf(f.Revert(f.ctx, "t", bad.ID, "a/0", true)), ledger.ErrInvalid)
+	ok(ledger.RevertWith(f.ctx, f.Ledger, "t", bad.ID, "a/0", ledger.RevertOptions{KeepTypes: true}))
+	f.same(f.table().Columns, mangled)
+}

@@ -350,7 +350,20 @@ func (t Table) ReplacedBy(id piece.Owner) (loads []Load) {
 // replaced come back. It returns their sum. A repeat changes nothing.
 //
 // The same write commits a load without rows, which holds the tombstones of the reverted files.
-func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node piece.Node, administrator bool) (back Partition, err error) {
+func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node piece.Node, administrator bool) (Partition, error) {
+	return RevertWith(ctx, l, table, id, node, RevertOptions{Administrator: administrator})
+}
+
+// RevertOptions say what a revert may do that is otherwise refused.
+type RevertOptions struct {
+	// Administrator allows sealed partitions.
+	Administrator bool
+	// KeepTypes allows a column to stay as wide as the load made it.
+	KeepTypes bool
+}
+
+// RevertWith is Ledger.Revert with options.
+func RevertWith(ctx context.Context, l *Ledger, table string, id piece.Owner, node piece.Node, may RevertOptions) (back Partition, err error) {
 	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(table)) })
 	if named, _ := h.load(id); named.StandsFor != "" {
 		id = named.StandsFor
@@ -358,7 +371,7 @@ func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node 
 	if back, done := h.revertedBy(id); err != nil || done {
 		return back, err
 	}
-	if err := h.checkRevert(id, h.latest().ReplacedBy(id), node.Site(), administrator); err != nil {
+	if err := h.checkRevert(id, h.latest().ReplacedBy(id), node.Site(), may.Administrator); err != nil {
 		return back, err
 	}
 	begun := Loading{Site: node.Site()}
@@ -377,7 +390,7 @@ func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node 
 		notes.Partitions = addPartition(notes.Partitions, Partition{Name: s.Partition})
 	}
 	err = l.update(ctx, func(t *txn) (err error) {
-		back, err = t.revert(tableID(table), id, notes, blobs, administrator)
+		back, err = t.revert(tableID(table), id, notes, blobs, may)
 		return err
 	})
 	_ = l.AbandonLoad(ctx, begun.ID) // if it was not committed; or else it expires
@@ -411,13 +424,13 @@ func (l *Ledger) revertedFiles(ctx context.Context, table Table, id piece.Owner)
 	return l.tombstonesOf(ctx, going, returning, typesOf(table), named)
 }
 
-func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.Op, administrator bool) (back Partition, err error) {
+func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.Op, may RevertOptions) (back Partition, err error) {
 	h, err := t.history(table)
 	if back, done := h.revertedBy(id); err != nil || done {
 		return back, err
 	}
 	old := h.latest().ReplacedBy(id)
-	if err := h.checkRevert(id, old, notes.Site, administrator); err != nil {
+	if err := h.checkRevert(id, old, notes.Site, may.Administrator); err != nil {
 		return back, err
 	}
 	if err := t.refuseLoadedSince(h, id, old); err != nil {
@@ -430,7 +443,11 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		back = back.plus(load.Sum())
 		t.bringBack(h, load.ID, id)
 	}
-	h.head = h.narrowed(func(load Load, _ Partition) bool { return load.isPartOf(id) }, columnsToo)
+	narrow := h.narrowed(func(load Load, _ Partition) bool { return load.isPartOf(id) }, columnsToo)
+	if err := refuseLastingType(h, id, narrow.columnsAt(h.Version+1)); err != nil && !may.KeepTypes {
+		return back, err
+	}
+	h.head = narrow
 	h = t.lose(h, Selection{Load: id}, h.addedBy(id, old), func(Seal) bool { return false })
 	for load := range h.all {
 		if load.isPartOf(id) {

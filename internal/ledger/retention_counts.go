@@ -66,7 +66,7 @@ func (r Retention) neverRead(site piece.Site, skipped []Partition, expiring []Lo
 
 // PartlyBack names the periods that had expired and have been loaded since, but not with all the rows that they had.
 // It lists each under the sites that had begun by then, and have not sealed it.
-func (t Table) PartlyBack() map[piece.Site][]string {
+func PartlyBack(t Table) map[piece.Site][]string {
 	r := t.Retention
 	if !r.SomeAreBack() {
 		return nil

@@ -176,7 +176,8 @@ func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.Re
 	}
 	writing, cancel := patiently(ctx)
 	defer cancel()
-	back, err := s.Ledger.Revert(writing, req.Table, piece.Owner(req.Load), s.Mesh.Self(), auth.From(ctx).May(auth.Administer))
+	may := ledger.RevertOptions{Administrator: auth.From(ctx).May(auth.Administer), KeepTypes: req.KeepTypes}
+	back, err := ledger.RevertWith(writing, s.Ledger, req.Table, piece.Owner(req.Load), s.Mesh.Self(), may)
 	if err != nil {
 		return nil, err
 	}
