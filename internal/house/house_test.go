@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"service"},
 	{"survey", "membership", "slicer", "compact", "direct"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
-	{"plan", "job", "lead", "outbox"},
+	{"plan", "job", "lead", "outbox", "budget"},
 	{"ledger", "store", "kernel", "origin", "lake"},
 	{"mesh", "homes", "client", "render"},
 	{"slicing", "order", "replica", "splitlist", "permit", "access", "await", "waves", "intact", "gauge", "place", "sample", "forecast"},

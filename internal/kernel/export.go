@@ -70,14 +70,40 @@ func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column,
 	return err
 }
 
+// spooledBytes bounds a spooled block of more than one row, since a slow client keeps its block in the node's memory.
+const spooledBytes = 256 << 10
+
+// spooled is the size in memory and the checksum of a block, or of an Arrow batch, in a file that is only read back.
+type spooled struct {
+	Size int
+	Sum  uint64
+}
+
+// A SpooledBlock says how much memory a block takes, before it is read.
+type SpooledBlock struct {
+	lane.Extent
+	Size int
+}
+
 // Spool writes the rows of a published part, which must have the given hash, as a file of lanes, cast from the columns' types to others. Unlike
 // Read, it holds a slot only for as long as DuckDB needs, however slowly the rows are then taken.
-func (p *Pool) Spool(ctx context.Context, part string, file piece.File, columns, as []piece.Column, path string) (*lane.File, error) {
+func (p *Pool) Spool(ctx context.Context, part string, file piece.File, columns, as []piece.Column, path string) ([]SpooledBlock, error) {
 	rep, err := p.askChecked(ctx, part, file, request{Spool: &export{Parts: []string{part}, Columns: columns, Path: path, As: as}})
 	if err != nil {
 		return nil, err
 	}
-	return lane.OpenWritten(path, rep.Spooled)
+	sums, blocks := make([]uint64, len(rep.Spooled)), make([]SpooledBlock, len(rep.Spooled))
+	for i, b := range rep.Spooled {
+		sums[i], blocks[i].Size = b.Sum, b.Size
+	}
+	written, err := lane.OpenWritten(path, sums)
+	if err != nil {
+		return nil, err
+	}
+	for i, extent := range written.Blocks {
+		blocks[i].Extent = extent
+	}
+	return blocks, nil
 }
 
 // EachRow reads a child's block of text. Each column has its NULL flags, and then its strings.
@@ -161,7 +187,7 @@ func (e *engine) read(x *export, send func(reply) error) error {
 	})
 }
 
-func (e *engine) spool(x *export) (sums []uint64, err error) {
+func (e *engine) spool(x *export) (blocks []spooled, err error) {
 	rows, err := e.admitParts(x)
 	if err != nil {
 		return nil, err
@@ -177,12 +203,18 @@ func (e *engine) spool(x *export) (sums []uint64, err error) {
 		if err := nested.mend(block, types); err != nil {
 			return err
 		}
-		return file.Write(0, block, lane.Quick)
+		for part := range lane.Parts(block, spooledBytes) {
+			if err := file.Write(0, part, lane.Quick); err != nil {
+				return err
+			}
+			blocks = append(blocks, spooled{part.Size(), file.Sums[len(blocks)]})
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return file.Sums, file.Close()
+	return blocks, file.Close()
 }
 
 var inNanoseconds = regexp.MustCompile(`^(TIME|TIMESTAMP|TIMESTAMPTZ)_NS(\[\d*\])?$`)

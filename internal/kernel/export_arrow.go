@@ -27,16 +27,10 @@ import (
 // A batch aims at the first of these sizes, and is halved if it passes the second. gRPC's clients refuse a message of over 4 MiB unless told otherwise.
 const arrowBatchBytes, mostArrowBytes = 1 << 20, 3 << 20
 
-// An arrowBatch is the size and the checksum of one batch in a file. Each is an IPC stream by itself.
-type arrowBatch struct {
-	Size int
-	Sum  uint64
-}
-
-// An ArrowFile has a part's rows as one or more batches.
+// An ArrowFile has a part's rows as one or more batches. Each is an IPC stream by itself.
 type ArrowFile struct {
 	path    string
-	batches []arrowBatch
+	batches []spooled
 }
 
 // SpoolArrow is Pool.Spool for Arrow. Instants are labelled with the zone, which is empty for UTC.
@@ -46,6 +40,14 @@ func SpoolArrow(ctx context.Context, p *Pool, part string, file piece.File, colu
 		return nil, err
 	}
 	return &ArrowFile{path, rep.Batches}, nil
+}
+
+// LargestBatch is in bytes.
+func (f *ArrowFile) LargestBatch() (size int) {
+	for _, b := range f.batches {
+		size = max(size, b.Size)
+	}
+	return size
 }
 
 // Each gives the batches in order. The callee must release them.
@@ -109,7 +111,7 @@ func refusingLongIntervals(columns []piece.Column, rows string) string {
 	return rows
 }
 
-func spoolArrow(e *engine, x *export) ([]arrowBatch, error) {
+func spoolArrow(e *engine, x *export) ([]spooled, error) {
 	as, names := slices.Clone(x.Columns), make([]string, len(x.Columns))
 	for i, c := range x.Columns {
 		if as[i].Type, names[i] = arrowType(c.Type), c.Name; c.Type == "HUGEINT" {
@@ -149,7 +151,7 @@ func spoolArrow(e *engine, x *export) ([]arrowBatch, error) {
 type arrowWriter struct {
 	schema  *arrow.Schema
 	file    *os.File
-	batches []arrowBatch
+	batches []spooled
 	held    []arrow.RecordBatch
 	bytes   uint64 // of those held
 	aim     uint64
@@ -204,7 +206,7 @@ func (w *arrowWriter) write(batch arrow.RecordBatch) error {
 	if rows := batch.NumRows(); w.encoded.Len() > mostArrowBytes && rows > 1 {
 		return errors.Join(w.write(batch.NewSlice(0, rows/2)), w.write(batch.NewSlice(rows/2, rows)))
 	}
-	w.batches = append(w.batches, arrowBatch{w.encoded.Len(), xxh3.Hash(w.encoded.Bytes())})
+	w.batches = append(w.batches, spooled{w.encoded.Len(), xxh3.Hash(w.encoded.Bytes())})
 	_, err := w.file.Write(w.encoded.Bytes())
 	return err
 }

@@ -49,9 +49,9 @@ type reply struct {
 	Rows        [][]string
 	Splits      []Converted
 	Block       *lane.Block
-	Returned    []byte   // by a Function
-	Spooled     []uint64 // the checksums of the blocks
-	Batches     []arrowBatch
+	Returned    []byte // by a Function
+	Spooled     []spooled
+	Batches     []spooled
 	Transcribed piece.Hash
 	Result      Result
 	Census      piece.Census

@@ -9,6 +9,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -123,33 +124,45 @@ type JobSearch struct {
 // FindJobs lists the newest jobs that a search picks, the oldest of them first. It reads no
 // job from before those, so a search that finds its Limit costs the same on any night.
 func (l *Ledger) FindJobs(ctx context.Context, search JobSearch) ([]Job, error) {
+	return view(ctx, l, func(t *txn) (found []Job, err error) {
+		if err := searchJobs(t, search, func(page []Job) { found = append(found, page...) }); err != nil {
+			return nil, err
+		}
+		slices.Reverse(found)
+		return found, nil
+	})
+}
+
+// searchJobs reads a page of jobs at a time, from the newest back, and passes on those that the search picks.
+func searchJobs(t *txn, search JobSearch, use func([]Job)) error {
 	prefix := namedPrefix
 	if search.Name != "" {
 		prefix = namedPrefixOf(search.Name)
 	}
-	return view(ctx, l, func(t *txn) (found []Job, err error) {
-		newestFirst, before := clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortDescend), int64(0)
-		for page := search.Limit; ; page *= 4 {
-			listed, err := t.Keys(prefix, newestFirst, clientv3.WithLimit(int64(page)), clientv3.WithMaxCreateRev(before))
-			if err != nil {
-				return nil, err
-			}
-			jobs, err := t.jobsByID(idsOf(listed.Kvs))
-			if err != nil {
-				return nil, err
-			}
-			for _, j := range jobs {
-				if (search.Limit == 0 || len(found) < search.Limit) && (search.Where == nil || search.Where(j)) {
-					found = append(found, j)
-				}
-			}
-			if !listed.More || len(found) == search.Limit {
-				slices.Reverse(found)
-				return found, nil
-			}
-			before = listed.Kvs[len(listed.Kvs)-1].CreateRevision - 1
+	newestFirst, before, left := clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortDescend), int64(0), cmp.Or(search.Limit, math.MaxInt)
+	for keys, atOnce := search.Limit, firstPage; ; keys *= 4 {
+		listed, err := t.Keys(prefix, newestFirst, clientv3.WithLimit(int64(keys)), clientv3.WithMaxCreateRev(before))
+		if err != nil {
+			return err
 		}
-	})
+		for ids := idsOf(listed.Kvs); len(ids) > 0; {
+			n := min(len(ids), atOnce)
+			page, err := t.jobsByID(ids[:n])
+			if err != nil {
+				return err
+			}
+			ids, atOnce = ids[n:], pageAfter(page)
+			page = slices.DeleteFunc(page, func(j Job) bool { return search.Where != nil && !search.Where(j) })
+			use(page[:min(len(page), left)])
+			if left -= len(page); left <= 0 {
+				return nil
+			}
+		}
+		if !listed.More {
+			return nil
+		}
+		before = listed.Kvs[len(listed.Kvs)-1].CreateRevision - 1
+	}
 }
 
 // OpenJobs lists the jobs that are waiting or running, the oldest first.

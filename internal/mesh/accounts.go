@@ -2,6 +2,7 @@ package mesh
 
 // This file bounds what one user's HTTP connections can make a node hold: requests that never end,
 // and answers that are never taken. Beyond the budget, that user's heaviest connection is closed.
+// These bytes are held before any handler runs, so they cannot wait for room. Package budget bounds what the handlers hold.
 
 import (
 	"encoding/binary"
@@ -15,7 +16,7 @@ const (
 	userBudget = 512 << 20
 	// connectionBytes and openRequestBytes allow for buffers, goroutines and what a handler works on.
 	connectionBytes, openRequestBytes = 128 << 10, 128 << 10
-	// bodyBytes is the most that counts of a request's body. Handlers store a longer one as it comes.
+	// bodyBytes is the most that counts of a request's body. A longer one goes to disk as it comes.
 	bodyBytes = 512 << 10
 	// The server queues up to maxReplies frames, such as the answers to pings, for a caller who reads nothing.
 	maxReplies, replyBytes = 10_000, 96
@@ -59,7 +60,10 @@ func (t *tab) chargeTo(user string) {
 		a.byUser[user] = &account{tabs: map[*tab]bool{}}
 	}
 	t.user, a.byUser[user].tabs[t] = user, true
-	a.byUser[user].add(t.bytes)
+	if a.byUser[user].add(t.bytes); !t.closed && len(a.byUser[user].tabs) > withinOpenFiles(userBudget/connectionBytes) {
+		a.byUser[user].remove(t)
+		go t.conn.Close()
+	}
 }
 
 // charge takes a negative number for bytes that are no longer held.

@@ -1,7 +1,7 @@
 # S2: A loader's stalled requests fill a node's memory
 
 Kind: security
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,6 +15,14 @@ is cut off. The user's budget of 512 MiB should stop them. Repeated 3 of 3; the 
 Cause: `mesh/accounts.go` counts at most `bodyBytes` (512 KiB) of a body, on the belief that handlers store longer ones as they come. The unary handlers of `service.Register` do not.
 Fix: charge every byte that such a handler has read, or admit few large requests at a time. `AnnounceLoad`, the calls of 16 MiB and `Submit` with a program are read in the same way.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/S2_stalled_load_requests_fill_a_nodes_memory.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+A long request goes to disk as it comes, and is read into memory only when its user has room for it and for its decoding. [One budget](../memory-budget.md) has the rule.
+
+## What it cost
+
+A request of over 512 KiB is written and read once more. One user's largest requests take turns.
+
+## The test
+
+`TestAStalledRequestHoldsNoRoomAndArrivesWhole` and `TestNoCallFillsANodesMemory`. `check/bugs/S2_stalled_load_requests_fill_a_nodes_memory.py` plays it on real processes.

@@ -1,7 +1,7 @@
 # S3: Cursors that are declared before they are moved pass the budget
 
 Kind: security
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,6 +15,14 @@ Moving each cursor before the next is declared is refused. Unlike W5, this is me
 Cause: `session.addPortal` (pgwire/session.go) checks the budget when a cursor has no block yet. `FETCH` and `MOVE` then read one, and `open` and `ready` ignore the error of `account`.
 That also counts only the block, and not the reader's buffers. Fix: reserve before `rows.take` reads a block, and refuse there. By reading, portals that are bound first and executed later do the same.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/S3_cursors_declared_first_pass_the_budget.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+The kernel reports each block's size, and a result reserves four times that before it reads the block. [One budget](../memory-budget.md) has the rule.
+
+## What it cost
+
+A `FETCH` may wait for other results, and is refused if none moves for 10 s. A row of over 128 MiB is refused.
+
+## The test
+
+`TestAResultIsRefusedOnlyOnceNoClientTakesRows`. `check/bugs/S3_cursors_declared_first_pass_the_budget.py` plays it on real processes.

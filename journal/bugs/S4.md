@@ -1,7 +1,7 @@
 # S4: Slow readers of the job list fill a node's memory
 
 Kind: security
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ The history has 100 jobs with 200 kB of SQL each, as dbt's seeds may have. With 
 
 Cause: `Service.Jobs` in service/jobs.go decodes every job before it sends the first, and keeps them while the stream waits. `chargedWriter` in mesh/accounts.go charges only for the one message that is being written. Fix: read and send in pages of bounded bytes, and charge the user for what a handler holds. By reading, many short jobs do the same, as may any other handler that builds a whole list first. S2 is this mistake for requests.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/S4_slow_readers_of_the_job_list_fill_a_nodes_memory.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Jobs are read and sent in pages of 2 MiB, and every call reserves room for its answer before its handler runs. [One budget](../memory-budget.md) has the rule.
+
+## What it cost
+
+A long history is read twice. A client that takes nothing for 10 s is cut off if the same user's other calls wait.
+
+## The test
+
+`TestNoCallFillsANodesMemory` and `TestAnUnreadAnswerIsCutOffOnlyWhenOthersWait`. `check/bugs/S4_slow_readers_of_the_job_list_fill_a_nodes_memory.py` plays it on real processes.

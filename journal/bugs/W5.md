@@ -1,7 +1,7 @@
 # W5: Unread results fill a node's memory
 
 Kind: security
-Status: open, a race
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,14 @@ Connections ask for 30 MB each, and do not read. A node whose `memory` is 1 GiB 
 
 Cause: `session.account` in pgwire/budget.go counts only what portals hold between messages. The block that `rows.take` reads is held uncounted while the write waits, for up to five minutes. Fix: reserve before a block is read, as for S3. By reading, `COPY` does the same.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/W5_unread_results_fill_a_nodes_memory.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+As for [S3](S3.md). Blocks are also cut to 256 KiB, so each of these connections holds about 2 MiB.
+
+## What it cost
+
+The kernel copies each row once more.
+
+## The test
+
+`TestNoMessageFillsANodesMemory`. `check/bugs/W5_unread_results_fill_a_nodes_memory.py` plays it on real processes.

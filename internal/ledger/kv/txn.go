@@ -58,7 +58,7 @@ func (t *Txn) Fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 	if t.Revision == 0 {
 		t.Revision = resp.Header.Revision
 	}
-	found := make([]*clientv3.GetResponse, len(gets))
+	found, bytes := make([]*clientv3.GetResponse, len(gets)), 0
 	for i, r := range resp.Responses {
 		found[i] = (*clientv3.GetResponse)(r.GetResponseRange())
 		// A member may have rotted since its last scrub.
@@ -66,8 +66,10 @@ func (t *Txn) Fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 			if !gets[i].IsKeysOnly() && !Intact(kv.Key, kv.Value) {
 				return nil, Unanswered{fmt.Errorf("%q: %w", kv.Key, ErrCorrupt)}
 			}
+			bytes += len(kv.Key) + len(kv.Value)
 		}
 	}
+	tellMeter(t.Ctx, bytes)
 	return found, nil
 }
 

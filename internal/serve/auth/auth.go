@@ -28,6 +28,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/serve/budget"
 )
 
 // A Role allows some kinds of request.
@@ -109,6 +110,9 @@ func (u User) Need(role Role) error {
 
 // A Gate checks tokens. It is safe for concurrent use.
 type Gate struct {
+	// Budgets has what each user holds of the node's memory.
+	Budgets budget.Budgets
+
 	self       *pki.Identity
 	collection ledger.Collection[User]
 	founder    User

@@ -11,6 +11,7 @@ import (
 
 	"braid/internal/base/fair"
 	"braid/internal/mesh"
+	"braid/internal/serve/budget"
 )
 
 type (
@@ -64,6 +65,11 @@ func (g *Gate) Require(role Role, next http.Handler) http.Handler {
 		}
 		_ = refusals.Write(w, r, connect.NewError(code, err)) // the caller has gone
 	})
+}
+
+// Admit is Require for a route of the node's port. Each call then waits for room in its user's budget.
+func (g *Gate) Admit(role Role, cost budget.Cost, next http.Handler) http.Handler {
+	return g.Require(role, g.Budgets.Handler(cost, func(ctx context.Context) string { return From(ctx).Name }, next))
 }
 
 // Audit logs an administrative act of the context's user, done or refused.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"runtime/debug"
 
 	"connectrpc.com/connect"
@@ -26,10 +27,14 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
+	"braid/internal/serve/budget"
 )
 
 // maxRequest is more than the longest SQL that the API takes.
 const maxRequest = 1 << 20
+
+// callBytes allows for a call's own connection to the API. Its rows are reserved as they are sent.
+const callBytes = 1 << 20
 
 // Config is what a node lends to its Flight SQL clients.
 type Config struct {
@@ -68,7 +73,8 @@ func Register(c Config) (closePool func()) {
 			return coded(func() error { return handle(service, stream) })
 		}))
 	flight.RegisterFlightServiceServer(rpc, flightsql.NewFlightServer(s))
-	c.Mesh.HandlePublic(http.MethodPost+" /arrow.flight.protocol.FlightService/", c.Gate.Require(auth.Read, rpc))
+	cost := budget.Cost{Kind: budget.Sessions, Request: maxRequest, Answer: callBytes, Dir: func() (string, error) { return os.MkdirTemp(c.Dir, "") }}
+	c.Mesh.HandlePublic(http.MethodPost+" /arrow.flight.protocol.FlightService/", c.Gate.Admit(auth.Read, cost, rpc))
 	return s.pool.Close
 }
 
@@ -83,6 +89,9 @@ func coded(call func() error) (err error) {
 	err = call()
 	if refusal, ok := errors.AsType[*connect.Error](err); ok { // its codes have gRPC's numbers
 		return status.Error(codes.Code(refusal.Code()), err.Error())
+	}
+	if errors.Is(err, budget.ErrFull) || errors.Is(err, budget.ErrLongRow) {
+		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return err
 }
@@ -99,9 +108,10 @@ func infoOf(sql string, about *flight.FlightDescriptor) (*flight.FlightInfo, err
 }
 
 func (s *server) DoGetStatement(ctx context.Context, ticket flightsql.StatementQueryTicket) (*arrow.Schema, <-chan flight.StreamChunk, error) {
-	a := &answer{schema: make(chan *arrow.Schema), chunks: make(chan flight.StreamChunk, 1)}
+	a := &answer{schema: make(chan *arrow.Schema), chunks: make(chan flight.StreamChunk), hold: s.Gate.Budgets.Hold(auth.From(ctx).Name, budget.Rows)}
 	go func() {
 		defer close(a.chunks)
+		defer context.AfterFunc(ctx, a.hold.Release) // the library has the last batch until the call ends
 		if err := coded(func() error { return s.answer(ctx, string(ticket.GetStatementHandle()), a) }); err != nil {
 			a.chunks <- flight.StreamChunk{Err: err} // the library drains the channel, and would take a closed one for the end of the rows
 		}

@@ -20,6 +20,7 @@ import (
 	"braid/internal/base/pki"
 	"braid/internal/kernel"
 	"braid/internal/serve/auth"
+	"braid/internal/serve/budget"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	// A client that takes nothing for this long loses its result.
 	writeLimit = 5 * time.Minute
 	patience   = time.Minute
+	// One batch is read while the library encodes another and sends it.
+	batchesAtOnce = 2
 
 	partialHeader = "braid-allow-partial"
 	warningsKey   = "braid.warnings"
@@ -126,11 +129,12 @@ func (s *server) answer(ctx context.Context, sql string, a *answer) error {
 type answer struct {
 	schema chan *arrow.Schema
 	chunks chan flight.StreamChunk
+	hold   *budget.Hold
 }
 
 func (a *answer) send(ctx context.Context, parts *client.Stream[*kernel.ArrowFile]) error {
 	defer parts.Close()
-	began := false
+	began, largest := false, 0
 	sendBatch := func(batch arrow.RecordBatch) error {
 		if !began {
 			began = true
@@ -144,6 +148,10 @@ func (a *answer) send(ctx context.Context, parts *client.Stream[*kernel.ArrowFil
 		}
 	}
 	for file, err := parts.Next(ctx); err != io.EOF; file, err = parts.Next(ctx) {
+		if err == nil && file.LargestBatch() > largest {
+			largest = file.LargestBatch()
+			err = a.hold.ReserveRows(ctx, largest, batchesAtOnce)
+		}
 		if err == nil {
 			err = file.Each(sendBatch)
 		}

@@ -139,7 +139,7 @@ func (p *parser) next() string {
 		p.unexpected()
 		return ""
 	}
-	text := p.words[0].text
+	text := strings.Clone(p.words[0].text) // a name that is kept must not keep its whole message
 	p.words = p.words[1:]
 	if quote := text[len(text)-1:]; len(text) > 1 && (quote == `'` || quote == `"`) {
 		prefix, inside, _ := strings.Cut(text[:len(text)-1], quote)
@@ -159,7 +159,7 @@ func (p *parser) rest() string {
 	}
 	from := p.words[0].offset
 	p.words = nil
-	return p.sql[from:]
+	return strings.Clone(p.sql[from:])
 }
 
 // number consumes a whole number, if one comes next.
@@ -205,7 +205,7 @@ func parseDeclare(p *parser) command {
 			return nil, errorf(noTransaction, "DECLARE needs BEGIN before it, or WITH HOLD")
 		}
 		cursor := &portal{command: query, hold: hold}
-		if err := s.addPortal(name, cursor); err != nil {
+		if err := s.addPortal(ctx, name, cursor); err != nil {
 			return nil, err
 		}
 		if err := s.open(ctx, cursor); err != nil {

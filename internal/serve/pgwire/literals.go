@@ -146,6 +146,7 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 	reads, err := s.inspect(ctx, query)
 	q := catalog.Query{SQL: query}
 	if err == nil && (reads.Source == catalog.Tables || hasFraction(query)) {
+		defer s.listing.Release()
 		q, err = s.localQuery(ctx, query, reads)
 	}
 	if err == nil && hasFraction(q.SQL) {

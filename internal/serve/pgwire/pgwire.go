@@ -35,6 +35,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
+	"braid/internal/serve/budget"
 )
 
 const (
@@ -65,7 +66,6 @@ type server struct {
 	Config
 	// pool is not the node's, so that results and the catalog never wait behind tasks.
 	pool     *kernel.Pool
-	budgets  budgets
 	sessions sync.Map // by the secret that cancels their query
 }
 
@@ -75,7 +75,6 @@ func (c Config) Serve(node context.Context) {
 	defer leave(nil)
 	defer context.AfterFunc(node, func() { leave(client.ErrLeaving) })()
 	s := &server{Config: c, pool: kernel.NewPool(kernel.Config{Slots: 4, Memory: 2 << 30, Dir: c.Dir})}
-	s.budgets.held = map[string]int{}
 	defer s.pool.Close()
 	var conns sync.WaitGroup
 	defer conns.Wait()
@@ -115,11 +114,13 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	} else if err != nil {
 		return w.fatal(invalidPassword, err)
 	}
-	mesh.VouchFor(conn)
-	defer func() { s.budgets.change(session.user, -session.accounted) }()
-	if err := session.account(); err != nil {
+	session.kept, session.listing = s.Gate.Budgets.Hold(session.user, budget.Sessions), s.Gate.Budgets.Hold(session.user, catalogQueries)
+	session.words = s.Gate.Budgets.Hold(session.user, longStatements)
+	defer session.kept.Release()
+	if err := session.account(ctx, 0); err != nil { // while it waits, it counts among the strangers
 		return w.fatal(overLimit, err)
 	}
+	mesh.VouchFor(conn)
 	profile := client.Profile{Addresses: []string{s.Address}, Authority: string(pki.PEM(s.Identity.Authority())), Token: session.token}
 	if session.client, err = client.New(profile, client.Options{Patience: patience, LateSites: session.warnOfLateSites}); err != nil {
 		return err

@@ -15,7 +15,6 @@ import (
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/pgwire/catalog"
-	"braid/internal/serve/pgwire/value"
 )
 
 // exactQuery is withExactLiterals and then query. A session's first look at the catalog takes round trips. If that can only
@@ -81,6 +80,7 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	if reads.Source == catalog.Tables {
 		return s.askCluster(ctx, sql)
 	}
+	defer s.listing.Release()
 	q, err := s.localQuery(ctx, sql, reads)
 	if err != nil {
 		return nil, err
@@ -97,7 +97,7 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	answer, err := catalog.Run(ctx, s.pool, q)
 	switch {
 	case answer.Rows != nil:
-		return heldRows(value.Columns(answer.Columns), answer.Rows), nil
+		return localRows(s, answer)
 	case err == nil, errors.As(err, new(*kernel.Breakdown)): // too many rows or too much work, for which there are jobs
 		return s.askCluster(ctx, sql)
 	case !mayCallMacro(err):
@@ -158,11 +158,20 @@ func (s *session) checkToken(ctx context.Context) error {
 	return user.Need(auth.Read)
 }
 
-// localQuery gathers what package catalog needs to run or describe a query.
+// localQuery gathers what package catalog needs to run or describe a query. The caller releases s.listing.
 func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Reads) (catalog.Query, error) {
 	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
 	if reads.Source == catalog.Nothing {
 		return q, nil
+	}
+	if reads.Source == catalog.Catalog {
+		bytes := catalogBytes
+		if len(reads.History) > 0 {
+			bytes = historyBytes
+		}
+		if err := s.listing.Reserve(ctx, bytes); err != nil {
+			return q, err
+		}
 	}
 	q, err := WithRelations(ctx, s.client, q, reads.Source, !s.caughtUp)
 	s.caughtUp = s.caughtUp || err == nil
@@ -180,12 +189,16 @@ func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error
 	for _, set := range answer.Sets {
 		err = errors.Join(err, s.set(set.Name, set.Value, set.Local))
 	}
-	return heldRows(value.Columns(answer.Columns), answer.Rows), err
+	if err != nil {
+		return nil, err
+	}
+	return localRows(s, answer)
 }
 
 // finishJob runs a job, and passes on its warnings.
 func (s *session) finishJob(ctx context.Context, sql, requestID string) (*api.Job, error) {
 	req := &api.SubmitRequest{Sql: sql, RequestId: requestID, AllowPartial: s.settings[partialSetting] == "on", TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
+	s.words.Release() // the job may wait for hours
 	job, err := s.client.Run(ctx, req, nil)
 	if err != nil {
 		return nil, err
@@ -212,7 +225,7 @@ func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {
 		return nil, err
 	}
 	s.wire.warnOf(parts.Job.Caveats())
-	return streamedRows(parts, func() {}), nil
+	return streamedRows(s, parts, func() {}), nil
 }
 
 func runJob(ctx context.Context, s *session, sql string) (*rows, error) {
@@ -228,7 +241,7 @@ func runJob(ctx context.Context, s *session, sql string) (*rows, error) {
 	}
 	told := job.Caveats()
 	s.wire.warnOf(slices.DeleteFunc(out.Job.Caveats(), func(text string) bool { return slices.Contains(told, text) }))
-	return streamedRows(spooling(s).Output(ctx, out), func() { go s.client.Discard(job) }), nil
+	return streamedRows(s, spooling(s).Output(ctx, out), func() { go s.client.Discard(job) }), nil
 }
 
 // warnOfLateSites is sent at once, while the query waits.

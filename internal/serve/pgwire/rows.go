@@ -8,7 +8,9 @@ import (
 
 	"braid/client"
 	"braid/internal/base/piece"
+	"braid/internal/kernel"
 	"braid/internal/kernel/lane"
+	"braid/internal/serve/budget"
 	"braid/internal/serve/pgwire/value"
 )
 
@@ -81,25 +83,31 @@ const partsAtOnce, bytesAhead = 3, 48 << 20
 
 // spooling has the kernel rewrite each part as a file of lanes, so a slow or idle client
 // holds some disk but never one of the kernel's processes.
-func spooling(s *session) client.Streaming[[]lane.Extent] {
-	spool := func(ctx context.Context, part client.Fetched) ([]lane.Extent, error) {
+func spooling(s *session) client.Streaming[[]kernel.SpooledBlock] {
+	spool := func(ctx context.Context, part client.Fetched) ([]kernel.SpooledBlock, error) {
 		if part.Rows == 0 {
 			return nil, nil
 		}
-		file, err := s.pool.Spool(ctx, part.Path, part.File, part.Columns, value.ReadAs(value.Columns(part.Columns)), part.Path+".lanes")
+		blocks, err := s.pool.Spool(ctx, part.Path, part.File, part.Columns, value.ReadAs(value.Columns(part.Columns)), part.Path+".lanes")
 		if err != nil {
 			return nil, err
 		}
-		return file.Blocks, os.Remove(part.Path)
+		return blocks, os.Remove(part.Path)
 	}
-	return client.Streaming[[]lane.Extent]{Client: s.client, Dir: s.Dir, AtOnce: partsAtOnce, BytesAhead: bytesAhead, Convert: spool}
+	return client.Streaming[[]kernel.SpooledBlock]{Client: s.client, Dir: s.Dir, AtOnce: partsAtOnce, BytesAhead: bytesAhead, Convert: spool}
 }
 
 // streamedRows takes over a stream. It calls done when the rows are closed or have all been taken.
-func streamedRows(parts *client.Stream[[]lane.Extent], done func()) *rows {
+func streamedRows(s *session, parts *client.Stream[[]kernel.SpooledBlock], done func()) *rows {
 	var reader lane.Reader
-	var blocks []lane.Extent
+	var blocks []kernel.SpooledBlock
+	hold, room := s.Gate.Budgets.Hold(s.user, budget.Rows), 0
+	forget := func() {
+		reader, room = lane.Reader{}, 0
+		hold.Release()
+	}
 	release := sync.OnceFunc(func() {
+		forget()
 		parts.Close()
 		done()
 	})
@@ -112,7 +120,15 @@ func streamedRows(parts *client.Stream[[]lane.Extent], done func()) *rows {
 				return nil, err
 			}
 		}
-		if block, err = reader.Read(blocks[0]); err != nil {
+		if size := blocks[0].Size; size > room {
+			forget() // or results could wait for each other
+			if err := hold.ReserveRows(ctx, size, 1); err != nil {
+				return nil, err
+			}
+			room = size
+		}
+		hold.Moved()
+		if block, err = reader.Read(blocks[0].Extent); err != nil {
 			return nil, err
 		}
 		blocks = blocks[1:]

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"braid/client"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel/lane"
+	"braid/internal/serve/budget"
 	"braid/internal/serve/pgwire/value"
 )
 
@@ -34,10 +36,11 @@ type session struct {
 	transaction    *transaction // nil outside BEGIN and COMMIT
 	skipping       bool         // after an error, until the next Sync
 	caughtUp       bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
-	accounted      int          // the bytes that it has of its user's budget
-	requests       requestIDs
-	committed      int // how many such statements have taken effect since the last Sync
-	stop           atomic.Pointer[context.CancelFunc]
+	// These are of its user's budget: for the session itself, for a query on the catalog, and for parsing a long statement.
+	kept, listing, words *budget.Hold
+	requests             requestIDs
+	committed            int // how many such statements have taken effect since the last Sync
+	stop                 atomic.Pointer[context.CancelFunc]
 }
 
 // interrupt cancels the message that is being answered, if there is one.
@@ -52,6 +55,9 @@ func (s *session) run(ctx context.Context) error {
 	err := s.ready()
 	for err == nil {
 		message, failure := s.wire.in.Receive()
+		if long, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](failure); ok {
+			return s.wire.refuseLong(long.ActualBodyLen)
+		}
 		switch message.(type) {
 		case nil, *pgproto3.Terminate:
 			return failure
@@ -98,13 +104,17 @@ func (s *session) answer(ctx context.Context, message pgproto3.FrontendMessage) 
 }
 
 func (s *session) obey(ctx context.Context, message pgproto3.FrontendMessage) error {
+	defer s.words.Release()
 	if query, simple := message.(*pgproto3.Query); simple {
 		return s.simple(ctx, query.String)
 	}
 	return s.timed(ctx, func(ctx context.Context) error {
+		if err := roomToParse(ctx, s, sqlBytes(s, message)); err != nil {
+			return err
+		}
 		switch m := message.(type) {
 		case *pgproto3.Parse:
-			return s.parse(m)
+			return s.parse(ctx, m)
 		case *pgproto3.Bind:
 			return whilePreparing(ctx, s, m.PreparedStatement, s.bind(ctx, m))
 		case *pgproto3.Describe:
@@ -155,7 +165,7 @@ func (s *session) ready() error {
 		s.closePortals(func(p *portal) bool { return !p.hold })
 	}
 	s.skipping, s.committed = false, 0
-	_ = s.account() // the next thing that it would keep is refused
+	s.kept.Settle(s.keptBytes())
 	for _, d := range definitions {
 		if now := s.settings[d.name]; d.reported && (s.reported == nil || s.reported[d.name] != now) {
 			s.wire.send(&pgproto3.ParameterStatus{Name: d.name, Value: now})
@@ -172,6 +182,9 @@ func (s *session) simple(ctx context.Context, sql string) error {
 		statements = append(statements, rest)
 	}
 	for i, text := range statements {
+		if err := cmp.Or(s.wire.flushIfFull(), roomToParse(ctx, s, len(text))); err != nil {
+			return err
+		}
 		c, err := parseCommand(text)
 		if err != nil {
 			return err
@@ -227,7 +240,7 @@ func (s *session) portal(name string) (*portal, error) {
 	return nil, errorf(noCursor, "there is no cursor or portal %q", name)
 }
 
-func (s *session) addPortal(name string, p *portal) error {
+func (s *session) addPortal(ctx context.Context, name string, p *portal) error {
 	switch {
 	case name == "":
 		s.closePortal(name)
@@ -236,7 +249,7 @@ func (s *session) addPortal(name string, p *portal) error {
 	case len(s.portals) >= maxPortals:
 		return errorf(overLimit, "a connection may have %d cursors and portals open; close some", maxPortals)
 	default:
-		if err := s.account(); err != nil {
+		if err := s.account(ctx, len(name)+p.size()); err != nil {
 			return err
 		}
 	}
@@ -267,7 +280,6 @@ func (s *session) open(ctx context.Context, p *portal) error {
 	r, err := p.run(s, ctx)
 	if err == nil {
 		p.result = r
-		_ = s.account() // as in ready
 	}
 	return err
 }
@@ -339,6 +351,7 @@ func (s *session) execute(ctx context.Context, p *portal, most int64) error {
 	if most <= 0 || most > r.left {
 		most = r.left
 	}
+	s.words.Release() // the client may be slow
 	encoder := value.NewEncoder(r.rows.columns, func(i int) bool { return isBinary(p.formats, i) }, s.settings.location())
 	sent, err := r.rows.take(ctx, most, func(b *lane.Block, row int) error {
 		return s.wire.sendRow('D', func(out []byte) ([]byte, error) { return encoder.Row(out, b, row) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -40,7 +41,7 @@ type statement struct {
 
 func (st *statement) size() int { return len(st.sql) + 4*len(st.declared) }
 
-func (s *session) parse(m *pgproto3.Parse) error {
+func (s *session) parse(ctx context.Context, m *pgproto3.Parse) error {
 	statements, rest := sqltext.Split(m.Query)
 	if rest != "" || len(statements) == 0 {
 		statements = append(statements, rest)
@@ -48,15 +49,17 @@ func (s *session) parse(m *pgproto3.Parse) error {
 	if len(statements) > 1 {
 		return errorf(badSyntax, "a prepared statement must be one statement, and this is %d", len(statements))
 	}
-	st, bytes := &statement{sql: statements[0], declared: slices.Clone(m.ParameterOIDs)}, 0
-	for _, other := range s.statements {
-		bytes += other.size()
+	st, bytes := &statement{sql: strings.Clone(statements[0]), declared: slices.Clone(m.ParameterOIDs)}, 0
+	for name, other := range s.statements {
+		bytes += len(name) + other.size()
 	}
 	if m.Name != "" && (len(s.statements) >= maxPrepared || bytes > maxPreparedBytes) {
 		return errorf(overLimit, "a connection may prepare %d statements, of %d MiB in all; close some", maxPrepared, maxPreparedBytes>>20)
 	}
-	if err := s.account(); err != nil && m.Name != "" {
-		return err
+	if m.Name != "" {
+		if err := s.account(ctx, len(m.Name)+st.size()); err != nil {
+			return err
+		}
 	}
 	if err := st.countParameters(); err != nil {
 		return err
@@ -178,6 +181,7 @@ func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.
 	if err != nil {
 		return nil, err
 	}
+	defer s.listing.Release()
 	q, err := s.localQuery(ctx, query, reads)
 	if err != nil {
 		return nil, err
@@ -214,6 +218,9 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 		}
 	}
 	sql, err := s.withValues(st, m)
+	if err == nil {
+		err = roomToParse(ctx, s, len(sql)) // a value may be used many times
+	}
 	if err != nil {
 		return err
 	}
@@ -221,7 +228,7 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 	if p.command, err = parseCommand(sql); err != nil {
 		return err
 	}
-	if err := s.addPortal(m.DestinationPortal, p); err != nil {
+	if err := s.addPortal(ctx, m.DestinationPortal, p); err != nil {
 		return err
 	}
 	s.wire.send(&pgproto3.BindComplete{})

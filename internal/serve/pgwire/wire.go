@@ -3,6 +3,7 @@ package pgwire
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"braid/client"
 	"braid/internal/kernel"
 	"braid/internal/serve/auth"
+	"braid/internal/serve/budget"
 )
 
 // flushAfter is enough bytes to make the cost of a write, and of the TLS records' ends, small.
@@ -99,6 +101,15 @@ func (w *wire) fatal(code string, err error) error {
 	return errors.Join(err, w.flush())
 }
 
+// refuseLong ends a connection over a message that is too long. It reads on for a while, since a client sends all of it before it looks for an answer.
+func (w *wire) refuseLong(bytes int) error {
+	err := w.fatal(overLimit, fmt.Errorf("a statement or its values may have %d MiB, and this message has %d bytes; add large data with `braid load`", maxMessage>>20, bytes))
+	if w.conn.(*tls.Conn).CloseWrite() == nil && w.conn.SetReadDeadline(time.Now().Add(5*time.Second)) == nil {
+		_, _ = w.ahead.Discard(bytes) // the connection ends either way
+	}
+	return err
+}
+
 // warn sends a notice, which psql prints and psycopg gives to a handler.
 func (w *wire) warn(message, hint string) {
 	w.send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: warning, Message: field(message), Hint: field(hint)})
@@ -178,6 +189,8 @@ func errorResponse(err error) *pgproto3.ErrorResponse {
 		response.Code = own.code
 	case errors.Is(err, client.ErrUnknownOutcome):
 		response.Code, response.Message = unavailable, err.Error()
+	case errors.Is(err, budget.ErrFull), errors.Is(err, budget.ErrLongRow):
+		response.Code = overLimit
 	case errors.Is(err, context.Canceled):
 		response.Code, response.Message = cancelled, "the query was cancelled"
 	case errors.As(err, new(*kernel.Breakdown)):

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"braid/api"
+	"braid/internal/serve/budget"
 )
 
 // An empty message takes two bytes in a request, and some hundred once it is decoded. So
@@ -31,10 +32,34 @@ func (weighingCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(pr
 
 func (weighingCodec) Unmarshal(data []byte, into any) error {
 	m := into.(proto.Message)
-	if growth(data, m.ProtoReflect().Descriptor()) > freeGrowth+mostGrowth*len(data) {
+	if growth(data, m.ProtoReflect().Descriptor()) > mostDecoded(len(data)) {
 		return errBloated
 	}
 	return proto.Unmarshal(data, m)
+}
+
+// mostDecoded bounds what decoding adds to a request of so many bytes.
+func mostDecoded(bytes int) int {
+	return min(bytesPerMessage/2*bytes, freeGrowth+mostGrowth*bytes, budget.Limit)
+}
+
+// grown is growth for a message that has been decoded.
+func grown(m protoreflect.Message) (sum int) {
+	for field, value := range m.Range {
+		switch {
+		case field.IsMap():
+			sum += bytesPerMessage * value.Map().Len()
+		case field.IsList() && field.Message() != nil:
+			for i := range value.List().Len() {
+				sum += bytesPerMessage + grown(value.List().Get(i).Message())
+			}
+		case field.IsList():
+			sum += bytesPerString * value.List().Len()
+		case field.Message() != nil:
+			sum += bytesPerMessage + grown(value.Message())
+		}
+	}
+	return sum
 }
 
 // growth is about the bytes that decoding adds. It stops at what is malformed, which decoding then

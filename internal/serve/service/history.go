@@ -14,6 +14,7 @@ import (
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
 	"braid/internal/serve/auth"
+	"braid/internal/serve/budget"
 	"braid/internal/serve/survey"
 )
 
@@ -48,22 +49,19 @@ func (m monitoring) Forecast(ctx context.Context, _ *api.ForecastRequest) (*api.
 func (m monitoring) History(ctx context.Context, _ *api.HistoryRequest, stream *connect.ServerStream[api.JobStatus]) error {
 	reading, cancel := patiently(ctx)
 	defer cancel()
-	jobs, err := m.ledger.FindJobs(reading, ledger.JobSearch{Where: func(j ledger.Job) bool { return j.Reported().State.Ended() }})
+	ended := ledger.JobSearch{Where: func(j ledger.Job) bool { return j.Reported().State.Ended() }}
+	list, err := ledger.ListJobs(reading, m.ledger, ended, func() { budget.NextPage(ctx) })
 	if err != nil {
 		return err
 	}
-	c := auth.ClearanceOf(reading, m.ledger.Local())
-	c.Remember(jobs)
-	for _, j := range jobs {
-		status := statusOf(j, job.Status{}, false, time.Time{})
-		if err := redactStatusBy(ctx, c, status); err != nil {
-			return err
-		}
-		if err := stream.Send(status); err != nil {
-			return err
-		}
-	}
-	return nil
+	return sendPages(ctx, ledgerPatience, list, stream, func(ctx context.Context, page []ledger.Job) ([]*api.JobStatus, error) {
+		c := auth.ClearanceOf(ctx, m.ledger.Local())
+		c.Remember(page)
+		return parseAll(page, func(j ledger.Job) (*api.JobStatus, error) {
+			status := statusOf(j, job.Status{}, false, time.Time{})
+			return status, redactStatusBy(ctx, c, status)
+		})
+	})
 }
 
 func addHistory(out *api.JobStatus, submitted time.Time, h piece.History) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,6 +16,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
+	"braid/internal/serve/budget"
 )
 
 var isJobID = regexp.MustCompile(fmt.Sprintf("^[0-9a-f]{%d}$", len(ledger.IDOf("", "")))).MatchString
@@ -64,7 +66,7 @@ func (s *Service) Jobs(ctx context.Context, req *api.JobsRequest, stream *connec
 	if req.StaleOnly {
 		patience = stalePatience
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	searching, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	search := ledger.JobSearch{Limit: int(max(req.Limit, 0)), Where: func(j ledger.Job) bool {
 		return (!req.OwnOnly || j.User == auth.From(ctx).Name) && (req.User == "" || j.User == req.User) &&
@@ -73,35 +75,60 @@ func (s *Service) Jobs(ctx context.Context, req *api.JobsRequest, stream *connec
 	}}
 	stale := newStaleness(s)
 	var jobs []ledger.Job
+	var list *ledger.JobList
 	var err error
 	if req.UnfinishedOnly && req.StaleOnly {
 		return invalid("only a finished job can be stale, so ask for one or the other")
 	} else if req.StaleOnly {
-		jobs, err = stale.outputs(ctx, search)
+		jobs, err = stale.outputs(searching, search)
 	} else if req.UnfinishedOnly {
-		jobs, err = s.Ledger.OpenJobs(ctx)
+		jobs, err = s.Ledger.OpenJobs(searching)
 		if jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return !search.Where(j) }); search.Limit > 0 {
 			jobs = jobs[max(0, len(jobs)-search.Limit):]
 		}
 	} else {
-		jobs, err = s.Ledger.FindJobs(ctx, search)
+		list, err = ledger.ListJobs(searching, s.Ledger, search, func() { budget.NextPage(ctx) })
 	}
 	if err == nil && req.Confirmed {
-		err = s.Ledger.AwaitSecondSite(ctx)
+		err = s.Ledger.AwaitSecondSite(searching)
 	}
 	if err != nil {
 		return err
 	}
-	shown, err := jobsFor(ctx, s.Ledger, jobs)
-	for i, job := range shown {
-		if req.StaleOnly {
-			stale.remark(ctx, jobs[i], job)
+	return sendPages(ctx, patience, cmp.Or(list, ledger.ListOf(jobs)), stream, func(ctx context.Context, page []ledger.Job) ([]*api.Job, error) {
+		shown, err := jobsFor(ctx, s.Ledger, page)
+		for i, job := range shown {
+			if req.StaleOnly {
+				stale.remark(ctx, page[i], job)
+			}
 		}
-		if err := stream.Send(job); err != nil {
+		return shown, err
+	})
+}
+
+// sendPages sends what show makes of each page of a list. Its patience is for the ledger, and not for the client.
+func sendPages[M any](ctx context.Context, patience time.Duration, list *ledger.JobList, stream *connect.ServerStream[M], show func(context.Context, []ledger.Job) ([]*M, error)) error {
+	next := func() ([]*M, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		budget.NextPage(ctx)
+		page, err := list.Next(ctx)
+		if err != nil || len(page) == 0 {
+			return nil, err
+		}
+		return show(ctx, page)
+	}
+	for {
+		shown, err := next()
+		if err != nil || len(shown) == 0 {
 			return err
 		}
+		for _, m := range shown {
+			if err := stream.Send(m); err != nil {
+				return err
+			}
+		}
 	}
-	return err
 }
 
 // Cancel ends a job that has not finished.

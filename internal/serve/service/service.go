@@ -115,24 +115,16 @@ func Register(config Config) Binder {
 		panic(err) // it depends on nothing but the code
 	}
 	for procedure, needs := range procedures {
-		limit := maxRequest
-		switch {
-		case procedure == api.BraidBeginLoadProcedure, procedure == api.BraidAnnounceLoadProcedure:
-			limit = maxLoadRequest
-		case procedure == api.BraidListSplitsProcedure, procedure == api.BraidCommitLoadProcedure, procedure == api.BraidReadFilesProcedure:
-			limit = maxPageRequest
-		case procedure == api.BraidSubmitProcedure && config.Programs:
-			limit += maxProgram
-		}
-		options := []connect.HandlerOption{connect.WithReadMaxBytes(limit),
-			connect.WithInterceptors(coder{}, versionCheck{s}, guarding{needs.guard, s}, s.atTwoSites(), s.fenceLateCopies()),
+		cost := costOf(procedure, config)
+		options := []connect.HandlerOption{connect.WithReadMaxBytes(cost.Request),
+			connect.WithInterceptors(coder{}, connect.UnaryInterceptorFunc(settlingRequests), versionCheck{s}, guarding{needs.guard, s}, s.atTwoSites(), s.fenceLateCopies()),
 			connect.WithCodec(smallJSON("json")), connect.WithCodec(smallJSON("json; charset=utf-8")),
 			connect.WithCompression("gzip", nil, nil)} // parts are compressed already
-		if limit >= maxPageRequest {
+		if cost.Request >= maxPageRequest {
 			options = append(options, connect.WithCodec(weighingCodec{}))
 		}
 		_, handler := api.NewBraidHandler(handlers{directReads{s}, grantLists{s.Ledger}, residencies{s}, monitoring{s.Ledger, s.Survey}}, options...)
-		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(needs.role, handler))
+		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Admit(needs.role, cost, handler))
 	}
 	return Binder{s}
 }

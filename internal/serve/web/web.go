@@ -22,6 +22,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
+	"braid/internal/serve/budget"
 	"braid/internal/serve/survey"
 )
 
@@ -30,6 +31,9 @@ var files embed.FS
 
 // mostEnded bounds the jobs that have ended on one page. Open ones are all there.
 const mostEnded = 500
+
+// cost allows for a picture of a large cluster, and for compressing it. No request has a body.
+var cost = budget.Cost{Answer: 16 << 20, Lists: true}
 
 // A Source is where the pages' contents come from: a *survey.Surveyor.
 type Source interface {
@@ -40,12 +44,12 @@ type Source interface {
 
 // Register serves it all on the node's port, which it can itself reach at the address.
 func Register(m *mesh.Mesh, gate *auth.Gate, source Source, address string) {
-	m.HandlePublic("GET /{$}", gate.Require(auth.Monitor, http.RedirectHandler("/dashboard/", http.StatusFound)))
-	m.HandlePublic("GET /dashboard/", gate.Require(auth.Monitor, http.StripPrefix("/dashboard", Dashboard(source, dialSelf(address, m.Identity())))))
-	m.HandlePublic("GET /metrics", gate.Require(auth.Monitor, nodeMetrics(source)))
-	m.HandlePublic("GET /metrics/cluster", gate.Require(auth.Monitor, clusterMetrics(source)))
+	m.HandlePublic("GET /{$}", gate.Admit(auth.Monitor, cost, http.RedirectHandler("/dashboard/", http.StatusFound)))
+	m.HandlePublic("GET /dashboard/", gate.Admit(auth.Monitor, cost, http.StripPrefix("/dashboard", Dashboard(source, dialSelf(address, m.Identity())))))
+	m.HandlePublic("GET /metrics", gate.Admit(auth.Monitor, cost, nodeMetrics(source)))
+	m.HandlePublic("GET /metrics/cluster", gate.Admit(auth.Monitor, cost, clusterMetrics(source)))
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		m.HandlePublic("GET /debug/pprof/"+name, gate.Require(auth.Administer, profile))
+		m.HandlePublic("GET /debug/pprof/"+name, gate.Admit(auth.Administer, cost, profile))
 	}
 }
 

@@ -1,0 +1,16 @@
+package kv
+
+import "context"
+
+type meterKey struct{}
+
+// WithMeter has each read in a context tell of the bytes that it has brought into memory.
+func WithMeter(ctx context.Context, meter func(bytes int)) context.Context {
+	return context.WithValue(ctx, meterKey{}, meter)
+}
+
+func tellMeter(ctx context.Context, bytes int) {
+	if meter, ok := ctx.Value(meterKey{}).(func(int)); ok {
+		meter(bytes)
+	}
+}
