@@ -26,7 +26,7 @@ A file `ledger/applied`, whose absence means nothing is known; a second reading 
 ## What cannot be fixed
 
 A disk that loses just what it synced in its last tenth of a second cannot be told from one that never got it, unless each write waits for a second record elsewhere. That record is what the other voters are.
-So a write is lost only if its other holder also stays away. A member that goes wrong in a way that no checksum shows serves until the next comparison, which is a minute or two.
+So a write was lost only if its other holder also stayed away. Since [M2307](M2307.md), each write does wait for a second record on its own machine. A member that goes wrong in a way that no checksum shows serves until the next comparison, which is a minute or two.
 
 ## Attempts to break it
 

@@ -1,7 +1,7 @@
 # M2307: A disk that was copied just before a crash can pass for current
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -9,19 +9,22 @@ The review of the documented limits listed it; [M172](M172.md) has the like case
 A member raises its mark twice a second, and confirms writes in between. A copy from after its last mark therefore has that mark, and may lack a confirmed write.
 The write is lost only if every other voter that has it stays away too.
 
-## What is mended, and what is left
+## The fix
 
-The mark is now also raised before a member starts and after its node is told to stop, and `ledger-mark` is synced. Before, a power cut could leave that file half a minute behind.
-So only a copy from the half second before a crash still passes, or from longer before if the disk was too slow to take a mark.
+A first step raised the mark before a member starts and after its node is told to stop, and synced `ledger-mark`. That left the half second before a crash.
 
-Closing that is possible, but was not built. Each member would have to sync a mark and `ledger-mark` after its log and before each acknowledgement, which makes three syncs in a row of one.
-Etcd has no hook there, so the node's proxy would have to hold back Raft's messages, heartbeats included.
+Now each write to the log is followed by a synced write of the log's position to `ledger-position`, beside `ledger-mark`. Raft sends no vote and no acknowledgement until both are done.
+A log that is behind that file is an old disk (`voter/position.go`). [The design's entry](../log-position.md) has the options.
 
 ## What it cost
 
-Two more syncs a second at each member, on the disk that has its certificates.
+Each write of the ledger takes two syncs in a row at each member, where it took one. The second is on the disk that has the node's certificates,
+so a member now also counts as slow, or asks to be replaced, if that disk is slow or hangs. No round trip is added. A start reads the log once more.
+
+As with marks, a node that cannot write to that folder warns and still runs its member. Only other voters can tell its old disk then.
 
 ## The test
 
-`TestADiskThatWasCopiedJustBeforeAStopIsOld` covers the part that is mended.
-`check/bugs/M2307_disk_copied_just_before_a_crash_passes_for_current.py` plays it on real processes.
+`TestALoneVotersDiskThatLacksOneWriteIsOldAndTheNewestCanBePutBack` and `TestAVoterThatHasForgottenOneWriteMakesNoQuorumWithOneThatNeverHadIt` fail without the fix.
+`TestALogThatIsAheadOfItsPositionServesAndIsNotedFirst` has the crash between the two syncs.
+`check/bugs/M2307_disk_copied_just_before_a_crash_passes_for_current.py` plays the bug on real processes, and `K1_power_cuts.py` shows that power cuts still need no operator.

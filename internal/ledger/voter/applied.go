@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
 	"braid/internal/base/look"
@@ -70,18 +71,19 @@ func readApplied(path string) (index uint64, err error) {
 	return index, err
 }
 
+const replacedRemedy = "other voters will replace this member; if there are none, see `braid restore --help`"
+
 func checkApplied(dataDir string, noted uint64) error {
 	if found, err := hasLog(datadir.ToWALDir(dataDir)); !found || noted == 0 { // tenure.check refuses a member whose whole log is missing
 		return err
 	}
-	const remedy = "other voters will replace this member; if there are none, see `braid restore --help`"
 	// Etcd reads the log next, and knows better which damage it can mend.
-	snapshot, end, err := extentOfLog(datadir.ToWALDir(dataDir))
+	extent, err := extentOfLog(datadir.ToWALDir(dataDir))
 	if errors.As(err, new(syscall.Errno)) { // which is no damage, and etcd may not meet it
 		return fmt.Errorf("read the ledger's log: %w", err)
 	}
-	if err == nil && end < noted {
-		return fmt.Errorf("the ledger's log ends at entry %d on this disk, and had reached %d: %s", end, noted, remedy)
+	if end := extent.last.GetIndex(); err == nil && end < noted {
+		return fmt.Errorf("the ledger's log ends at entry %d on this disk, and had reached %d: %s", end, noted, replacedRemedy)
 	}
 	database := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(dataDir))
 	applied, _ := schema.ReadConsistentIndex(database.ReadTx())
@@ -89,24 +91,37 @@ func checkApplied(dataDir string, noted uint64) error {
 		return err
 	}
 	// A power cut can undo the rename of a snapshot. Etcd then repeats it, and never starts from a database that is older.
-	if applied < noted && applied >= snapshot {
-		return fmt.Errorf("the ledger's database is at entry %d on this disk, and had reached %d: %s", applied, noted, remedy)
+	if applied < noted && applied >= extent.snapshot {
+		return fmt.Errorf("the ledger's database is at entry %d on this disk, and had reached %d: %s", applied, noted, replacedRemedy)
 	}
 	return nil
 }
 
-// extentOfLog gives the indexes of a log's latest snapshot and of its last entry.
-func extentOfLog(dir string) (snapshot, end uint64, err error) {
+// A logExtent has the index of a log's latest snapshot, its last entry, which may be that snapshot's, and its last state.
+type logExtent struct {
+	snapshot uint64
+	last     *raftpb.Entry
+	state    *raftpb.HardState
+}
+
+func extentOfLog(dir string) (logExtent, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil || len(snapshots) == 0 {
-		return 0, 0, err
+		return logExtent{}, err
 	}
 	latest := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), dir, latest)
 	if err != nil {
-		return 0, 0, err
+		return logExtent{}, err
 	}
 	defer log.Close()
-	_, _, entries, err := log.ReadAll()
-	return latest.GetIndex(), latest.GetIndex() + uint64(len(entries)), err
+	_, state, entries, err := log.ReadAll()
+	return logExtent{latest.GetIndex(), lastOf(entries, &raftpb.Entry{Index: latest.Index, Term: latest.Term}), state}, err
+}
+
+func lastOf(entries []*raftpb.Entry, otherwise *raftpb.Entry) *raftpb.Entry {
+	if len(entries) == 0 {
+		return otherwise
+	}
+	return entries[len(entries)-1]
 }

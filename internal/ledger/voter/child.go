@@ -8,27 +8,21 @@ import (
 	"io"
 	"net"
 	"net/rpc"
-	"net/url"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
-
-	"braid/internal/base/piece"
 )
 
 const (
@@ -43,7 +37,7 @@ const (
 
 	maxRequest = 8 << 20
 	// Past revisions serve only reads in progress and watches that reconnect.
-	keptRevisions = "5000"
+	keptRevisions = 5000
 	// keptEntries of the log spare a site that was dark a whole snapshot. The reference night writes
 	// about a thousand, of 2 KB each, and each member holds them in memory.
 	keptEntries   = 10_000
@@ -55,6 +49,7 @@ const (
 // childOrders is what a child is told at its start.
 type childOrders struct {
 	Dir        string
+	MemoDir    string
 	Self       Member
 	MemberList MemberList
 	Heartbeat  time.Duration
@@ -100,25 +95,24 @@ func runChild(text string) error {
 			return err
 		}
 	}
-	etcd, err := embed.StartEtcd(orders.config())
+	server, err := startServer(orders, control.failed)
 	if err != nil {
 		return err
 	}
-	control.server = etcd.Server
+	control.server = server
 	if err := control.scrub(); err != nil {
 		return err
 	}
 	close(control.started)
 	go func() { control.failed <- control.keepScrubbing() }()
 	if !orders.Alone {
-		go keepMaintaining(etcd.Server)
-		go keepNotingApplied(etcd.Server, appliedPath, noted)
+		go keepMaintaining(server)
+		go keepNotingApplied(server, appliedPath, noted)
 	}
 	go func() { control.failed <- control.serveClients(orders.Alone) }()
 	select {
 	case err = <-control.failed:
-	case err = <-etcd.Err():
-	case <-etcd.Server.StopNotify():
+	case <-server.StopNotify():
 		err = fmt.Errorf("etcd stopped itself")
 	}
 	return err
@@ -139,39 +133,6 @@ func (r orphanReader) Read(p []byte) (int, error) {
 type pipes struct {
 	io.Reader
 	io.WriteCloser
-}
-
-func (o childOrders) config() *embed.Config {
-	cfg := embed.NewConfig()
-	cfg.Name, cfg.Dir = o.Self.name(), o.Dir
-	cfg.ListenPeerUrls = []url.URL{{Scheme: "unix", Host: peerSocket}}
-	if o.Alone {
-		cfg.ListenPeerUrls[0].Host = aloneSocket
-	}
-	cfg.AdvertisePeerUrls = []url.URL{{Scheme: "unix", Host: o.Self.Seat.socket()}}
-	cfg.ListenClientUrls = []url.URL{}
-	cfg.AdvertiseClientUrls = []url.URL{{Scheme: "unix", Host: clientSocket}}
-	var peers []string
-	for _, m := range o.MemberList.Members {
-		peers = append(peers, m.name()+"="+m.Seat.url())
-	}
-	cfg.InitialCluster = strings.Join(peers, ",")
-	if o.MemberList.Index > 0 {
-		cfg.ClusterState = embed.ClusterStateFlagExisting
-	}
-	cfg.TickMs = uint(o.Heartbeat.Milliseconds())
-	cfg.ElectionMs = cfg.TickMs * electionBeats
-	// The steward judges which changes are safe. Etcd's own check refuses to
-	// replace one member while another is down.
-	cfg.StrictReconfigCheck = false
-	cfg.MaxLearners = 2 * piece.MaxShares
-	cfg.MaxRequestBytes, cfg.MaxTxnOps = maxRequest, 1<<16
-	cfg.QuotaBackendBytes = -1 // none; package keep has the quota, and says why
-	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
-	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 2000, keptEntries
-	cfg.WarningApplyDuration = time.Minute
-	cfg.LogLevel = "error"
-	return cfg
 }
 
 // serveClients waits until the member has applied a write of its own, and so has
@@ -316,8 +277,7 @@ func (c *Control) Change(step Step, r *Report) (err error) {
 	switch step.Act {
 	case add:
 		now := time.Now()
-		urls := types.MustNewURLs([]string{step.Member.Seat.url()})
-		_, err = c.server.AddMember(ctx, *membership.NewMemberAsLearner(step.Member.name(), urls, "", &now))
+		_, err = c.server.AddMember(ctx, *membership.NewMemberAsLearner(step.Member.name(), step.Member.Seat.urls(), "", &now))
 	case promote:
 		_, err = c.server.PromoteMember(ctx, id)
 	case handOver:

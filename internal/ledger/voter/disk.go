@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
 	"braid/internal/base/durable"
 	"braid/internal/base/look"
 	"braid/internal/base/piece"
@@ -167,28 +169,40 @@ func removeForGood(path string) error {
 type marks map[MemberID]uint64
 
 const (
-	// The file is one sector, which a disk writes whole or not at all.
-	marksSize = 512
-	markSize  = 16
+	// A file of marks or of a position is one sector, which a disk writes whole or not at all. It begins with a checksum.
+	sectorSize    = 512
+	sectorContent = sectorSize - crc32.Size
+	markSize      = 16
 )
 
+// sectorWith pads the content with zeros.
+func sectorWith(content []byte) []byte {
+	b := make([]byte, sectorSize)
+	copy(b[crc32.Size:], content)
+	binary.BigEndian.PutUint32(b, crc32.ChecksumIEEE(b[crc32.Size:]))
+	return b
+}
+
+// contentOfSector gives nothing for one that is damaged.
+func contentOfSector(b []byte) []byte {
+	if len(b) != sectorSize || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[crc32.Size:]) {
+		return nil
+	}
+	return b[crc32.Size:]
+}
+
 func (m marks) encode() []byte {
-	b := make([]byte, 4, marksSize)
+	var b []byte
 	for _, seat := range slices.Sorted(maps.Keys(m)) {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(seat)), m[seat])
 	}
-	b = b[:marksSize]
-	binary.BigEndian.PutUint32(b, crc32.ChecksumIEEE(b[4:]))
-	return b
+	return sectorWith(b)
 }
 
 // decodeMarks gives none for a damaged file, which can only make a disk seem older.
 func decodeMarks(b []byte) marks {
 	m := marks{}
-	if len(b) != marksSize || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[4:]) {
-		return m
-	}
-	for b = b[4:]; len(b) >= markSize && binary.BigEndian.Uint64(b) != 0; b = b[markSize:] {
+	for b = contentOfSector(b); len(b) >= markSize && binary.BigEndian.Uint64(b) != 0; b = b[markSize:] {
 		m[MemberID(binary.BigEndian.Uint64(b))] = binary.BigEndian.Uint64(b[8:])
 	}
 	return m
@@ -200,19 +214,23 @@ func readMarks(path string) (marks, error) {
 	return decodeMarks(b), err
 }
 
-// writeMarks overwrites in place, which costs a slow disk one write.
-func writeMarks(path string, m marks) error {
+func writeMarks(path string, m marks) error { return writeSector(path, m.encode()) }
+
+// writeSector overwrites in place, which costs a slow disk one write.
+func writeSector(path string, sector []byte) error {
 	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if errors.Is(err, os.ErrNotExist) {
-		return replace(path, m.encode())
+		return replace(path, sector)
 	} else if err != nil {
 		return err
 	}
-	if _, err = f.Write(m.encode()); err == nil {
-		err = f.Sync()
+	if _, err = f.Write(sector); err == nil {
+		err = fileutil.Fdatasync(f)
 	}
 	return errors.Join(err, f.Close())
 }
+
+func logIn(dir string) string { return filepath.Join(dir, etcdDir, "member", "wal") }
 
 // hasLog is etcd's wal.Exist, which takes a folder that it cannot list for an empty one.
 func hasLog(logDir string) (bool, error) {

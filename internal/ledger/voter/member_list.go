@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"braid/internal/base/piece"
 )
 
@@ -21,6 +23,8 @@ func (s MemberID) String() string { return strconv.FormatUint(uint64(s), 16) }
 func (s MemberID) socket() string { return s.String() + ":0" }
 
 func (s MemberID) url() string { return "unix://" + s.socket() }
+
+func (s MemberID) urls() types.URLs { return types.MustNewURLs([]string{s.url()}) }
 
 // A Member keeps a copy of the ledger. A learner does not vote.
 type Member struct {

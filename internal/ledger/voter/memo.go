@@ -1,6 +1,6 @@
 package voter
 
-// This file tells an old copy of a member's folder by the node's memo: two files in a folder that is not restored with the data.
+// This file tells an old copy of a member's folder by the node's memo: files in a folder that is not restored with the data.
 //
 // The memo has the last seat that the node ran, that seat's mark, and the highest era that the node has met. A folder is
 // current only if it accounts for all of that. Seats have no order, so a new seat's folder records what the memo said when the
@@ -38,7 +38,7 @@ func readMemo(memoDir string) (memo, error) {
 
 // ForgetMemo deletes what a node of another cluster may have left in the folder of a new cluster's founder.
 func ForgetMemo(memoDir string) error {
-	return errors.Join(removeForGood(filepath.Join(memoDir, MemoFile)), removeForGood(filepath.Join(memoDir, eraFile)))
+	return errors.Join(removeForGood(filepath.Join(memoDir, MemoFile)), removeForGood(filepath.Join(memoDir, eraFile)), removeForGood(filepath.Join(memoDir, positionFile)))
 }
 
 // writeEarlier records in a new seat's folder that the seat comes after all that a memo has.
@@ -102,7 +102,11 @@ func (t *tenure) keepMemo(mark uint64) {
 	if t.config.MemoDir == "" {
 		return
 	}
-	err := writeMarks(filepath.Join(t.config.MemoDir, MemoFile), marks{t.seat: mark})
+	t.noteMemo(writeMarks(filepath.Join(t.config.MemoDir, MemoFile), marks{t.seat: mark}))
+}
+
+// noteMemo takes the result of a write to the memo's folder.
+func (t *tenure) noteMemo(err error) {
 	if err != nil && !t.memoFails {
 		t.log.Warn("ledger: only other voters will be able to tell an old disk", "err", err)
 	}

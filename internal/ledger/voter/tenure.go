@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A copy of a disk taken within markEvery of the node's crash passes for current.
+	// A copy of a disk from within markEvery of the node's crash has the latest mark; position.go tells those.
 	markEvery    = 500 * time.Millisecond
 	greetEvery   = 2 * time.Second
 	greetTimeout = 3 * time.Second
@@ -55,7 +55,7 @@ type tenure struct {
 	memory memoryLimit
 	// elected wakes the steward when the member begins to lead.
 	elected chan struct{}
-	// memoFails keeps keepMemo from logging twice a second.
+	// memoFails keeps noteMemo from logging twice a second.
 	memoFails bool
 
 	state  sync.Mutex
@@ -198,13 +198,16 @@ func (t *tenure) checkDisk() error {
 		}
 		t.marks[t.seat], t.unread = mark, false
 	})
-	if found, err := hasLog(filepath.Join(t.config.Dir, etcdDir, "member", "wal")); err != nil {
+	if found, err := hasLog(logIn(t.config.Dir)); err != nil {
 		return err
 	} else if mark > 0 && !found {
 		return fmt.Errorf("%w: its log is missing", errOld)
 	}
 	memberList, _ := t.known()
-	return checkMemo(t.config, t.seat, mark, memberList.Era)
+	if err := checkMemo(t.config, t.seat, mark, memberList.Era); err != nil {
+		return err
+	}
+	return t.checkPosition()
 }
 
 // judge decides whether a disk with the mark may take up its seat.
@@ -244,7 +247,7 @@ func (t *tenure) round(ctx context.Context) (MemberList, map[MemberID]answer) {
 }
 
 func (t *tenure) orders(memberList MemberList) childOrders {
-	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), Self: Member{Seat: t.seat, Node: t.mesh.Self()}, MemberList: memberList, Heartbeat: t.config.Heartbeat}
+	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), MemoDir: t.config.MemoDir, Self: Member{Seat: t.seat, Node: t.mesh.Self()}, MemberList: memberList, Heartbeat: t.config.Heartbeat}
 }
 
 // runBetweenMarks makes an old disk of every copy from before the member's start and, unless the node crashes, from before its end.
@@ -379,16 +382,25 @@ func (t *tenure) raiseMark() error {
 	var next marks
 	t.set(func() {
 		maps.DeleteFunc(t.marks, func(seat MemberID, _ uint64) bool { return seat != t.seat && !memberList.has(seat) })
-		next, t.marking = maps.Clone(t.marks), time.Now()
+		next = maps.Clone(t.marks)
 	})
 	next[t.seat]++
-	err := writeMarks(filepath.Join(t.config.Dir, marksFile), next)
-	if t.set(func() { t.noteMark(time.Since(t.marking)); t.marking = time.Time{} }); err != nil {
-		return err
+	var err error
+	took := t.timeMark(func() { err = writeMarks(filepath.Join(t.config.Dir, marksFile), next) })
+	if err == nil {
+		t.set(func() { t.marks[t.seat] = next[t.seat] })
+		took = max(took, t.timeMark(func() { t.keepMemo(next[t.seat]) })) // each write to the log waits for that disk too
 	}
-	t.set(func() { t.marks[t.seat] = next[t.seat] })
-	t.keepMemo(next[t.seat])
-	return nil
+	t.set(func() { t.noteMark(took) })
+	return err
+}
+
+func (t *tenure) timeMark(write func()) time.Duration {
+	began := time.Now()
+	t.set(func() { t.marking = began })
+	defer t.set(func() { t.marking = time.Time{} })
+	write()
+	return time.Since(began)
 }
 
 // noteMark takes the time that a mark needed. The caller has the state's lock.
