@@ -50,3 +50,10 @@ func (t *txn) stamp(own time.Time) (time.Time, error) {
 	}
 	return own.UTC(), err
 }
+
+// CheckedTime compares this node's clock with others, and gives Latest. Unless most of those that could be read agree, that may be ahead.
+func CheckedTime(ctx context.Context, l *Ledger) (now time.Time, agreed bool) {
+	err := l.CheckClock(ctx)
+	last := l.clusterClock.last.Load()
+	return l.Latest(), err == nil && (last == nil || last.Agreed)
+}

@@ -1,7 +1,7 @@
 # M2563: One wrong clock has a dark site's outputs copied at once, or leaves them at one site for hours longer than the policy says
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,6 +23,16 @@ A comment on `Absence` admits the fault, but the manual does not.
 
 `Absence.Since` is one keeper's `time.Now()`, and each keeper compares it with its own (storage/keep/sites.go).
 
-## The proposed fix
+## The fix
 
-Use `Ledger.Now` for both.
+The tester proposed `Ledger.Now` for both. That is not enough: with one of three sites dark, two clocks disagree, and neither has most on its side.
+So a keeper goes by the record's time only while the clocks that it can read agree. It also counts, on its monotonic clock, for how long it has seen the record, and that alone ends the wait too.
+While clocks disagree, a new record gets the latest of their times. Once they agree, a time in the future is set back to the present.
+
+## What it cost
+
+While clocks disagree, a change of lead begins the hours again. While a site is dark, the other leads may compare clocks every five seconds.
+
+## The test
+
+`TestAWrongClockNeitherEndsNorProlongsTheWaitForADarkSite`, and `check/bugs/M2563_clock_ahead_ends_the_wait_for_a_dark_site.py`.

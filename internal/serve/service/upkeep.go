@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -88,10 +87,10 @@ func (s *Service) exposure(ctx context.Context, j ledger.Job) (string, error) {
 	defer cancel()
 	var e keep.Exposure
 	outage, err := keep.ReadOutage(ctx, s.Mesh, s.Ledger, dark)
-	if err != nil || !outage.Add(&e, j, time.Now()) {
+	if err != nil || !outage.Add(&e, j, s.Ledger.Now()) {
 		return "", err
 	}
-	state, next := e.Describe(time.Now())
+	state, next := e.Describe(s.Ledger.Now())
 	return fmt.Sprintf("its output is short of copies: %s\n%s", state, next), nil
 }
 

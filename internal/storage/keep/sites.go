@@ -27,7 +27,7 @@ const (
 // An Absence is the ledger's record of a site that does not answer. The first keeper that
 // notices writes it, and the site's own deletes it, which shows that the site is back. It is in
 // the ledger so that a change of lead does not begin the hours again, and so that everyone can
-// tell when they end. A wrong clock can only make copies early or late.
+// tell when they end. While clocks disagree, a keeper counts only the time for which it has seen the record.
 type Absence struct {
 	Since time.Time `cbor:"Since"`
 	// Lost says that an operator does not expect its disks to come back.
@@ -55,7 +55,7 @@ func DeclareLost(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger, site piece
 		return fmt.Errorf("%w: site %s answers, so it is not lost; braid already copies any file that it lacks, and `braid drain %[2]s` empties it", ledger.ErrInvalid, site)
 	}
 	return absences(l).Update(ctx, string(site), func(old *Absence) (*Absence, error) {
-		return &Absence{Since: cmp.Or(old, &Absence{Since: time.Now()}).Since, Lost: true}, nil
+		return &Absence{Since: cmp.Or(old, &Absence{Since: l.Now()}).Since, Lost: true}, nil
 	})
 }
 
@@ -123,6 +123,13 @@ func Reaches(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]piece.Site, 
 type watcher struct {
 	heard     map[piece.Site]holdings
 	answering spells[piece.Site]
+	absent    spells[oneAbsence]
+}
+
+// oneAbsence tells a site's absence from its next.
+type oneAbsence struct {
+	site  piece.Site
+	since int64
 }
 
 // watch sees how the sites are, and queues the outputs that this concerns.
@@ -155,6 +162,7 @@ func (t *leadership) survey(ctx context.Context, policy Policy, recorded map[str
 	}
 	asking.Wait()
 	var answering []piece.Site
+	var absent []oneAbsence
 	now, rates := time.Now(), t.linkRates()
 	s := &situation{self: t.site, sites: map[piece.Site]peer{}, rules: t.Mesh.Rules()}
 	for i, site := range names {
@@ -171,13 +179,22 @@ func (t *leadership) survey(ctx context.Context, policy Policy, recorded map[str
 			}
 		case absence.Lost:
 			p.condition = gone
-		case known && now.After(absence.Due(policy)):
-			p.condition = overdue
+		case known:
+			this := oneAbsence{site, absence.Since.UnixNano()}
+			if absent = append(absent, this); w.absent.length(now, this) > policy.DarkSite || t.isPast(ctx, absence.Due(policy)) {
+				p.condition = overdue
+			}
 		}
 		s.sites[site] = p
 	}
-	w.answering = w.answering.see(now, answering)
+	w.answering, w.absent = w.answering.see(now, answering), w.absent.see(now, absent)
 	return s
+}
+
+// isPast reports whether the clocks agree that a time has passed.
+func (t *leadership) isPast(ctx context.Context, due time.Time) bool {
+	now, agreed := ledger.CheckedTime(ctx, t.Ledger)
+	return agreed && now.After(due)
 }
 
 // linkRates takes a link that has not been measured to be as slow as the slowest that has.
@@ -215,7 +232,7 @@ func (t *leadership) learn(s *situation) {
 	}
 }
 
-// record writes down the absences that are new, and deletes this site's own and those of removed sites.
+// record writes down the absences that are new or that a wrong clock put in the future, and deletes this site's own and those of removed sites.
 func (t *leadership) record(ctx context.Context, recorded map[string]Absence) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout) // a site that is cut off would write that all others are dark
 	defer cancel()
@@ -226,9 +243,17 @@ func (t *leadership) record(ctx context.Context, recorded map[string]Absence) er
 		}
 	}
 	for site, p := range t.situation.Load().sites {
-		if _, known := recorded[string(site)]; !known && !p.answers() && site != t.site {
+		if p.answers() || site == t.site {
+			continue
+		}
+		now, agreed := ledger.CheckedTime(ctx, t.Ledger)
+		isAhead := func(a Absence) bool { return agreed && a.Since.Sub(now) > 2*ledger.ClockTolerance }
+		if absence, known := recorded[string(site)]; !known || isAhead(absence) {
 			errs = append(errs, absences(t.Ledger).Update(ctx, string(site), func(old *Absence) (*Absence, error) {
-				return cmp.Or(old, &Absence{Since: time.Now()}), nil
+				if old != nil && !isAhead(*old) {
+					return old, nil
+				}
+				return &Absence{Since: now, Lost: old != nil && old.Lost}, nil
 			}))
 		}
 	}
