@@ -1,7 +1,7 @@
 # M2558: While a backup runs, its site goes on refusing jobs as if the ledger were full, though room has been made
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,6 +23,10 @@ Promise 88 ("A backup disturbs no job"), and docs/ledger.md: braid "accepts work
 `Voter.Backup` (ledger/voter/backup.go) streams etcd's snapshot at the client's pace, so the member's read transaction stays open. Bbolt frees no page that it can see,
 and `Ledger.Space` takes those pages for records. [M2560](M2560.md) has the same cause.
 
-## The proposed fix
+## The fix
 
-Copy the snapshot to a temporary file at the member's node, at the speed of its disk, and send that file.
+That of [M2560](M2560.md). If the member's disk has less free room than twice its database, a slow backup still keeps pages from being freed until it ends.
+
+## The test
+
+`TestAMemberDefragmentsAndServesWhileABackupsClientStalls`, and `check/bugs/M2558_slow_backup_keeps_the_ledger_full.py`.

@@ -1,7 +1,7 @@
 # M2560: A member of the ledger that defragments during a backup serves nothing until the backup ends, which stops all jobs in a cluster of two sites
 
 Kind: crash or hang
-Status: open, a race
+Status: fixed
 
 ## Who found it
 
@@ -24,6 +24,16 @@ Promise 88: "A backup disturbs no job".
 
 `Voter.Backup` (ledger/voter/backup.go) keeps etcd's read transaction open for as long as the client takes. `defragment` (ledger/voter/defragment.go) takes the backend's locks, and then waits for that transaction in order to close the old file.
 
-## The proposed fix
+## The fix
 
-Copy the snapshot to a temporary file at the member's node, and send that, which also mends [M2558](M2558.md). Have `defragment` skip its turn while a snapshot is open. By reading, a snapshot that goes to a new member over a slow link holds the same transaction.
+A member copies a backup's snapshot to a temporary file at the pace of its disk, and sends that (`voter/spool.go`).
+And `defragment` waits, without stopping the member, until no other transaction is open. That also covers a snapshot that goes to a new member over a slow link.
+
+## What it cost
+
+During a backup the member's disk holds a compressed copy of the database. With less free room than twice the database, the snapshot is sent directly, as before, and defragmenting waits for its end.
+
+## The test
+
+`TestAMemberDefragmentsAndServesWhileABackupsClientStalls` and `TestDefragmentingWaitsForASnapshotWithoutStoppingTheMember` each fail without their half of the fix.
+`check/bugs/M2560_slow_backup_stops_a_member_that_defragments.py` plays it on real processes.

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 )
 
 const (
@@ -65,5 +67,14 @@ func defragment(s *etcdserver.EtcdServer) error {
 	}
 	before := slices.IndexFunc(s.Cluster().Members(), func(m *membership.Member) bool { return m.ID == s.MemberID() })
 	time.Sleep(time.Duration(before) * (maintainEvery + time.Duration(inUse/defragmentRate)*time.Second))
+	// Etcd would stop the member, and then wait for a snapshot that is crossing a slow link.
+	for isBeingRead(s.Backend()) {
+		time.Sleep(hurry)
+	}
 	return s.Defragment()
+}
+
+// isBeingRead reports whether a database has a transaction open beside the one that etcd always keeps.
+func isBeingRead(database backend.Backend) bool {
+	return (*privateField[*bbolt.DB](database, "db")).Stats().OpenTxN > 1
 }

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage"
@@ -114,12 +113,10 @@ func positionOfLog(dir string, seat MemberID) (position, error) {
 	return p, nil
 }
 
-// notePositions puts a notingLog in the place of the log of a server that has not started. Etcd has no option for that,
-// so this sets a private field. With a release of etcd that lacks the field, no member starts and every test fails.
+// notePositions puts a notingLog in the place of the log of a server that has not started.
 func notePositions(server *etcdserver.EtcdServer, memoDir string, seat MemberID) error {
 	noted, err := readPosition(memoDir, seat)
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("storage")
-	log := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*storage.Storage)
+	log := privateField[storage.Storage](server, "r", "storage")
 	*log = &notingLog{Storage: *log, memoDir: memoDir, at: noted}
 	return err
 }

@@ -227,7 +227,8 @@ func (c *Control) scrubAroundSnapshot(service any, stream grpc.ServerStream, cal
 	}
 	err := c.scrub()
 	if err == nil {
-		if err := handle(service, stream); err != nil {
+		send := func(to grpc.ServerStream) error { return handle(service, to) }
+		if err := sendThroughFile(".", c.server.Backend().Size(), stream, send); err != nil {
 			return err
 		}
 		err = c.scrub()

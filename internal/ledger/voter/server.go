@@ -6,6 +6,7 @@ package voter
 import (
 	"errors"
 	"net/http"
+	"reflect"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -97,4 +98,13 @@ func (o childOrders) config() config.ServerConfig {
 		ServerFeatureGate:           usual.ServerFeatureGate,
 		Metrics:                     usual.Metrics,
 	}
+}
+
+// privateField reaches what etcd has no option or method for. It panics under a release of etcd that has moved the field, which the tests then show.
+func privateField[T any](pointer any, path ...string) *T {
+	field := reflect.ValueOf(pointer).Elem()
+	for _, name := range path {
+		field = field.FieldByName(name)
+	}
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
