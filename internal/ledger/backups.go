@@ -54,7 +54,8 @@ type backup struct {
 	Outputs map[piece.Site]int `cbor:"7,keyasint,omitempty"`
 }
 
-// wasRestored reports whether the ledger at a revision goes on from this copy, which has only the first of its own three writes.
+// wasRestored reports whether the ledger at a revision may go on from this copy, which has only the first of its own three writes.
+// A member's own copy can have such a record too. Nothing tells whether that backup was saved, so it also holds its files.
 func (b backup) wasRestored(revision int64) bool {
 	return !b.Taken && b.Revision/RevisionJump < revision/RevisionJump
 }
@@ -159,8 +160,9 @@ const beginPatience = 15 * time.Second
 func (bs Backups) begin(ctx context.Context, id piece.Owner) (revision int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, beginPatience)
 	defer cancel()
+	checked, _ := CheckedTime(ctx, bs.l)
 	err = bs.l.update(ctx, changeBackups(func(t *txn, r *backupRecord) error {
-		now, err := t.stamp(time.Now())
+		now, err := t.stamp(checked)
 		if revision = t.Revision; r.index(id) < 0 {
 			r.Holding = append(r.Holding, backup{ID: id, Began: now, Revision: revision})
 		}
@@ -218,18 +220,31 @@ func (bs Backups) Saved(ctx context.Context, id piece.Owner) error {
 // Expire ends the holds of the backups that have reached an age, at a time that most clocks agree on.
 func (bs Backups) Expire(ctx context.Context, agreed time.Time, age time.Duration) error {
 	return bs.l.updateIfDue(ctx, changeBackups(func(t *txn, r *backupRecord) error {
+		unlisted := func(b backup) bool { return !b.Taken && !b.wasRestored(t.Revision) }
+		for i, b := range r.Holding {
+			r.Holding[i].Saved = bs.isSaved(b, t.Revision) // which a later restore could not tell
+			// A clock that was ahead must not prolong the stop of all deletions.
+			if unlisted(b) && !agreed.IsZero() && b.Began.Sub(agreed) > unlistedFor {
+				r.Holding[i].Began = agreed
+			}
+		}
 		r.Holding = slices.DeleteFunc(r.Holding, func(b backup) bool {
-			restored, expired := b.wasRestored(t.Revision), agreed.Sub(b.Began) >= age
-			if !b.Taken && !restored {
+			if unlisted(b) {
 				return agreed.Sub(b.Began) >= unlistedFor
 			}
-			if expired && (b.Saved || restored) {
+			expired := agreed.Sub(b.Began) >= age
+			if expired && b.Saved {
 				r.Expired = b.Began
 			}
 			return expired
 		})
 		return nil
 	}))
+}
+
+// isSaved reports whether a backup is known to have reached its client's disk, as one has that was restored.
+func (bs Backups) isSaved(b backup, revision int64) bool {
+	return b.Saved || b.wasRestored(revision) && !bs.l.voters.FromOwnCopy()
 }
 
 // Newest says when the newest saved backup was begun, which is zero if there is none, and whether it still holds its files.
@@ -239,7 +254,7 @@ func (bs Backups) Newest(ctx context.Context) (began time.Time, holds bool, err 
 		return began, false, err
 	}
 	for _, b := range slices.Backward(held.Holding) {
-		if b.Saved || b.wasRestored(held.readAt) {
+		if bs.isSaved(b, held.readAt) {
 			return b.Began, true, nil
 		}
 	}

@@ -67,6 +67,8 @@ type Voters interface {
 	OriginID() piece.ID
 	// Era rises with each restore, and has at most 28 bits. It is zero before the first.
 	Era() uint64
+	// FromOwnCopy reports whether the last restore was of a member's database, and not of a backup.
+	FromOwnCopy() bool
 }
 
 // A Ledger is one node's handle on the ledger. Its reads see every write that

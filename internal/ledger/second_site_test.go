@@ -22,6 +22,7 @@ type lopsided struct {
 func (l lopsided) Pick(context.Context) (*clientv3.Client, error) { return l.client, nil }
 func (lopsided) Urge()                                            {}
 func (lopsided) GraceLeft() time.Duration                         { return 0 }
+func (lopsided) FromOwnCopy() bool                                { return false }
 func (lopsided) Era() uint64                                      { return 0 }
 func (lopsided) OriginID() piece.ID                               { return piece.ID{} }
 func (lopsided) Lopsided() bool                                   { return true }

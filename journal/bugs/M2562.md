@@ -1,7 +1,7 @@
 # M2562: After `restore --own-copy`, the doctor takes a backup that failed for the newest, and stops warning that the real one has expired
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,6 +23,15 @@ Promise 42, and docs/backup.md: the doctor warns "until you take a new backup".
 `backup.wasRestored` (ledger/backups.go) takes any record that is not `Taken`, and is from before a restore, for that of the restored backup. `Backups.Newest` then reports it.
 By reading, that record also holds the files of all loads for 8 days.
 
-## The proposed fix
+## The fix
 
-Have a restore note in the ledger's origin whether it came from a backup, and let `wasRestored` hold only then.
+A restore notes in the ledger's origin whether it took a member's own copy. Such a record counts as saved only if it did not, and the keeper then writes that into the record, so that a second restore does not undo it.
+The record still holds its files, until it expires or a new backup is saved. A member's copy may simply be older than the backup's last two writes, and then that backup exists.
+
+## What it cost
+
+One field in `seat.json` and in the members' greetings.
+
+## The test
+
+`TestAnUnfinishedBackupCountsAsSavedOnlyIfItWasRestored`, and `check/bugs/M2562_restore_takes_a_failed_backup_for_the_newest.py`.

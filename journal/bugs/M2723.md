@@ -29,7 +29,7 @@ A smaller fix is that a restore which has never met another node does not count 
 ## The fix
 
 A restore whose node was never started does not count as one that the node has met.
-If the node was started alone between its two restores, the first still counts. That is also the documented way to make a ledger win, and telling the two apart needs the list of origins that the tester proposes, which was not built.
+That left a node which was started alone between its two restores. [M2940](M2940.md) has since put the list that the tester proposes in the place of this rule.
 
 ## What it cost
 

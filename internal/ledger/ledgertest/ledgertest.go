@@ -85,6 +85,7 @@ type one struct{ client *clientv3.Client }
 
 func (o one) Pick(context.Context) (*clientv3.Client, error) { return o.client, nil }
 func (one) GraceLeft() time.Duration                         { return 0 }
+func (one) FromOwnCopy() bool                                { return false }
 func (one) Era() uint64                                      { return 0 }
 func (one) OriginID() piece.ID                               { return piece.ID{} }
 func (one) Urge()                                            {}

@@ -3,6 +3,7 @@ package voter
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -30,7 +31,6 @@ import (
 	"braid/internal/base/codec"
 	"braid/internal/base/crash"
 	"braid/internal/base/ctxtime"
-	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/kv"
@@ -130,11 +130,14 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 	if err != nil {
 		return fmt.Errorf("read the ledger's former members: %w", err)
 	}
-	earlier, highest, after, err := lastKnown(dir, memoDir, self)
+	earlier, known, err := lastKnown(dir, memoDir, self)
 	if err != nil {
 		return fmt.Errorf("nothing was changed, since the node's earlier restores are unknown: %w", err)
 	}
-	memberList := MemberList{Origin: Origin{max(uint64(time.Now().Unix()/60), highest+1), after, self, former}, Members: []Member{member}}
+	memberList := MemberList{Members: []Member{member}, Origin: Origin{
+		Era: max(uint64(time.Now().Unix()/60), known.highestEra()+1), RestoredAt: self, Former: former,
+		After: known.upTo, Knew: strings.Join(known.names, " "), OwnCopy: backup == nil,
+	}}
 	if err := errors.Join(syncTree(restored), writeEarlier(restored, earlier), writeSeat(restored, member.Seat, memberList)); err != nil {
 		return err
 	}
@@ -144,18 +147,15 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 	return takePlace(restored, dir)
 }
 
-// lastKnown gives a stopped node's memo, the highest era on its disks, and the highest that it has met.
-// A restore that it never started is no sign that it knew of any other.
-func lastKnown(dir, memoDir string, self piece.Node) (_ memo, highest, met uint64, err error) {
+// lastKnown gives a stopped node's memo, and the restores that its disks tell of.
+func lastKnown(dir, memoDir string, self piece.Node) (memo, knownRestores, error) {
 	_, last, err := readSeat(dir, self)
-	if err != nil && !errors.Is(err, errSeatDamaged) && !errors.Is(err, errVersion) { // a restore is the remedy for those
-		return memo{}, 0, 0, err
+	if errors.Is(err, errSeatDamaged) || errors.Is(err, errVersion) { // a restore is the remedy for those
+		err = nil
 	}
-	m, err := readMemo(memoDir)
-	if met = last.Era; last.RestoredAt == self && !look.MayExist(filepath.Join(dir, marksFile)) {
-		met = last.After
-	}
-	return m, max(last.Era, m.Era), max(met, m.Era), err
+	m, errMemo := readMemo(memoDir)
+	known, errKnown := readRestores(memoDir)
+	return m, known.with(last.Origin), cmp.Or(err, errMemo, errKnown)
 }
 
 // soundCopy makes the database that a restore takes, in the folder work, and checks all its records.

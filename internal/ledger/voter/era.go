@@ -3,7 +3,7 @@ package voter
 // This file makes the latest restore the one that counts.
 //
 // Of two ledgers the one with the higher era wins, and the other's members delete their copies. A clock cannot be
-// trusted to order restores, so every node remembers the highest era that it has met, and a restore goes above that.
+// trusted to order restores, so every node remembers those that it has met, and a restore goes above them all.
 // A node may have missed one. Of two restores that were made without knowledge of each other,
 // only the operator can say which is wanted.
 
@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"braid/internal/base/ctxtime"
@@ -24,39 +25,92 @@ import (
 // eraFile lies beside MemoFile, so that it outlives the node's data.
 const eraFile = "ledger-era"
 
-// readEra gives 0 for a file that is absent or damaged.
-func readEra(memoDir string) (uint64, error) {
-	text, err := look.Read(filepath.Join(memoDir, eraFile))
-	era, damage := strconv.ParseUint(string(text), 10, 28) // see MemberList.edition
-	if damage != nil {
-		era = 0
-	}
-	return era, err
+// knownRestores are those that a node has met or heard of. An era alone would not do: a node that has met only
+// its own abandoned restore has a higher one than the ledger in use, and knows nothing of that.
+type knownRestores struct {
+	// upTo is as Origin.After. As text it is a bare number, and comes first.
+	upTo uint64
+	// names are sorted, and each is an era, an @ and the restored node.
+	names []string
 }
 
-// rememberEra goes on trying in the background if the disk fails it.
-func (v *Voter) rememberEra(era uint64) {
-	if era == 0 || v.config.MemoDir == "" {
+func (o Origin) name() string { return fmt.Sprint(o.Era, "@", o.RestoredAt) }
+
+// parseRestores leaves out what is damaged.
+func parseRestores(text string) (k knownRestores) {
+	for word := range strings.FieldsSeq(text) {
+		if !strings.Contains(word, "@") {
+			k.upTo = max(k.upTo, eraOf(word))
+		} else if eraOf(word) > 0 {
+			k.names = append(k.names, word)
+		}
+	}
+	slices.Sort(k.names)
+	k.names = slices.Compact(k.names)
+	return k
+}
+
+func eraOf(name string) uint64 {
+	number, _, _ := strings.Cut(name, "@")
+	era, damage := strconv.ParseUint(number, 10, 64-indexBits)
+	if damage != nil {
+		return 0
+	}
+	return era
+}
+
+func (k knownRestores) String() string { return fmt.Sprint(k.upTo, " ", strings.Join(k.names, " ")) }
+
+// with adds a restore, and those that it has overruled.
+func (k knownRestores) with(o Origin) knownRestores {
+	return parseRestores(fmt.Sprintln(k, o.name(), o.After, o.Knew))
+}
+
+func (k knownRestores) highestEra() uint64 {
+	highest := k.upTo
+	for _, name := range k.names {
+		highest = max(highest, eraOf(name))
+	}
+	return highest
+}
+
+// overrules reports whether a restore was made with knowledge of an earlier ledger.
+func (o Origin) overrules(earlier Origin) bool {
+	return o.After >= earlier.Era || slices.Contains(strings.Fields(o.Knew), earlier.name())
+}
+
+func readRestores(memoDir string) (knownRestores, error) {
+	if memoDir == "" {
+		return knownRestores{}, nil
+	}
+	text, err := look.Read(filepath.Join(memoDir, eraFile))
+	return parseRestores(string(text)), err
+}
+
+// remember goes on trying in the background if the disk fails it.
+func (v *Voter) remember(restore Origin) {
+	if restore.Era == 0 || v.config.MemoDir == "" {
 		return
 	}
-	if err := v.raiseEra(era); err != nil {
+	if err := v.addRestore(restore); err != nil {
 		v.config.Log.Warn("ledger: cannot remember yet that the ledger was restored", "err", err)
 		v.spawn(func() {
-			for v.ctx.Err() == nil && v.raiseEra(era) != nil {
+			for v.ctx.Err() == nil && v.addRestore(restore) != nil {
 				ctxtime.Sleep(v.ctx, greetEvery)
 			}
 		})
 	}
 }
 
-// raiseEra never writes over a file that it could not read, which may have a higher era.
-func (v *Voter) raiseEra(era uint64) error {
+// addRestore never writes over a file that it could not read, which may have a higher era.
+func (v *Voter) addRestore(restore Origin) error {
 	v.raisingEra.Lock()
 	defer v.raisingEra.Unlock()
-	if known, err := readEra(v.config.MemoDir); err != nil || known >= era {
+	known, err := readRestores(v.config.MemoDir)
+	if err != nil || slices.Contains(known.names, restore.name()) {
 		return err
 	}
-	return replace(filepath.Join(v.config.MemoDir, eraFile), strconv.AppendUint(nil, era, 10))
+	return replace(filepath.Join(v.config.MemoDir, eraFile), []byte(known.with(restore).String()))
 }
 
 // GraceLeft relies on this: a node learns of a restore before it uses a member of the restored ledger.
@@ -77,6 +131,12 @@ func (v *Voter) Era() uint64 {
 	return memberList.Era
 }
 
+// FromOwnCopy is of that ledger too.
+func (v *Voter) FromOwnCopy() bool {
+	memberList, _ := v.known()
+	return memberList.OwnCopy
+}
+
 // checkRival refuses a ledger if that and this node's come from restores that did not know of each other. Either may have confirmed
 // writes, so no member gives up its copy. A ledger with several voters goes on beside one with a single voter, whose nodes stop.
 // Between equals the members of the lower era stop.
@@ -86,9 +146,9 @@ func (v *Voter) checkRival(other MemberList) error {
 	if other.Era < own.Era {
 		lower, higher = other, own
 	}
-	if other.Origin == own.Origin || higher.After >= lower.Era {
+	if other.Origin == own.Origin || higher.overrules(lower.Origin) {
 		if other.Era > own.Era {
-			v.rememberEra(other.Era)
+			v.remember(other.Origin)
 		}
 		return nil
 	}
@@ -97,7 +157,7 @@ func (v *Voter) checkRival(other MemberList) error {
 	if otherIsAlone && !ownIsAlone {
 		return errors.New(both) // and the memo stays, or this node's disk would seem old at its next start
 	}
-	v.rememberEra(other.Era)
+	v.remember(other.Origin)
 	if ownIsAlone == otherIsAlone && (other.Era < own.Era || !slices.Contains(own.nodes(), v.mesh.Self())) {
 		return nil
 	}

@@ -47,13 +47,17 @@ func parseName(name string) (Member, error) {
 
 // An Origin tells apart the ledgers that restores have made. It is zero for a cluster's first.
 type Origin struct {
-	// Era is the minute of the restore, or more if that is needed to be above After.
+	// Era is the minute of the restore, or more if that is needed to be above all that its node had met.
 	Era uint64 `cbor:",omitempty" json:"Era"`
-	// After is the highest era that the restored node knew of.
+	// After is the highest era that the restored node had met under disk format 10 or earlier, which kept no names. It counts as knowing all up to that.
 	After      uint64     `cbor:",omitempty" json:"After"`
 	RestoredAt piece.Node `cbor:",omitempty" json:"RestoredAt"`
 	// Former names the members before the restore, with spaces between. Their sites still count, though they have no seat yet.
 	Former string `cbor:",omitempty" json:"Former,omitempty"`
+	// Knew names the other restores that the restored node knew of; see knownRestores.
+	Knew string `cbor:",omitempty" json:"Knew,omitempty"`
+	// OwnCopy says that a member's database was restored, and not a backup.
+	OwnCopy bool `cbor:",omitempty" json:"OwnCopy,omitempty"`
 }
 
 // A MemberList lists the members, in order of seat, as of an index in the log.

@@ -29,7 +29,8 @@ func readMemo(memoDir string) (memo, error) {
 		return memo{}, nil
 	}
 	last, errMarks := readMarks(filepath.Join(memoDir, MemoFile))
-	era, errEra := readEra(memoDir)
+	restores, errEra := readRestores(memoDir)
+	era := restores.highestEra()
 	if err := errors.Join(errMarks, errEra); err != nil {
 		return memo{last, era}, fmt.Errorf("%w; %s", err, unreadRemedy)
 	}

@@ -92,7 +92,7 @@ func TestAFolderMustAccountForTheWholeMemo(t *testing.T) {
 		"it had met that era before it took the seat": {memo{nil, era + 1}, memo{marks{own: 0}, era + 1}, false},
 	} {
 		v := Voter{config: Config{Dir: t.TempDir(), MemoDir: t.TempDir()}}
-		if err := errors.Join(writeEarlier(v.config.Dir, c.earlier), writeMarks(filepath.Join(v.config.MemoDir, MemoFile), c.now.Marks), v.raiseEra(c.now.Era)); err != nil {
+		if err := errors.Join(writeEarlier(v.config.Dir, c.earlier), writeMarks(filepath.Join(v.config.MemoDir, MemoFile), c.now.Marks), v.addRestore(Origin{Era: c.now.Era})); err != nil {
 			t.Fatal(err)
 		}
 		if err := checkMemo(v.config, own, 0, era); errors.Is(err, errOld) != c.old || !c.old && err != nil {
@@ -150,7 +150,7 @@ func TestARestoreIsRefusedWhileAFileThatItNeedsCannotBeRead(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	c := startAlone(t)
-	c.voters["a/0"].rememberEra(1)
+	c.voters["a/0"].remember(Origin{Era: 1})
 	c.kill("a/0")
 	for _, file := range []string{"../" + eraFile, "../" + MemoFile, seatFile, digestFile} {
 		mend := c.failReads(filepath.Join(c.data("a/0"), file))

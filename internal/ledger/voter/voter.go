@@ -98,7 +98,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
 	m.AddSitesOf(memberList.nodesEver())
-	v.rememberEra(memberList.Era)
+	v.remember(memberList.Origin)
 	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
 	if seat != 0 {
 		v.sit(seat, false)

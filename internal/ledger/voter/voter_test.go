@@ -122,10 +122,13 @@ func TestADeadVoterIsReplacedFromItsSite(t *testing.T) {
 	if !slices.ContainsFunc(standings, func(s Standing) bool { return s.Node == "a/1" }) {
 		t.Fatalf("members are %v", standings)
 	}
+	// The node may get a new seat at once, and so a new folder.
+	ofOldFolder := filepath.Join(filepath.Dir(databaseIn(c.data("a/0"))), "beside-the-old-database")
+	c.check(os.WriteFile(ofOldFolder, nil, 0o600))
 	c.start("a/0")
 	c.until("the old voter deletes its copy", func() bool {
-		_, err := os.Stat(c.data("a/0"))
-		return err != nil
+		_, err := os.Stat(ofOldFolder)
+		return errors.Is(err, os.ErrNotExist)
 	})
 	c.kill("b/0")
 	c.read("a/0", "meanwhile")
