@@ -165,5 +165,8 @@ func (m *Mesh) Close() error {
 // Self is this node.
 func (m *Mesh) Self() piece.Node { return m.config.Self.Node }
 
+// IsPrivate reports whether a node must reach other sites only through its site's gateways.
+func IsPrivate(m *Mesh) bool { return m.config.Self.WideAddr == "" }
+
 // Identity is this node's certificate.
 func (m *Mesh) Identity() *pki.Identity { return m.config.Identity }

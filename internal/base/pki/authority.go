@@ -30,6 +30,9 @@ const (
 	backdating        = 24 * time.Hour
 	nodeLifetime      = 365 * 24 * time.Hour
 	authorityLifetime = 30 * nodeLifetime
+	// renewalGrace is how long after its end a certificate is still renewed without an administrator. Clocks may differ
+	// by as much, and an operator who starts a signer on the day that the nodes drop out need not visit each of them.
+	renewalGrace = backdating
 )
 
 // Names appear in URLs and file names, so they are kept plain.
@@ -115,6 +118,11 @@ func (a *Authority) signFrom(node piece.Node, key crypto.PublicKey, from, now ti
 
 // RenewalTime leaves two thirds of a year for finding a signer.
 func RenewalTime(cert *x509.Certificate) time.Time { return cert.NotAfter.Add(-nodeLifetime / 3 * 2) }
+
+// Lapsed reports whether a certificate expired so long ago that its key alone no longer gets it renewed.
+func Lapsed(cert *x509.Certificate, now time.Time) bool {
+	return now.After(cert.NotAfter.Add(renewalGrace))
+}
 
 // Issue makes a key for the node and signs it.
 func (a *Authority) Issue(node piece.Node) (*Identity, error) {

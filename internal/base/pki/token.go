@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -15,7 +16,18 @@ import (
 	"braid/internal/base/piece"
 )
 
-const tokenPrefix = "braid-join-1"
+const (
+	tokenPrefix = "braid-join-1"
+	// ConsentFile, in a node's identity folder, has the token with which an administrator lets a lapsed certificate be renewed.
+	ConsentFile = "join-token"
+	// ConsentRemedy tells an operator so.
+	ConsentRemedy = "save what `braid invite` prints as the file " + ConsentFile + " beside each such node's " + certificateFile
+)
+
+var tokenPattern = regexp.MustCompile(tokenPrefix + `[\w.-]*`)
+
+// FindToken picks the token out of a text such as a join line. It gives nothing if there is none.
+func FindToken(text string) string { return tokenPattern.FindString(text) }
 
 // ErrToken is in the error for a token that admits no one.
 var ErrToken = errors.New("ask an administrator for a new one, from `braid invite`")

@@ -62,6 +62,7 @@ type Manager struct {
 	authority     *pki.Authority // nil unless this node is a signer
 	strangers     *rate.Limiter
 	intake        *intake
+	lapsed        lapsedNodes
 	fills         *semaphore.Weighted // turns to copy an inherited split inside the site
 	proofs        sync.Map            // a *proof for each Name that has been asked about
 	signers       ledger.Collection[pki.Warrant]

@@ -4,7 +4,8 @@ package membership
 //
 // A node renews it over the mesh, months before its end. One that was off for too long, or found no signer in time, is
 // refused by the mesh. It then shows its old certificate at any node's public port, as a machine that joins shows a token.
-// Any client can see a node's certificate, so the node also proves that it has the key.
+// Any client can see a node's certificate, so the node also proves that it has the key. A day after the end that is no
+// longer enough, since the key may be on a disk that was thrown away: see consent.go.
 
 import (
 	"cmp"
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,6 +42,13 @@ const (
 
 // asksRevival is what a node signs to have an expired certificate renewed.
 func asksRevival(der []byte) pki.Statement { return pki.State("revive", string(der)) }
+
+// A revival asks for an expired certificate to be renewed.
+type revival struct {
+	Plea pki.Signature
+	// Token is a join token, or empty.
+	Token string
+}
 
 func (d *Manager) keepRenewed(ctx context.Context) {
 	identity := d.Mesh.Identity()
@@ -71,9 +80,12 @@ func (d *Manager) renew(ctx context.Context, old *x509.Certificate) error {
 	var err error
 	switch {
 	case d.authority != nil:
-		der, err = d.signRevival(ctx, &old.Raw)
+		der, err = extend(d, old.Raw, func(*x509.Certificate) error { return nil }) // it could make itself a token
 	case pki.Expired(old):
-		der, err = d.askPeersToRevive(ctx, d.Mesh.Identity().Sign(asksRevival(old.Raw)))
+		token, unread := readConsent(d.Dir)
+		if der, err = d.askPeersToRevive(ctx, revival{d.Mesh.Identity().Sign(asksRevival(old.Raw)), token}); err != nil {
+			return errors.Join(err, unread)
+		}
 	default:
 		der, err = askSigner[[]byte, []byte](ctx, d, renewMethod, &old.Raw)
 	}
@@ -88,7 +100,11 @@ func (d *Manager) renew(ctx context.Context, old *x509.Certificate) error {
 		return err
 	}
 	slog.Info("renewed this node's certificate", "expires", cert.NotAfter)
-	return d.Mesh.Identity().Save(d.Dir)
+	if err := d.Mesh.Identity().Save(d.Dir); err != nil {
+		return err
+	}
+	deleteConsent(d.Dir)
+	return nil
 }
 
 // signRenewal extends the caller's own certificate, and no other.
@@ -96,12 +112,24 @@ func (d *Manager) signRenewal(ctx context.Context, der *[]byte) (*[]byte, error)
 	if old, err := x509.ParseCertificate(*der); err != nil || pki.NodeOf(old) != mesh.Caller(ctx) {
 		return nil, refuse("%s may renew only its own certificate", mesh.Caller(ctx))
 	}
-	return d.signRevival(ctx, der)
+	return d.signRevival(ctx, &revival{Plea: pki.Signature{Certificate: *der}}) // a connection can outlive its certificate
 }
 
-// signRevival extends a certificate of this cluster, even one that has expired, unless its node has been removed.
-func (d *Manager) signRevival(_ context.Context, der *[]byte) (*[]byte, error) {
-	old, err := d.checkRenewable(*der)
+// signRevival extends another node's certificate. The signer checks the token itself, so no node can vouch for a lapsed one.
+func (d *Manager) signRevival(_ context.Context, asked *revival) (*[]byte, error) {
+	return extend(d, asked.Plea.Certificate, func(old *x509.Certificate) error {
+		err := checkConsent(d.authority, old, asked.Token, time.Now())
+		d.lapsed.note(pki.NodeOf(old), err)
+		return err
+	})
+}
+
+// extend renews a certificate of this cluster that passes the check, unless its node has been removed.
+func extend(d *Manager, der []byte, check func(*x509.Certificate) error) (*[]byte, error) {
+	old, err := d.checkRenewable(der)
+	if err == nil {
+		err = check(old)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -127,8 +155,13 @@ func (d *Manager) checkRenewable(der []byte) (*x509.Certificate, error) {
 	return old, nil
 }
 
-// askPeersToRevive asks all peers, in random order. Only those whose own certificates are valid can answer, and at first those are the signers.
-func (d *Manager) askPeersToRevive(ctx context.Context, plea pki.Signature) (*[]byte, error) {
+// dialablePeers leaves out the other sites' nodes if this one is private.
+func dialablePeers(m *mesh.Mesh) []mesh.Member {
+	return slices.DeleteFunc(m.Peers(), func(peer mesh.Member) bool { return mesh.IsPrivate(m) && peer.Node.Site() != m.Self().Site() })
+}
+
+// askPeersToRevive asks all peers that it may dial, in random order. Only those whose own certificates are valid can answer, and at first those are the signers.
+func (d *Manager) askPeersToRevive(ctx context.Context, asked revival) (*[]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: pki.UserTLS(d.Mesh.Identity().Authority())}
@@ -136,15 +169,15 @@ func (d *Manager) askPeersToRevive(ctx context.Context, plea pki.Signature) (*[]
 		*connect.Response[[]byte]
 		err error
 	}
-	peers := d.Mesh.Peers()
+	peers := dialablePeers(d.Mesh)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	answers, turns := make(chan answer, len(peers)), make(chan struct{}, revivers)
 	for _, peer := range peers {
-		client := connect.NewClient[pki.Signature, []byte](&http.Client{Transport: transport}, "https://"+cmp.Or(peer.Addr, peer.WideAddr)+revivePath,
+		client := connect.NewClient[revival, []byte](&http.Client{Transport: transport}, "https://"+cmp.Or(peer.Addr, peer.WideAddr)+revivePath,
 			connect.WithCodec(mesh.Codec{}), connect.WithReadMaxBytes(maxApplication))
 		go func() {
 			turns <- struct{}{}
-			response, err := client.CallUnary(ctx, connect.NewRequest(&plea))
+			response, err := client.CallUnary(ctx, connect.NewRequest(&asked))
 			<-turns
 			answers <- answer{response, err}
 		}()
@@ -162,21 +195,21 @@ func (d *Manager) askPeersToRevive(ctx context.Context, plea pki.Signature) (*[]
 
 // reviveHandler passes a certificate on to a signer.
 func (d *Manager) reviveHandler() http.Handler {
-	return connect.NewUnaryHandler(revivePath, func(ctx context.Context, request *connect.Request[pki.Signature]) (*connect.Response[[]byte], error) {
+	return connect.NewUnaryHandler(revivePath, func(ctx context.Context, request *connect.Request[revival]) (*connect.Response[[]byte], error) {
 		ctx, cancel := context.WithTimeout(ctx, joinLimit)
 		defer cancel()
 		if d.strangers.Wait(ctx) != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("too many are asking; try again"))
 		}
-		plea := request.Msg
+		plea := request.Msg.Plea
 		old, err := x509.ParseCertificate(plea.Certificate)
-		if err != nil || !d.Mesh.Identity().Signed(asksRevival(old.Raw), pki.NodeOf(old).Site(), *plea) {
+		if err != nil || !d.Mesh.Identity().Signed(asksRevival(old.Raw), pki.NodeOf(old).Site(), plea) {
 			return nil, connect.NewError(connect.CodeUnauthenticated, errors.New("only a node of this cluster may ask, with its own key"))
 		}
 		if _, err := d.checkRenewable(old.Raw); err != nil {
 			return nil, err
 		}
-		der, err := askSigner[[]byte, []byte](ctx, d, reviveMethod, &old.Raw)
+		der, err := askSigner[revival, []byte](ctx, d, reviveMethod, request.Msg)
 		if refusal := asRefusal(err); refusal != nil {
 			return nil, refusal
 		} else if err != nil { // the caller may be anyone, so the names in the error go to the log

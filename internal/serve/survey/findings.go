@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/pki"
 	"braid/internal/storage/keep"
 )
 
@@ -272,6 +273,10 @@ func (p Picture) checkCertificates(tell tell) string {
 	if len(p.LostSigners) > 0 {
 		tell(Failure, "copy authority.key from that machine, or from your own copy, to a node that stays, and restart that; if the key is lost or stolen, create a new cluster",
 			"every signer has been removed (%s), so no node can join or renew its certificate, and no user can be added", few(p.LostSigners))
+	}
+	if len(p.Lapsed) > 0 {
+		tell(Failure, "if the machines are still yours, "+pki.ConsentRemedy+"; if not, run `braid remove NODE --force`",
+			"nodes whose certificates have expired ask to come back: %s", few(p.Lapsed))
 	}
 	for _, s := range p.lit() {
 		if c := s.Checkup; c.Expiring != "" && c.Expires.Sub(p.Now) < expiryWarning {

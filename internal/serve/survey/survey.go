@@ -50,6 +50,8 @@ type Config struct {
 	Seats  func(context.Context) []voter.Standing
 	// LostSigners lists the nodes with the authority's key if all of them have been removed. It may be nil.
 	LostSigners func(context.Context) []piece.Node
+	// Lapsed lists the nodes whose expired certificates this one refuses to renew. It may be nil.
+	Lapsed func() []piece.Node
 	// Stock counts each owner's files at the site, if this node leads.
 	Stock func() (files map[piece.Owner]int, version uint64)
 	// NoPrograms says why this node cannot run the programs that its configuration allows.
@@ -106,8 +108,8 @@ type Picture struct {
 	Successes Successes `json:"-"`
 	// Undeclared is set only by Examine, since it takes a look at every table.
 	Undeclared Undeclared `json:"-"`
-	// LostSigners is set only by Examine too.
-	LostSigners []piece.Node `json:"-"`
+	// LostSigners and Lapsed are set only by Examine too.
+	LostSigners, Lapsed []piece.Node `json:"-"`
 }
 
 // Thin is the outputs that are at one live site or none, and should be at two.
@@ -196,6 +198,9 @@ func (s *Surveyor) Look(ctx context.Context) Picture {
 func (s *Surveyor) Examine(ctx context.Context) Picture {
 	p, past := s.picture(ctx, ages{})
 	p.Undeclared = findUndeclared(ctx, s.Ledger)
+	if s.Lapsed != nil {
+		p.Lapsed = s.Lapsed()
+	}
 	if s.LostSigners != nil && p.Unread == "" {
 		p.LostSigners = s.LostSigners(ctx)
 	}
