@@ -12,6 +12,8 @@ from dbt.adapters.events.logging import AdapterLogger
 from dbt.adapters.sql import SQLConnectionManager
 from dbt_common.exceptions import DbtDatabaseError
 
+from dbt.adapters.braid.silence import KEEPALIVE, SILENCE_S, watched
+
 logger = AdapterLogger("braid")
 
 # These make at least five minutes, in which a node can restart.
@@ -73,10 +75,11 @@ class BraidConnectionManager(SQLConnectionManager):
                 with self.exception_handler(sql):
                     if attempt or connection.handle.closed:
                         reconnect(connection, settings)
-                    connection.handle.cursor().execute("set braid.resend_id = %s", [resend_id])
-                    result = super().add_query(f"{self.signature()} {sql}", *args, **kwargs)
-                    # They are read now, since the node may be gone when the next statement needs them.
-                    connection.handle.settings = settings_of(connection.handle)
+                    with watched(connection.handle.fileno()):
+                        connection.handle.cursor().execute("set braid.resend_id = %s", [resend_id])
+                        result = super().add_query(f"{self.signature()} {sql}", *args, **kwargs)
+                        # They are read now, since the node may be gone when the next statement needs them.
+                        connection.handle.settings = settings_of(connection.handle)
                 return result
             except DbtDatabaseError as error:
                 if not connection.handle.closed and getattr(error.__cause__, "pgcode", None) != UNAVAILABLE:
@@ -140,6 +143,7 @@ def connect(c):
     handle = psycopg2.connect(
         dbname=c.database, user="dbt", host=c.host, port=c.port, password=c.password, sslmode=c.sslmode, sslrootcert=c.sslrootcert,
         options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}", connection_factory=Session,
+        connect_timeout=os.environ.get("PGCONNECT_TIMEOUT", SILENCE_S), **KEEPALIVE,
     )
     handle.autocommit = True
     handle.notices = Warnings()
@@ -150,7 +154,7 @@ def reconnect(connection, settings):
     """Gives a connection a new session with the old one's settings, which a hook may have changed."""
     connection.handle.close()
     handle = connect(connection.credentials)
-    with handle.cursor() as cursor:
+    with watched(handle.fileno()), handle.cursor() as cursor:
         for name, value in settings - settings_of(handle):
             cursor.execute(f"set {name} = %s", [value])
     connection.handle, handle.settings = handle, settings
