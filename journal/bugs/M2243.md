@@ -1,7 +1,7 @@
 # M2243: A loaded table with a dot in its name cannot be given a residency rule
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,6 +20,15 @@ docs/residency.md lets an administrator restrict any loaded or attached table (p
 
 `residencies.parseRule` in serve/service/restrict.go takes every name with a dot for a schema's table. The code for grants knows that a loaded table's name may have a dot.
 
-## The proposed fix
+## The fix
 
-Accept such a name if a loaded or attached table has it. Since a rule should come before the first load, also accept it if no schema has the part before the dot.
+`checkTakesRule` accepts such a name if a loaded or attached table has it. Since a rule should come before the first load, it also does if no schema has the part before the dot.
+For `public.people` it says to write `people`.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`check/bugs/M2243_table_with_a_dot_takes_no_residency_rule.py`, which has gained a rule before the first load, and the two refusals.

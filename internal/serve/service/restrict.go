@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
@@ -88,10 +88,32 @@ func (r residencies) parseRule(ctx context.Context, table string, asked *api.Res
 	if rule.Columns = asked.Columns; slices.Contains(rule.Columns, "") || len(strings.Join(rule.Columns, ",")) > maxRule {
 		return rule, invalid("a column's name is empty, or the names have over %d bytes", maxRule)
 	}
-	if d, err := definedInPublic(ctx, r.s.Ledger, table); d.Exists() || strings.Contains(table, ".") || err != nil {
-		return rule, cmp.Or(err, invalid("%s is no loaded or attached table; declare the tables that it is computed from, and it inherits their rules", table))
+	if err := checkTakesRule(ctx, r.s.Ledger, table); err != nil {
+		return rule, err
 	}
 	return rule, r.s.checkTableName(ctx, table)
+}
+
+// checkTakesRule refuses a name that means something made in SQL, on which a rule would guard nothing. A loaded table's name
+// may have a dot, and its rule should come before its first load. So a dot counts only if a schema has the part before it.
+func checkTakesRule(ctx context.Context, l *ledger.Ledger, table string) error {
+	if loaded, err := l.HasTable(ctx, table); loaded || err != nil {
+		return err
+	}
+	schema, name, dotted := strings.Cut(table, ".")
+	inSchema := ddl.KeyOf(ddl.Table, schema, name)
+	found, err := l.Definitions().Find(ctx, ddl.KeyOf(ddl.Table, ddl.Public, table), ddl.KeyOf(ddl.Schema, schema, ""))
+	switch {
+	case err != nil:
+		return err
+	case found[0].Exists():
+		return invalid("%s is no loaded or attached table; declare the tables that it is computed from, and it inherits their rules", table)
+	case dotted && inSchema.Schema == ddl.Public:
+		return invalid("%s is no loaded or attached table; leave out the schema, and write %s", table, name)
+	case dotted && found[1].Exists():
+		return invalid("%s is no loaded or attached table, and %s is a schema; a table there inherits the rules of those that it is computed from, so declare those", table, schema)
+	}
+	return nil
 }
 
 func enforcementNotes(e ledger.Enforcement) (notes []string) {
