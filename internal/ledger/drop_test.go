@@ -88,7 +88,7 @@ func TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads(t *testing.T) {
 		split := piece.Split{File: piece.File{Hash: hash(fmt.Sprint(i)), Size: 1}, Rows: 1, Partition: fmt.Sprint("day=1/hour=", i)}
 		var columns []piece.Column
 		for c := range 1500 {
-			columns = append(columns, piece.Column{Name: fmt.Sprint("c", c), Type: "VARCHAR"})
+			columns = append(columns, piece.Column{Name: fmt.Sprint("c", c), Type: "BLOB"}) // the bounds of text would be cut short
 			split.Stats = append(split.Stats, piece.Stats{Column: columns[c].Name, Min: "A" + rand.Text() + rand.Text(), Max: "B" + rand.Text() + rand.Text()})
 		}
 		last = ok(f.CommitLoad(f.ctx, ok(f.offer("a", plainly, at(uint64(i+1), split.Partition, split.Partition))), columns, []piece.Split{split}))

@@ -421,7 +421,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 	}
 	draft := draftSources(open.ID, sources)
 	load = Load{
-		ID: open.ID, Site: open.Site, Partitions: partitions, Stats: listed.summary.Stats, Values: listed.summary.Values,
+		ID: open.ID, Site: open.Site, Partitions: partitions, Stats: publicStats(listed.columns, listed.summary), Values: listed.summary.Values,
 		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)),
 	}
 	load.RowMarks, load.Contents = rowMarksOf(sources), contentsOf(sources, load.Marks)

@@ -28,7 +28,7 @@ func (f fixture) stores(text string) bool {
 	return strings.Contains(fmt.Sprintf("%s", ok(f.kv.member.Get(f.ctx, "", clientv3.WithPrefix())).Kvs), text)
 }
 
-// loadPeople loads a row of table t whose email is "secret".
+// loadPeople loads a row of table t whose email is "secret". As text, its bounds would be cut short even without a rule.
 func (f fixture) loadPeople(name, partition, typeOfN string) (ledger.Load, error) {
 	begun, err := f.begin("t", "a", file{name, partition})
 	if err != nil {
@@ -37,7 +37,7 @@ func (f fixture) loadPeople(name, partition, typeOfN string) (ledger.Load, error
 	split := piece.Split{File: piece.File{Hash: hash(name), Size: 100}, Rows: 1, Partition: partition, Stats: []piece.Stats{
 		{Column: "n", Min: "1", Max: "1"}, {Column: "EMail", Min: "secret", Max: "secret", Distinct: 1, Sketch: piece.NewSketch([]byte{1})},
 	}}
-	return f.CommitLoad(f.ctx, begun, []piece.Column{{Name: "n", Type: typeOfN}, {Name: "EMail", Type: "VARCHAR"}}, []piece.Split{split})
+	return f.CommitLoad(f.ctx, begun, []piece.Column{{Name: "n", Type: typeOfN}, {Name: "EMail", Type: "BLOB"}}, []piece.Split{split})
 }
 
 func TestARuleOnlyGainsColumnsAndOutlivesItsTable(t *testing.T) {

@@ -325,7 +325,7 @@ func withoutTheRule(w world) {
 	finds("(Parquet)", func() { w.Wait(w.Submit("e", "SELECT email FROM emigrants")) })
 	w.load("a", "customers", customers(true, 70000, 70010))
 	finds("ledger", func() {})
-	finds(".log", func() { w.Wait(w.Submit("e", "SELECT email::INT FROM customers WHERE id < 60000")) })
+	finds(".log", func() { w.Wait(w.Submit("e", "SELECT error(email) FROM customers WHERE id < 60000")) })
 	if !hasMark([]byte(w.Do("e", "sql", "FROM stg WHERE id = 5"))) {
 		w.t.Error("a reply has no mark")
 	}

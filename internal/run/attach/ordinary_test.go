@@ -47,7 +47,7 @@ func TestTheFilesThatLogOwnersHaveAreReadAndMayDrift(t *testing.T) {
 	check(map[string]string{"concat_ws(' ', count(*), count(dock), max(n), min(city), typeof(max(build))) AS v": "5 3 9007199254740993 Köln DATE"})
 
 	w.write("t/dock=2/app.log", `[{"n":40,"build":"beta"}]`)
-	w.refused("c", `"beta" in column "build" does not fit DATE`, "sql", "FROM stored")
+	w.refused("c", `"bet..." in column "build" does not fit DATE`, "sql", "FROM stored")
 	w.write("t/dock=2/app.log", `[{"n":40,"http":{"ms":0.5},"build":"2027-01-06","note":"late"}]`)
 	w.write("t/dock=2/000001_0", parquet("SELECT 50 AS n, DATE '2027-02-01' AS due"))
 	check(map[string]string{

@@ -22,7 +22,11 @@ var duckDBKinds = []string{"Conversion", "Invalid Input", "Out of Range", "Out o
 func reportable(err error, stage *piece.Stage, node piece.Node) string {
 	sawRows := kernel.ClassOf(err) != kernel.Other || errors.Is(err, lake.ErrDamaged) || errors.As(err, new(*plan.Refusal))
 	if stage == nil || !stage.Reads.Restricts() || !sawRows {
-		return withUsersColumn(err.Error(), stage)
+		short := withShortValues(err.Error(), stage)
+		if short == err.Error() {
+			return withUsersColumn(short, stage)
+		}
+		return fmt.Sprintf("%s (the whole value is in the log of node %s; a query with TRY(...) IS NULL finds such rows)", withUsersColumn(short, stage), node)
 	}
 	what := "a task failed"
 	if kind, _, _ := strings.Cut(err.Error(), " Error: "); slices.Contains(duckDBKinds, kind) {
