@@ -8,14 +8,12 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"gopkg.in/ini.v1"
 )
 
 // identityLimit ends a request for credentials well before stallLimit would, so that the error names that request.
@@ -126,7 +124,8 @@ func OpenAsUser(location string) (*Bucket, error) {
 		}
 		// Not the profile's region, which need not be the bucket's. Without one, the library asks the store.
 		s.Region = cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
-		s.userKeys = credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)})
+		s.userKeys = credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS),
+			&credentials.FileAWSCredentials{Filename: awsFile("AWS_SHARED_CREDENTIALS_FILE", "credentials"), Profile: awsProfile()}})
 	}
 	if ambient, _ := strconv.ParseBool(os.Getenv("BRAID_AMBIENT_CREDENTIALS")); ambient {
 		return Store{Prefix: location, Endpoint: s.Endpoint, Region: s.Region, Ambient: true}.Open()
@@ -136,28 +135,4 @@ func OpenAsUser(location string) (*Bucket, error) {
 		err = fmt.Errorf("there are no credentials for %s; set %s, or BRAID_AMBIENT_CREDENTIALS=true for your login or this machine's identity", location, lacking)
 	}
 	return bucket, err
-}
-
-// userS3Endpoint reads ~/.aws/config too, or the requests of a user who names a private store there would go to Amazon.
-func userS3Endpoint() (string, error) {
-	if given := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")); given != "" {
-		return given, nil
-	}
-	home, _ := os.UserHomeDir()
-	path := cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(home, ".aws", "config"))
-	config, err := ini.LoadSources(ini.LoadOptions{Loose: true, AllowNestedValues: true}, path)
-	if err != nil { // its text may quote a line with a secret
-		return "", fmt.Errorf("%s cannot be read as AWS's configuration; correct it, or set $AWS_CONFIG_FILE", path)
-	}
-	profile := config.Section("default")
-	if name := os.Getenv("AWS_PROFILE"); name != "" && name != "default" {
-		profile = config.Section("profile " + name)
-	}
-	var forS3 string
-	for _, line := range config.Section("services " + profile.Key("services").String()).Key("s3").NestedValues() {
-		if key, value, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "endpoint_url" {
-			forS3 = strings.TrimSpace(value)
-		}
-	}
-	return cmp.Or(forS3, profile.Key("endpoint_url").String(), "https://s3.amazonaws.com"), nil
 }
