@@ -46,8 +46,9 @@ The ledger confirms that the output is still kept, which takes most of its
 voters. While they are out of reach, --unconfirmed fetches the output all the
 same: whole and right, but perhaps dropped or replaced since.
 
-In a store (s3://, gs:// or abfss://), a prefix is whole once it has the object
-_SUCCESS. The store and your keys are taken from the variables of each cloud's
+In a store (s3://, gs:// or abfss://), each object appears whole, and a prefix
+is whole once it has the object _SUCCESS. If the command is killed before that,
+repeat it. The store and your keys are taken from the variables of each cloud's
 own tools, such as $AWS_ENDPOINT_URL, $AWS_ACCESS_KEY_ID and $AWS_PROFILE,
 $GOOGLE_APPLICATION_CREDENTIALS, or $AZURE_STORAGE_KEY. See docs/stores.md.
 

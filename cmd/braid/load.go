@@ -32,6 +32,9 @@ file that may be one that the table has (moved, copied, corrected, grown, or rea
 with other options) is refused, until --skip-loaded, --append or --replace says
 what it is. Equal files within one load all count.
 
+If no third node is up with free space, a load makes two copies, and the site
+adds the third later.
+
 If a load is interrupted, run the same command again, on the same machine: it
 converts only what was not stored yet. Files in a folder that the site's nodes
 share, and that the operator has allowed, are converted by those nodes.

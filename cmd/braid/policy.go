@@ -61,7 +61,7 @@ func policyVerb() *cobra.Command {
 		Short: "Show or change how long things are kept, and how much a job may use",
 		Long: `Show how long the cluster keeps things and how much a job may use or, as an
 administrator, change that. A change applies to what is there already, and to
-jobs that are running. Tables never expire.
+jobs that are running. None of this expires a table; only "braid retain" does.
 
 A job may ask for lower limits than those that are set here, but not for higher
 ones. The value "default" takes a limit or a cap out of the policy again.`,

@@ -16,7 +16,8 @@ func sealVerb() *cobra.Command {
 		Long: `Say that this site has loaded all of a partition, so that jobs which wait for it
 can start. This is also how a site says that it has nothing today. Afterwards the
 site can load no more into it. While a load of it is under way there, the seal
-waits, for as long as --patience.
+waits, for as long as --patience. Attached files belong to their writer, whom a
+seal cannot stop, and jobs go on reading them as they are.
 
 A table that is partitioned by date needs no declaration. Give the date alone,
 without columns such as region. Sealing a day seals all of its hours.
