@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -155,6 +156,11 @@ func (d *Manager) checkRenewable(der []byte) (*x509.Certificate, error) {
 	return old, nil
 }
 
+// saysRemoved recognises checkRenewable's refusal of a removed node, once it has crossed the wire.
+func saysRemoved(err error) bool {
+	return asRefusal(err) != nil && strings.HasSuffix(err.Error(), mesh.ErrRemoved.Error())
+}
+
 // dialablePeers leaves out the other sites' nodes if this one is private.
 func dialablePeers(m *mesh.Mesh) []mesh.Member {
 	return slices.DeleteFunc(m.Peers(), func(peer mesh.Member) bool { return mesh.IsPrivate(m) && peer.Node.Site() != m.Self().Site() })
@@ -187,6 +193,10 @@ func (d *Manager) askPeersToRevive(ctx context.Context, asked revival) (*[]byte,
 		a := <-answers
 		if a.err == nil {
 			return a.Msg, nil
+		}
+		if saysRemoved(a.err) { // the mesh, which tells other removed nodes so, lets no expired certificate in
+			d.Mesh.Enact(mesh.StatusChange{Name: string(d.Mesh.Self()), Standing: mesh.Removed})
+			return nil, a.err
 		}
 		refusal, last = cmp.Or(refusal, asRefusal(a.err)), a.err
 	}
