@@ -189,6 +189,9 @@ const (
 // Tests reports whether the join only asks if a left row has a partner.
 func (k Kind) Tests() bool { return k == Semi || k == Anti || k == Mark }
 
+// BreaksTies reports whether the join picks any one of several equal partners.
+func (k Kind) BreaksTies() bool { return k == AsOf || k == AsOfLeft }
+
 // DropsLeft reports whether left rows without a partner are left out.
 func (k Kind) DropsLeft() bool { return k == Inner || k == Semi || k == AsOf }
 

@@ -4,12 +4,18 @@ import (
 	"slices"
 
 	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
 )
 
-// markLoose finds the sums of floats that decide nothing: see piece.Column.
+// rounding has the aggregates that the order of their rows changes by rounding alone.
+var rounding = syntax.Set(`sum fsum kahan_sum sumkahan avg favg mean product corr covar_pop covar_samp entropy kurtosis kurtosis_pop
+	regr_avgx regr_avgy regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy sem skewness
+	stddev stddev_pop stddev_samp var_pop var_samp variance`)
+
+// markLoose finds the floats that differ between runs only by rounding, and that decide nothing: see piece.Column.
 func markLoose(q *rel.Query) {
 	sources := map[*rel.Column][]*rel.Column{}
-	sums := map[*rel.Column]bool{}
+	sums, choosing := map[*rel.Column]bool{}, choices{}
 	var deciding []*rel.Column
 	q.Walk(func(n *rel.Node) {
 		deciding = append(deciding, n.Controls()...)
@@ -20,14 +26,26 @@ func markLoose(q *rel.Query) {
 			for _, from := range n.From {
 				sources[c] = append(sources[c], from[j])
 			}
-			made := n.Op == rel.Opaque || (n.Op == rel.Group || n.Op == rel.Window) && !slices.Contains(n.Inputs[0].Out, c)
-			sums[c] = sums[c] || made && rel.HoldsFloat(c.Type) && !isExtreme(n, c)
+		}
+		for _, c := range callsOf(n) {
+			deciding = append(deciding, c.deciding...)
+			sums[c.out] = rounding[c.function] && rel.HoldsFloat(c.out.Type)
 		}
 	})
-	tight := lineage(sources, deciding...)
+	// What is computed at or above a choice may differ by any amount, even if a sum goes into it too.
+	var chosen []*rel.Column
 	q.Walk(func(n *rel.Node) {
+		if choosing.atOrBelow(n) {
+			chosen = append(chosen, n.Out...)
+		}
+	})
+	tight := lineage(sources, slices.Concat(deciding, chosen)...)
+	q.Walk(func(n *rel.Node) {
+		isRounded := func(c *rel.Column) bool {
+			return slices.ContainsFunc(rel.Without(lineage(sources, c), tight), func(s *rel.Column) bool { return sums[s] })
+		}
 		for _, c := range n.Out {
-			c.Loose = slices.ContainsFunc(rel.Without(lineage(sources, c), tight), func(s *rel.Column) bool { return sums[s] })
+			c.Loose = rel.HoldsFloat(c.Type) && isRounded(c)
 		}
 		if n.Op != rel.Group {
 			return
@@ -40,13 +58,48 @@ func markLoose(q *rel.Query) {
 	})
 }
 
-// isExtreme reports whether a node makes the column by min or max, which no order of the rows can change.
-func isExtreme(n *rel.Node, c *rel.Column) bool {
-	is := func(function string) bool { return function == "min" || function == "max" }
-	if n.Op == rel.Group {
-		return slices.ContainsFunc(n.Aggregates, func(a *rel.Aggregate) bool { return a.Out == c && is(a.Function) })
+// A call is one of an aggregate or a window function.
+type call struct {
+	out      *rel.Column
+	function string
+	// deciding are the columns that select its rows.
+	deciding []*rel.Column
+	// ordered says that the order of tied rows may change its value.
+	ordered bool
+}
+
+func callsOf(n *rel.Node) (calls []call) {
+	switch n.Op {
+	case rel.Group:
+		for _, a := range n.Aggregates {
+			c := call{out: a.Out, function: a.Function, ordered: rel.Orderly[a.Function]}
+			if a.Filter != nil {
+				c.deciding = rel.Uses(a.Filter)
+			}
+			if a.Distinct {
+				c.deciding = append(c.deciding, rel.Uses(a.Args...)...)
+			}
+			calls = append(calls, c)
+		}
+	case rel.Window:
+		for _, out := range n.Computed() {
+			function, over, frame := out.Def.Op, out.Def.Args[1], out.Def.Args[2]
+			calls = append(calls, call{out, function, rel.Uses(over), !rel.Aggregators[function] || rel.Orderly[function] || frame.String() != ""})
+		}
 	}
-	return n.Op == rel.Window && is(c.Def.Op)
+	return calls
+}
+
+// choices remembers which nodes' rows depend on a sample, or on how ties are broken.
+type choices map[*rel.Node]bool
+
+func (known choices) atOrBelow(n *rel.Node) bool {
+	if _, seen := known[n]; !seen {
+		known[n] = n.Op == rel.Opaque && !n.RowByRow || n.Cuts() || n.Op == rel.Join && n.Kind.BreaksTies() ||
+			slices.ContainsFunc(callsOf(n), func(c call) bool { return c.ordered }) ||
+			n.Op == rel.Reuse && known.atOrBelow(n.Shared.Node) || slices.ContainsFunc(n.Inputs, known.atOrBelow)
+	}
+	return known[n]
 }
 
 // lineage lists the columns, and all that they are computed from.

@@ -68,7 +68,7 @@ type bound struct {
 func boundsOf(filter *rel.Node) (bounds []bound) {
 	for _, cond := range filter.Conds {
 		c, op, constant := cond.Comparison()
-		if c == nil || constant.Op != rel.Literal {
+		if c == nil || constant.Op != rel.Literal || constant.IsText() { // a text is rounded to the column's type
 			continue
 		}
 		if value, err := strconv.ParseFloat(constant.Value, 64); err == nil && value > 0 && value < 1e18 {

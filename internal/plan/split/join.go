@@ -141,7 +141,7 @@ func (s *splitter) chooseJoin(j join) flow {
 	for _, small := range []int{1, 0} {
 		if j.in[small].isInline() && j.canBroadcast(small) {
 			s.applied.Add(inlineJoin)
-			return j.sized(j.beside(small, j.in[small].branches[0]))
+			return j.sized(j.beside(s, small, j.in[small].branches[0]))
 		}
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
@@ -183,7 +183,7 @@ func (s *splitter) broadcastOrShuffle(j join) (flow, bool) {
 			if f := j.in[1-i]; f.draft == nil && !f.isInline() && !s.mayBroadcast(j.in[i].columns...) {
 				j.in[1-i] = s.atHome(f).pick(f.columns) // so the join runs in reducers, which can be placed in the region
 			}
-			return j.sized(j.beside(i, copies[i].whole)), true
+			return j.sized(j.beside(s, i, copies[i].whole)), true
 		}
 	}
 	if len(j.Pairs) == 0 {
@@ -253,8 +253,15 @@ func (j join) meeting(small int) meeting {
 }
 
 // beside is that meeting for a copy that every task holds.
-func (j join) beside(small int, whole branch) flow {
-	f := j.meeting(small).inEachTask(j.in[1-small], whole)
+func (j join) beside(s *splitter, small int, whole branch) flow {
+	f := j.in[1-small]
+	// A stored flow's SQL is run again by each reader, and each could break the ties in its own way. A reducer's output is kept.
+	if j.Kind.BreaksTies() {
+		if f = f.opened(); f.draft == nil {
+			f = s.atHome(f).pick(f.columns)
+		}
+	}
+	f = j.meeting(small).inEachTask(f, whole)
 	if j.Kind == rel.Scalar {
 		return f
 	}

@@ -81,7 +81,7 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 		s.applied.Add(skewJoin)
 		f := s.stored(s.shuffle(cold))
 		if j.canBroadcast(1 - x) {
-			f.branches = slices.Concat(f.branches, warm.beside(1-x, partners.whole).branches)
+			f.branches = slices.Concat(f.branches, warm.beside(s, 1-x, partners.whole).branches)
 		} else {
 			f.branches = slices.Concat(f.branches, s.recall(warm, 1-x, partners.whole))
 		}
@@ -93,7 +93,7 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 // canRecall reports whether an input's rows can be known again by the columns
 // that the join compares.
 func (j join) canRecall(input int) bool {
-	return j.Kind != rel.AsOf && j.Kind != rel.AsOfLeft && j.treatsAlike(input)
+	return !j.Kind.BreaksTies() && j.treatsAlike(input)
 }
 
 // recall joins a copied input whose rows must come out once, or when they have
