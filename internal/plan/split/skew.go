@@ -81,7 +81,7 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 		s.applied.Add(skewJoin)
 		f := s.stored(s.shuffle(cold))
 		if j.canBroadcast(1 - x) {
-			f.branches = slices.Concat(f.branches, warm.beside(s, 1-x, partners.whole).branches)
+			f.branches = slices.Concat(f.branches, s.stored(warm.beside(s, 1-x, partners.whole)).branches)
 		} else {
 			f.branches = slices.Concat(f.branches, s.recall(warm, 1-x, partners.whole))
 		}

@@ -25,7 +25,7 @@ func withDuckLiterals(sql string) (string, error) {
 	copied := 0
 	for p := newParser(sql); !p.done(); {
 		words, literal := p.words, ""
-		for _, read := range []func(*parser) string{blobLiteral, timeLiteral, arrayLiteral} {
+		for _, read := range []func(*parser) string{blobLiteral, floatLiteral, timeLiteral, membership, arrayLiteral} {
 			p.words = words
 			if literal = read(p); literal != "" {
 				break
@@ -45,12 +45,40 @@ func withDuckLiterals(sql string) (string, error) {
 
 // blobLiteral reads '\x00ff'::bytea, as psycopg2 writes bytes. DuckDB would take it for one escaped byte and two letters.
 func blobLiteral(p *parser) string {
+	ending := ": : bytea"
+	if p.take("cast (") {
+		ending = "as bytea )"
+	}
 	text, _ := p.text()
-	if digits, isHex := strings.CutPrefix(text, `\x`); isHex && p.take(": : bytea") {
+	if digits, isHex := strings.CutPrefix(text, `\x`); isHex && p.take(ending) {
 		return "from_hex(" + sqltext.Quote(digits) + ")"
 	}
 	return ""
 }
+
+// floatLiteral reads 'NaN'::float and the infinities, as psycopg2 writes them. DuckDB's FLOAT would narrow the numbers beside them to 32 bits.
+func floatLiteral(p *parser) string {
+	if text, _ := p.text(); (text == "NaN" || text == "Infinity" || text == "-Infinity") && p.take(": : float") && !p.take("(") {
+		return sqltext.Quote(text) + "::DOUBLE"
+	}
+	return ""
+}
+
+// membership reads = ANY('{a,7}'). The strings of an IN list take the other side's type, which those of an array do not.
+func membership(p *parser) string {
+	if before := p.sql[:p.words[0].offset]; strings.TrimRight(before, "<>!=") != before || !p.take("= any (") {
+		return ""
+	}
+	text, _ := p.text()
+	list, err := value.List(text, sqltext.Quote)
+	if err != nil || !strings.HasPrefix(list, "['") || !p.take(")") {
+		return ""
+	}
+	return " IN (" + list[1:len(list)-1] + ")"
+}
+
+// losslessCast is to an array whose elements DuckDB reads as Postgres does.
+var losslessCast = regexp.MustCompile(`^(?i)::\s*(float8|double precision|timestamptz|text|varchar)\s*\[`)
 
 var arrayCast = regexp.MustCompile(`^(?i)::\s*[\w.]+( precision| varying)?(\([\d, ]*\))?\s*\[\s*\]`)
 
@@ -69,7 +97,7 @@ func arrayLiteral(p *parser) string {
 		mayChange = mayChange || value.MayChange(element) || value.NeedsType([]byte(element))
 		return literal(element)
 	})
-	if err == nil && !mayChange {
+	if err == nil && (!mayChange || losslessCast.MatchString(p.sql[p.words[0].offset:])) {
 		return opening + "(" + list + ")"
 	}
 	return ""
@@ -145,11 +173,15 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 	}
 	reads, err := s.inspect(ctx, query)
 	q := catalog.Query{SQL: query}
-	if err == nil && (reads.Source == catalog.Tables || hasFraction(query)) {
+	if err == nil && (reads.Source == catalog.Tables || mayLoseDigits(query)) {
 		defer s.listing.Release()
-		q, err = s.localQuery(ctx, query, reads)
+		mayBeOld := s.caughtUp
+		if q, err = s.localQuery(ctx, query, reads); mayBeOld && mayLoseDigits(q.SQL) { // the job will be bound on the current columns
+			s.caughtUp = false
+			q, err = s.localQuery(ctx, query, reads)
+		}
 	}
-	if err == nil && hasFraction(q.SQL) {
+	if err == nil && mayLoseDigits(q.SQL) {
 		if err = catalog.RefuseRounding(ctx, s.pool, q); isUsers(err) && strings.HasPrefix(err.Error(), "Conversion Error") {
 			return err
 		}
@@ -160,11 +192,11 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 	return err
 }
 
-// hasFraction reports whether a query has a string with a fraction in it, other than a float's.
-func hasFraction(query string) bool {
+// mayLoseDigits reports whether a query has a string with bytes in hexadecimal, or with a fraction other than a float's.
+func mayLoseDigits(query string) bool {
 	for p := newParser(query); !p.done(); {
 		text := unquoted(p.words[0].text)
-		if p.words = p.words[1:]; value.NeedsPlaces(text, 0) && !p.take(": : double", ": : float") {
+		if p.words = p.words[1:]; value.IsGarbledAsBlob(text) || value.NeedsPlaces(text, 0) && !p.take(": : double", ": : float") {
 			return true
 		}
 	}

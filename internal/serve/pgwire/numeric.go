@@ -37,6 +37,9 @@ func withNumericWidths(sql string) (string, error) {
 			read.add(w.text)
 			continue
 		}
+		if w.text == "float" && next == ")" && read.wantsDouble() {
+			types, forms = append(types, w), append(forms, "DOUBLE")
+		}
 		if isName(w.text) && numericName.MatchString(w.text) && next != "(" {
 			use := read.useOfCast(words[i+1:])
 			scale, known := read.foldOperand()

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"strconv"
+	"strings"
 
 	"braid/internal/plan/syntax"
 )
@@ -38,7 +39,10 @@ func (p *phrase) useOfCast(after []word) castUse {
 		start, after = start-2, after[1:]
 	}
 	if p.at(start-2) == "round" && p.at(start-1) == "(" && (next(0) == ")" || next(0) == ",") {
-		n, _ := strconv.Atoi(next(1)) // there may be none
+		n, err := strconv.Atoi(next(1))
+		if next(0) == "," && (err != nil || next(2) != ")") { // a parameter or an expression may ask for any
+			n = mostPlaces
+		}
 		return castUse{places: min(n, mostPlaces) + sparePlaces}
 	}
 	for (p.at(start-1) == "-" || p.at(start-1) == "+") && multiplies[p.at(start-2)] { // a sign
@@ -47,6 +51,16 @@ func (p *phrase) useOfCast(after []word) castUse {
 	isDivisor := p.at(start-1) == "/" && p.at(start-2) != "/"
 	isDividend := next(0) == "/" && next(1) != "/" && !multiplies[p.at(start-1)]
 	return castUse{divides: isDividend || isDivisor && next(0) != "::" && next(0) != "["}
+}
+
+// wantsDouble reports whether a cast to FLOAT is one that SQLAlchemy adds by itself, to a divisor or to a JSON field.
+// It means Postgres's 64 bits, where DuckDB has 32. It is called before the type is added to the phrase.
+func (p *phrase) wantsDouble() bool {
+	start, end := p.operand(), len(p.words)-1
+	if start >= end || p.at(end) != "as" || p.at(start-2) != "cast" {
+		return false
+	}
+	return p.at(start-3) == "/" || strings.Contains(strings.Join(p.words[start:end], " "), " > > ")
 }
 
 // forms gives what takes the place of the type and, in CAST(x AS numeric), of the bracket after it.

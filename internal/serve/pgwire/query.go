@@ -20,7 +20,7 @@ import (
 // exactQuery is withExactLiterals and then query. A session's first look at the catalog takes round trips. If that can only
 // refuse the query, for a string in one of its views, then the job runs meanwhile. No row is sent before both have ended.
 func (s *session) exactQuery(ctx context.Context, sql string) (*rows, error) {
-	if !s.caughtUp && len(changeableStrings(sql)) == 0 && !hasFraction(sql) {
+	if !s.caughtUp && len(changeableStrings(sql)) == 0 && !mayLoseDigits(sql) {
 		if reads, err := s.inspect(ctx, sql); err == nil && reads.Source == catalog.Tables {
 			if rows, err := readBeforeCheck(ctx, s, sql); !errors.Is(err, client.ErrNeedsJob) {
 				return rows, err

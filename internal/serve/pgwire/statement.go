@@ -182,6 +182,9 @@ func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.
 		return nil, err
 	}
 	defer s.listing.Release()
+	if st.inferred == nil && slices.Contains(st.declared, 0) { // values will be written in the types that it finds, and no job checks those
+		s.caughtUp = false
+	}
 	q, err := s.localQuery(ctx, query, reads)
 	if err != nil {
 		return nil, err

@@ -55,6 +55,10 @@ func (p prepared) refuseRounding() error {
 		return refuse("Conversion Error: the query has a number with a fraction as a string, and braid cannot tell from its plan whether that would be rounded; " +
 			"give the number a type, as in '2.5'::DOUBLE, or simplify the query")
 	}
+	if garblesBytes(p.tree, plan) {
+		return refuse("Conversion Error: the query has bytes as a string in hexadecimal, and converts text to BLOB, which would change them; " +
+			"give those values a type, as in $1::bytea")
+	}
 	inColumns := mayBecomeColumn(p.tree)
 	plan.Any(func(n syntax.Node) bool {
 		if n.Text("type") == "OPERATOR_CAST" && !n.Child("function_data").Flag("try_cast") && len(n.List("children")) == 1 {
@@ -73,6 +77,14 @@ func (p prepared) refuseRounding() error {
 		return err != nil
 	})
 	return err
+}
+
+// garblesBytes reports whether a string of bytes in Postgres's form may reach DuckDB's conversion of text to BLOB.
+func garblesBytes(query, plan syntax.Node) bool {
+	isBytes := func(n syntax.Node) bool { return n.Text("kind") == "STRING" && value.IsGarbledAsBlob(n.Text("text")) }
+	return query.Any(isBytes) && syntax.HasCast(plan, func(from, to syntax.Node) bool {
+		return syntax.CountTypes(from, "VARCHAR") > 0 && syntax.CountTypes(to, "BLOB") > syntax.CountTypes(from, "BLOB")
+	})
 }
 
 // mayBecomeColumn reports whether a string with a fraction can get to a conversion as anything but a constant. One that is

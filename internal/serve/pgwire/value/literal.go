@@ -19,22 +19,33 @@ var (
 	// so, without a type, and counts on the server to ignore the offset where the type has none.
 	withOffset = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d|(?:\d{4,}-\d\d-\d\d[ T])?\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})$`)
 	// withEra is any of those that has a date, with BC after its date or at its end.
-	withEra  = regexp.MustCompile(`^(?i)(\d{4,}-\d\d-\d\d)(.*) BC(.*)$`)
-	onlyDate = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d) ?(Z|[+-][\d:]+)$`)
-	halfDay  = regexp.MustCompile(`(?i)\d:\d\d(\.\d+)? ?[AP]M$`)
-	decimal  = regexp.MustCompile(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
-	fraction = regexp.MustCompile(`^\s*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?\d{1,3})?|\d[\d_]*[eE][+-]?\d{1,3})\s*$`)
-	hexBytes = regexp.MustCompile(`^\\x([[:xdigit:]]{2})*$`)
+	withEra      = regexp.MustCompile(`^(?i)(\d{4,}-\d\d-\d\d)(.*) BC(.*)$`)
+	onlyDate     = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d) ?(Z|[+-][\d:]+)$`)
+	halfDay      = regexp.MustCompile(`(?i)\d:\d\d(\.\d+)? ?[AP]M$`)
+	decimal      = regexp.MustCompile(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
+	fraction     = regexp.MustCompile(`^\s*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?\d{1,3})?|\d[\d_]*[eE][+-]?\d{1,3})\s*$`)
+	noValues     = regexp.MustCompile(`^\{(NULL(,NULL)*)?\}$`)
+	severalBytes = regexp.MustCompile(`(^|"\\)\\x([[:xdigit:]]{2}){2,}("|$)`)
+	hexBytes     = regexp.MustCompile(`^\\x([[:xdigit:]]{2})*$`)
 )
 
 // MayChange reports whether DuckDB, unlike Postgres, might change a string's value as it converts it to
 // the type that a query needs. It rounds a number to that type, and it has another way of writing bytes.
-func MayChange(text string) bool { return fraction.MatchString(text) || hexBytes.MatchString(text) }
+// It also refuses an array without values, which psycopg2 writes as a plain string.
+func MayChange(text string) bool {
+	return fraction.MatchString(text) || hexBytes.MatchString(text) || noValues.MatchString(text)
+}
+
+// IsGarbledAsBlob reports whether a text is several bytes in Postgres's form, or a list in JSON that has such. DuckDB takes all but the first for letters.
+func IsGarbledAsBlob(text string) bool { return severalBytes.MatchString(text) }
 
 // Changes reports whether it does so for this kind, if that is known.
 func (k Kind) Changes(text string) bool {
 	if k.Element == nil {
 		return false
+	}
+	if k.Array {
+		return noValues.MatchString(text)
 	}
 	switch k.OID() {
 	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID:
