@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"braid/api"
 	"braid/client"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
@@ -180,6 +181,9 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 			s.caughtUp = false
 			q, err = s.localQuery(ctx, query, reads)
 		}
+	}
+	if err != nil && mayLoseDigits(query) && strings.Contains(err.Error(), api.ColumnsNotKnown) { // its job would wait, and then run unchecked
+		return errorf(unsupported, "the query has a number or bytes as a string, and reads a job %s; send it again then, or give that value a type", api.ColumnsNotKnown)
 	}
 	if err == nil && mayLoseDigits(q.SQL) {
 		if err = catalog.RefuseRounding(ctx, s.pool, q); isUsers(err) && strings.HasPrefix(err.Error(), "Conversion Error") {
