@@ -81,6 +81,9 @@ func Over(function string, call, clauses, frame *Expr) *Expr {
 	return Form(function, Hole+" OVER ("+Hole+Hole+")", call, clauses, frame)
 }
 
+// NamesFrame reports whether a window function has another frame than the default.
+func (e *Expr) NamesFrame() bool { return e.Args[2].form != "" }
+
 var rankings = syntax.Set("row_number rank dense_rank rank_dense")
 
 // IsRanking reports whether a window function gives a row's rank in the window's own

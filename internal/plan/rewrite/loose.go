@@ -83,8 +83,8 @@ func callsOf(n *rel.Node) (calls []call) {
 		}
 	case rel.Window:
 		for _, out := range n.Computed() {
-			function, over, frame := out.Def.Op, out.Def.Args[1], out.Def.Args[2]
-			calls = append(calls, call{out, function, rel.Uses(over), !rel.Aggregators[function] || rel.Orderly[function] || frame.String() != ""})
+			function, over := out.Def.Op, out.Def.Args[1]
+			calls = append(calls, call{out, function, rel.Uses(over), !rel.Aggregators[function] || rel.Orderly[function] || out.Def.NamesFrame()})
 		}
 	}
 	return calls
