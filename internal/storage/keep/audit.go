@@ -103,7 +103,11 @@ func (t *leadership) isCounting(ctx context.Context) bool {
 	}
 	stock, _ := t.Stock()
 	for _, j := range t.outputs.all() {
-		if stock[j.Attempt] < (*counted)[j.Attempt] {
+		if stock[j.Attempt] >= (*counted)[j.Attempt] {
+			continue
+		}
+		// A dropped output's files go before the index is read again.
+		if now, err := t.Ledger.Local().Job(ctx, j.ID); err != nil || now.Life(j.Attempt) != ledger.Dead {
 			return true
 		}
 	}
