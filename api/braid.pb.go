@@ -659,7 +659,10 @@ type SubmitRequest struct {
 	// which night this is, and a job that reads its own last output is refused if it has counted that night.
 	Params []string `protobuf:"bytes,52,rep,name=params,proto3" json:"params,omitempty"`
 	// Lets a job that reads its own last output repeat a night's parameters, or pass over dates that have rows.
-	AnyDates      bool      `protobuf:"varint,53,opt,name=any_dates,json=anyDates,proto3" json:"any_dates,omitempty"`
+	AnyDates bool `protobuf:"varint,53,opt,name=any_dates,json=anyDates,proto3" json:"any_dates,omitempty"`
+	// For a client that derives the SQL from something else, and may not derive the same again: a digest of that, of up to 64 bytes.
+	// A repeat of the request id with the same digest gives the first job, even if its SQL differs.
+	SourceDigest  string    `protobuf:"bytes,286,opt,name=source_digest,json=sourceDigest,proto3" json:"source_digest,omitempty"`
 	Deferral      *Deferral `protobuf:"bytes,260,opt,name=deferral,proto3" json:"deferral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -805,6 +808,13 @@ func (x *SubmitRequest) GetAnyDates() bool {
 		return x.AnyDates
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetSourceDigest() string {
+	if x != nil {
+		return x.SourceDigest
+	}
+	return ""
 }
 
 func (x *SubmitRequest) GetDeferral() *Deferral {
@@ -10076,7 +10086,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xab\x05\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xd1\x05\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -10095,7 +10105,8 @@ const file_braid_proto_rawDesc = "" +
 	"\vsearch_path\x182 \x03(\tR\n" +
 	"searchPath\x12\x16\n" +
 	"\x06params\x184 \x03(\tR\x06params\x12\x1b\n" +
-	"\tany_dates\x185 \x01(\bR\banyDates\x12/\n" +
+	"\tany_dates\x185 \x01(\bR\banyDates\x12$\n" +
+	"\rsource_digest\x18\x9e\x02 \x01(\tR\fsourceDigest\x12/\n" +
 	"\bdeferral\x18\x84\x02 \x01(\v2\x12.braid.v1.DeferralR\bdeferral\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1,8 +1,10 @@
 package kernel
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -88,7 +90,7 @@ type SpooledBlock struct {
 // Spool writes the rows of a published part, which must have the given hash, as a file of lanes, cast from the columns' types to others. Unlike
 // Read, it holds a slot only for as long as DuckDB needs, however slowly the rows are then taken.
 func (p *Pool) Spool(ctx context.Context, part string, file piece.File, columns, as []piece.Column, path string) ([]SpooledBlock, error) {
-	rep, err := p.askChecked(ctx, part, file, request{Spool: &export{Parts: []string{part}, Columns: columns, Path: path, As: as}})
+	rep, err := askToSpool(ctx, p, part, file, request{Spool: &export{Parts: []string{part}, Columns: columns, Path: path, As: as}})
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +106,16 @@ func (p *Pool) Spool(ctx context.Context, part string, file piece.File, columns,
 		blocks[i].Extent = extent
 	}
 	return blocks, nil
+}
+
+func askToSpool(ctx context.Context, p *Pool, part string, file piece.File, req request) (*reply, error) {
+	return despiteKills(ctx, func() (*reply, error) {
+		rep, err := p.askChecked(ctx, part, file, req)
+		if err != nil {
+			_ = os.Remove(cmp.Or(req.Spool, req.Arrow).Path) // it may not have been begun
+		}
+		return rep, err
+	})
 }
 
 // EachRow reads a child's block of text. Each column has its NULL flags, and then its strings.

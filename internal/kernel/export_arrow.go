@@ -35,7 +35,7 @@ type ArrowFile struct {
 
 // SpoolArrow is Pool.Spool for Arrow. Instants are labelled with the zone, which is empty for UTC.
 func SpoolArrow(ctx context.Context, p *Pool, part string, file piece.File, columns []piece.Column, zone, path string) (*ArrowFile, error) {
-	rep, err := p.askChecked(ctx, part, file, request{Arrow: &export{Parts: []string{part}, Columns: columns, Path: path, TimeZone: zone}})
+	rep, err := askToSpool(ctx, p, part, file, request{Arrow: &export{Parts: []string{part}, Columns: columns, Path: path, TimeZone: zone}})
 	if err != nil {
 		return nil, err
 	}
@@ -160,12 +160,26 @@ type arrowWriter struct {
 
 func (w *arrowWriter) add(chunk arrow.RecordBatch) error {
 	for _, column := range chunk.Columns() {
+		padUnions(column.Data())
 		w.bytes += column.Data().SizeInBytes()
 	}
 	if w.held = append(w.held, chunk); w.bytes < w.aim {
 		return nil
 	}
 	return w.flush()
+}
+
+// padUnions leaves room behind the type codes of the unions within an array. To write a slice, Arrow's library reads on to a multiple of 64 bytes.
+func padUnions(data arrow.ArrayData) {
+	const alignment = 64
+	if buffers := data.Buffers(); data.DataType().ID() == arrow.SPARSE_UNION && buffers[1] != nil {
+		codes := buffers[1]
+		buffers[1] = memory.NewBufferBytes(slices.Concat(codes.Bytes(), make([]byte, alignment)))
+		codes.Release()
+	}
+	for _, child := range data.Children() {
+		padUnions(child)
+	}
 }
 
 func (w *arrowWriter) release() {

@@ -124,11 +124,23 @@ func (f Function[In, Out]) call(ctx context.Context, p *Pool, in In, firstCPU ti
 	if err != nil {
 		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
 	}
-	result, err := p.caller.call(ctx, f.name, argument, firstCPU, insist)
+	result, err := despiteKills(ctx, func() ([]byte, error) { return p.caller.call(ctx, f.name, argument, firstCPU, insist) })
 	if err != nil {
 		return out, err
 	}
 	return out, codec.Canonical.Unmarshal(result, &out)
+}
+
+// despiteKills repeats work that has no effects, if its child died through no fault of its own.
+// One event, such as a lack of memory, may have killed the idle child that the second try gets.
+func despiteKills[T any](ctx context.Context, work func() (T, error)) (result T, err error) {
+	const tries = 3
+	for range tries {
+		if result, err = work(); ClassOf(err) != Crash || ctx.Err() != nil {
+			break
+		}
+	}
+	return result, err
 }
 
 // A call is a request to run a Function.

@@ -1,7 +1,7 @@
 # M2204: a Postgres query fails as bad SQL when a node's child process is killed once
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,6 +21,14 @@ Promise 79: killing a node may cost time. A job's task that is killed once is ru
 
 The session does not repeat its calls to the kernel after an error of the class `kernel.Crash`. `errorResponse` (internal/serve/pgwire/wire.go) gives `badQuery` to every error that it does not know.
 
-## The proposed fix
+## The fix
 
-Try such a call again after a crash, since it has no effects. If it still fails, give 58000 or a code of class 53. Use 42000 only for errors of the class `kernel.Query` and for refusals.
+The kernel tries a function, or the spooling of a result, up to three times if its child dies through no fault of the call. That serves Postgres, Flight SQL and the planner alike. Any other failure of the node's disk or children has the code 58000, and a lack of memory 54000.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestACallOutlivesOneKilledChild`. `check/bugs/M2204_killed_child_is_reported_as_bad_sql.py` plays it on real processes.

@@ -1,7 +1,7 @@
 # M2234: Flight SQL fails on a large result that has a list of unions
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,6 +20,14 @@ Flight SQL gives DuckDB's Arrow types (promise 39e).
 
 `arrowWriter.write` in `internal/kernel/export_arrow.go` halves a batch of over 3 MiB with `NewSlice`. By the error, Arrow's Go library cannot write such a slice.
 
-## The proposed fix
+## The fix
 
-Do not halve a batch that has a union inside a list or a map, or have DuckDB give smaller chunks for it.
+Arrow's library reads a slice's type codes on to a multiple of 64 bytes, and so past the end of their buffer. Braid now copies each union's codes to a buffer with that much room behind them.
+
+## What it cost
+
+A copy of one byte for each union value.
+
+## The test
+
+`check/bugs/M2234_flight_fails_on_a_large_list_of_unions.py` plays it on real processes.

@@ -82,7 +82,7 @@ var keeper = fmt.Sprintf(`read -r nothing <&%[1]d || exit
 status=$?
 exec >&-
 read -r nothing <&%[1]d
-exit $status`, releaseFD, bashAsSh)
+exit $status`, releaseFD, "BASH_ENV="+commandSetup+" "+bashAsSh)
 
 func (b *Box) buildRoot() error {
 	const root = staging + inner

@@ -13,9 +13,10 @@ import (
 
 const (
 	// bashAsSh treats braces as plain text, and has an echo that reads backslashes, as dash does.
-	bashAsSh = "/bin/bash --norc +B -O xpg_echo"
-	ownSh    = "/dev/bin/sh"
-	shSetup  = "/dev/bin/sh.rc"
+	bashAsSh     = "/bin/bash --norc +B -O xpg_echo"
+	ownSh        = "/dev/bin/sh"
+	shSetup      = "/dev/bin/sh.rc"
+	commandSetup = "/dev/bin/command.rc"
 )
 
 // helpers are the files that the box has for its shells.
@@ -23,20 +24,22 @@ var helpers = map[string]string{
 	unchecked: "#!/bin/bash\nexec \"$@\"\n",
 	ownSh:     "#!/bin/bash\nBASH_ENV=" + shSetup + " exec " + bashAsSh + " \"$@\"\n",
 	// In POSIX mode an error in arithmetic ends the script, where bash would only leave the loop. With xpg_echo, that mode would print -n.
-	// Bash and dash read some escapes differently, and nothing tells which a script was written for, so echo refuses those.
-	// Its subshell fails the command, even if a trap changes the script's status.
-	shSetup: `unset BASH_ENV
-set -o posix
-shopt -u xpg_echo
-echo() {
-	if [[ $* == *\\[1-7ExuU]* && ${1-} != -@(e|ne|en) && ${*//\\\\/_} == *\\@([1-7E]|[xuU][[:xdigit:]])* ]]; then
+	shSetup:      "unset BASH_ENV\nset -o posix\nshopt -u xpg_echo\n" + carefulEcho("e|ne|en"),
+	commandSetup: "unset BASH_ENV\n" + carefulEcho("e|ne|en|E|nE|En"),
+}
+
+// carefulEcho refuses the escapes that bash and dash read differently, unless its first option says what is meant. Nothing else tells
+// which shell a script was written for. Its subshell fails the command, even if a trap changes the script's status.
+func carefulEcho(options string) string {
+	return `echo() {
+	if [[ $* == *\\[1-7ExuU]* && ${1-} != -@(` + options + `) && ${*//\\\\/_} == *\\@([1-7E]|[xuU][[:xdigit:]])* ]]; then
 		printf '%s\n' 'shells disagree on what echo makes of \x41, \u0041, \101 and \E; use printf' >&2
 		(exit 2)
 		exit 2
 	fi
 	builtin echo -e "$@"
 }
-`,
+`
 }
 
 // replaceSh mounts over each name itself. mount(2) would follow a symbolic link, which may lead to bash.

@@ -25,6 +25,8 @@ type command struct {
 	inner string
 	// changes is the tag of a statement that changes a definition or a table's rows.
 	changes string
+	// sent is such a statement before any rewriting that may differ when it is sent again.
+	sent *string
 }
 
 // A result is what a command has done, or has yet to send.

@@ -2,11 +2,13 @@ package pgwire
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"strings"
 
 	"braid/api"
 	"braid/internal/base/ddl"
+	"braid/internal/base/sqltext"
 	"braid/internal/serve/render"
 )
 
@@ -26,6 +28,7 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	} else if statement == nil {
 		return command{}, false, nil
 	}
+	sent := sql
 	if sql, err = withDuckLiterals(sql); err != nil {
 		return command{}, true, err
 	}
@@ -35,8 +38,8 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	} else if statement.Kind == ddl.Table || statement.Kind == ddl.View {
 		runs, _ = withDuckLiterals(statement.Query) // it is a part of what has just passed
 	}
-	c := command{changes: statement.Tag(), run: func(s *session, ctx context.Context) (*result, error) {
-		return s.define(ctx, statement.Tag(), sql, runs)
+	c := command{changes: statement.Tag(), sent: &sent, run: func(s *session, ctx context.Context) (*result, error) {
+		return s.define(ctx, statement.Tag(), sent, sql, runs)
 	}}
 	if statement.Kind == ddl.Table && !statement.Lenient { // which may do nothing, and then needs none of its tables
 		c.inner = runs
@@ -46,7 +49,7 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 
 // define carries out a statement that takes effect at once, and for good. So it is refused wherever
 // Postgres would promise to undo it, as Postgres itself refuses CREATE DATABASE there.
-func (s *session) define(ctx context.Context, tag, sql, query string) (*result, error) {
+func (s *session) define(ctx context.Context, tag, sent, sql, query string) (*result, error) {
 	if s.transaction != nil {
 		return nil, errorf(inTransaction, "%s cannot run inside a transaction block, since braid could not roll it back; "+
 			"end the block, or turn on your driver's autocommit. For dbt, use the adapter dbt-braid", tag)
@@ -60,7 +63,11 @@ func (s *session) define(ctx context.Context, tag, sql, query string) (*result, 
 	if err != nil {
 		return nil, unlessSentBefore(ctx, s, err)
 	}
-	job, err := s.finishJob(ctx, sql, s.requests.take(s.settings[resendSetting]))
+	req := &api.SubmitRequest{Sql: sql, RequestId: s.requests.take(s.settings[resendSetting])}
+	if req.RequestId != "" && sent != "" {
+		req.SourceDigest = fmt.Sprintf("%x", sha256.Sum256([]byte(sqltext.OneLine(sent))))
+	}
+	job, err := s.finishJob(ctx, req)
 	if s.caughtUp = err == nil; err != nil { // the nearest voter has shown the statement's end, and so all before it
 		return nil, err
 	}

@@ -195,9 +195,9 @@ func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error
 	return localRows(s, answer)
 }
 
-// finishJob runs a job, and passes on its warnings.
-func (s *session) finishJob(ctx context.Context, sql, requestID string) (*api.Job, error) {
-	req := &api.SubmitRequest{Sql: sql, RequestId: requestID, AllowPartial: s.settings[partialSetting] == "on", TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
+// finishJob runs a job with the session's settings, and passes on its warnings.
+func (s *session) finishJob(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
+	req.AllowPartial, req.TimeZone, req.SearchPath = s.settings[partialSetting] == "on", s.settings.zone(), s.settings.searchPath()
 	s.words.Release() // the job may wait for hours
 	job, err := s.client.Run(ctx, req, nil)
 	if err != nil {
@@ -230,7 +230,7 @@ func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {
 
 func runJob(ctx context.Context, s *session, sql string) (*rows, error) {
 	connected, stop := s.wire.whileConnected(ctx) // nobody else can have these rows, and the job might wait for ever
-	job, err := s.finishJob(connected, sql, "")
+	job, err := s.finishJob(connected, &api.SubmitRequest{Sql: sql})
 	if stop(); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,8 +30,11 @@ type statement struct {
 	declared []uint32
 	// inferred has the types that the query needs, once it has been described.
 	inferred []uint32
-	// nanoseconds says which of those are times that are finer than Postgres's.
-	nanoseconds []bool
+	// needed and openToLists are as in catalog.Description.
+	needed      []string
+	openToLists []bool
+	// toldTypes says that the client has asked for the parameters' types, and so sends values of those.
+	toldTypes bool
 	// columns are those that the client was first told.
 	columns []value.Column
 	// foretold says that the columns are from a description of the statement, and not from a run.
@@ -130,6 +132,7 @@ func (s *session) describeStatement(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	st.toldTypes = true
 	oids := make([]uint32, len(st.declared))
 	for i := range oids {
 		oids[i] = st.kind(i).OID()
@@ -196,7 +199,7 @@ func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.
 		}
 	}
 	if err == nil && st.inferred == nil { // the client may go on sending values of the types that it was first told
-		st.inferred, st.nanoseconds = d.Parameters, d.Nanoseconds
+		st.inferred, st.needed, st.openToLists = d.Parameters, d.Needed, d.OpenToLists
 	}
 	return value.Columns(d.Columns), err
 }
@@ -220,6 +223,9 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 			}
 		}
 	}
+	if err := refuseTextOrList(ctx, s, st, m); err != nil {
+		return err
+	}
 	sql, err := s.withValues(st, m)
 	if err == nil {
 		err = roomToParse(ctx, s, len(sql)) // a value may be used many times
@@ -231,37 +237,12 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 	if p.command, err = parseCommand(sql); err != nil {
 		return err
 	}
+	if p.changes != "" {
+		*p.sent = asSent(s, st, m)
+	}
 	if err := s.addPortal(ctx, m.DestinationPortal, p); err != nil {
 		return err
 	}
 	s.wire.send(&pgproto3.BindComplete{})
 	return nil
-}
-
-// withValues writes a statement's parameters into its SQL. There is a value for each.
-func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
-	total := 0
-	return sqltext.Bind(st.sql, func(name string) (literal string, err error) {
-		n, _ := strconv.Atoi(name) // parse has checked it
-		kind, given := st.kind(n-1), m.Parameters[n-1]
-		if n <= len(st.nanoseconds) && st.nanoseconds[n-1] && st.declared[n-1] == 0 {
-			kind = kind.Fine(given)
-		}
-		switch {
-		case given != nil:
-			if literal, err = s.decoder.Literal(kind, given, isBinary(m.ParameterFormatCodes, n-1)); err != nil {
-				return "", errorf(badData, "read $%d: %v", n, err)
-			}
-		case st.inferred != nil: // with the type that its columns were described by
-			literal = fmt.Sprint("NULL::", value.KindOf(st.inferred[n-1]).SQL())
-		case kind.IsText():
-			literal = "NULL"
-		default:
-			literal = "NULL::" + kind.SQL()
-		}
-		if total += len(literal); total > maxMessage {
-			return "", errorf(overLimit, "the values take over %d bytes as SQL; load long lists as a table", maxMessage)
-		}
-		return literal, nil
-	})
 }

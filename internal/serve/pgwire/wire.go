@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"braid/client"
 	"braid/internal/kernel"
+	"braid/internal/kernel/lane"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/budget"
 )
@@ -195,7 +197,9 @@ func errorResponse(err error) *pgproto3.ErrorResponse {
 		response.Code, response.Message = cancelled, "the query was cancelled"
 	case errors.As(err, new(*kernel.Breakdown)):
 		response.Code, response.Message = overLimit, "the node "+err.Error()+" on this query; simplify it"
-	case client.IsUnavailable(err):
+	case kernel.ClassOf(err) == kernel.Memory:
+		response.Code = overLimit
+	case client.IsUnavailable(err), kernel.ClassOf(err) > kernel.Query, errors.Is(err, lane.ErrAltered), errors.As(err, new(*fs.PathError)): // the node's fault, and not the SQL's
 		response.Code = unavailable
 	case code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated, errors.Is(err, auth.ErrStranger), errors.Is(err, auth.ErrForbidden):
 		response.Code = forbidden

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -63,6 +64,9 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 	}
 	if err == nil && malformed == nil && req.ClientRefusal == "" {
 		j, err = correctDeferred(ctx, s.Ledger, j, spec)
+	}
+	if err == nil && spec.SourceDigest != "" && spec.SourceDigest == j.SourceDigest {
+		spec.SQL = j.SQL
 	}
 	if err == nil {
 		err = cmp.Or(malformed, checkRepeat(j, spec, program))
@@ -300,7 +304,7 @@ func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, er
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
 		Priority: int(req.Priority), Placement: req.Placement, Now: now, Inputs: map[string]ledger.JobID{}}
 	spec.AllowPartial, spec.TimeZone, spec.SearchPath = req.AllowPartial, req.TimeZone, req.SearchPath
-	spec.Night, spec.AnyDates = nightOf(req.Params), req.AnyDates
+	spec.Night, spec.AnyDates, spec.SourceDigest = nightOf(req.Params), req.AnyDates, fmt.Sprintf("%.64s", req.SourceDigest)
 	spec.SubmittedWith = each(req.SubmittedWith, syntax.Fold)
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())

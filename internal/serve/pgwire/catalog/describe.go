@@ -18,8 +18,10 @@ import (
 // A Description gives the OIDs of the types that a query needs for its parameters, and its columns.
 type Description struct {
 	Parameters []uint32
-	// Nanoseconds says which parameters are needed as times that are finer than Postgres's.
-	Nanoseconds []bool
+	// Needed has DuckDB's own types for those that were inferred, which may say more.
+	Needed []string
+	// OpenToLists says which may have one meaning as text, and another as a list.
+	OpenToLists []bool
 	Columns     []piece.Column
 }
 
@@ -70,11 +72,11 @@ func (p prepared) overEmptyTables(tables []Relation, work func() error) (err err
 }
 
 func (p prepared) description(declared []uint32) (d Description, err error) {
-	kinds, nanoseconds, err := p.inferParameters(declared)
+	kinds, needed, err := p.inferParameters(declared)
 	if err != nil {
 		return d, err
 	}
-	d.Nanoseconds = nanoseconds
+	d.Needed, d.OpenToLists = needed, openToLists(p.tree, len(declared))
 	for _, kind := range kinds {
 		d.Parameters = append(d.Parameters, kind.OID())
 	}
@@ -84,7 +86,7 @@ func (p prepared) description(declared []uint32) (d Description, err error) {
 	}
 	// A subquery has a type and no value yet, as a parameter does. Some places need a constant.
 	for _, form := range []string{"SELECT NULL::%s", "NULL::%s"} {
-		filled := fill(sql, func(i int) string { return fmt.Sprintf(form, kinds[i].SQL()) })
+		filled := fill(sql, func(i int) string { return fmt.Sprintf(form, kinds[i].For(needed[i], nil).SQL()) })
 		if d.Columns, err = p.columns(filled); err == nil {
 			break
 		}
@@ -111,7 +113,7 @@ func fill(sql string, with func(int) string) string {
 
 // inferParameters asks DuckDB for all the unknown types at once. It gives up at the first that it
 // cannot settle, so each that is left is then tried alone, with NULL in the place of the others.
-func (p prepared) inferParameters(declared []uint32) (kinds []value.Kind, nanoseconds []bool, err error) {
+func (p prepared) inferParameters(declared []uint32) (kinds []value.Kind, needed []string, err error) {
 	types := make([]string, len(declared))
 	for i, oid := range declared {
 		if kind := value.KindOf(oid); !kind.IsText() {
@@ -151,7 +153,7 @@ func (p prepared) inferParameters(declared []uint32) (kinds []value.Kind, nanose
 			ask(func(other int) bool { return other == i })
 		}
 	}
-	kinds, nanoseconds = make([]value.Kind, len(types)), make([]bool, len(types))
+	kinds, needed = make([]value.Kind, len(types)), make([]string, len(types))
 	for i, typ := range types {
 		if declared[i] != 0 && !value.KindOf(declared[i]).IsText() {
 			kinds[i] = value.KindOf(declared[i])
@@ -162,9 +164,9 @@ func (p prepared) inferParameters(declared []uint32) (kinds []value.Kind, nanose
 		} else if p.source == Catalog {
 			typ = catalogType(typ)
 		}
-		kinds[i], nanoseconds[i] = value.Holding(typ), strings.HasSuffix(strings.TrimSuffix(typ, "[]"), "_NS")
+		kinds[i], needed[i] = value.Holding(typ), typ
 	}
-	return kinds, nanoseconds, nil
+	return kinds, needed, nil
 }
 
 // arithmetic lists the operators whose operands are usually of one type.

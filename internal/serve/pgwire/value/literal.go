@@ -105,7 +105,9 @@ func (k Kind) SQL() string {
 	typ := k.Element.duck
 	switch k.Element.OID {
 	case pgtype.NumericOID:
-		typ = "DECIMAL" // of the width that the value needs
+		if typ != wideInteger {
+			typ = "DECIMAL" // of the width that the value needs
+		}
 	case pgtype.UUIDOID:
 		typ = "UUID"
 	}
@@ -117,15 +119,28 @@ func (k Kind) SQL() string {
 
 var subMicroseconds = regexp.MustCompile(`:\d\d\.\d{7}`)
 
-// Fine gives, for a kind of time, one whose literals keep nanoseconds, if a value has any. Others need the wider range of years.
-func (k Kind) Fine(value []byte) Kind {
-	if subMicroseconds.Match(value) {
-		fine := *k.Element
-		fine.duck += "_NS"
-		k.Element = &fine
+// For gives the kind whose literals suit the type of DuckDB's that a query needs, where Postgres has none like it.
+// A time keeps nanoseconds only if the value has any, since others may need the wider range of years.
+func (k Kind) For(needed string, value []byte) Kind {
+	duck := ""
+	switch needed = strings.TrimSuffix(needed, "[]"); {
+	case strings.HasSuffix(needed, "_NS") && subMicroseconds.Match(value):
+		duck = k.Element.duck + "_NS"
+	case !k.Array && (needed == "UBIGINT" || strings.HasSuffix(needed, wideInteger)):
+		duck = wideInteger
+	default:
+		return k
 	}
+	own := *k.Element
+	own.duck, k.Element = duck, &own
 	return k
 }
+
+// wideInteger is for a numeric that stands beside an integer. As a decimal it would turn // into a division of doubles.
+const wideInteger = "HUGEINT"
+
+// Null is the kind's NULL. A numeric one has the narrowest type, so that it changes no number beside it.
+func (k Kind) Null() string { return "NULL::" + strings.Replace(k.SQL(), "DECIMAL", "DECIMAL(1,0)", 1) }
 
 // IsText reports whether the kind's literals are strings, which take whatever type the query needs.
 func (k Kind) IsText() bool { return k.Element == nil || k.SQL() == "VARCHAR" }
@@ -179,7 +194,7 @@ func (d *Decoder) scalar(t *Type, value []byte, isBinary bool) (_ string, err er
 	k, text := Kind{Element: t}, string(value)
 	switch t.OID {
 	case pgtype.NumericOID:
-		return numericLiteral(strings.TrimSpace(text))
+		return numericLiteral(strings.TrimSpace(text), t.duck == wideInteger)
 	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.OIDOID:
 		if !isWhole(text) { // DuckDB would round it
 			return "", fmt.Errorf("%.40q is not a whole number, and an integer is needed there; give it a type, such as DOUBLE", text)
@@ -228,7 +243,7 @@ func duckTime(text string, hasZone bool) (string, error) {
 func isWhole(text string) bool { return leastPlaces(text) == 0 }
 
 // numericLiteral gives a DECIMAL that is just wide enough, since DuckDB would round a bare one to three places.
-func numericLiteral(text string) (string, error) {
+func numericLiteral(text string, asInteger bool) (string, error) {
 	const maxDigits = 38
 	parts := decimal.FindStringSubmatch(text)
 	if parts == nil || parts[1]+parts[2] == "" {
@@ -239,7 +254,7 @@ func numericLiteral(text string) (string, error) {
 	whole, scale := max(0, len(strings.TrimLeft(parts[1], "0"))+exponent), max(0, len(parts[2])-exponent)
 	exact, _ := new(big.Rat).SetString(text) // it has matched
 	switch text = exact.FloatString(scale); {
-	case whole+scale <= maxDigits:
+	case whole+scale <= maxDigits && (scale > 0 || !asInteger):
 		return fmt.Sprintf("%s::DECIMAL(%d,%d)", sqltext.Quote(text), max(1, whole+scale), scale), nil
 	case scale == 0:
 		return sqltext.Quote(text) + "::HUGEINT", nil

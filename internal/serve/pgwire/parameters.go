@@ -1,0 +1,87 @@
+package pgwire
+
+// This file writes a statement's values into its SQL, since a job's record is SQL.
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"braid/internal/base/sqltext"
+	"braid/internal/serve/pgwire/value"
+)
+
+// withValues needs a value for each parameter.
+func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
+	total := 0
+	return sqltext.Bind(st.sql, func(name string) (literal string, err error) {
+		n, _ := strconv.Atoi(name) // parse has checked it
+		kind, given, needed := st.kind(n-1), m.Parameters[n-1], ""
+		if st.needed != nil && st.declared[n-1] == 0 {
+			needed = st.needed[n-1]
+		}
+		switch {
+		case given != nil:
+			if literal, err = s.decoder.Literal(kind.For(needed, given), given, isBinary(m.ParameterFormatCodes, n-1)); err != nil {
+				return "", errorf(badData, "read $%d: %v", n, err)
+			}
+		case st.inferred != nil: // with the type that its columns were described by
+			literal = value.KindOf(st.inferred[n-1]).For(needed, nil).Null()
+		case kind.IsText():
+			literal = "NULL"
+		default:
+			literal = kind.Null()
+		}
+		if total += len(literal); total > maxMessage {
+			return "", errorf(overLimit, "the values take over %d bytes as SQL; load long lists as a table", maxMessage)
+		}
+		return literal, nil
+	})
+}
+
+// asSent is withValues without what the connection has learned of the statement, so it is the same on any connection.
+func asSent(s *session, st *statement, m *pgproto3.Bind) string {
+	fresh := &statement{sql: st.sql, declared: slices.Clone(st.declared)}
+	for i, given := range m.Parameters {
+		if kind := st.kind(i); given != nil && kind.Element != nil && isBinary(m.ParameterFormatCodes, i) {
+			fresh.declared[i] = kind.OID()
+		}
+	}
+	sql, _ := s.withValues(fresh, m) // if it is too long, the statement is known only by its SQL
+	return sql
+}
+
+// refuseTextOrList refuses a value such as {a,b} that has no type, if the query has a meaning both for that text and for that list.
+// psycopg sends a string and a list of strings alike.
+func refuseTextOrList(ctx context.Context, s *session, st *statement, m *pgproto3.Bind) error {
+	var doubtful []int
+	for i, open := range st.openToLists {
+		if open && st.declared[i] == 0 && st.kind(i).IsText() && !isBinary(m.ParameterFormatCodes, i) {
+			if _, err := value.SplitArray(m.Parameters[i]); err == nil {
+				doubtful = append(doubtful, i)
+			}
+		}
+	}
+	if len(doubtful) == 0 || st.toldTypes {
+		return nil
+	}
+	c, err := parseCommand(st.sql)
+	if err != nil {
+		return err
+	}
+	for _, lists := range append(slices.Collect(slices.Chunk(doubtful, 1)), doubtful) {
+		probe := &statement{declared: slices.Clone(st.declared)}
+		for _, i := range lists {
+			probe.declared[i] = pgtype.TextArrayOID
+		}
+		if _, err := s.infer(ctx, probe, c); err == nil {
+			return errorf(unsupported, "$%d has no type, and may be text or a list here; write $%[1]d::text[] or $%[1]d::text", lists[0]+1)
+		} else if !isUsers(err) {
+			return err
+		}
+	}
+	return nil
+}
