@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -97,7 +98,7 @@ func (b *Box) buildRoot() error {
 	for _, dir := range []string{workDir, "/tmp", "/proc", "/dev/shm", filepath.Dir(unchecked)} {
 		err = errors.Join(err, os.MkdirAll(root+dir, 0o777))
 	}
-	for _, path := range append(software, devices...) {
+	for _, path := range slices.Concat(software, javaSettings(), devices) {
 		err = errors.Join(err, show(path, root+path))
 	}
 	for path, text := range helpers {
@@ -120,6 +121,12 @@ func (b *Box) buildRoot() error {
 	// Inside some containers this is not allowed, and few commands miss it.
 	_ = unix.Mount("proc", root+"/proc", "proc", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "subset=pid")
 	return err
+}
+
+// javaSettings lists what Debian keeps of its Java under /etc, but for the folder that may have passwords.
+func javaSettings() []string {
+	paths, _ := filepath.Glob("/etc/java-*-openjdk/*") // fails only for a malformed pattern
+	return slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(path) == "management" })
 }
 
 func exists(path string) bool {

@@ -9,6 +9,7 @@ var parameterTypes = map[c.Type]string{
 	c.TypeDate: "DATE", c.TypeTime: "TIME", c.TypeTimeTZ: "TIME WITH TIME ZONE", c.TypeInterval: "INTERVAL",
 	c.TypeTimestamp: "TIMESTAMP", c.TypeTimestampS: "TIMESTAMP_S", c.TypeTimestampMS: "TIMESTAMP_MS", c.TypeTimestampNS: "TIMESTAMP_NS",
 	c.TypeTimestampTZ: "TIMESTAMP WITH TIME ZONE", c.TypeUUID: "UUID", c.TypeBlob: "BLOB", c.TypeVarchar: "VARCHAR",
+	c.TypeTimeNS: "TIME_NS", c.TypeTimestampTZNS: "TIMESTAMPTZ_NS", c.TypeBigNum: "BIGNUM",
 }
 
 // ParameterTypes binds a statement, and gives the types that DuckDB infers for its parameters, by

@@ -42,6 +42,29 @@ func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
 	})
 }
 
+// checkParameters infers a statement's types again, since a load may have widened a column. A client
+// that was told the old ones may have cut its values to fit them, so it must prepare the statement again.
+func checkParameters(ctx context.Context, s *session, st *statement) error {
+	if !st.overTables || !slices.Contains(st.declared, 0) {
+		return nil
+	}
+	now := &statement{declared: st.declared}
+	c, err := parseCommand(st.sql)
+	if err == nil {
+		_, err = s.infer(ctx, now, c)
+	}
+	if err != nil {
+		return err
+	}
+	for i, oid := range st.declared {
+		if oid == 0 && st.toldTypes && now.inferred[i] != st.inferred[i] {
+			return errChangedColumns
+		}
+	}
+	st.inferred, st.needed, st.openToLists = now.inferred, now.needed, now.openToLists
+	return nil
+}
+
 // asSent is withValues without what the connection has learned of the statement, so it is the same on any connection.
 func asSent(s *session, st *statement, m *pgproto3.Bind) string {
 	fresh := &statement{sql: st.sql, declared: slices.Clone(st.declared)}

@@ -2,6 +2,7 @@ package pgwire_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -12,9 +13,9 @@ import (
 func TestParametersKeepTheirMeaning(t *testing.T) {
 	c := labtest.Start(t, labtest.Sites(1, 1))
 	c.Do("a", "sql", `CREATE TABLE t AS SELECT 6 AS qty, 18446744073709551615::UBIGINT AS id, 'HAM' AS depot, 1.5 AS price,
-		'0.123456789012345678901234567891'::DECIMAL(38, 30) AS rate, '2027-01-04 01:02:03.123456789'::TIMESTAMP_NS AS seen`)
+		'0.123456789012345678901234567891'::DECIMAL(38, 30) AS rate, '2027-01-04 01:02:03.123456789'::TIMESTAMP_NS AS seen, seen::TIMESTAMPTZ_NS AS instant`)
 	for name, test := range map[string]func(*testing.T, *labtest.Cluster, *pgx.Conn){
-		"whole numbers and NULLs": wholeNumbersAndNulls, "text or a list": textOrLists, "sent again": preparedAndSentAgain,
+		"whole numbers and NULLs": wholeNumbersAndNulls, "text or a list": textOrLists, "sent again": preparedAndSentAgain, "a column is widened": widenedColumns,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c.For(t), connect(t, c, c.Profile("a"))) })
 	}
@@ -28,6 +29,8 @@ func wholeNumbersAndNulls(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 	}{
 		{"sum(qty) // $1", 4, "1"}, {"id // $1", 2, "9223372036854775807"}, {"sum(qty) * $1", 1.5, "9.0"}, {"id > $1", -1, "true"}, {"id + $1", -1, "18446744073709551614"},
 		{"coalesce($1, rate)", nil, "0.123456789012345678901234567891"}, {"coalesce($1, sum(qty))", nil, "6"}, {"coalesce($1, price)", nil, "1.5"},
+		{"extract(hour FROM seen) >= $1", 1.5, "false"}, {"round(qty) BETWEEN $1 AND 9", 6.5, "false"}, {"floor(qty) > $1", 5.5, "true"}, {"extract(day FROM seen) // $1", 3, "1"},
+		{"seen::TIMESTAMP + $1", time.Hour, "2027-01-04 02:02:03.123457"}, {"instant > $1", time.Unix(0, 0), "true"},
 		{"coalesce($1, seen)", nil, "2027-01-04 01:02:03.123456789"},
 	} {
 		var got string
@@ -38,6 +41,20 @@ func wholeNumbersAndNulls(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 	declared := conn.PgConn().ExecParams(c.Context(), "SELECT coalesce($1, price) FROM t", [][]byte{nil}, []uint32{pgtype.NumericOID}, nil, nil).Read()
 	if c.Must(declared.Err); string(declared.Rows[0][0]) != "1.5" {
 		t.Errorf("beside a NULL of the type numeric, 1.5 is %s", declared.Rows[0][0])
+	}
+}
+
+func widenedColumns(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	const query = "SELECT count(*) FROM widened WHERE k >= $1"
+	var count int
+	mustSend(c, conn, "CREATE TABLE widened AS SELECT 1 AS k")
+	_, err := conn.Exec(c.Context(), "INSERT INTO widened SELECT $1", 2)
+	c.Must(err)
+	c.Must(conn.QueryRow(c.Context(), query, 2).Scan(&count))
+	c.Do("a", "sql", "CREATE OR REPLACE TABLE widened AS SELECT k::DOUBLE AS k FROM widened")
+	wantError(t, conn.QueryRow(c.Context(), query, 2.5).Scan(&count), "0A000", "cached plan")
+	if c.Must(conn.QueryRow(c.Context(), query, 2.5).Scan(&count)); count != 0 {
+		t.Errorf("%d of 1 and 2 are at least 2.5", count)
 	}
 }
 

@@ -71,12 +71,27 @@ func (p prepared) overEmptyTables(tables []Relation, work func() error) (err err
 	return work()
 }
 
-func (p prepared) description(declared []uint32) (d Description, err error) {
-	kinds, needed, err := p.inferParameters(declared)
-	if err != nil {
-		return d, err
+func (p prepared) description(declared []uint32) (Description, error) {
+	inferIn := func(tree syntax.Node) ([]string, error) { return p.inferParameters(tree, declared) }
+	types, err := inferIn(p.tree.Clone())
+	if err == nil && slices.Contains(declared, 0) {
+		err = allowFractions(p, types, inferIn)
 	}
-	d.Needed, d.OpenToLists = needed, openToLists(p.tree, len(declared))
+	if err != nil {
+		return Description{}, err
+	}
+	d, err := p.descriptionWith(p.kindsOf(declared, types))
+	if err != nil {
+		correctOperands(p.tree, types)
+		if corrected, failure := p.descriptionWith(p.kindsOf(declared, types)); failure == nil {
+			return corrected, nil
+		}
+	}
+	return d, err
+}
+
+func (p prepared) descriptionWith(kinds []value.Kind, needed []string) (d Description, err error) {
+	d.Needed, d.OpenToLists = needed, openToLists(p.tree, len(kinds))
 	for _, kind := range kinds {
 		d.Parameters = append(d.Parameters, kind.OID())
 	}
@@ -111,23 +126,38 @@ func fill(sql string, with func(int) string) string {
 	return filled
 }
 
+// kindsOf gives the parameters' kinds, and DuckDB's types for those that the client has not declared.
+func (p prepared) kindsOf(declared []uint32, types []string) (kinds []value.Kind, needed []string) {
+	kinds, needed = make([]value.Kind, len(types)), make([]string, len(types))
+	for i, typ := range types {
+		if declared[i] != 0 && !value.KindOf(declared[i]).IsText() {
+			kinds[i] = value.KindOf(declared[i])
+			continue
+		}
+		if p.source == Catalog {
+			typ = catalogType(typ)
+		}
+		kinds[i], needed[i] = value.Holding(typ), typ
+	}
+	return kinds, needed
+}
+
 // inferParameters asks DuckDB for all the unknown types at once. It gives up at the first that it
 // cannot settle, so each that is left is then tried alone, with NULL in the place of the others.
-func (p prepared) inferParameters(declared []uint32) (kinds []value.Kind, needed []string, err error) {
+func (p prepared) inferParameters(tree syntax.Node, declared []uint32) ([]string, error) {
 	types := make([]string, len(declared))
 	for i, oid := range declared {
 		if kind := value.KindOf(oid); !kind.IsText() {
 			types[i] = kind.SQL()
 		}
 	}
-	tree := p.tree.Clone()
 	lists, err := p.simplify(tree, types)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	sql, err := syntax.Print(p.Query, tree)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	ask := func(open func(int) bool) {
 		found, _ := p.ParameterTypes(fill(sql, func(i int) string { // describing the columns will report an error
@@ -153,20 +183,10 @@ func (p prepared) inferParameters(declared []uint32) (kinds []value.Kind, needed
 			ask(func(other int) bool { return other == i })
 		}
 	}
-	kinds, needed = make([]value.Kind, len(types)), make([]string, len(types))
-	for i, typ := range types {
-		if declared[i] != 0 && !value.KindOf(declared[i]).IsText() {
-			kinds[i] = value.KindOf(declared[i])
-			continue
-		}
-		if typ == "" && lists[i] {
-			typ = "VARCHAR[]"
-		} else if p.source == Catalog {
-			typ = catalogType(typ)
-		}
-		kinds[i], needed[i] = value.Holding(typ), typ
+	for i := range lists {
+		types[i] = cmp.Or(types[i], "VARCHAR[]")
 	}
-	return kinds, needed, nil
+	return types, nil
 }
 
 // arithmetic lists the operators whose operands are usually of one type.
@@ -176,18 +196,15 @@ var arithmetic = syntax.Set("+ - * / // %")
 // turns x + $1 into coalesce(x, $1), and x = ANY($1) into x = $1. It says which parameters are such lists.
 func (p prepared) simplify(tree syntax.Node, types []string) (lists map[int]bool, err error) {
 	lists = map[int]bool{}
-	index := func(n syntax.Node) int { // or -1 if it is no parameter
-		number, _ := strconv.Atoi(n.Text("identifier"))
-		return number - 1
-	}
 	isOpen := func(argument syntax.Node) bool {
-		i := index(argument.Child("expression"))
+		i := parameterIndex(argument.Child("expression"))
 		return i >= 0 && types[i] == ""
 	}
 	tree.Any(func(n syntax.Node) bool {
+		castSelected(n)
 		operands := n.Children("arguments")
-		if list := anyOf(n); index(list) >= 0 {
-			lists[index(list)] = true
+		if list := anyOf(n); parameterIndex(list) >= 0 {
+			lists[parameterIndex(list)] = true
 			err = p.replace(n, "a = b", n.Child("child"), list)
 		} else if arithmetic[n.Text("function_name")] && len(operands) == 2 && slices.ContainsFunc(operands, isOpen) {
 			err = p.replace(n, "coalesce(a, b)", operands[0].Child("expression"), operands[1].Child("expression"))

@@ -1,10 +1,6 @@
 package catalog
 
-import (
-	"strconv"
-
-	"braid/internal/plan/syntax"
-)
+import "braid/internal/plan/syntax"
 
 // textOrList lists the functions and operators that take either, and mean something else for each.
 var textOrList = syntax.Set("contains len length || concat repeat reverse array_extract list_extract list_element array_slice list_slice " +
@@ -15,9 +11,9 @@ func openToLists(tree syntax.Node, parameters int) []bool {
 	open := make([]bool, parameters)
 	var mark func(syntax.Node)
 	mark = func(n syntax.Node) {
-		switch number, _ := strconv.Atoi(n.Text("identifier")); {
-		case n.Text("class") == "PARAMETER" && number > 0 && number <= parameters:
-			open[number-1] = true
+		switch i := parameterIndex(n); {
+		case i >= 0:
+			open[i] = true
 		case n.Text("class") == "CASE":
 			for _, check := range n.Children("case_checks") {
 				mark(check.Child("then_expr"))

@@ -119,6 +119,9 @@ func (k Kind) SQL() string {
 
 var subMicroseconds = regexp.MustCompile(`:\d\d\.\d{7}`)
 
+// timeOfDay finds a date that is followed by a time other than midnight.
+var timeOfDay = regexp.MustCompile(`^\d{4,}-\d\d-\d\d[ T][0:.]*[1-9]`)
+
 // For gives the kind whose literals suit the type of DuckDB's that a query needs, where Postgres has none like it.
 // A time keeps nanoseconds only if the value has any, since others may need the wider range of years.
 func (k Kind) For(needed string, value []byte) Kind {
@@ -126,8 +129,10 @@ func (k Kind) For(needed string, value []byte) Kind {
 	switch needed = strings.TrimSuffix(needed, "[]"); {
 	case strings.HasSuffix(needed, "_NS") && subMicroseconds.Match(value):
 		duck = k.Element.duck + "_NS"
-	case !k.Array && (needed == "UBIGINT" || strings.HasSuffix(needed, wideInteger)):
+	case !k.Array && (needed == "UBIGINT" || needed == "BIGNUM" || strings.HasSuffix(needed, wideInteger)):
 		duck = wideInteger
+	case needed == "DATE" && !k.Array && timeOfDay.Match(value): // a late load may yet widen the column, and a string takes either type
+		duck = "VARCHAR"
 	default:
 		return k
 	}
