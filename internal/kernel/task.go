@@ -132,7 +132,7 @@ func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
 // RunWith is Run for a task that the switch may pause. It may then end with ErrEvicted.
 func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error) {
 	if task.runsProgram() && !p.config.Programs {
-		return Result{}, errorf(Query, "this node runs no programs; an operator can allow them in each node's configuration")
+		return Result{}, ErrNoPrograms
 	}
 	var rep *reply
 	err := p.withSlot(ctx, s, task.Background, func(ctx context.Context, c *child) (err error) {

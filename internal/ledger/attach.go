@@ -210,17 +210,15 @@ func (t *txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.O
 // unsealEmptied takes back the site's seals of partitions whose last rows go with a listing, as a drop does. Such a seal
 // vouched for those files, and would now say that the site has nothing.
 func (t *txn) unsealEmptied(h history, listing Listing, load Load) {
-	for _, seal := range h.seals {
+	unseal(t, h, func(seal Seal) bool {
 		covers := sealedBy(h.Declaration, h.types(), []Seal{seal}, listing.Site)
 		keepsRows := func(l Load) bool {
 			return l.Site == listing.Site && slices.ContainsFunc(l.Partitions, func(p Partition) bool {
 				return p.Rows > 0 && covers(p.Name) && !slices.Contains(listing.Retired[l.ID], p.Name)
 			})
 		}
-		if slices.ContainsFunc(listing.Changed, covers) && !keepsRows(load) && !slices.ContainsFunc(h.latest().Loads, keepsRows) {
-			t.Delete(sealKey(h.Name, seal))
-		}
-	}
+		return slices.ContainsFunc(listing.Changed, covers) && !keepsRows(load) && !slices.ContainsFunc(h.latest().Loads, keepsRows)
+	})
 }
 
 // Detach ends the attachment that began with the given version, and takes its

@@ -181,8 +181,10 @@ type Job struct {
 	Histories piece.Histories `cbor:"290,keyasint,omitempty"`
 	// Crashes lists the epochs of this attempt whose drivers crashed in its work.
 	Crashes []int64 `cbor:"50,keyasint,omitempty"`
-	// Rereads counts the attempts that began to read the same input at other sites, or because of a site's answer or silence.
+	// Rereads counts the attempts that began because of a site's answer or silence, and Relists those that began because
+	// converted rows were lost. Both count from the submission, or from a user's last retry.
 	Rereads int `cbor:"51,keyasint,omitempty"`
+	Relists int `cbor:"52,keyasint,omitempty"`
 	// MovedBy has, for a pinned table, the later version whose loads this attempt reads the pinned rows from; see moved_pin.go.
 	MovedBy map[string]int64 `cbor:"120,keyasint,omitempty"`
 	// BaseVersion is set with the pin of a job that Writes, and is the table's version then. An insert that does not read its table has none.
@@ -342,6 +344,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	j.Crashes, j.MovedBy, j.Kept, j.Outdated, j.Owed = nil, nil, nil, nil, nil
 	j.Awaited, j.Partial, j.Heard, j.Clocks, j.Added = nil, nil, nil, nil, nil
 	j.Provisional, j.FailedAhead, j.Spec = false, "", j.AsSubmitted()
+	j.Rereads, j.Relists = 0, 0
 	return j, nil
 }
 

@@ -21,6 +21,7 @@ import (
 	"braid/internal/base/fair"
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
+	"braid/internal/base/splitlist"
 	"braid/internal/decide/access"
 	"braid/internal/ledger/kv"
 )
@@ -30,6 +31,7 @@ var (
 	ErrUnavailable = kv.ErrUnavailable
 	ErrNotFound    = kv.ErrNotFound
 	ErrInvalid     = kv.ErrInvalid
+	ErrTooLarge    = kv.ErrTooLarge
 	ErrUndecodable = kv.ErrUndecodable
 	ErrFinished    = errors.New("finished is final")
 	// ErrFenced tells a driver or a loader that its work is no longer wanted.
@@ -41,6 +43,11 @@ var (
 	// ErrForged means that a record lacks its site's signature: some node's key is in wrong hands.
 	ErrForged = errors.New("a record in the ledger is forged")
 )
+
+// IsFinal reports whether every node would get the same error at every try, so that a job which meets it should fail at once.
+func IsFinal(err error) bool {
+	return errors.Is(err, ErrForged) || errors.Is(err, splitlist.ErrMalformed) || errors.Is(err, ErrUnits) || errors.Is(err, ErrTooLarge)
+}
 
 const (
 	// So many submissions, pins or claims are under a second of the slowest link. The rest

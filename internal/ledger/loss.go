@@ -38,13 +38,7 @@ func (t *txn) lose(h history, s Selection, lost losses, named func(Seal) bool) h
 	}
 	broken := h.coversAny(bySite)
 	h.FailedLoads = now.unsettled() // while the seals that have settled some are there
-	h.seals = slices.DeleteFunc(slices.Clone(h.seals), func(seal Seal) bool {
-		goes := named(seal) || broken(seal)
-		if goes {
-			t.Delete(sealKey(h.Name, seal))
-		}
-		return goes
-	})
+	h.seals = unseal(t, h, func(seal Seal) bool { return named(seal) || broken(seal) })
 	everywhere, by := s.Site == "" && s.Load == "", now.DateColumns()
 	var whole []string
 	isPart := func(partition string) bool { return !takesWholeDate(s.Partition, partition, by) }

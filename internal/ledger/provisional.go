@@ -132,6 +132,8 @@ type Restart struct {
 	NoticesSeen int64
 	// Failure is why the work on a provisional pin has failed, if it has.
 	Failure string
+	// Relists says that converted rows of attached files are lost.
+	Relists bool
 }
 
 // mostInquiries bounds how often a job that drops its pin asks all its sites again. After that each site's last answer stands,
@@ -146,6 +148,9 @@ func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64
 			return j, err
 		}
 		next, err := j.Retry(j.Driver, nonce(), l.Now())
+		if next.Rereads, next.Relists = j.Rereads, j.Relists; why.Relists {
+			next.Relists++
+		}
 		if next.Heard = j.hearing(why.Heard); len(why.Heard) > 0 || why.Failure != "" {
 			next.Rereads++
 		}

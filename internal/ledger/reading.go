@@ -170,7 +170,7 @@ func (l *Ledger) Reread(ctx context.Context, from Job, outputs []Table, warning 
 
 // onSameInput replaces a running attempt by one that keeps its pin.
 func (j Job) onSameInput(warning string) Job {
-	j.Attempt, j.Epoch, j.Rereads = attemptID(j.ID, j.Try()+1, nonce()), j.Epoch+1, j.Rereads+1
+	j.Attempt, j.Epoch = attemptID(j.ID, j.Try()+1, nonce()), j.Epoch+1
 	j.PinID, j.Crashes = nonce(), nil
 	if !slices.Contains(j.Warnings, warning) {
 		j.Warnings = append(slices.Clip(j.Warnings), warning)

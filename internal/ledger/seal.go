@@ -57,6 +57,19 @@ func sealKey(table string, s Seal) string {
 	return sealPrefix + tableID(table) + "/" + string(s.Site) + "/" + s.Partition
 }
 
+// unseal deletes some seals of a table whose version is guarded, and gives the rest. There may be more than a write has operations.
+func unseal(t *txn, h history, goes func(Seal) bool) (rest []Seal) {
+	keys := make(map[string]bool, len(h.seals))
+	for _, seal := range h.seals {
+		key := sealKey(h.Name, seal)
+		if keys[key] = goes(seal); !keys[key] {
+			rest = append(rest, seal)
+		}
+	}
+	t.DeleteAmong(keys)
+	return rest
+}
+
 // Seal records that a site has loaded all of a partition, which may be nothing.
 // The site can load no more into it, unless the partition is dropped. It is refused after a load into the partition
 // has failed, since a script that loads and then seals may not have looked at the load's exit code.

@@ -103,7 +103,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	book.CompareClockBy(keeper.CompareClock)
 	surveyor := survey.New(survey.Config{
 		Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings,
-		NoPrograms: whyNoPrograms(pool), Machine: machine, LostSigners: func(ctx context.Context) []piece.Node { return membership.LostSigners(ctx, manager) },
+		Programs: c.Programs, NoPrograms: whyNoPrograms(pool), Machine: machine, LostSigners: func(ctx context.Context) []piece.Node { return membership.LostSigners(ctx, manager) },
 		Lapsed: func() []piece.Node { return membership.Lapsed(manager) },
 	})
 	web.Register(m, gate, surveyor, c.Address)

@@ -1,7 +1,7 @@
 # T5: A job that changes driver outlives its deadline
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,22 @@ A job reads an output whose manifest is a file, as it is from about twenty parts
 
 Cause: `persist` (driver/attempt.go) repeats each step of `prepare` without looking at the deadline or setting `waiting`, and `gate.pinned` turns `ErrManifestUnread` into a wait only before the pin. Fix: let `persist` record its error as the job's wait, and apply `wait.giveUp` to it. By reading, `term.resolve` (site/resolve.go) hides the same error from the driver.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/T5_job_that_changes_driver_outlives_its_deadline.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Every step that a driver tries again, publishing included, now goes through one rule (`driver/persist.go`). The job's status and the list of jobs show the step's last error.
+An error that every node would get at every try fails the job at once (`ledger.IsFinal`). Any other fails it at its deadline, or after six hours without one.
+A step must have failed for five seconds first, since a job that is merely late goes on.
+
+Three other loops had the same fault:
+
+- A site that cannot look up a job's splits now reports the error to the driver, which treats it as any other wait (`site/resolve.go`).
+- A table that changes under every look counts as a failed try after 20 looks.
+- A running job without a deadline had no limit at all ([M2880](M2880.md)).
+
+## What it cost
+
+A job that would have gone on after a long outage now fails, and needs `braid retry`. While the ledger has no quorum no job can fail, since that is a write.
+
+## The test
+
+`TestAStepThatKeepsFailingIsShownAndEndsAsAnyWait` in `internal/run/driver`, and the tester's script, which failed before. The report of a site's look-up and the count of looks have no test of their own.

@@ -1,7 +1,7 @@
 # V6: A table with many seals cannot be dropped
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -15,6 +15,22 @@ Cause: `lose` in ledger/loss.go deletes each seal by its own operation of one wr
 Fix: delete by prefix or range, or let the head say which seals have lapsed and have `Tidy` delete them, as amendments do for loads. Make those two errors final.
 Elsewhere, by reading: `unsealEmptied` in ledger/attach.go. Retention does bound its deletions. Seals also slow down with their number: the first 4,000 took 51 s, and the next 4,000 took 74 s, with etcd on a whole core.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/V6_table_with_many_seals_cannot_be_dropped.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+Seals that are neighbours in the ledger go by one operation on their range (`unseal` in `ledger/seal.go`). So a drop of a table, a site or a leading partition column takes one, whatever their number.
+That serves drops, reverts, detaching, listings and a site's removal. The write guards the table's version, so no new seal can lie in the range.
+
+Both limits are now in `ledger/kv`. A read or a write that passes one gives `ErrTooLarge`, which clients get as a refusal that says to do it in parts.
+A write is measured before it is sent: on a slow link it would time out before a voter could refuse it, and beyond 16 MiB gRPC's refusal looked like an outage.
+
+Every loop of the ledger that adds to a write was then read. Retention, `Tidy`, a site's removal, moves, slices and a table's log each take a bounded batch. The others grow with one request's own size, or with a table's open loads.
+Two can still grow with a table: a drop by a label that is not the first column of `--seal-by`, if it takes more than 65,000 scattered seals, and a drop whose amendments (`ledger/amend.go`) pass 8 MiB when compressed.
+Each is refused at once, with nothing changed, and can be done a site or a date at a time. Neither was played.
+
+## What it cost
+
+After a drop of two or more neighbouring seals, each node lists the table's keys once, where it had done so only from 17 records on.
+
+## The test
+
+The three tests of `internal/ledger/limits_test.go`, and the tester's script.

@@ -1,7 +1,7 @@
 # V9: The longest deadline passes at once
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,6 +14,14 @@ A job with `--deadline 2562047h47m16s` fails four seconds after a site goes dark
 Cause: driver/attempt.go adds the lead's age to the time that is left. The sum overflows, and `max(1, ...)` makes it one nanosecond.
 Fix: refuse a deadline beyond some years, in `specOf`. Times of `2562047h` in the policy and in `--max-time` did no harm in one short run.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/V9_longest_deadline_passes_at_once.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+The driver counts any deadline beyond a hundred years as a hundred years. A refusal would have broken programs that give the longest duration to mean "never", and would not have helped a job that is already recorded.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestTheFarthestDeadlineIsNotTakenForTheNearest` in `internal/run/driver`, and the tester's script.

@@ -1,7 +1,7 @@
 # Z16: A job that was retried three times does not convert lost rows again
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,6 +13,15 @@ The first loss of a converted split fails such a job, which says to look at the 
 
 Cause: `attempt.relist` in driver/attempt.go counts `Try()`, which users' retries raise too. Fix: count new listings in the record, as `Rereads` are, and clear that count at a user's retry. Elsewhere, by reading: restarts for late loads use up the same count.
 
-## What has been done
+## The fix
 
-No fix has been tried yet. `check/bugs/Z16_retried_job_does_not_convert_lost_rows_again.py` still shows it with DuckDB 2.0.1, and is expected to fail.
+The job's record counts its new listings in `Relists`, and a user's retry clears that count. `Rereads`, which bounds how often a job asks all its sites again, had the same two faults:
+it outlasted a user's retry, and attempts that only read from other sites used it up. Neither is so now.
+
+## What it cost
+
+A job's record has one new field. A job that is open during the upgrade may list its files up to three more times.
+
+## The test
+
+`TestOnlyLostRowsUseUpAJobsNewListings` in `internal/run/driver`, and the tester's script.

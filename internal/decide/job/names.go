@@ -6,6 +6,7 @@ import (
 	"braid/internal/decide/job/explain"
 	"braid/internal/decide/job/route"
 	"braid/internal/decide/job/rules"
+	"braid/internal/decide/job/watch"
 )
 
 // These let the rest of braid import this package alone.
@@ -47,3 +48,9 @@ func Foresee(a *Atlas, self piece.Site, stages []piece.Stage, demands []piece.De
 	d.tick(0)
 	return d.Forecast(stages, demands)
 }
+
+// LongestWait ends any one wait of a job that has no deadline, unless that is for other jobs.
+const LongestWait = watch.LongestWait
+
+// Overdue is the reason of a job that has waited as long as it may.
+func Overdue(hasDeadline bool, why string) string { return watch.Overdue(hasDeadline, why) }

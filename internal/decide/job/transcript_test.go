@@ -91,10 +91,12 @@ func (c *conversation) connect(site piece.Site) {
 
 func (c *conversation) tell(t *testing.T, command string, words []string) {
 	switch command {
-	case "drive": // [at SITE, taking over]
+	case "drive": // [at SITE, taking over | no-deadline]
 		c.epoch++
 		config := job.Config{Epoch: c.epoch, Self: "a", Atlas: c.atlas, Options: job.Options{Rule: place.Priced}, Deadline: time.Hour, Holders: map[string][]piece.Site{"t": sites[:2]}}
-		if len(words) > 0 {
+		if slices.Contains(words, "no-deadline") {
+			config.Deadline = 0
+		} else if len(words) > 0 {
 			config.Self, config.Recall = piece.Site(words[0]), true
 		}
 		c.driver = job.New(config, c.now)

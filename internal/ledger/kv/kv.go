@@ -26,7 +26,12 @@ var (
 	ErrUnavailable = errors.New("the ledger did not answer; most of its voters must be up and in reach")
 	ErrNotFound    = errors.New("not found")
 	ErrInvalid     = errors.New("refused")
+	// ErrTooLarge is an ErrInvalid.
+	ErrTooLarge = fmt.Errorf("%w: this is more than the ledger can take in one step, and nothing was changed; do it in parts, such as one site or one partition at a time", ErrInvalid)
 )
+
+// The limits of one request, which every voter has.
+const MostBytes, MostOps = 8 << 20, 1 << 16
 
 const (
 	// A try that went to a dead leader is never answered, so it is given up

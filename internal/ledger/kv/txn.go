@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -53,7 +55,7 @@ func (t *Txn) Fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 	}
 	resp, err := t.client.Txn(t.Ctx).Then(gets...).Commit()
 	if err != nil {
-		return nil, Unanswered{err}
+		return nil, failureOf(err)
 	}
 	if t.Revision == 0 {
 		t.Revision = resp.Header.Revision
@@ -181,18 +183,54 @@ func (t *Txn) Delete(key string, opts ...clientv3.OpOption) {
 	t.Writes = append(t.Writes, clientv3.OpDelete(key, opts...))
 }
 
+// DeleteAmong deletes the keys that are marked true, with one operation for each run of neighbours.
+// The map must have every key that lies between its first and its last, and a guard must show that none has come since.
+func (t *Txn) DeleteAmong(goes map[string]bool) {
+	keys := slices.Sorted(maps.Keys(goes))
+	for i := 0; i < len(keys); i++ {
+		first := i
+		for i < len(keys) && goes[keys[i]] {
+			i++
+		}
+		if i-first == 1 {
+			t.Delete(keys[first])
+		} else if i > first {
+			t.Delete(keys[first], clientv3.WithRange(keys[i-1]+"\x00"))
+		}
+	}
+}
+
 // commit returns the answer of etcd, whether or not the guards held.
 func (t *Txn) commit() (*clientv3.TxnResponse, error) {
 	if t.unstorable != nil {
 		return nil, t.unstorable
 	}
+	if t.size() > MostBytes { // on a slow link the try would end before a voter could say so
+		return nil, ErrTooLarge
+	}
 	logRound("write", t.Writes)
 	resp, err := t.client.Txn(t.Ctx).If(t.Guards...).Then(t.Writes...).Else(t.otherwise...).Commit()
-	switch {
-	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
-		return nil, fmt.Errorf("write to the ledger: %w", err)
-	case err != nil:
-		return nil, Unanswered{err}
+	if err != nil {
+		return nil, failureOf(err)
 	}
 	return resp, nil
+}
+
+// size is a little less than the bytes of the write's request.
+func (t *Txn) size() (bytes int) {
+	for _, guard := range t.Guards {
+		bytes += len(guard.KeyBytes())
+	}
+	for _, write := range t.Writes {
+		bytes += len(write.KeyBytes()) + len(write.RangeBytes()) + len(write.ValueBytes())
+	}
+	return bytes
+}
+
+// failureOf tells a request that no voter will ever take from one that is worth another try.
+func failureOf(err error) error {
+	if errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrTooManyOps) {
+		return ErrTooLarge
+	}
+	return Unanswered{err}
 }

@@ -20,6 +20,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/ledger/kv"
 )
 
 // Open gives a node its handle on the member, in a cluster of so many sites.
@@ -64,7 +65,7 @@ func start(t testing.TB, dir string) *clientv3.Client {
 	cfg.Dir = dir
 	cfg.ListenPeerUrls, cfg.ListenClientUrls = []url.URL{}, []url.URL{}
 	cfg.TickMs, cfg.ElectionMs = 10, 100
-	cfg.MaxTxnOps = 1 << 16 // as in package voter
+	cfg.MaxTxnOps = kv.MostOps
 	cfg.UnsafeNoFsync = true
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	etcd, err := embed.StartEtcd(cfg)

@@ -23,6 +23,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
+
+	"braid/internal/ledger/kv"
 )
 
 const (
@@ -35,7 +37,7 @@ const (
 	heartbeat     = 300 * time.Millisecond
 	electionBeats = 10
 
-	maxRequest = 8 << 20
+	maxRequest = kv.MostBytes
 	// Past revisions serve only reads in progress and watches that reconnect.
 	keptRevisions = 5000
 	// keptEntries of the log spare a site that was dark a whole snapshot. The reference night writes

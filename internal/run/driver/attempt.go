@@ -12,7 +12,6 @@ import (
 
 	"braid/internal/base/codec"
 	"braid/internal/base/crash"
-	"braid/internal/base/ctxtime"
 	"braid/internal/base/fair"
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
@@ -25,6 +24,8 @@ const (
 	// publishWithin is how long the sites' confirmation stays good for.
 	publishWithin = 5 * time.Second
 	checkEvery    = 2 * time.Second
+	// farthestDeadline stands for any later one, so that sums of durations cannot overflow.
+	farthestDeadline = 100 * 365 * 24 * time.Hour
 )
 
 // An attempt is a job that this office drives. It is pinned first, then queued,
@@ -42,6 +43,8 @@ type attempt struct {
 	// The term's lock guards the rest.
 	waiting wait
 	notes   notes
+	// setbacks has the steps whose last try has failed.
+	setbacks map[string]setback
 	// sent is its decider's traffic, as last seen.
 	sent piece.Traffic
 
@@ -187,7 +190,7 @@ func (a *attempt) configure(pin string, tables []ledger.Table, recall bool) (*jo
 		Rank: rankOf(j),
 	}
 	if !j.Deadline.IsZero() {
-		c.Deadline = max(1, j.Deadline.Sub(a.term.Ledger.Now())+time.Since(a.term.began))
+		c.Deadline = max(1, min(j.Deadline.Sub(a.term.Ledger.Now()), farthestDeadline)+time.Since(a.term.began))
 	}
 	for _, table := range tables {
 		c.Versions[table.Name] = table.Version
@@ -382,8 +385,7 @@ func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status, pu
 	if err == nil || a.ctx.Err() != nil { // news of the write may end the attempt before its answer comes
 		published()
 	}
-	if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
-		slog.Warn("publish a job; will try again", "job", a.record.ID, "err", err)
+	if !errors.Is(err, ledger.ErrFenced) && a.shouldTryAgain("publish its output", err) {
 		a.tell(func(d *job.Driver) {
 			a.slowToPublish = a.slowToPublish || ctx.Err() != nil
 			d.Unpublished()
@@ -408,37 +410,15 @@ func (a *attempt) failForGood(reason string) {
 	}
 }
 
-// relistTries ends a job at a site that loses its files as fast as they are converted.
-const relistTries = 4
+// mostRelists ends a job at a site that loses its files as fast as they are converted.
+const mostRelists = 3
 
 // relist begins a new attempt, which lists the attached files again and converts those whose splits are lost.
 func (a *attempt) relist(lost string) {
-	if a.record.Try()-a.record.Rereads >= relistTries {
+	if a.record.Relists >= mostRelists {
 		a.fail(lost + "; look at that site's disks with `braid doctor`, then `braid retry` the job, which converts the attached files again")
 		return
 	}
 	warning := "job " + string(a.record.ID) + " started again, on a new listing of the attached files, since " + lost
-	a.startOver(ledger.Restart{Warning: warning, Outdated: a.attached})
-}
-
-// A refusal is a reason to fail a job that no second try would change.
-type refusal struct{ error }
-
-// persist tries a step until it works, or fails the job if the fault is the
-// job's own. Faults of the cluster never use up anything of the job's.
-func persist[T any](a *attempt, step string, try func(context.Context) (T, error)) (result T, ok bool) {
-	for a.ctx.Err() == nil {
-		result, err := try(a.ctx)
-		switch {
-		case err == nil:
-			return result, true
-		case errors.As(err, new(*plan.Refusal)), errors.As(err, new(refusal)):
-			a.fail(err.Error())
-			return result, false
-		case a.ctx.Err() == nil:
-			slog.Warn("drive a job; will try again", "job", a.record.ID, "step", step, "err", err)
-		}
-		ctxtime.Sleep(a.ctx, time.Second)
-	}
-	return result, false
+	a.startOver(ledger.Restart{Warning: warning, Outdated: a.attached, Relists: true})
 }

@@ -161,6 +161,7 @@ func (g *gate) park(w wait) {
 	g.term.mu.Lock()
 	defer g.term.mu.Unlock()
 	g.setWaiting(w)
+	clear(g.setbacks) // the try has come this far, and may now last for hours
 	if g.backlogged = true; g.term.running[g.record.Attempt] == g.attempt {
 		delete(g.term.running, g.record.Attempt)
 		g.parked = true

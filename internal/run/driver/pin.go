@@ -12,18 +12,19 @@ import (
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
+	"braid/internal/decide/job"
 	"braid/internal/ledger"
 )
 
 const (
 	// lookEvery is how often the tables of waiting jobs are read. That asks only the nearest voter.
-	lookEvery = 500 * time.Millisecond
-	// longestWait ends the wait for a late site of a job that has no deadline. It is
-	// one night: by then someone must be told, and a mistyped date never arrives.
-	longestWait = 6 * time.Hour
+	lookEvery   = 500 * time.Millisecond
+	longestWait = job.LongestWait
 	// A site that attaches its files shows a late partition only when it lists them
 	// again. Each listing is a write to the ledger, so a long wait asks more seldom.
 	relistSoonest, relistLatest = 2 * time.Second, time.Minute
+	// mostRaces is how often in a row a table may change under a look before that counts as a failed try.
+	mostRaces = 20
 )
 
 // A gate holds an attempt until its input is there. It times its waits by this
@@ -57,14 +58,14 @@ type gate struct {
 // pinned returns the job's input, once all that it waits for is there (rule 1). Its loads are those of the pin, wherever the rows lie by now.
 func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 	j, book := g.record, g.term.Ledger
-	for from := book.Local(); j.State == ledger.Waiting; {
+	for from, races := book.Local(), 0; j.State == ledger.Waiting; {
 		if err := book.CheckClock(ctx); err != nil {
 			return nil, err
 		}
 		pinned, w, err := g.look(ctx, from)
 		switch {
-		case errors.Is(err, ledger.ErrChanged):
-			from = book // the nearest voter may be behind
+		case errors.Is(err, ledger.ErrChanged) && races < mostRaces:
+			from, races = book, races+1 // the nearest voter may be behind
 		case err != nil:
 			return nil, err
 		case w.why == "":
@@ -77,7 +78,7 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 				return nil, err
 			}
 			g.park(w)
-			from = book.Local()
+			from, races = book.Local(), 0
 			if g.sight == nil {
 				ctxtime.Sleep(ctx, lookEvery)
 			} else {
@@ -141,10 +142,7 @@ func (w wait) giveUp(j ledger.Job, lateAt, now time.Time) error {
 	if limit := w.limit(j, lateAt); limit.IsZero() || !now.After(limit) {
 		return nil
 	}
-	reason := "the deadline passed while " + w.why
-	if j.Deadline.IsZero() {
-		reason = fmt.Sprintf("it has waited %v, the most without a --deadline, and still %s", longestWait, w.why)
-	}
+	reason := job.Overdue(!j.Deadline.IsZero(), w.why)
 	if w.remedy != "" {
 		reason += fmt.Sprintf("\n%s; once the input is there, run `braid retry %s`", w.remedy, j.ID)
 	}

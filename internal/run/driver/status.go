@@ -37,17 +37,18 @@ func (o *Supervisor) Docket() map[ledger.JobID]Brief {
 		if a == nil {
 			continue
 		}
-		var silence string
+		var trouble string
 		if w := a.unanswered(); w.remedy != "" {
-			silence = w.why
+			trouble = w.why
 		}
+		trouble = cmp.Or(a.setback().why, trouble)
 		switch {
 		case a.driver != nil:
 			a.use(func(d *job.Driver) {
-				docket[a.record.ID] = Brief{Outlook: d.Outlook(), Waiting: cmp.Or(d.Waiting(), silence), Runs: true}
+				docket[a.record.ID] = Brief{Outlook: d.Outlook(), Waiting: cmp.Or(d.Waiting(), trouble), Runs: true}
 			})
-		case silence != "":
-			docket[a.record.ID] = Brief{Waiting: silence}
+		case trouble != "":
+			docket[a.record.ID] = Brief{Waiting: trouble}
 		case a.waiting.inTurn:
 			docket[a.record.ID] = Brief{Outlook: job.Outlook{Pace: a.waiting.why, Unrouted: a.unrouted}, After: ledger.JobID(cmp.Or(a.waiting.causes...).Job)}
 		default:
@@ -97,7 +98,9 @@ func (o *Supervisor) answer(_ context.Context, q *question) (*job.Status, error)
 			status.Traffic = d.Traffic()
 		})
 		status.History = e.attempt.notes.history(t.now())
-		if w := e.attempt.unanswered(); status.Waiting == "" {
+		if w := e.attempt.setback(); w.why != "" {
+			status.Waiting, status.Remedy = w.why, w.remedy
+		} else if w := e.attempt.unanswered(); status.Waiting == "" {
 			status.Waiting, status.Remedy = w.why, w.remedy
 		}
 	}

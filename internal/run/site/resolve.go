@@ -32,7 +32,7 @@ func (t *leadership) resolve(r lead.Resolve) {
 		return
 	}
 	for began := time.Now(); ; {
-		splits, err := t.splits(r, sliced)
+		splits, unread, err := t.splits(r, sliced)
 		if err == nil || isFinal(err) {
 			if err != nil {
 				slog.Warn("cannot look up a job's splits", "attempt", r.Attempt, "err", err)
@@ -48,6 +48,9 @@ func (t *leadership) resolve(r lead.Resolve) {
 			}
 			return
 		}
+		// The driver shows this as what the job waits for, and applies the job's deadline.
+		missing := order.Missing{Table: unread, Unread: reportable(err, r.Feed.Stage, t.mesh.Self())}
+		t.with(func(l *lead.Lead) { l.Unlisted(r, missing) })
 		if !t.worthAnotherTry(t.ctx, r.Attempt, err) {
 			return
 		}
@@ -55,8 +58,7 @@ func (t *leadership) resolve(r lead.Resolve) {
 }
 
 func isFinal(err error) bool {
-	return errors.As(err, new(*plan.Refusal)) || errors.Is(err, ledger.ErrForged) || errors.Is(err, splitlist.ErrMalformed) ||
-		errors.Is(err, ledger.ErrUnits)
+	return errors.As(err, new(*plan.Refusal)) || ledger.IsFinal(err)
 }
 
 // worthAnotherTry pauses, and reports whether the attempt still needs its splits.
@@ -74,15 +76,16 @@ func (t *leadership) worthAnotherTry(ctx context.Context, attempt piece.Owner, w
 	return ctx.Err() == nil
 }
 
-func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) ([][]piece.Split, error) {
-	bySide := make([][]piece.Split, len(r.Feed.Stage.Sides))
+// splits names the table that an error is about.
+func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) (bySide [][]piece.Split, unread string, _ error) {
+	bySide = make([][]piece.Split, len(r.Feed.Stage.Sides))
 	for s, side := range r.Feed.Stage.Sides {
 		if side.Scan == nil || slices.Contains(r.Feed.Unread[side.Scan.Table], t.mesh.Self().Site()) {
 			continue
 		}
 		loads, err := t.pinnedLoads(r, side.Scan.Table, sliced[s])
 		if err != nil {
-			return nil, err
+			return nil, side.Scan.Table, err
 		}
 		// A list that no live node has is reported as a split would be, so the job waits or fails in the same way.
 		bySide[s], err = t.ledger.Lists().Scan(t.ctx, loads, plan.NewPruner(t.pool, side.Scan), func(ctx context.Context, unread *ledger.ListError) bool {
@@ -95,11 +98,11 @@ func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) ([][]piece.Sp
 			return !errors.Is(unread, splitlist.ErrMalformed) && t.worthAnotherTry(ctx, r.Attempt, unread)
 		})
 		if err != nil {
-			return nil, err
+			return nil, side.Scan.Table, err
 		}
 		profileScan(r.Attempt, r.Feed.Stage, s, loads, bySide[s])
 	}
-	return bySide, nil
+	return bySide, "", nil
 }
 
 // pinnedLoads lists this site's loads of a pinned table, as far as a feed scans them.

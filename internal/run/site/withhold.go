@@ -20,6 +20,9 @@ var duckDBKinds = []string{"Conversion", "Invalid Input", "Out of Range", "Out o
 
 // reportable is the text of an error in a stage's work, as it may leave the node.
 func reportable(err error, stage *piece.Stage, node piece.Node) string {
+	if errors.Is(err, kernel.ErrNoPrograms) {
+		return fmt.Sprintf("%s: %v", node, err)
+	}
 	sawRows := kernel.ClassOf(err) != kernel.Other || errors.Is(err, lake.ErrDamaged) || errors.As(err, new(*plan.Refusal))
 	if stage == nil || !stage.Reads.Restricts() || !sawRows {
 		short := withShortValues(err.Error(), stage)

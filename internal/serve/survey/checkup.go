@@ -45,6 +45,8 @@ type Vitals struct {
 	Mismatched []mesh.Mismatch
 	// ShutIn says that it has lost its way to another site, and so acts as a private node.
 	ShutIn bool
+	// Programs says that its configuration allows programs.
+	Programs bool
 	// NoPrograms says why it cannot run the programs that its configuration allows.
 	NoPrograms string
 	Machine    Machine
@@ -56,7 +58,7 @@ type Vitals struct {
 // Vitals asks nobody.
 func (s *Surveyor) Vitals() Vitals {
 	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links(), Totals: s.Totals(), Mismatched: s.Mesh.Versions().Mismatched(), ShutIn: s.Mesh.ShutIn()}
-	v.NoPrograms, v.Machine = s.NoPrograms, s.Machine
+	v.Programs, v.NoPrograms, v.Machine = s.Programs, s.NoPrograms, s.Machine
 	var disk unix.Statfs_t
 	if unix.Statfs(s.Data, &disk) == nil {
 		v.Free, v.Size = int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)
@@ -98,6 +100,9 @@ type Checkup struct {
 	Ahead  time.Duration
 	Clocks map[piece.Node]time.Duration
 	Low    []piece.Node // on disk space
+	// Programs says that some node allows programs, and ProgramsOff lists those that do not.
+	Programs    bool
+	ProgramsOff []piece.Node
 	// NoPrograms lists, by reason, the nodes that allow programs and cannot run them.
 	NoPrograms map[string][]piece.Node
 	Machines   Machines
@@ -248,6 +253,9 @@ func (c *Checkup) add(node piece.Node, v Vitals) {
 	c.Mismatched = mesh.MergeMismatches(c.Mismatched, v.Mismatched)
 	if v.ahead.Abs() > clockLimit {
 		c.Clocks[node] = v.ahead
+	}
+	if c.Programs = c.Programs || v.Programs; !v.Programs {
+		c.ProgramsOff = append(c.ProgramsOff, node)
 	}
 	if v.NoPrograms != "" {
 		c.NoPrograms[v.NoPrograms] = append(c.NoPrograms[v.NoPrograms], node)

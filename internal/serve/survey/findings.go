@@ -67,6 +67,7 @@ func (p Picture) checkReach(tell tell) string {
 	dark, up := p.dark(), 0
 	p.tellMismatches(tell)
 	tellDark(p, tell)
+	tellProgramsOff(p, tell)
 	for _, s := range p.lit() {
 		up += s.Up
 		down := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Absent, s.Checkup.Silent)))), func(n piece.Node) bool {
@@ -98,6 +99,17 @@ func (p Picture) checkReach(tell tell) string {
 		tell(Warning, "open the port between them; if it is meant to be closed, set `private: true` at that node and restart it", "%s is a gateway, but there is no connection between it and %s", node, few(others))
 	}
 	return fmt.Sprintf("all up: %s at %s, and %s", some(up, "node", "nodes"), some(len(p.Sites), "site", "sites"), some(len(p.Links), "link", "links"))
+}
+
+// tellProgramsOff names the nodes that allow no programs, if others do.
+func tellProgramsOff(p Picture, tell tell) {
+	var off []piece.Node
+	for _, s := range p.lit() {
+		off = append(off, s.Checkup.ProgramsOff...)
+	}
+	if slices.Sort(off); len(off) > 0 && slices.ContainsFunc(p.lit(), func(s Site) bool { return s.Checkup.Programs }) {
+		tell(Warning, "set `programs: true` there and restart, or turn `programs` off on all nodes", "programs fail at %s: only other nodes allow them", few(off))
+	}
 }
 
 // mostWalled blames the gateway that has a part in the most failed connections.

@@ -54,6 +54,8 @@ type Config struct {
 	Lapsed func() []piece.Node
 	// Stock counts each owner's files at the site, if this node leads.
 	Stock func() (files map[piece.Owner]int, version uint64)
+	// Programs says that its configuration allows programs.
+	Programs bool
 	// NoPrograms says why this node cannot run the programs that its configuration allows.
 	NoPrograms string
 	Machine    Machine

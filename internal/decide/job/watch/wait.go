@@ -20,6 +20,9 @@ func (w *Watch) GiveUp(allowance piece.Allowance, tooLarge string) (reason strin
 	if w.missingPart = nil; lost != nil && w.config.IsOutput(lost.Table) {
 		w.missingPart, lost = lost, nil // other sites may have it, and the driver's office asks them
 	}
+	if !w.stalled {
+		w.stalledAt = w.view.Now()
+	}
 	if w.stalled = why != ""; w.view.IsPublishing() {
 		return "", false
 	}
@@ -31,9 +34,19 @@ func (w *Watch) GiveUp(allowance piece.Allowance, tooLarge string) (reason strin
 	case lost != nil:
 		return why + "; load its files again at that site, from any folder, then `braid retry` the job (`braid loads TABLE --lost` lists what is lost)", false
 	case w.config.Deadline != 0 && w.view.Now() >= max(w.config.Deadline, w.began+atlas.DarkAfter): // a new driver has yet to hear of the pieces
-		return "the deadline passed while " + why, false
+		return Overdue(true, why), false
+	case w.config.Deadline == 0 && w.view.Now()-w.stalledAt > LongestWait:
+		return Overdue(false, why), false
 	}
 	return "", false
+}
+
+// Overdue is the reason of a job that has waited as long as it may.
+func Overdue(hasDeadline bool, why string) string {
+	if hasDeadline {
+		return "the deadline passed while " + why
+	}
+	return fmt.Sprintf("it has waited %v, the most without a --deadline, and still %s", LongestWait, why)
 }
 
 // Waiting says in one sentence what holds the job up, if anything does.

@@ -19,6 +19,9 @@ import (
 
 // These are all of the package's constants. Each was chosen by hand.
 const (
+	// LongestWait ends any one wait of a job that has no deadline, unless that is for other jobs. It is
+	// one night: by then someone must be told, and a mistyped date never arrives.
+	LongestWait = 6 * time.Hour
 	// missedAfter is how long a split must be missing before that is worth saying.
 	missedAfter = 2 * time.Second
 	// goneAfter is how long a split must be missing while all of its site's nodes
@@ -58,6 +61,7 @@ type Watch struct {
 	ran time.Duration
 	// These are as of the last review.
 	stalled     bool
+	stalledAt   time.Duration
 	missingPart *order.Missing
 }
 
