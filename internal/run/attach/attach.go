@@ -48,6 +48,8 @@ type Question struct {
 	Append bool
 	// Ticket is from the last answer, if that was not final.
 	Ticket int64
+	// Deputed says that the site's lead could not see the location, and asks this node to try.
+	Deputed bool
 }
 
 // An Answer says how a listing is going, or how it went.
@@ -58,6 +60,8 @@ type Answer struct {
 	Why string
 	// Refused marks a failure that is the files' own, so that waiting would not help.
 	Refused bool
+	// Unseen marks a failure that another node of the site might not have.
+	Unseen bool
 	// Since and Listings are the attachment's, as listed. They are 0 if there is none.
 	Since, Listings int64
 	Files           int
@@ -101,6 +105,7 @@ type queue struct {
 	doing                 string
 	ended                 chan struct{}
 	askedAt               time.Time
+	logs                  growingFiles // only for the listing that is running
 }
 
 // Serve offers a node's part in listings, until the context ends.
@@ -140,11 +145,12 @@ func (d *desk) join(question Question) (*queue, int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.queues, func(_ piece.ID, q *queue) bool { return q.served == q.issued && time.Since(q.askedAt) > forgetAfter })
-	key := piece.Name(strings.ToLower(question.Table), question.New, question.Append)
+	// Two nodes that each believe that they lead must not wait in each other's queue.
+	key := piece.Name(strings.ToLower(question.Table), question.New, question.Append, question.Deputed)
 	q := d.queues[key]
 	if q == nil {
 		first := rand.Int64N(1 << 62)
-		q = &queue{first: first, issued: first, served: first, ended: make(chan struct{})}
+		q = &queue{first: first, issued: first, served: first, ended: make(chan struct{}), logs: growingFiles{}}
 		d.queues[key] = q
 	}
 	if q.askedAt = time.Now(); q.first < question.Ticket && question.Ticket <= q.issued {
@@ -164,14 +170,11 @@ func (d *desk) serve(q *queue, question Question) {
 		upTo := q.issued
 		q.doing = "reading the ledger"
 		d.mu.Unlock()
-		answer, err := d.list(d.ctx, question, func(doing string) {
+		answer := d.listAnywhere(question, q.logs, func(doing string) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			q.doing = doing
 		})
-		if err != nil {
-			answer = d.failure(question, err)
-		}
 		d.mu.Lock()
 		close(q.ended)
 		q.served, q.answer, q.ended = upTo, answer, make(chan struct{})

@@ -18,6 +18,9 @@ import (
 type file struct {
 	origin.File
 	Partition string
+	// Began is what a file that keeps growing began with before this listing. IsLog says that it may be read while it grows.
+	Began piece.File
+	IsLog bool
 	// place and markedIn are as in a Fingerprint. A file of an Iceberg or Delta table has neither.
 	place, markedIn uint64
 }

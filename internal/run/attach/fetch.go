@@ -4,11 +4,13 @@ package attach
 // So a file is tried again, and then its lot goes to another node. See journal/store-faults.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,14 +69,25 @@ func (c *crew) read(ctx context.Context, given lot) (*yield, error) {
 // fetchAll makes the local copies. It takes the files that are archived out of the lot, and returns their names.
 func (r *reader) fetchAll(ctx context.Context) (archived []string, err error) {
 	isArchived := make([]bool, len(r.Files))
+	var mu sync.Mutex
+	var growing error
 	if err := r.each(ctx, func(ctx context.Context, i int) (err error) {
 		r.fetched[i], err = r.fetch(ctx, r.Files[i], r.sources[i].Path)
 		if isArchived[i] = errors.Is(err, origin.ErrArchived); isArchived[i] {
 			return nil
+		} else if !errors.Is(err, origin.ErrChanged) {
+			return err
 		}
-		return err
-	}); err != nil {
-		return nil, err
+		found, err := r.fetchLog(ctx, r.Files[i], r.sources[i].Path, err)
+		if err != nil && !errors.Is(err, errGrowing) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		r.fetched[i], r.sightings[r.Files[i].Name], growing = found.Seen, found, cmp.Or(growing, err)
+		return nil
+	}); err != nil || growing != nil {
+		return nil, cmp.Or(err, growing)
 	}
 	var out []file
 	r.Files, out = sift(r.Files, isArchived)

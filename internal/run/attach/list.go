@@ -43,10 +43,11 @@ type lister struct {
 	contents      map[piece.ID]ledger.Fingerprint // of the files that were read, by their sources' IDs
 	byUser        bool                            // and not for a job
 	archived      []file                          // that are new, or must be read again
+	logs          growingFiles
 	ledger.Listing
 }
 
-func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer, error) {
+func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell func(string)) (Answer, error) {
 	table, err := d.Ledger.Table(ctx, q.Table) // before the files, so that a commit proves their order
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return Answer{}, err
@@ -74,7 +75,7 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	if q.New != nil && q.New.WriterZone != "" && origin.Format(at.Format) != origin.Delta {
 		return Answer{}, refusal{fmt.Errorf("--writer-zone is for a Delta table, and %s is none; leave the flag out", at.Location)}
 	}
-	l := &lister{desk: d, tell: tell, byUser: q.New != nil, contents: map[piece.ID]ledger.Fingerprint{}}
+	l := &lister{desk: d, tell: tell, logs: logs, byUser: q.New != nil, contents: map[piece.ID]ledger.Fingerprint{}}
 	if at.Format != "" {
 		return l.listSnapshot(ctx, q, table, at)
 	} else if q.New != nil && q.New.TrustNewest { // as plain files, an Iceberg table's would give its deleted rows too
@@ -88,12 +89,11 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	before, byUser := at, q.New != nil
 	at.Append, at.TrustTimes = at.Append || q.Append, at.TrustTimes || byUser && q.New.TrustTimes
 	found, err := l.survey(ctx, at)
-	if err != nil && byUser {
-		return Answer{}, refusal{err} // a job would wait, but this is most likely a wrong name
-	} else if errors.Is(err, origin.ErrNoFolder) {
-		return Answer{}, errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
-	} else if err != nil {
-		return Answer{}, err
+	if errors.Is(err, origin.ErrNoFolder) && !byUser {
+		err = errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
+	}
+	if err != nil {
+		return Answer{}, unseen{err}
 	}
 	if at.Since == 0 {
 		if err := cmp.Or(refuseIdleFlags(at, found.files), l.refuseLoaded(ctx, table, found.files)); err != nil {
@@ -114,11 +114,10 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	}); err != nil {
 		return Answer{}, err
 	}
-	// A share that is not mounted looks empty, and so does a folder that is about to be written anew. The site would then
-	// have no history, and nothing would show that it is late.
-	if len(found.files) == 0 && len(records)+len(at.Lacks()) > 0 && !byUser {
-		err := fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, table.Name)
-		return Answer{}, errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
+	if len(found.files) == 0 {
+		if err := l.doubtEmpty(ctx, q, at, records); err != nil {
+			return Answer{}, unseen{err}
+		}
 	}
 	audit, err := l.newAudit(ctx, at, records, found, byUser)
 	if err != nil {
@@ -139,6 +138,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		l.Columns, l.Widenings, l.partitionedBy = table.Columns, table.Widenings, l.partitionColumns(table, listed)
 		at, err = l.record(ctx, q.Table, unread, func() error {
 			listed = l.leaveOutArchived(audit, listed)
+			l.recordLengthsRead(audit)
 			audit.judge(&l.Listing, l.contents) // only now is it known what the new files hold
 			return l.refuseDoubles(listed, records, audit.Before)
 		})
@@ -152,6 +152,18 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		answer.Notes = l.notes
 	}
 	return answer, err
+}
+
+// doubtEmpty is for a listing without files. A share that is not mounted looks empty, and so does a folder that is about to be
+// written anew. The site would then have no history, and nothing would show that it is late.
+func (l *lister) doubtEmpty(ctx context.Context, q Question, at ledger.Attachment, records []record) error {
+	if len(records)+len(at.Lacks()) > 0 && !l.byUser {
+		err := fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, q.Table)
+		return errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
+	} else if q.Deputed && !origin.InStore(at.Location) { // the lead has found something else there
+		return fmt.Errorf("%s may not be mounted at %s", at.Location, l.Mesh.Self())
+	}
+	return nil
 }
 
 // marker is the file with which Hadoop and Spark say that a folder is whole.

@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,9 @@ type yield struct {
 	Unfetched string
 	// Archived names the files that were left out, since their store gives them to no node.
 	Archived []string
+	// Sightings are of the files that had grown since they were listed. Growing, if set, says why one of them has yet to be read.
+	Sightings map[string]sighting
+	Growing   string
 }
 
 func (y *yield) schema() drift.Schema { return drift.Schema{Columns: y.Columns, Widenings: y.Allows} }
@@ -75,7 +79,7 @@ func (l *lister) lots(table string, files []file) (lots []lot) {
 			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, PartitionedBy: l.partitionedBy, Types: l.Types, Text: l.Text}), 0
 		}
 		last := &lots[len(lots)-1]
-		last.Files, last.SplitBytes, size = append(last.Files, f), append(last.SplitBytes, sizer.SplitBytes(f.Partition)), size+f.Size
+		last.Files, last.SplitBytes, size = append(last.Files, l.logs.describe(f)), append(last.SplitBytes, sizer.SplitBytes(f.Partition)), size+f.Size
 	}
 	return lots
 }
@@ -148,16 +152,28 @@ func (l *lister) readRound(ctx context.Context, lots []lot, nodes *crew, progres
 			return l.refuseArchived(yields[i].Archived...)
 		})
 	}
-	return yields, all.Wait()
+	err := all.Wait()
+	for i, y := range yields { // a growing file stops no other lot, so that one listing finds them all
+		if y == nil || y.Unfetched != "" {
+			continue
+		}
+		if l.logs.note(y.Sightings); y.Growing != "" {
+			err = cmp.Or(err, errors.New(y.Growing))
+		} else {
+			l.logs.forgetRested(lots[i].Files, y.Sightings)
+		}
+	}
+	return yields, err
 }
 
 // A reader works through one lot, at the node that was given it.
 type reader struct {
 	*desk
 	*lot
-	sources []kernel.Source // the local copies
-	fetched []piece.File
-	allowed [][]drift.Widenings // by each split of each file
+	sources   []kernel.Source // the local copies
+	fetched   []piece.File
+	sightings map[string]sighting
+	allowed   [][]drift.Widenings // by each split of each file
 }
 
 func (d *desk) read(ctx context.Context, given *lot) (*yield, error) {
@@ -172,7 +188,7 @@ func (d *desk) read(ctx context.Context, given *lot) (*yield, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	r := reader{desk: d, lot: given, fetched: make([]piece.File, len(given.Files))}
+	r := reader{desk: d, lot: given, fetched: make([]piece.File, len(given.Files)), sightings: map[string]sighting{}}
 	var trueNames []string
 	for i, f := range r.Files {
 		local := filepath.Join(dir, fmt.Sprint(i, "-copy", fileformat.Suffix(f.Name)))
@@ -181,9 +197,14 @@ func (d *desk) read(ctx context.Context, given *lot) (*yield, error) {
 	y, err := r.run(ctx)
 	crash.LotRead.Reach()
 	renamer := strings.NewReplacer(trueNames...)
-	if isRefusal(err) {
+	if errors.Is(err, errGrowing) {
+		return &yield{Sightings: r.sightings, Growing: err.Error()}, nil
+	} else if isRefusal(err) && len(r.sightings) > 0 { // a value of several lines may be half written
+		return &yield{Sightings: r.sightings, Growing: "a file is still growing, and as it is now: " + renamer.Replace(err.Error())}, nil
+	} else if isRefusal(err) {
 		return &yield{Refused: renamer.Replace(err.Error())}, nil
 	}
+	y.Sightings = r.sightings
 	for i, gap := range y.Gaps {
 		y.Gaps[i] = renamer.Replace(gap)
 	}

@@ -35,7 +35,7 @@ func (d *desk) checkFormat(ctx context.Context, at *ledger.Attachment) error {
 	format, err := d.Places.FormatAt(ctx, at.Location)
 	switch at.Format = string(format); {
 	case err != nil:
-		return refusal{err}
+		return unseen{err}
 	case format != "" && (len(at.Types) > 0 || at.Text.String() != ""):
 		return refusal{fmt.Errorf("%s has a schema of its own, as %s tables do; leave out --type and the flags for text", at.Location, format)}
 	}
@@ -48,13 +48,6 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 		return Answer{}, err
 	}
 	defer os.RemoveAll(dir)
-	// A job would wait, but whoever attaches has most likely given a wrong name.
-	unread := func(err error) (Answer, error) {
-		if q.New != nil {
-			err = refusal{err}
-		}
-		return Answer{}, err
-	}
 	l.tell("reading the log of " + at.Location)
 	before := at
 	if q.New != nil {
@@ -63,7 +56,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 	}
 	snapshot, err := lake.Reader{Places: l.Places, Pool: l.Pool, Dir: dir, TrustNewest: at.TrustNewest, WriterZone: at.WriterZone}.Open(ctx, origin.Format(at.Format), at.Location)
 	if err != nil {
-		return unread(err)
+		return Answer{}, unseen{err}
 	}
 	defer snapshot.Close()
 	records, err := l.records(ctx, table)
@@ -83,7 +76,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 		found.addedBefore = at.Snapshot.Added
 	}
 	if err := found.run(ctx, at.Location, snapshot); err != nil {
-		return unread(err)
+		return Answer{}, unseen{err}
 	}
 	if at.Since == 0 {
 		if err := l.refuseLoaded(ctx, table, found.listed); err != nil {

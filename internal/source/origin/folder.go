@@ -82,6 +82,9 @@ func (f folder) read(_ context.Context, name, version string, to io.Writer) erro
 		return err
 	}
 	defer file.Close()
+	if version == growing {
+		return copyFirst(file, before.Size, to)
+	}
 	inode, err := inodeOf(file)
 	if err != nil {
 		return err
