@@ -16,4 +16,7 @@ with cluster("abc") as c:
         if obstacle := next((line for line in drain.stderr if "only over the direct link" in line), None):
             os.killpg(drain.pid, signal.SIGTERM)
     assert obstacle or drain.returncode == 0, drain.returncode
+    if not obstacle:
+        c.must("b", "remove", "a", limit=180)
+        assert c.rows("SELECT sum(id + 1) FROM t", site="c", limit=180) == ["500500"]
 verdict(not obstacle, obstacle or "the drain ended")

@@ -69,7 +69,7 @@ func (d *Manager) startMoves(ctx context.Context, m *moves) error {
 		return err
 	}
 	if !d.canReach(drained.Heir) {
-		return fmt.Errorf("site %s has no lead, or the link to it is down", drained.Heir)
+		return fmt.Errorf("site %s has no lead, or is out of reach", drained.Heir)
 	}
 	// This comes before the tables are read, or a load that had just moved would be taken for one that has yet to.
 	begun := map[any]bool{}
@@ -99,7 +99,7 @@ func (d *Manager) startMoves(ctx context.Context, m *moves) error {
 
 func (d *Manager) canReach(heir piece.Site) bool {
 	_, ok := d.Mesh.Lead(heir)
-	return ok && d.Mesh.LinkUp(heir)
+	return ok && d.Mesh.Reachable(heir)
 }
 
 // awaitsHeir reports whether a site is out of reach, and is still meant to take this one's input.
@@ -122,7 +122,7 @@ func weight(load ledger.Load) int64 {
 // it fails, the heir gives the new load up as it would any whose loader has gone.
 func (d *Manager) move(ctx context.Context, table string, load ledger.Load, heir piece.Site) error {
 	if !d.canReach(heir) || d.Mesh.Rules().Ask(permit.Data{Tables: []string{table}}, heir, permit.Input) != permit.Yes {
-		return fmt.Errorf("site %s may not take rows of %s, or the link to it is down", heir, table)
+		return fmt.Errorf("site %s may not take rows of %s, or is out of reach", heir, table)
 	}
 	splits, err := d.Ledger.Splits(ctx, load)
 	if err != nil {
@@ -165,7 +165,7 @@ func (d *Manager) bequeath(ctx context.Context, b bequest, splits []piece.Split,
 	shipping, shipCtx := errgroup.WithContext(ctx)
 	shipping.SetLimit(splitsAtOnce)
 	for _, split := range splits {
-		shipping.Go(func() error { return d.Ship(shipCtx, b.To, split.File, heir, true) })
+		shipping.Go(func() error { return d.send(shipCtx, b.To, split.File, heir) })
 	}
 	if err := shipping.Wait(); err != nil {
 		return fmt.Errorf("send the splits of %s to %s: %w", b.From, heir, err)
@@ -208,18 +208,25 @@ func isHeir(site, heir piece.Site) pki.Statement {
 	return pki.State("heir", string(site), string(heir))
 }
 
+func (d *Manager) checkIsHeirOf(ctx context.Context, leaving piece.Site) error {
+	drained, err := d.statusChanges.Get(ctx, string(leaving))
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	}
+	if here := d.Mesh.Self().Site(); !d.Mesh.Identity().Warranted(isHeir(leaving, here), drained.Warrant) {
+		return refuse("no administrator has made %s the heir of %s", here, leaving)
+	}
+	return nil
+}
+
 // inherit is the one way in which a site signs for rows that it did not load.
 func (d *Manager) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 	from, err := d.Ledger.LeftToMove(ctx, b.From) // the other partitions were not sent
 	if err != nil {
 		return nil, err
 	}
-	drained, err := d.statusChanges.Get(ctx, string(from.Site))
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+	if err := d.checkIsHeirOf(ctx, from.Site); err != nil {
 		return nil, err
-	}
-	if here := d.Mesh.Self().Site(); !d.Mesh.Identity().Warranted(isHeir(from.Site, here), drained.Warrant) {
-		return nil, refuse("no administrator has made %s the heir of %s", here, from.Site)
 	}
 	splits, err := d.Ledger.Splits(ctx, from)
 	if err != nil {

@@ -64,6 +64,7 @@ type Manager struct {
 	intake        *intake
 	lapsed        lapsedNodes
 	fills         *semaphore.Weighted // turns to copy an inherited split inside the site
+	detours       *semaphore.Weighted // turns to send a split through other sites
 	proofs        sync.Map            // a *proof for each Name that has been asked about
 	signers       ledger.Collection[pki.Warrant]
 	joined        ledger.Collection[joined]
@@ -80,6 +81,7 @@ func Open(config Config) (*Manager, error) {
 		Config: config, authority: authority, strangers: rate.NewLimiter(joinsPerSecond, joinsPerSecond),
 		intake:        newIntake(config.Mesh, config.Ledger),
 		fills:         semaphore.NewWeighted(fillsAtOnce),
+		detours:       semaphore.NewWeighted(detoursAtOnce),
 		signers:       ledger.NewCollection[pki.Warrant](config.Ledger.Local(), signerCollection),
 		joined:        ledger.NewCollection[joined](config.Ledger, "joined"),
 		statusChanges: ledger.NewCollection[statusChange](config.Ledger, ledger.StatusChangeCollection),
@@ -93,6 +95,7 @@ func Open(config Config) (*Manager, error) {
 	serveReleases(d.Mesh)
 	mesh.Serve(d.Mesh, expectMethod, d.intake.expect)
 	mesh.Serve(d.Mesh, inheritMethod, d.inherit)
+	mesh.Serve(d.Mesh, collectMethod, d.collect)
 	mesh.Serve(d.Mesh, proveMethod, d.prove)
 	if authority != nil {
 		grant(d, inviteMethod, d.signInvitation)

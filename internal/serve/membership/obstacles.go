@@ -12,7 +12,6 @@ import (
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/run/site"
-	"braid/internal/storage/keep"
 )
 
 // notes gathers sentences for an operator.
@@ -76,7 +75,7 @@ func (d *Manager) siteObstacles(ctx context.Context, q inquiry) (found, unread n
 	}
 	found = append(found, inputObstacles(stake, leaving, drained.Heir)...)
 	if len(stake.Rows)+len(stake.Readers) > 0 && drained.Heir != "" {
-		found.addIf(d.isCut(ctx, leaving, drained.Heir), "rows move only over the direct link from %s to %s, which is down: open it, or name another heir with `braid drain %[1]s --to SITE`", leaving, drained.Heir)
+		found.addIf(!d.Mesh.Reachable(drained.Heir), "no link leads to its heir, %s: bring that site back, or name another with `braid drain %s --to SITE`", drained.Heir, leaving)
 	}
 	refused := checkRegions(ctx, d.Ledger, departure{leaving, staying}, drained.Heir) // a rule or another drain may have come since
 	found.addIf(refused != nil, "%v", refused)
@@ -109,14 +108,6 @@ func inputObstacles(stake ledger.Stake, leaving, heir piece.Site) (found notes) 
 	found.addIf(len(stake.ReadersInPlace) > 0, "jobs %v read files that were attached there, which cannot be moved: "+
 		"once those are attached elsewhere, start each job again with `braid retry JOB`", stake.ReadersInPlace)
 	return found
-}
-
-// isCut reports whether a site's lead says that its link to another is down.
-func (d *Manager) isCut(ctx context.Context, from, to piece.Site) bool {
-	ctx, cancel := context.WithTimeout(ctx, askLimit/4)
-	defer cancel()
-	reached, err := keep.Reaches(ctx, d.Mesh, from)
-	return err == nil && !slices.Contains(reached, to)
 }
 
 // nodeObstacles has nothing read until the lead's own counts show no obstacle.

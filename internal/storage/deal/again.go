@@ -44,6 +44,11 @@ func TopUp(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold,
 
 // Fill copies a split from the first of its holders to as many live nodes as it falls short by, and lists all that have it.
 func Fill(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, holders []piece.Node) ([]piece.Node, error) {
+	return From(ctx, m, own, hold, holders[0], holders)
+}
+
+// From is Fill from a given node, which may be at another site.
+func From(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, source piece.Node, holders []piece.Node) ([]piece.Node, error) {
 	dir, err := own.TempDir()
 	if err != nil {
 		return nil, err
@@ -54,7 +59,7 @@ func Fill(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, 
 		return nil, err
 	}
 	defer spool.Close()
-	download, err := store.Read(ctx, m, holders[0], hold.File, 0)
+	download, err := store.Read(ctx, m, source, hold.File, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -113,12 +113,6 @@ func Missing(ctx context.Context, m *mesh.Mesh, site piece.Site) (Shortage, erro
 	return Shortage{r.Holdings.Missing, r.Counting}, err
 }
 
-// Reaches asks a site's lead to which sites it can send files.
-func Reaches(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]piece.Site, error) {
-	r, err := ask[question, report](ctx, m, site, reportMethod, question{OnlyCount: true})
-	return r.Reaches, err
-}
-
 // A watcher is the state of the one duty that watches the sites.
 type watcher struct {
 	heard     map[piece.Site]holdings
