@@ -6969,7 +6969,9 @@ type BeginLoadRequest struct {
 	// Replaced files may go although only others beside them have a new version among the sources.
 	DropUnmatched bool `protobuf:"varint,17,opt,name=drop_unmatched,json=dropUnmatched,proto3" json:"drop_unmatched,omitempty"`
 	// The command has just healed a load, so the site need not wait again for nodes that may be starting.
-	HasHealed     bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
+	HasHealed bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
+	// If the sources are all that the command has found, hashes of every file and folder of which they are all.
+	Covered       []uint64 `protobuf:"fixed64,32,rep,packed,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7086,6 +7088,13 @@ func (x *BeginLoadRequest) GetHasHealed() bool {
 		return x.HasHealed
 	}
 	return false
+}
+
+func (x *BeginLoadRequest) GetCovered() []uint64 {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
 }
 
 type BeginLoadResponse struct {
@@ -10642,7 +10651,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
 	"partitions\x12\x16\n" +
-	"\x06loader\x18\x04 \x01(\tR\x06loader\"\x90\x03\n" +
+	"\x06loader\x18\x04 \x01(\tR\x06loader\"\xaa\x03\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -10658,7 +10667,8 @@ const file_braid_proto_rawDesc = "" +
 	"\acommand\x18\x19 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x12%\n" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
-	"has_healed\x18\x1e \x01(\bR\thasHealedJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\xf5\x04\n" +
+	"has_healed\x18\x1e \x01(\bR\thasHealed\x12\x18\n" +
+	"\acovered\x18  \x03(\x06R\acoveredJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\xf5\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +

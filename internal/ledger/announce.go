@@ -168,7 +168,7 @@ func (n Notice) recordDebt(ctx context.Context, l *Ledger) error {
 			return err
 		}
 		if n.Stage == GaveUp {
-			return r.fail(n, debt)
+			return r.fail(n, debt, payNothing)
 		}
 		return r.announce(n, debt)
 	})
@@ -253,7 +253,8 @@ func (r *openRun) announce(n Notice, debt Debt) error {
 }
 
 // fail ends the command, and leaves its loader the debt. If BeginLoad has already said what that is, the load's own end records it.
-func (r *openRun) fail(n Notice, debt Debt) error {
+// The site's earlier debts are paid first.
+func (r *openRun) fail(n Notice, debt Debt, pay func(Debt) Debt) error {
 	r.t.Guard(versionPrefix+r.h.id, r.h.Version)
 	if r.h.Name == "" {
 		r.h.Name = n.Table
@@ -262,7 +263,7 @@ func (r *openRun) fail(n Notice, debt Debt) error {
 	if err != nil {
 		return err
 	}
-	if debt.Known >= r.Known {
+	if a.reduce(pay); debt.Known >= r.Known {
 		err = a.add(r.id, debt)
 	} else if len(r.Parts) > 0 {
 		err = a.add(r.id, r.Debt)
@@ -283,11 +284,9 @@ func (n Notice) recordSuccess(t *txn, paid payment) (left Balance, err error) {
 		return left, err
 	}
 	h, site, found := own.h, n.Loader.Site(), brief(slices.Clone(paid.partitions))
-	revised, err := t.Peek(revisedPrefix + h.id)
-	if err != nil {
+	if paid.intact, err = isIntactSince(t, h, paid.seen); err != nil {
 		return left, err
 	}
-	paid.intact = revised[0].GetModRevision() <= paid.seen
 	a, err := readAccount(t, h, site)
 	if err != nil {
 		return left, err
@@ -325,6 +324,12 @@ func (n Notice) recordSuccess(t *txn, paid payment) (left Balance, err error) {
 	return left, err
 }
 
+// isIntactSince reports whether a table has lost no rows since a version.
+func isIntactSince(t *txn, h history, version int64) (bool, error) {
+	revised, err := t.Peek(revisedPrefix + h.id)
+	return err == nil && revised[0].GetModRevision() <= version, err
+}
+
 // othersIn reads a site's other open commands that may have files of some partitions.
 func othersIn(t *txn, h history, site piece.Site, own piece.Owner, partitions []string) (runs []*openRun, err error) {
 	read, overlaps := map[piece.Owner]bool{own: true}, overlapsAny(partitions)
@@ -351,21 +356,28 @@ func (c *comparison) debt(run piece.Owner, lacking []Source, checked int64) Debt
 	return debtOf(as, byOffer, findingsOf(c.Sources), checked, func(partition string, f FoundFile) bool { return owed[f.versionIn(partition)] })
 }
 
-// noteRefusal ends a refused command, which then owes the files that the table lacks.
+// noteRefusal ends a refused command, which then owes the files that the table lacks. It pays for the others, which an earlier
+// try owes if a fault kept it from getting this answer.
 // If the ledger is out of reach for that, the loader must ask again, since its other notices may owe files that the table has.
 func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, loader piece.Node) error {
 	attachment, attached := table.Attachment(c.site)
-	var lacking []Source
+	var lacking, had []Source
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		isNew, _ := c.judge(s)
 		known := c.same[s] != nil || c.byContent[s.content()] != nil || c.tombstones[tombstoneID(*s)] != nil
 		if !s.Fingerprint.Empty && (isNew || !known) && !(attached && attachment.holds(s.Path)) {
 			lacking = append(lacking, *s)
+		} else {
+			had = append(had, *s)
 		}
 	}
-	n := Notice{Run: c.Run, Table: c.table, Loader: loader}
-	debt := c.debt(n.Announcement, lacking, table.Version)
+	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Found: findingsOf(had)}
+	if len(lacking) == 0 {
+		n.Covered = c.Covered
+	}
+	debt, paid := c.debt(n.Announcement, lacking, table.Version), paymentOf(n)
+	paid.refused = true
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.peekHistory(tableID(c.table))
 		r, ended := &openRun{t: t, h: h}, false
@@ -375,6 +387,21 @@ func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, lo
 		if err != nil || ended || h.Name == "" || n.Announcement == "" && len(lacking) == 0 {
 			return err
 		}
-		return r.fail(n, debt)
+		if n.Announcement == "" { // nothing shows that it came after those tries
+			return r.fail(n, debt, payNothing)
+		}
+		if paid.intact, err = isIntactSince(t, r.h, paid.seen); err != nil {
+			return err
+		}
+		others, err := othersIn(t, r.h, c.site, r.id, brief(slices.Clone(paid.partitions)))
+		if err != nil {
+			return err
+		}
+		for _, other := range others {
+			other.narrow(paid.pay(other.Debt))
+		}
+		return r.fail(n, debt, paid.pay)
 	})
 }
+
+func payNothing(d Debt) Debt { return d }

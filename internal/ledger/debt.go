@@ -7,6 +7,7 @@ package ledger
 //
 //   - The table has that very file, whoever loaded it.
 //   - The same loader read the debt, then searched, and loaded what was at that path by then.
+//   - A later command offered that very file, and was refused since the table has its bytes. The first would then have owed nothing either.
 //
 // Anything else needs `braid forgo`. Whatever a bounded record leaves out makes it harder to pay, and never easier.
 // See journal/debts.md.

@@ -47,6 +47,8 @@ type Offer struct {
 	Present []uint64
 	// Run is the loader's command, if that was announced.
 	Run Run
+	// Covered is as in a Notice, if Sources has all that the command has found.
+	Covered []uint64
 	// HasHealed says that the command has already committed a load.
 	HasHealed bool
 	// Lost says which partitions of some loads have a split that no live node holds.

@@ -1,6 +1,6 @@
 package ledger
 
-// This file says what a successful command pays of a debt. It reads and writes nothing.
+// This file says what a command pays of a debt. It reads and writes nothing.
 
 import (
 	"math"
@@ -8,13 +8,15 @@ import (
 	"sync"
 )
 
-// A payment is a command that has loaded all that it found.
+// A payment is a command that has loaded all that it found, or has been refused files that the table has.
 type payment struct {
 	Run
 	// seen is a version that the table had before the command began to search. So no clock is needed to show that it came after a failure.
 	seen int64
 	// intact says that the table has lost no rows since then, so it still has all the command's files.
 	intact bool
+	// refused says that it has loaded nothing. Its files are then only those that the table had.
+	refused bool
 
 	partitions []string
 	// paths and versions have the marks of its files.
@@ -79,10 +81,13 @@ func (p payment) pay(d Debt) Debt {
 		if part.Replaces && !p.Replaces { // a plain load passes over the files that were to be read anew, and leaves the rows that were to go
 			return part
 		}
+		if p.refused && (part.Appends || part.Replaces) { // that command was to load its files even if the table had their bytes
+			return part
+		}
 		read := part.Noted <= p.seen
 		repeats := read && d.Loader != "" && d.Loader == p.LoaderName
 		// With --append, other bytes at a path are new rows, and no correction.
-		byVersion, byPath := read || p.intact, repeats && !part.Appends && !p.Appends
+		byVersion, byPath := read || p.intact, repeats && !part.Appends && !p.Appends && !p.refused
 		part.Files = except(part.Files, func(f OwedFile) bool { return byVersion && p.versions[f.Version] || byPath && p.paths[f.Path] })
 		if part.Unlisted > 0 && (byVersion && p.sets()[part.Versions] || byPath && p.sets()[part.Paths]) {
 			part.Unlisted = 0

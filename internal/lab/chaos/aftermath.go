@@ -14,6 +14,8 @@ import (
 	"braid/client"
 	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
+	"braid/internal/ledger"
+	"braid/internal/ledger/voter"
 )
 
 // aftermath checks the promises that are about what lasts.
@@ -139,25 +141,58 @@ func (r *run) checkLeftovers(ctx context.Context, a *analyst) error {
 			return err
 		}
 	}
-	// A query that has recurred may have got slices, and those rightly stay for as long as its input does.
+	// A query that has recurred may have got slices, and those rightly stay for as long as its input does. They
+	// are turned off only afterwards, since that would also clear away one whose drop a node had missed.
+	if err := r.eventually(ctx, func() error { return r.checkOnlyListedSlices(ctx) }); err != nil {
+		return err
+	}
 	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--slices", "off"); err != nil {
 		return err
 	}
-	return r.eventually(ctx, func() error {
-		for _, n := range r.cluster.Nodes("") {
-			paths, err := n.Stored()
-			if err != nil {
-				return err
-			}
-			if notes, _ := os.ReadDir(filepath.Join(n.Data, "store", "notes")); len(notes) > 0 {
-				return fmt.Errorf("%s still has the labels of %s", n.Name, notes[0].Name())
-			}
-			for _, path := range paths {
-				if !slices.Contains(r.input[n.Name.Site()], filepath.Base(path)) {
-					return fmt.Errorf("%s still has %s", n.Name, path[len(n.Data)+1:])
-				}
+	return r.eventually(ctx, func() error { return r.checkDisks(func(piece.Owner) bool { return false }) })
+}
+
+// checkDisks demands that the nodes have only the input, and the files of the owners that may stay.
+func (r *run) checkDisks(mayStay func(piece.Owner) bool) error {
+	for _, n := range r.cluster.Nodes("") {
+		paths, err := n.Stored()
+		if err != nil {
+			return err
+		}
+		if notes, _ := os.ReadDir(filepath.Join(n.Data, "store", "notes")); len(notes) > 0 {
+			return fmt.Errorf("%s still has the labels of %s", n.Name, notes[0].Name())
+		}
+		for _, path := range paths {
+			if !slices.Contains(r.input[n.Name.Site()], filepath.Base(path)) && !mayStay(piece.Owner(filepath.Base(filepath.Dir(path)))) {
+				return fmt.Errorf("%s still has %s", n.Name, path[len(n.Data)+1:])
 			}
 		}
-		return nil
-	})
+	}
+	return nil
+}
+
+// checkOnlyListedSlices reads the ledger through a backup, since no call shows slices to a user.
+func (r *run) checkOnlyListedSlices(ctx context.Context) error {
+	onDisk := map[piece.Owner]bool{}
+	if err := r.checkDisks(func(owner piece.Owner) bool { onDisk[owner] = true; return ledger.IsSlice(owner) }); err != nil {
+		return err
+	}
+	saved := filepath.Join(r.cluster.Dir(), "ledger.backup")
+	defer os.Remove(saved)
+	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "backup", saved); err != nil {
+		return err
+	}
+	backup, err := os.Open(saved)
+	if err != nil {
+		return err
+	}
+	defer backup.Close()
+	keys, err := voter.KeysIn(backup, saved+".unpacked")
+	for owner := range onDisk {
+		if id, _ := ledger.JobOf(owner); err == nil && !keys["job/slice/"+string(id)] {
+			return fmt.Errorf("a node still has files of the slice %s, which the ledger does not list", owner)
+		}
+	}
+	r.note(Entry{Began: r.now(), Who: "lab", What: "count the slices on disk", Got: len(onDisk)})
+	return err
 }

@@ -67,15 +67,11 @@ func (r *run) writeDay(ctx context.Context, day int64) error {
 	for i, site := range r.holders[:diarists] {
 		sites.Go(func() error {
 			// A try that a fault cut short may be given up only after the next has ended. The seal then asks for the loads again.
-			for again, tries := true, 0; again; tries++ {
+			for again := true; again; {
 				var loads errgroup.Group
 				for _, page := range []int{i, commonPage} {
-					var flags []string
-					if page == commonPage && tries >= 2 { // a plain repeat settles nothing if it is refused
-						flags = []string{"--skip-loaded"}
-					}
 					loads.Go(func() error {
-						return r.writePage(ctx, site.Name, filepath.Join(dir, fmt.Sprint(site.Name, page)), day, page, flags)
+						return r.writePage(ctx, site.Name, filepath.Join(dir, fmt.Sprint(site.Name, page)), day, page)
 					})
 				}
 				again = false
@@ -96,7 +92,7 @@ func (r *run) writeDay(ctx context.Context, day int64) error {
 	return err
 }
 
-func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day int64, page int, flags []string) error {
+func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day int64, page int) error {
 	rows := "page,line\n"
 	for line := range pageRows {
 		rows += fmt.Sprintf("%d,%d-%d-%d\n", page, day, page, line)
@@ -111,7 +107,7 @@ func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day in
 			r.countRace()
 		}
 		return lost
-	}, slices.Concat([]string{"load", "--workers", "1"}, flags, []string{"diary", dir})...)
+	}, "load", "--workers", "1", "diary", dir)
 }
 
 // insist repeats a command until it works, or fails in a way that is expected.

@@ -268,6 +268,9 @@ type loader struct {
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
 	offer.Resumable, offer.Command, offer.HasHealed = l.receipts.resumable(), l.announced.command, l.progress.HealedFiles > 0
+	if !offer.HasHealed { // after a heal, only the rest of the files are offered
+		offer.Covered = l.announced.found.covered(l.announced.paths)
+	}
 	if offer.Present, err = presentBeside(all, l.Append); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	intent.Administrator = auth.From(ctx).May(auth.Administer)
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
 	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere(req.HasHealed)}
-	offer.HasHealed = req.HasHealed
+	offer.HasHealed, offer.Covered = req.HasHealed, req.Covered
 	beginning, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
 	begun, err := s.Ledger.BeginLoad(beginning, req.Table, s.Mesh.Self(), offer)
