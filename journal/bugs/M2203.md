@@ -1,7 +1,7 @@
 # M2203: files that a node fails to delete once stay on its disk until it restarts
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,6 +23,14 @@ Promise 24: leftover files are deleted, and once all is dropped, every store is 
 `Store.end` (internal/storage/store) takes the hold out of the index, and tells the watchers that it has gone, even if `unkeep` or `removeIfUnheld` fails.
 So neither the node nor its lead knows of the file any more, and nobody asks again. Only a restart finds it.
 
-## The proposed fix
+## The fix
 
-Keep a list of the paths whose deletion has failed, and try them again every few seconds, under each file's lock and only if it has not been held again.
+The store remembers each hold whose deletion has failed, and tries again every five seconds (`store/undeleted.go`). It takes the file's lock, and spares whatever has been held again.
+
+## What it cost
+
+One timer on each node.
+
+## The test
+
+`TestAFailedDeletionIsRepeatedUnlessTheFileIsHeldAgain` in `storage/store`, and the script of this id in `check/bugs`, which failed without the fix.

@@ -70,6 +70,8 @@ type Store struct {
 	count   counters
 	erring  atomic.Int64 // counts the copies that are set aside for an error of the disk
 
+	undeleted sync.Map // has the holdName of each hold that has ended, and is still on the disk
+
 	noting sync.Mutex             // orders the writing of notes
 	found  map[piece.Owner][]Note // by Open, until they are taken
 	seeing sync.Mutex             // orders calls of Witness
@@ -228,7 +230,9 @@ func (s *Store) end(owner piece.Owner, hash piece.Hash) error {
 	case !held:
 		return nil
 	}
-	err = errors.Join(err, s.removeIfUnheld(hash))
+	if err = errors.Join(err, s.removeIfUnheld(hash)); err != nil {
+		s.undeleted.Store(holdName{owner, hash}, true)
+	}
 	tell(watchers, h, false)
 	return err
 }
