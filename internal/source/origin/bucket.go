@@ -180,10 +180,17 @@ func (b *Bucket) lookUp(ctx context.Context, name string) (minio.ObjectInfo, err
 	ctx, cancel := context.WithTimeoutCause(ctx, stallLimit, errStalled)
 	defer cancel()
 	bucket, key := bucketAndKey(name)
-	for object := range b.objects(ctx, bucket, minio.ListObjectsOptions{Prefix: key}) {
-		if object.Err != nil || object.Key == key {
-			return object, object.Err
+	under := func(prefix string) (minio.ObjectInfo, error) {
+		for object := range b.objects(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+			if object.Err != nil || object.Key == key {
+				return object, object.Err
+			}
 		}
+		return minio.ObjectInfo{}, context.Cause(ctx)
 	}
-	return minio.ObjectInfo{}, context.Cause(ctx)
+	object, err := under(key)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusBadRequest { // S3's directory buckets list only whole folders
+		return under(key[:strings.LastIndex(key, "/")+1])
+	}
+	return object, err
 }

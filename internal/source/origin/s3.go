@@ -143,9 +143,10 @@ func (c s3Client) putIfAbsent(ctx context.Context, bucket, key, output string, b
 		return minio.UploadInfo{}, err
 	}
 	if count <= 1 {
-		labelled.SetMatchETagExcept("*")
 		labelled.SendContentMd5, labelled.DisableMultipart, labelled.DisableContentSha256 = true, true, body.Size() == 0
-		return c.Client.PutObject(ctx, bucket, key, body, body.Size(), labelled)
+		return ifAbsent(labelled, func(options minio.PutObjectOptions) (minio.UploadInfo, error) {
+			return c.Client.PutObject(ctx, bucket, key, io.NewSectionReader(body, 0, body.Size()), body.Size(), options)
+		})
 	}
 	id, err := c.NewMultipartUpload(ctx, bucket, key, labelled)
 	if err != nil {
@@ -172,7 +173,19 @@ func (c s3Client) putIfAbsent(ctx context.Context, bucket, key, output string, b
 		}
 		chunks = append(chunks, minio.CompletePart{PartNumber: i + 1, ETag: chunk.ETag})
 	}
-	var ifAbsent minio.PutObjectOptions
-	ifAbsent.SetMatchETagExcept("*")
-	return c.CompleteMultipartUpload(ctx, bucket, key, id, chunks, ifAbsent)
+	return ifAbsent(minio.PutObjectOptions{}, func(options minio.PutObjectOptions) (minio.UploadInfo, error) {
+		return c.CompleteMultipartUpload(ctx, bucket, key, id, chunks, options)
+	})
+}
+
+// ifAbsent makes a write conditional, unless the store says that it has no such condition. It is then like one
+// that ignores the header, where claims keep two outputs apart (bucket_claim.go).
+func ifAbsent(plain minio.PutObjectOptions, write func(minio.PutObjectOptions) (minio.UploadInfo, error)) (minio.UploadInfo, error) {
+	conditional := plain
+	conditional.SetMatchETagExcept("*")
+	written, err := write(conditional)
+	if answer := minio.ToErrorResponse(err); answer.Code == minio.NotImplemented || answer.StatusCode == http.StatusNotImplemented {
+		return write(plain)
+	}
+	return written, err
 }
