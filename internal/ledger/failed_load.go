@@ -42,6 +42,8 @@ type FailedLoad struct {
 	Since int64 `cbor:"Since,omitempty"`
 	// Owing tells of some of the site's debts, if the failed load sums those up. A failure without any has no debt on record, so no load pays it.
 	Owing []Owing `cbor:"1,keyasint,omitempty"`
+	// WasDeclared says that only its removal took the site out of the table's declaration, so nobody has excused it.
+	WasDeclared bool `cbor:"2,keyasint,omitempty"`
 
 	_ struct{} `retired:"Announcement,Arguments,At,ByContent,ByName,ByPath,Contents,Count,DelayedUntil,Disks,Folders,Landmarks,Likeness,Names,Needs,Places,Replaces,Roots,Runs,Signs,Unread"`
 }
@@ -259,7 +261,9 @@ func brief(partitions []string) []string {
 
 // OpenFailedLoads gives those that are unsettled, except the failures of a site that the table's declaration leaves out.
 func (t Table) OpenFailedLoads() []FailedLoad {
-	return slices.DeleteFunc(t.unsettled(), func(s FailedLoad) bool { return !s.Dropped && len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site) })
+	return slices.DeleteFunc(t.unsettled(), func(s FailedLoad) bool {
+		return !s.Dropped && !s.WasDeclared && len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site)
+	})
 }
 
 // unsettled gives the failed loads with only the partitions that are not settled. These are what a write must keep, since a site

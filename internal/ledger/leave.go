@@ -332,9 +332,10 @@ func (h history) names(site piece.Site) bool {
 // forgetSite reports whether there is more than one write could take.
 func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 	size, counted, inherited := 0, 0, losses{}
+	var dropped []string // which makes the outputs that have read them stale
 	// The sites that handed rows to this one may be in service again, and their seals must not vouch for what has gone.
 	noteLosses := func() history {
-		if len(inherited) == 0 {
+		if h.head = h.withDroppedRows(dropped); len(inherited) == 0 {
 			return h
 		}
 		return t.lose(h, Selection{Site: site}, inherited, func(Seal) bool { return false })
@@ -355,6 +356,9 @@ func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 				if p.Until == 0 && load.Origin() != site {
 					inherited.add(load, p.Name)
 				}
+				if h.head = h.withReleased(load, p); p.Until == 0 && p.Rows > 0 {
+					dropped = append(dropped, p.Name)
+				}
 				p.Until, p.Replaced = cmp.Or(p.Until, h.Version+1), nil
 				return p
 			})
@@ -367,6 +371,9 @@ func (t *txn) forgetSite(h history, site piece.Site) (more bool) {
 		return false
 	}
 	h.head = noteLosses().without(func(a Attachment) bool { return a.Site == site })
+	if slices.Contains(h.Sites, site) {
+		h.FailedLoads = markDeclared(h.FailedLoads, site)
+	}
 	if h.Sites = slices.DeleteFunc(slices.Clone(h.Sites), func(s piece.Site) bool { return s == site }); len(h.Sites) == 0 {
 		h.SealBy = nil // nobody is left to seal
 	}

@@ -45,6 +45,15 @@ func admitDebt(t *txn, site piece.Site) error {
 	return err
 }
 
+// markDeclared keeps a site's failed loads open when its removal takes it out of the table's declaration.
+func markDeclared(failedLoads []FailedLoad, site piece.Site) []FailedLoad {
+	marked := slices.Clone(failedLoads)
+	for i, s := range marked {
+		marked[i].WasDeclared = s.WasDeclared || s.Site == site
+	}
+	return marked
+}
+
 // withoutRemovedSites leaves out the failed loads of sites that have been removed, as far as a waiver selects them, and reports whether there were any.
 func (w Waiver) withoutRemovedSites(t *txn, failedLoads []FailedLoad) (left []FailedLoad, found bool, err error) {
 	for _, s := range failedLoads {

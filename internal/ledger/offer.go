@@ -93,6 +93,8 @@ type loadedFile struct {
 	offered *Source
 	// hasNamesake says that it is inherited, and that the heir has a file of its own with its name or path.
 	hasNamesake bool
+	// hasOwnAtPath and hasOwnInFolder say that the heir uses even its path, or its folder, for files of its own.
+	hasOwnAtPath, hasOwnInFolder bool
 }
 
 func (f *loadedFile) unit() LoadPartition {
@@ -205,29 +207,6 @@ func (l *Ledger) searchHistory(ctx context.Context, loads []Load, site piece.Sit
 	withBytes = l.loadsWithBytes(ctx, loads, offer.Sources)
 	// A load that is both at the site and in those partitions is read in any case.
 	return withBytes, l.loadsWithRows(ctx, slices.DeleteFunc(loads, func(load Load) bool { return load.knownAt(site) != isFar(load) }), offer.Sources)
-}
-
-// markNamesakes finds the inherited files that share a name or a path with one of the heir's own, in one partition. Sites
-// usually name their files alike, so there a name says nothing of the inherited file, and only its bytes and rows do.
-func markNamesakes(files []*loadedFile, site piece.Site) {
-	isInherited := func(f *loadedFile) bool { return f.load.inheritedBy(site) }
-	if !slices.ContainsFunc(files, isInherited) {
-		return
-	}
-	names := func(f *loadedFile) []uint64 { return append([]uint64{f.Fingerprint.Name}, f.Fingerprint.Paths...) }
-	own := map[clue]bool{}
-	for _, f := range files {
-		for _, name := range names(f) {
-			if f.load.Origin() == site && name != 0 && !f.Fingerprint.Tombstone {
-				own[clue{f.Partition, name}] = true
-			}
-		}
-	}
-	for _, f := range files {
-		for _, name := range names(f) {
-			f.hasNamesake = f.hasNamesake || isInherited(f) && own[clue{f.Partition, name}]
-		}
-	}
 }
 
 // A comparison matches one offer with the files that the table has.
@@ -356,7 +335,7 @@ func (c *comparison) index(f *loadedFile, beside bool) {
 		return // whatever it has become, no row of it can be doubled
 	}
 	for _, path := range f.Fingerprint.Paths {
-		if !f.hasNamesake {
+		if !f.hasOwnAtPath {
 			c.byPath[path] = append(c.byPath[path], f)
 		}
 	}
@@ -377,8 +356,11 @@ func addClues(index map[clue][]*loadedFile, f *loadedFile) {
 func (c *comparison) findGone() {
 	c.gone = map[clue]*loadedFile{}
 	for _, f := range c.loaded {
-		if print := f.Fingerprint; len(c.Present) > 0 && f.load.Origin() == c.site && f.offered == nil && print.Folder != 0 && !print.Empty && !c.paths.isPresent(f) {
-			c.gone[clue{f.Partition, print.Folder}] = f
+		if print := f.Fingerprint; len(c.Present) > 0 && f.load.knownAt(c.site) && !f.hasOwnInFolder && f.offered == nil && print.Folder != 0 && !print.Empty && !c.paths.isPresent(f) {
+			// An inherited one is named first, since --replace would leave its rows.
+			if folder := (clue{f.Partition, print.Folder}); c.gone[folder] == nil || c.gone[folder].load.Origin() == c.site {
+				c.gone[folder] = f
+			}
 		}
 	}
 }
@@ -452,9 +434,7 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 		return c.Append, c.changed(s, f, how)
 	}
 	if f := c.gone[clue{s.Partition, s.Fingerprint.Folder}]; f != nil {
-		return c.Append, fmt.Sprintf("%s is in a folder that no longer has %s.\n"+
-			"  If files leave the folder once they are loaded, and these have new rows: load with --append.\n"+
-			"  If the folder was written again, and has all the rows of its partition: load with --replace, which takes the earlier rows out.", s.Path, f.describe())
+		return c.Append, c.leftFolder(s, f)
 	}
 	if f := c.versionElsewhere(s); f != nil {
 		return c.Append, fmt.Sprintf("%s has rows in common with %s.\n"+
