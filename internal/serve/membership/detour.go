@@ -28,7 +28,7 @@ type pickup struct {
 }
 
 // send returns once a split is synced at the heir.
-func (d *Manager) send(ctx context.Context, owner piece.Owner, split piece.File, heir piece.Site) error {
+func send(ctx context.Context, d *Manager, owner piece.Owner, split piece.File, heir piece.Site) error {
 	if d.Mesh.LinkUp(heir) {
 		return d.Ship(ctx, owner, split, heir, true)
 	}
@@ -55,7 +55,7 @@ func (d *Manager) collect(ctx context.Context, p *pickup) (*struct{}, error) {
 		return nil, refuse("%s may hand over only its own site's rows", caller)
 	} else if err := p.Hold.Check(); err != nil {
 		return nil, err
-	} else if err := d.checkIsHeirOf(ctx, caller.Site()); err != nil {
+	} else if err := checkIsHeirOf(ctx, d, caller.Site()); err != nil {
 		return nil, err
 	}
 	holders, err := site.LocateOwned(ctx, d.Mesh, d.Mesh.Self().Site(), map[piece.Owner][]piece.Hash{p.Hold.Owner: {p.Hold.Hash}})

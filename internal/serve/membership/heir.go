@@ -165,7 +165,7 @@ func (d *Manager) bequeath(ctx context.Context, b bequest, splits []piece.Split,
 	shipping, shipCtx := errgroup.WithContext(ctx)
 	shipping.SetLimit(splitsAtOnce)
 	for _, split := range splits {
-		shipping.Go(func() error { return d.send(shipCtx, b.To, split.File, heir) })
+		shipping.Go(func() error { return send(shipCtx, d, b.To, split.File, heir) })
 	}
 	if err := shipping.Wait(); err != nil {
 		return fmt.Errorf("send the splits of %s to %s: %w", b.From, heir, err)
@@ -208,7 +208,7 @@ func isHeir(site, heir piece.Site) pki.Statement {
 	return pki.State("heir", string(site), string(heir))
 }
 
-func (d *Manager) checkIsHeirOf(ctx context.Context, leaving piece.Site) error {
+func checkIsHeirOf(ctx context.Context, d *Manager, leaving piece.Site) error {
 	drained, err := d.statusChanges.Get(ctx, string(leaving))
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return err
@@ -225,7 +225,7 @@ func (d *Manager) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.checkIsHeirOf(ctx, from.Site); err != nil {
+	if err := checkIsHeirOf(ctx, d, from.Site); err != nil {
 		return nil, err
 	}
 	splits, err := d.Ledger.Splits(ctx, from)

@@ -207,7 +207,7 @@ func (s *Store) TendAside(ctx context.Context, needless func(context.Context, Ho
 	disposing.Go(func() {
 		s.visitAside(ctx, toDispose, func(a *asideCopy) { s.dispose(a, func(h Hold) bool { return needless(ctx, h) }) })
 	})
-	disposing.Go(func() { s.keepDeleting(ctx) })
+	disposing.Go(func() { keepDeleting(ctx, s) })
 	s.visitAside(ctx, s.toRetry, func(a *asideCopy) {
 		s.retry(a)
 		wake(toDispose)

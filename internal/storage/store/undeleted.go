@@ -13,14 +13,14 @@ import (
 
 const deleteAgainAfter = 5 * time.Second
 
-func (s *Store) keepDeleting(ctx context.Context) {
+func keepDeleting(ctx context.Context, s *Store) {
 	for ctxtime.Sleep(ctx, deleteAgainAfter) {
-		s.deleteAgain()
+		deleteAgain(s)
 	}
 }
 
 // deleteAgain spares whatever has been held again meanwhile.
-func (s *Store) deleteAgain() {
+func deleteAgain(s *Store) {
 	for key := range s.undeleted.Range {
 		name := key.(holdName)
 		unlock := s.lock(name.hash)

@@ -29,7 +29,7 @@ func TestAFailedDeletionIsRepeatedUnlessTheFileIsHeldAgain(t *testing.T) {
 		if err = errors.Join(os.RemoveAll(folder), os.Rename(folder+"-away", folder)); heldAgain {
 			err = errors.Join(err, s.Put(h, strings.NewReader("rows")))
 		}
-		s.deleteAgain()
+		deleteAgain(s)
 		if _, gone := os.Stat(s.keptPath(h)); err != nil || (gone == nil) != heldAgain {
 			t.Errorf("held again: %v; looking for the file gave %v (%v)", heldAgain, gone, err)
 		}
