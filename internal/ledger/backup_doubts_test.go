@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
@@ -63,4 +64,34 @@ func TestAStalledBackupFromAClockThatIsAheadStopsDeletionsOnlyForMinutes(t *test
 	})
 	f.same(kept, []bool{true, true, true, false})
 	f.is(err, ledger.ErrUnavailable)
+}
+
+func TestFilesThatHaveComeSinceABackupHideNoLoss(t *testing.T) {
+	f := setUp(t)
+	lost, moved := ok(f.publish(f.submit("first", ""))), ok(f.publish(f.submit("second", "")))
+	f.saveBackup()
+	ok(f.DropOutput(f.ctx, lost.ID, "unwanted"))
+	stock := map[piece.Owner]int{moved.Attempt: moved.Output.FilesAt("a") + 10}
+	f.same(ok(ledger.BackupsOf(f.Ledger).LostHere(f.ctx, stock)), lost.Output.FilesAt("a"))
+}
+
+func TestASiteKnowsWhenItHasLostFilesThatOnlyTheRestoredBackupNames(t *testing.T) {
+	t.Parallel()
+	member, identity, files := ledgertest.Client(t), ok(ok(pki.NewAuthority()).Issue("a/0")), new(ledgertest.Disks).At("a")
+	f := fixture{Ledger: ledgertest.Open(member, identity, files, 2), t: t, ctx: t.Context()}
+	output, droppedAtOnce, restored := ok(f.publish(f.submit("first", ""))), ok(f.publish(f.submit("second", ""))), f
+	ok(f.takeBackup(func() error {
+		restored.Ledger = ledgertest.Open(ledgertest.Backup(t, member)(), identity, files, 2)
+		return nil
+	}))
+	backups, later := ledger.BackupsOf(restored.Ledger), ok(restored.publish(restored.submit("third", "")))
+	ok(restored.DropOutput(f.ctx, droppedAtOnce.ID, "unwanted"))
+	f.is(backups.CountRestored(f.ctx), nil)
+	ok(restored.DropOutput(f.ctx, output.ID, "unwanted"))
+	ok(restored.DropOutput(f.ctx, later.ID, "unwanted"))
+	f.is(backups.CountRestored(f.ctx), nil)
+	ok(restored.Tidy(f.ctx))
+	f.same(ok(backups.LostHere(f.ctx, map[piece.Owner]int{output.Attempt: output.Output.FilesAt("a")})), 0)
+	f.same(ok(backups.LostHere(f.ctx, nil)), output.Output.FilesAt("a"))
+	f.same(restored.keepsFile(droppedAtOnce.Attempt, hash("part0")), true)
 }

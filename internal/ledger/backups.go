@@ -52,6 +52,8 @@ type backup struct {
 	Saved bool `cbor:"6,keyasint,omitempty"`
 	// Outputs counts the files of outputs that each site had. No site repairs another's copy of a dropped output, so the doctor goes by these.
 	Outputs map[piece.Site]int `cbor:"7,keyasint,omitempty"`
+	// BySite says that List also has each output's share of those counts. It is unset before disk format 11.
+	BySite bool `cbor:"8,keyasint,omitempty"`
 }
 
 // wasRestored reports whether the ledger at a revision may go on from this copy, which has only the first of its own three writes.
@@ -103,7 +105,7 @@ func (bs Backups) Take(ctx context.Context, id piece.Owner, to io.Writer, snapsh
 	if unlisted != nil && !errors.Is(unlisted, ErrUndecodable) {
 		return unlisted
 	}
-	outputs, err := countOutputFiles(ctx, bs.l, slices.Sorted(slices.Values(list)))
+	listed, err := listedOutputs(ctx, bs.l, slices.Sorted(slices.Values(list)))
 	if err != nil {
 		return err
 	}
@@ -123,7 +125,7 @@ func (bs Backups) Take(ctx context.Context, id piece.Owner, to io.Writer, snapsh
 		if err != nil {
 			return err
 		}
-		return bs.setList(taking, id, new(slices.Compact(slices.Sorted(slices.Values(append(list, more...))))), outputs)
+		return bs.setList(taking, id, new(slices.Compact(slices.Sorted(slices.Values(append(list, more...))))), countFiles(listed))
 	})
 	return both.Wait()
 }
@@ -184,8 +186,13 @@ func (bs Backups) setList(ctx context.Context, id piece.Owner, list *[]uint64, o
 		if i < 0 {
 			return errBackupOvertaken
 		}
-		r.Holding[i].Outputs = outputs
-		if r.Holding[i].List, r.Holding[i].Taken = blob, true; list != nil {
+		b := &r.Holding[i]
+		if b.BySite { // another keeper came first, and nodes may have cached its list
+			return nil
+		}
+		// A list that is made after a restore may lack what was dropped first, so it must not decide which files stay.
+		b.List, b.Outputs, b.BySite, b.Taken = blob, outputs, true, !b.wasRestored(t.Revision)
+		if list != nil {
 			t.Writes = append(t.Writes, last)
 		}
 		return nil
@@ -253,10 +260,8 @@ func (bs Backups) Newest(ctx context.Context) (began time.Time, holds bool, err 
 	if err != nil {
 		return began, false, err
 	}
-	for _, b := range slices.Backward(held.Holding) {
-		if bs.isSaved(b, held.readAt) {
-			return b.Began, true, nil
-		}
+	if b := bs.newestSaved(held); b.ID != "" {
+		return b.Began, true, nil
 	}
 	return held.Expired, false, nil
 }
@@ -304,6 +309,7 @@ func listNamed(t *txn) (list []uint64, _ error) {
 	for _, j := range kept.jobs {
 		if j.Life(j.Attempt) == Kept {
 			list = append(list, hashOfNames(j.Attempt), hashOfOutput(j))
+			list = append(list, hashesOfCounts(j)...)
 		}
 	}
 	return list, kept.unread

@@ -100,8 +100,8 @@ func readBackupList(ctx context.Context, l *Ledger, b backup) (list []uint64, _ 
 	return list, nil
 }
 
-func isListed(sorted []uint64, owner piece.Owner) bool {
-	_, found := slices.BinarySearch(sorted, hashOfNames(owner))
+func isListed(sorted []uint64, owner piece.Owner, more ...any) bool {
+	_, found := slices.BinarySearch(sorted, hashOfNames(owner, more...))
 	return found
 }
 

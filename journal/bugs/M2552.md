@@ -31,7 +31,7 @@ Better still, delete a copy outside the region whatever holds it, and let a rest
 
 ## The fix
 
-The declaration says that a backup, or a recent restore, keeps files at other sites, and that a new backup releases the former. The files themselves still stay until then, and the doctor does not warn of them.
+The declaration says that a backup, or a recent restore, keeps files at other sites, and that a new backup releases the former. The files themselves still stay until then, and the doctor does not warn of them ([M2942](M2942.md)).
 To delete them at once would leave a restored ledger with outputs whose every named copy is gone, and lost data is the worse fault.
 
 ## What it cost

@@ -32,7 +32,7 @@ The procedure for disks would then stop before the second.
 
 A backup's record counts the outputs' files at each site. Each lead compares that with what its site has, and the doctor warns of a shortfall until a new backup is saved. So the steps for replacing disks stop after the first, while the other site still has its copy.
 
-The copy is not made again, since a dropped output has no manifest. The count is one sum for each site, so outputs that have moved there since the backup can hide a loss. A restored ledger has no counts until its first backup.
+The copy is not made again, since a dropped output has no manifest. [M2943](M2943.md) mends two gaps in the count.
 
 ## What it cost
 

@@ -104,7 +104,8 @@ func (t *leadership) expire(ctx context.Context, policy Policy) error {
 		return nil
 	}
 	t.tidied = now
-	return errors.Join(ledger.BackupsOf(t.Ledger).Expire(ctx, agreed.At, policy.Backups), t.tidy(ctx, agreed))
+	backups := ledger.BackupsOf(t.Ledger)
+	return errors.Join(backups.CountRestored(ctx), backups.Expire(ctx, agreed.At, policy.Backups), t.tidy(ctx, agreed))
 }
 
 // expireJobs drops the outputs and the records that are too old at an agreed time, and the outputs that have been replaced.
