@@ -92,6 +92,7 @@ type Outbox struct {
 	opened time.Time
 	// delivering has a token for each notice that is being written to the ledger.
 	delivering chan struct{}
+	pointers   pointers
 
 	mu             sync.Mutex
 	pendingNotices map[string]PendingNotice // by fileName
@@ -111,7 +112,7 @@ func Open(m *mesh.Mesh, dir string) (*Outbox, error) {
 	o := &Outbox{CallLimit: callLimit, mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
 	o.opened, o.scarce = time.Now(), map[string][]piece.Node{}
 	paths, err := look.List(dir, "load-*")
-	if err != nil {
+	if err := cmp.Or(err, o.pointers.read(dir)); err != nil {
 		return nil, fmt.Errorf("list the loaders' notices: %w", err)
 	}
 	for _, path := range paths {
@@ -148,6 +149,7 @@ func (o *Outbox) Serve(record func(context.Context, PendingNotice) error) {
 		}
 		return new(true), o.store(*pendingNotice)
 	})
+	mesh.Serve(o.mesh, pointMethod, o.acceptPointer)
 	mesh.Serve(o.mesh, listMethod, func(context.Context, *bool) (*backlog, error) { return new(o.backlog()), nil })
 	mesh.Serve(o.mesh, siteMethod, func(context.Context, *bool) (*[]string, error) {
 		kept, err := o.siteBacklog()
@@ -160,6 +162,8 @@ func (o *Outbox) Keep(ctx context.Context, pendingNotice PendingNotice) error {
 	pendingNotice.Delayed = true
 	if keepers, err := o.copyOut(ctx, pendingNotice, nil); len(keepers) == 0 {
 		return fmt.Errorf("the ledger is out of reach, and no node can note the load meanwhile: %w", err)
+	} else if len(keepers) == copies {
+		o.point(ctx, pointer{keepers, strings.ToLower(pendingNotice.Table)})
 	}
 	return nil
 }
@@ -177,8 +181,7 @@ func (o *Outbox) IsScarce(pendingNotice PendingNotice) bool {
 
 // copyOut adds live nodes to those that keep a notice, this one first. It also gives the last failure.
 func (o *Outbox) copyOut(ctx context.Context, pendingNotice PendingNotice, keepers []piece.Node) (_ []piece.Node, failure error) {
-	others := slices.DeleteFunc(o.mesh.Live(), func(node piece.Node) bool { return node == o.mesh.Self() })
-	for _, node := range append([]piece.Node{o.mesh.Self()}, others...) {
+	for _, node := range nextKeepers(o.mesh.Self(), o.mesh.Roster()) {
 		if len(keepers) == copies || slices.Contains(keepers, node) {
 			continue
 		}
@@ -247,7 +250,11 @@ func (o *Outbox) waiting() []PendingNotice {
 	})
 }
 
-func (o *Outbox) backlog() backlog { return backlog{slices.Sorted(maps.Keys(o.byTable()))} }
+func (o *Outbox) backlog() backlog {
+	kept := o.pointers.stranded(o.mesh)
+	kept.add(backlog{slices.Collect(maps.Keys(o.byTable()))})
+	return kept
+}
 
 func (o *Outbox) byTable() map[string][]PendingNotice {
 	byTable := map[string][]PendingNotice{}
@@ -268,6 +275,7 @@ func (o *Outbox) Run(ctx context.Context) {
 	var spreading sync.WaitGroup
 	defer spreading.Wait()
 	spreading.Go(func() { o.spread(ctx) })
+	spreading.Go(func() { o.tendPointers(ctx) })
 	busy, done := map[string]bool{}, make(chan string)
 	defer func() {
 		for range busy {
