@@ -31,7 +31,7 @@ A second reader, a model, read that change and ran the script. It is as strict: 
 - The race tests of b40e7e42 ran at a load average of up to 360. Beside that same refused file, and a list of open bugs that was not yet up to date, two tests failed.
   One [raced two checks](changed-tests/mute-lead.md). `TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated` ran out of its two minutes: since partitions are compared by value, each notice parsed every owed name again and again, partly by patterns.
   That is mended, and the test is unchanged. It then took 54 s of CPU time under the race detector, and parsing no longer showed in its profile.
-- J1 failed twice on three crowded cores, once with a job that did not finish after its input had come. Both outputs were cut, so **the cause is not known.** Its jobs have 30 s, which may be it.
+- J1 failed twice on three crowded cores, once with a job that did not finish after its input had come. Both outputs were cut, so **the cause is not known.** Its jobs had 30 s, which was the cause [when it failed again](changed-tests/running-jobs-in-j1.md).
   It has passed in every later run, one of them on a single crowded core and three at a load average of 300.
 - Seed 16201 of the recorded check failed, on a build from just before b16f6b65. Three clients ran out of patience within two seconds, while other tests had the load average at about 360, and no site of the region went dark.
   It found no wrong answer or loss in 5,213 calls under 43 faults, and `braid forgo` was played. It was not played again.
