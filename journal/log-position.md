@@ -31,3 +31,9 @@ A snapshot is left out too, since it has only what most voters had already.
 
 A log that is ahead of the file at a start is synced and noted before etcd runs, because etcd would acknowledge those entries without another write.
 The node makes the comparison before it raises any mark. Otherwise an attempt with an old disk would make the newest one seem old when it is put back.
+
+## What it costs
+
+Two ledgers of three voters ran side by side on loopback and one ext4 disk, and took 500 writes each in turn, on four busy cores.
+The median write took 4.5 ms in the one that kept neither `ledger-mark` nor positions, and 5.0 ms in the other. That was one run. A disk with slower syncs pays one more of those.
+`check/bugs/K1_power_cuts.py --seed 7 --early` made 30 power cuts, 21 of them during a start, and the cluster came back unaided with all that it had acknowledged.
