@@ -9,6 +9,7 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 | 66e960da | Nothing; this was CI itself | One test failed, for [a choice of sites that it took for granted](changed-tests/residency-output-control.md). The reproductions did not run |
 | 25f2487d | Other builds and tests | The quick tests failed after 4 minutes, on [a file that the loader now refuses](changed-tests/tap-of-null-rows.md) |
 | d1563f91 | Nothing, until the race tests had failed | One test failed, for [a slice that it did not expect](changed-tests/slices-after-chaos.md). The reproductions ran apart, and M1760's broke |
+| a81cffc7 | Nothing; this was CI itself | Passed in 47 minutes. Only the quick tests, `lab/chaos` and the reproductions had been run on that commit beforehand |
 
 `TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
@@ -36,3 +37,4 @@ A second reader, a model, read that change and ran the script. It is as strict: 
 - Seed 16201 of the recorded check failed, on a build from just before b16f6b65. Three clients ran out of patience within two seconds, while other tests had the load average at about 360, and no site of the region went dark.
   It found no wrong answer or loss in 5,213 calls under 43 faults, and `braid forgo` was played. It was not played again.
 - All 515 reproductions ran forty at a time, just before 479197ae. Two were not as expected: [X5 and M2563](changed-tests/restore-after-a-query.md), each for a race in its set-up.
+- Seed 2804 of the recorded check failed at a81cffc7, at a load average of 142, with 179 reports of jobs that took too long and no wrong output ([the tester's report](testers/exchange-and-record.md)).
