@@ -111,7 +111,7 @@ func (s *server) DoGetStatement(ctx context.Context, ticket flightsql.StatementQ
 	a := &answer{schema: make(chan *arrow.Schema), chunks: make(chan flight.StreamChunk), hold: s.Gate.Budgets.Hold(auth.From(ctx).Name, budget.Rows)}
 	go func() {
 		defer close(a.chunks)
-		defer context.AfterFunc(ctx, a.hold.Release) // the library has the last batch until the call ends
+		defer func() { context.AfterFunc(ctx, a.hold.Release) }() // the library has the last batch until the call ends
 		if err := coded(func() error { return s.answer(ctx, string(ticket.GetStatementHandle()), a) }); err != nil {
 			a.chunks <- flight.StreamChunk{Err: err} // the library drains the channel, and would take a closed one for the end of the rows
 		}
