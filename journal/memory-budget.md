@@ -30,6 +30,7 @@ One call of a kind always runs, whatever its size. So the largest load's request
 
 A call of the API ends by itself and is safe to repeat. So others wait for it, and it is cut off if its client takes nothing for 10 s meanwhile.
 A cursor may rightly stay open for hours. So there it is the newcomer that is refused, once none of that user's clients has taken rows for 10 s.
+At first the API's calls counted towards that refusal too, which refused sound queries ([M3004](bugs/M3004.md)). Now cursors hold back calls, and calls do not hold back cursors.
 
 The connections' account in `mesh/accounts.go` stays. It bounds what the HTTP server holds before any handler runs, which cannot wait, and so also the number of waiters.
 

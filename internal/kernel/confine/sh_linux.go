@@ -24,20 +24,22 @@ var helpers = map[string]string{
 	unchecked: "#!/bin/bash\nexec \"$@\"\n",
 	ownSh:     "#!/bin/bash\nBASH_ENV=" + shSetup + " exec " + bashAsSh + " \"$@\"\n",
 	// In POSIX mode an error in arithmetic ends the script, where bash would only leave the loop. With xpg_echo, that mode would print -n.
-	shSetup:      "unset BASH_ENV\nset -o posix\nshopt -u xpg_echo\n" + carefulEcho("e|ne|en"),
-	commandSetup: "unset BASH_ENV\n" + carefulEcho("e|ne|en|E|nE|En"),
+	shSetup:      "unset BASH_ENV\nset -o posix\nshopt -u xpg_echo\n" + carefulEcho("e|ne|en", ":", "-e"),
+	commandSetup: "unset BASH_ENV\n" + carefulEcho("e|ne|en|E|nE|En", "shopt -q xpg_echo", ""),
 }
 
-// carefulEcho refuses the escapes that bash and dash read differently, unless its first option says what is meant. Nothing else tells
+// carefulEcho refuses the escapes that bash and dash read differently, unless an option says what is meant. Nothing else tells
 // which shell a script was written for. Its subshell fails the command, even if a trap changes the script's status.
-func carefulEcho(options string) string {
+// The command readsEscapes says whether the built-in echo, given the flag, would read any.
+func carefulEcho(options, readsEscapes, flag string) string {
 	return `echo() {
-	if [[ $* == *\\[1-7ExuU]* && ${1-} != -@(` + options + `) && ${*//\\\\/_} == *\\@([1-7E]|[xuU][[:xdigit:]])* ]]; then
+	local IFS=' '
+	if [[ $* == *\\[1-7ExuU]* && $* != *(-n\ )-@(` + options + `)\ * && ${*//\\\\/_} == *\\@([1-7E]|[xuU][[:xdigit:]])* ]] && ` + readsEscapes + `; then
 		printf '%s\n' 'shells disagree on what echo makes of \x41, \u0041, \101 and \E; use printf' >&2
 		(exit 2)
 		exit 2
 	fi
-	builtin echo -e "$@"
+	builtin echo ` + flag + ` "$@"
 }
 `
 }

@@ -161,9 +161,12 @@ func (h *Hold) ReserveRows(ctx context.Context, bytes, blocks int) error {
 
 // fits and set need the lock.
 func (h *Hold) fits(bytes int) bool {
-	others := h.account.byKind[h.kind] - h.bytes
+	others, total := h.account.byKind[h.kind]-h.bytes, h.account.total
+	if h.kind.lasting { // it may be refused, and work that ends by itself is no reason for that
+		total = h.account.byKind[Sessions] + h.account.byKind[Rows]
+	}
 	return bytes <= h.bytes || others == 0 || others+bytes <= h.kind.share ||
-		others+bytes <= h.kind.most && h.account.total-h.bytes+bytes <= Limit
+		others+bytes <= h.kind.most && total-h.bytes+bytes <= Limit
 }
 
 func (h *Hold) set(bytes int) {

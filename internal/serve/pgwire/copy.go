@@ -162,6 +162,7 @@ func (p *parser) copyOption(f *copyFormat) {
 
 // copyOut sends one message for each row, as Postgres does, because clients count on that.
 func (s *session) copyOut(ctx context.Context, rows *rows, f copyFormat) (int64, error) {
+	s.words.Release() // the client may be slow
 	w, isBinary := s.wire, f.format == "binary"
 	response := &pgproto3.CopyOutResponse{ColumnFormatCodes: make([]uint16, len(rows.columns))}
 	encoder := value.NewEncoder(rows.columns, func(int) bool { return isBinary }, s.settings.location())

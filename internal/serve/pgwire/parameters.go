@@ -44,20 +44,17 @@ func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
 
 // checkParameters infers a statement's types again, since a load may have widened a column. A client
 // that was told the old ones may have cut its values to fit them, so it must prepare the statement again.
-func checkParameters(ctx context.Context, s *session, st *statement) error {
-	if !st.overTables || !slices.Contains(st.declared, 0) {
+// After a query has run, any change of type fails it, since it may have waited for that load with its values already written.
+func checkParameters(ctx context.Context, s *session, st *statement, hasRun bool) error {
+	if st.overTables == "" || !slices.Contains(st.declared, 0) {
 		return nil
 	}
 	now := &statement{declared: st.declared}
-	c, err := parseCommand(st.sql)
-	if err == nil {
-		_, err = s.infer(ctx, now, c)
-	}
-	if err != nil {
+	if _, err := s.infer(ctx, now, command{query: st.overTables}); err != nil {
 		return err
 	}
 	for i, oid := range st.declared {
-		if oid == 0 && st.toldTypes && now.inferred[i] != st.inferred[i] {
+		if oid == 0 && (st.toldTypes && now.inferred[i] != st.inferred[i] || hasRun && now.needed[i] != st.needed[i]) {
 			return errChangedColumns
 		}
 	}

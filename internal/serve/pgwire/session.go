@@ -182,7 +182,8 @@ func (s *session) simple(ctx context.Context, sql string) error {
 		statements = append(statements, rest)
 	}
 	for i, text := range statements {
-		if err := cmp.Or(s.wire.flushIfFull(), roomToParse(ctx, s, len(text))); err != nil {
+		awaitRoom := func(ctx context.Context) error { return roomToParse(ctx, s, len(text)) }
+		if err := cmp.Or(s.wire.flushIfFull(), s.timed(ctx, awaitRoom)); err != nil {
 			return err
 		}
 		c, err := parseCommand(text)
@@ -278,6 +279,11 @@ func (s *session) open(ctx context.Context, p *portal) error {
 		return nil
 	}
 	r, err := p.run(s, ctx)
+	if err == nil && p.statement != nil && r.tag == "SELECT" {
+		if err = checkParameters(ctx, s, p.statement, true); err != nil {
+			r.rows.close()
+		}
+	}
 	if err == nil {
 		p.result = r
 	}

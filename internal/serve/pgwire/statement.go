@@ -35,15 +35,15 @@ type statement struct {
 	openToLists []bool
 	// toldTypes says that the client has asked for the parameters' types, and so sends values of those.
 	toldTypes bool
-	// overTables says that the types come from tables, which may change.
-	overTables bool
+	// overTables is the query that gave the types, if it reads tables, which may change.
+	overTables string
 	// columns are those that the client was first told.
 	columns []value.Column
 	// foretold says that the columns are from a description of the statement, and not from a run.
 	foretold bool
 }
 
-func (st *statement) size() int { return len(st.sql) + 4*len(st.declared) }
+func (st *statement) size() int { return len(st.sql) + len(st.overTables) + 4*len(st.declared) }
 
 func (s *session) parse(ctx context.Context, m *pgproto3.Parse) error {
 	statements, rest := sqltext.Split(m.Query)
@@ -202,7 +202,9 @@ func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.
 	}
 	if err == nil && st.inferred == nil { // the client may go on sending values of the types that it was first told
 		st.inferred, st.needed, st.openToLists = d.Parameters, d.Needed, d.OpenToLists
-		st.overTables = reads.Source == catalog.Tables
+		if reads.Source == catalog.Tables {
+			st.overTables = query
+		}
 	}
 	return value.Columns(d.Columns), err
 }
@@ -215,7 +217,7 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 	if len(m.Parameters) != len(st.declared) {
 		return errorf(protocolError, "the statement has %d parameters, and %d values were given", len(st.declared), len(m.Parameters))
 	}
-	if err := checkParameters(ctx, s, st); err != nil {
+	if err := checkParameters(ctx, s, st, false); err != nil {
 		return err
 	}
 	for i, given := range m.Parameters {

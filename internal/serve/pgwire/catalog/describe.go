@@ -139,6 +139,14 @@ func (p prepared) kindsOf(declared []uint32, types []string) (kinds []value.Kind
 		}
 		kinds[i], needed[i] = value.Holding(typ), typ
 	}
+	p.tree.Any(func(n syntax.Node) bool {
+		for _, operand := range n.Children("arguments") {
+			if i := parameterIndex(operand.Child("expression")); i >= 0 && needed[i] == "DATE" {
+				needed[i] = "" // so that it keeps its cast, without which DuckDB cannot choose a function
+			}
+		}
+		return false
+	})
 	return kinds, needed
 }
 
@@ -201,7 +209,7 @@ func (p prepared) simplify(tree syntax.Node, types []string) (lists map[int]bool
 		return i >= 0 && types[i] == ""
 	}
 	tree.Any(func(n syntax.Node) bool {
-		castSelected(n)
+		castSelected(tree, n)
 		operands := n.Children("arguments")
 		if list := anyOf(n); parameterIndex(list) >= 0 {
 			lists[parameterIndex(list)] = true

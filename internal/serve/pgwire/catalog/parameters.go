@@ -75,17 +75,26 @@ func correctOperands(tree syntax.Node, types []string) {
 	})
 }
 
-// castSelected moves a cast of a subquery's column to the parameter that is that column. INSERT ... SELECT $1 has this form.
-func castSelected(n syntax.Node) {
+// castSelected moves the cast with which INSERT ... SELECT $1 stores a column to the parameter itself, if nothing else can read that.
+func castSelected(tree, n syntax.Node) {
+	isOnlyUse := func(item syntax.Node) bool {
+		uses := 0
+		return parameterIndex(item) >= 0 && item.Text("alias") == "" && !tree.Any(func(other syntax.Node) bool {
+			if parameterIndex(other) == parameterIndex(item) {
+				uses++
+			}
+			return uses > 1
+		})
+	}
 	from := n.Child("from_table")
 	names, items := from.Texts("column_name_alias"), from.Child("subquery").Child("node").Children("select_list")
-	if len(names) != len(items) {
+	if from.Text("alias") != "braid: rows" || len(names) != len(items) { // as package dml names them
 		return
 	}
 	for _, item := range n.Children("select_list") {
 		item.Any(func(cast syntax.Node) bool {
 			i := slices.Index(names, strings.Join(cast.Child("child").Texts("column_names"), "."))
-			if cast.Text("class") == "CAST" && i >= 0 && parameterIndex(items[i]) >= 0 {
+			if cast.Text("class") == "CAST" && i >= 0 && isOnlyUse(items[i]) {
 				moved := cast.Clone()
 				become(moved.Child("child"), items[i])
 				become(items[i], moved)

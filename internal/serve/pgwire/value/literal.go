@@ -105,7 +105,7 @@ func (k Kind) SQL() string {
 	typ := k.Element.duck
 	switch k.Element.OID {
 	case pgtype.NumericOID:
-		if typ != wideInteger {
+		if !strings.HasSuffix(typ, wideInteger) {
 			typ = "DECIMAL" // of the width that the value needs
 		}
 	case pgtype.UUIDOID:
@@ -129,7 +129,9 @@ func (k Kind) For(needed string, value []byte) Kind {
 	switch needed = strings.TrimSuffix(needed, "[]"); {
 	case strings.HasSuffix(needed, "_NS") && subMicroseconds.Match(value):
 		duck = k.Element.duck + "_NS"
-	case !k.Array && (needed == "UBIGINT" || needed == "BIGNUM" || strings.HasSuffix(needed, wideInteger)):
+	case !k.Array && needed == "UHUGEINT": // beside a signed one it would become a double
+		duck = needed
+	case !k.Array && (needed == "UBIGINT" || needed == "BIGNUM" || needed == wideInteger):
 		duck = wideInteger
 	case needed == "DATE" && !k.Array && timeOfDay.Match(value): // a late load may yet widen the column, and a string takes either type
 		duck = "VARCHAR"
@@ -199,7 +201,7 @@ func (d *Decoder) scalar(t *Type, value []byte, isBinary bool) (_ string, err er
 	k, text := Kind{Element: t}, string(value)
 	switch t.OID {
 	case pgtype.NumericOID:
-		return numericLiteral(strings.TrimSpace(text), t.duck == wideInteger)
+		return numericLiteral(strings.TrimSpace(text), t.duck)
 	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.OIDOID:
 		if !isWhole(text) { // DuckDB would round it
 			return "", fmt.Errorf("%.40q is not a whole number, and an integer is needed there; give it a type, such as DOUBLE", text)
@@ -248,7 +250,7 @@ func duckTime(text string, hasZone bool) (string, error) {
 func isWhole(text string) bool { return leastPlaces(text) == 0 }
 
 // numericLiteral gives a DECIMAL that is just wide enough, since DuckDB would round a bare one to three places.
-func numericLiteral(text string, asInteger bool) (string, error) {
+func numericLiteral(text, needed string) (string, error) {
 	const maxDigits = 38
 	parts := decimal.FindStringSubmatch(text)
 	if parts == nil || parts[1]+parts[2] == "" {
@@ -259,7 +261,9 @@ func numericLiteral(text string, asInteger bool) (string, error) {
 	whole, scale := max(0, len(strings.TrimLeft(parts[1], "0"))+exponent), max(0, len(parts[2])-exponent)
 	exact, _ := new(big.Rat).SetString(text) // it has matched
 	switch text = exact.FloatString(scale); {
-	case whole+scale <= maxDigits && (scale > 0 || !asInteger):
+	case scale == 0 && (needed == wideInteger || needed == "UHUGEINT" && exact.Sign() >= 0):
+		return sqltext.Quote(text) + "::" + needed, nil
+	case whole+scale <= maxDigits:
 		return fmt.Sprintf("%s::DECIMAL(%d,%d)", sqltext.Quote(text), max(1, whole+scale), scale), nil
 	case scale == 0:
 		return sqltext.Quote(text) + "::HUGEINT", nil
