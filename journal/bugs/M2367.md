@@ -12,7 +12,7 @@ A node's folder is started 400 days later, beside the others. It gets a new cert
 
 A signer renews another node's certificate that expired over a day ago only if the node also shows a join token for its site (membership/consent.go). That holds on a connection which is older than the expiry too.
 The node reads the token from the file `join-token` beside its certificate at each try, and deletes the file once it has been renewed. Its log and the doctor at the signer name that remedy, and the signer audits the refusal.
-`braid invite` needs only a signer, so a cluster that has been off for years can still start.
+`braid invite --config` needs only a signer's folder, so a cluster that has been off for years can still start. The first version lacked that ([M3020](M3020.md)).
 
 | Option | Verdict |
 |---|---|

@@ -7,4 +7,6 @@ It also demands what the old one did not: that the doctor names the remedy, and 
 
 `TestACertificateIsRevivedOnlyForTheHolderOfItsKey` sends the same three pleas inside the request's new type.
 
+The script of [M3020](../bugs/M3020.md) differs from its tester's, as that entry says.
+
 Not yet checked.

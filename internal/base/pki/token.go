@@ -21,7 +21,7 @@ const (
 	// ConsentFile, in a node's identity folder, has the token with which an administrator lets a lapsed certificate be renewed.
 	ConsentFile = "join-token"
 	// ConsentRemedy tells an operator so.
-	ConsentRemedy = "save what `braid invite` prints as the file " + ConsentFile + " beside each such node's " + certificateFile
+	ConsentRemedy = "run `braid invite --config /etc/braid/node.yaml` on a signer's machine, and save what it prints as the file " + ConsentFile + " beside each such node's " + certificateFile
 )
 
 var tokenPattern = regexp.MustCompile(tokenPrefix + `[\w.-]*`)

@@ -58,13 +58,19 @@ func (d *Manager) Invite(ctx context.Context, site piece.Site, valid time.Durati
 }
 
 func (d *Manager) signInvitation(in invitation) (string, error) {
-	if in.Valid <= 0 || in.Valid > LongestInvitation {
-		return "", refuse("a token can be valid for up to %v, not %v", LongestInvitation, in.Valid)
+	token, err := NewToken(d.authority, in.Site, in.Valid)
+	return token.String(), err
+}
+
+// NewToken is Invite for whoever has the authority's key.
+func NewToken(authority *pki.Authority, site piece.Site, valid time.Duration) (pki.Token, error) {
+	if valid <= 0 || valid > LongestInvitation {
+		return pki.Token{}, refuse("a token can be valid for up to %v, not %v", LongestInvitation, valid)
 	}
-	if in.Site != "" && pki.CheckName(piece.Node(in.Site+"/0")) != nil {
-		return "", refuse("%q cannot name a site: use up to 63 letters, digits, - and _", in.Site)
+	if site != "" && pki.CheckName(piece.Node(site+"/0")) != nil {
+		return pki.Token{}, refuse("%q cannot name a site: use up to 63 letters, digits, - and _", site)
 	}
-	return d.authority.Invite(in.Site, time.Now().Add(in.Valid)).String(), nil
+	return authority.Invite(site, time.Now().Add(valid)), nil
 }
 
 // joined is the ledger's record that a name is taken, and by which key.
