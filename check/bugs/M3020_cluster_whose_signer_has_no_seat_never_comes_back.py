@@ -8,7 +8,7 @@ import subprocess
 from plain import plain, with_clock
 from trial import eventually, verdict
 
-with plain("a/1", "b/1", "c/1", "b/2", "c/2", "a/2") as c:
+with plain("a/1", "b/1", "c/1", "b/2", "c/2") as c:
 
     def has_seat(node):
         return re.search(rf"{node} .*(voter|learner)", c.run("nodes", site="b")[1] or f"{node} voter")
@@ -16,6 +16,9 @@ with plain("a/1", "b/1", "c/1", "b/2", "c/2", "a/2") as c:
     def log(node):
         return (c.folder(node) / "log").read_text()
 
+    # A site replaces its own voter, so a/2 must join too late to get a seat.
+    eventually(lambda: c.run("nodes")[1].count("voter") == 5, "five nodes voted")
+    c.add("a/2")
     c.load("b", "t", [1, 2])
     c.stop("a/1")
     eventually(lambda: not has_seat("a/1") and all(has_seat(node) for node in c.running), "the other nodes had the five seats")
