@@ -222,7 +222,7 @@ func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, err
 	}
 	load.Healed, load.First, load.Was, load.hidden = true, lost.first(), lost.lineOfIDs(), lost.hidden
 	load.Loader, load.HeldBy, load.Began, load.Committed = lost.Loader, lost.HeldBy, lost.Began, lost.Committed
-	load.StandsFor, load.Appended = h.latest().replacements()[lost.ID], lost.Appended
+	load.StandsFor, load.Appended, load.SharesFolder = h.latest().replacements()[lost.ID], lost.Appended, lost.SharesFolder
 	record, _ := h.load(lost.ID)
 	t.dropFrom(h, record, func(p Partition) bool { return lost.has(p.Name) })
 	for _, name := range slices.Sorted(maps.Keys(surplus)) {

@@ -131,7 +131,7 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
 	load.Run, load.Listed, load.Appended = offer.Run, !begun.Heals, begun.Appended > 0
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Resumable: offer.Resumable}, begun.Heals
-	load.Pending.Inherits = c.offersInherited()
+	load.Pending.Inherits, load.SharesFolder = c.offersInherited(), sharesFolder(c, now, begun.Sources)
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
@@ -445,6 +445,7 @@ func (t *txn) commitLoad(begun Loading, load Load, listed Listed, rivals []piece
 	}
 	p := cmp.Or(open.Pending, new(pending))
 	load.Loader, load.Began, load.Files, load.Appended, load.Options, load.Pending = open.Loader, open.Began, open.Files, open.Appended, p.Options, p
+	load.SharesFolder = open.SharesFolder
 	if err := h.accepts(load); err != nil {
 		return load, err
 	}

@@ -222,7 +222,7 @@ type comparison struct {
 	byPath     map[uint64][]*loadedFile
 	byClue     map[clue][]*loadedFile
 	elsewhere  map[clue][]*loadedFile // of other sites
-	gone       map[clue]*loadedFile   // by the Folder that they are no longer in
+	gone       map[clue][]*loadedFile // by the Folder that they are no longer in; one of each origin
 	tombstones map[piece.ID]*loadedFile
 	// replacing lists the files that the offer would replace. They are in no index.
 	replacing []*loadedFile
@@ -354,12 +354,14 @@ func addClues(index map[clue][]*loadedFile, f *loadedFile) {
 
 // findGone notes the loaded files that are neither offered, under any name, nor still in their folder.
 func (c *comparison) findGone() {
-	c.gone = map[clue]*loadedFile{}
+	c.gone = map[clue][]*loadedFile{}
 	for _, f := range c.loaded {
 		if print := f.Fingerprint; len(c.Present) > 0 && f.load.knownAt(c.site) && !f.hasOwnInFolder && f.offered == nil && print.Folder != 0 && !print.Empty && !c.paths.isPresent(f) {
-			// An inherited one is named first, since --replace would leave its rows.
-			if folder := (clue{f.Partition, print.Folder}); c.gone[folder] == nil || c.gone[folder].load.Origin() == c.site {
-				c.gone[folder] = f
+			folder := clue{f.Partition, print.Folder}
+			if i := slices.IndexFunc(c.gone[folder], func(other *loadedFile) bool { return other.load.Origin() == f.load.Origin() }); i >= 0 {
+				c.gone[folder][i] = f
+			} else {
+				c.gone[folder] = append(c.gone[folder], f)
 			}
 		}
 	}
@@ -433,8 +435,8 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	if f, how := c.earlierVersion(s); f != nil {
 		return c.Append, c.changed(s, f, how)
 	}
-	if f := c.gone[clue{s.Partition, s.Fingerprint.Folder}]; f != nil {
-		return c.Append, c.leftFolder(s, f)
+	if gone := c.gone[clue{s.Partition, s.Fingerprint.Folder}]; gone != nil {
+		return c.Append, c.leftFolder(s, gone)
 	}
 	if f := c.versionElsewhere(s); f != nil {
 		return c.Append, fmt.Sprintf("%s has rows in common with %s.\n"+

@@ -63,3 +63,22 @@ func TestAnInheritedFileIsKnownByItsPathThoughTheHeirHasOneOfItsName(t *testing.
 	f.handOver(f.add("a", plainly, named(2, "of a")), "b")
 	f.advisesADrop(f.offer("b", replacing, named(2, "of a, fixed")))
 }
+
+func TestALateFileDoesNotMakeAnInheritedFolderTheHeirsOwn(t *testing.T) {
+	f := setUp(t)
+	theirs, late := f.addFolder("a", plainly, 100, 1), at(2, "day=1", "late")
+	late.Fingerprint.Folder = 100
+	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "b/0", ledger.Offer{Sources: []ledger.Source{late}, Present: []uint64{1, 2}})), numbers))
+	f.handOver(theirs, "b")
+	f.advisesADrop(f.offerFolder("b", replacing, 100, 3))
+}
+
+func TestARefusalNamesEachSiteThatLoadedFromThePath(t *testing.T) {
+	f := setUp(t)
+	first, second := f.addFolder("a", plainly, 100, 1), f.addFolder("c", plainly, 100, 2)
+	moved := []piece.Owner{f.handOver(first, "b"), f.handOver(second, "b")}
+	_, err := f.offerFolder("b", plainly, 100, 3)
+	for _, id := range moved {
+		f.same(err != nil && strings.Contains(err.Error(), "--load "+string(id)), true)
+	}
+}

@@ -110,6 +110,8 @@ type Load struct {
 	Replacing bool `cbor:"Replacing,omitempty"`
 	// Appended says that some of its files would have been refused without --append.
 	Appended bool `cbor:"34,keyasint,omitempty"`
+	// SharesFolder says that its files lay beside some that another site had loaded.
+	SharesFolder bool `cbor:"45,keyasint,omitempty"`
 	// Names has the lowest few hashes of its files' names, once it is committed.
 	Names []uint32 `cbor:"Names,omitempty"`
 	// Run is the command that began it, while it is open.
