@@ -204,3 +204,12 @@ func TestOnlyRowsOfTheRegionBindTheirHeir(t *testing.T) {
 	f.same(len(inherited), 1)
 	f.same(inherited[0].ID, moved)
 }
+
+func TestNotEvenTheStartOfARestrictedTextIsInTheLedger(t *testing.T) {
+	f := setUp(t)
+	f.is(f.restrict("t", "email"), nil)
+	split := piece.Split{File: piece.File{Hash: hash("one"), Size: 100}, Rows: 1, Stats: []piece.Stats{{Column: "email", Min: "秘密の住所", Max: "秘密の住所", Distinct: 1}}}
+	load := ok(f.CommitLoad(f.ctx, ok(f.begin("t", "a", file{"one", ""})), []piece.Column{{Name: "email", Type: "VARCHAR"}}, []piece.Split{split}))
+	f.same(f.stores("秘密"), false) // six bytes, which no hash has by chance
+	f.same(load.Stats, []piece.Stats{{Column: "email", Distinct: 1, Inexact: true, Withheld: true}})
+}

@@ -26,3 +26,11 @@ The reviewer of 571efa79, who listed them as L30 to L36. A developer then went t
 ## What it cost
 
 A few seconds of CI.
+
+## The check
+
+A second reader, a model, compared the table with the tests and the entries that it links, and ran none of them. Its claims hold: the drain's test is back, the replacement for M680 exists, `make reproduce` plays H14,
+and the excuse for `alias()` and the placement's limits are as stated. The script shows that a name pays for nothing and that the same bytes at the same path do. It does not try equal bytes at another path.
+
+"Fixed" does not mean that all is as strict as at first. **Still looser** are the allowance for a full disk, B13's two seeds, the 15 minutes, M318's CPU time, the last mesh's 1.2, the recorded check on equal bytes,
+and the simulator's rare paths, which were once reached 122 and 45 times.

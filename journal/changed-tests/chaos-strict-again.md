@@ -11,4 +11,4 @@ The disks are read before the backup is taken, so a slice that begins meanwhile 
 
 M2371's script has two more steps: it removes the drained site, and sums its rows at the heir.
 
-Not yet checked.
+A second reader, a model, read the changes, and found all three stricter. The diary never passes the flag, the old check of leftovers follows the new one unchanged, and M2371's script only gains steps.

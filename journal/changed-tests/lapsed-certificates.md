@@ -9,4 +9,5 @@ It also demands what the old one did not: that the doctor names the remedy, and 
 
 The script of [M3020](../bugs/M3020.md) differs from its tester's, as that entry says.
 
-Not yet checked.
+A second reader, a model, read the changes. M2367's script is **looser in one respect**: the refused node's process need not end. It is stricter in all others. The test of the three pleas is as strict.
+M3020's script does not demand that a plain `braid invite` works, so by its entry it asks less than the tester's did. The reader did not see the tester's.

@@ -11,4 +11,5 @@ Their histories show tens of seconds of waiting for maps and links, since up to 
 
 So a time limit has been raised. The seeds, worlds, queries and checks are unchanged, and a job that hangs still fails.
 
-Not yet checked.
+A second reader, a model, read the change, and found it **looser on time**. A running job has 240 s where it had 30 s, and so has a waiting job while any other of its world runs. So a stall of between 30 and 240 s now passes.
+The limit was raised after failures, two of which have no known cause. It is stricter on safety and answers, since it now judges what a slow job returns.

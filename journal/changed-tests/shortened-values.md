@@ -10,4 +10,5 @@ Three tests of the ledger give their columns the type `BLOB` where they had `VAR
 
 The control of `TestNoCommandShowsAMarkedValueOutside`, which ends the rule and demands a mark in an outside node's log, now causes that with `error(email)`, since a failed cast no longer leaks it.
 
-Not yet checked.
+A second reader, a model, read the changes. The cast's test, the two tests of drops and the control are as strict. The attached file's error is matched on three letters of the value where it had four, as the new rule requires.
+`loadPeople` was **looser**: its tests no longer had a restricted column of text, which now has code of its own, so they would miss its first three letters in the ledger. The reader added `TestNotEvenTheStartOfARestrictedTextIsInTheLedger`, which passes.
