@@ -72,5 +72,5 @@ const SinceHeader = "Braid-Since"
 // DrawnRequestID begins the id that a client draws for a request without one. Such a request comes again only if its answer was lost.
 const DrawnRequestID = "drawn:"
 
-// ColumnsNotKnown is in the error for describing a query that reads a job which is not bound yet. Such a query can still be submitted.
-const ColumnsNotKnown = "whose columns are not known until the jobs before it have finished"
+// ColumnsNotKnown is in the error for describing a query that reads a job which is not bound yet, or a table without a load. Such a query can still be submitted.
+const ColumnsNotKnown = " are not known "

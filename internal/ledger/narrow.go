@@ -76,14 +76,16 @@ func refuseLastingType(h history, id piece.Owner, after []piece.Column) error {
 				continue
 			}
 			var later []string
-			for _, load := range loads {
-				if load.Since > own.first() && !load.isPartOf(id) && len(later) < mostNamed {
-					later = append(later, string(load.ID))
+			for _, load := range except(loads, func(load Load) bool { return load.Since <= own.first() || load.isPartOf(id) }) {
+				if load.Origin() != load.Site { // its files may have gone with its site, so it must not be dropped
+					return fmt.Errorf("%w: %s changed column %q from %s to %s, which it must stay now that the rows of site %s have moved; to revert all the same, add --keep-types",
+						ErrInvalid, id, wide.Name, was.Type, wide.Type, load.Origin())
 				}
+				later = append(later, string(load.ID))
 			}
-			return fmt.Errorf("%w: %s changed column %q from %s to %s, and later loads such as [%s] hold that type. To have %[4]s back, drop those with "+
-				"`braid drop --table %[7]s --load LOAD`, revert, and load their files again. To leave it a %[5]s, add --keep-types",
-				ErrInvalid, id, wide.Name, was.Type, wide.Type, strings.Join(later, " "), h.Name)
+			return fmt.Errorf("%w: %s changed column %q from %s to %s, and later loads such as [%s] hold that type. To have %[4]s back, and if you still have their files, drop those with "+
+				"`braid drop --table %[7]s --load LOAD`, revert, and load them again. To leave it a %[5]s, add --keep-types",
+				ErrInvalid, id, wide.Name, was.Type, wide.Type, strings.Join(later[:min(len(later), mostNamed)], " "), h.Name)
 		}
 	}
 	return nil

@@ -56,10 +56,10 @@ type Retention struct {
 	Horizon time.Time `cbor:"Horizon,omitzero"`
 	// Skipped has the nights that each site owed when the horizon passed them, if a second date may have kept their rows.
 	Skipped map[piece.Site][]string `cbor:"1,keyasint,omitempty"`
-	// FileSums has a checksum of each site's files that have expired, and DayRows counts the rows of the newest such days,
+	// DayFiles counts each site's files, and DayRows sums up weightedRows, of the newest days that have expired,
 	// by their numbers since 1970. Both leave out what expired under disk format 10 or less.
-	FileSums map[piece.Site]int64 `cbor:"2,keyasint,omitempty"`
-	DayRows  map[int64]int64      `cbor:"3,keyasint,omitempty"`
+	DayFiles map[piece.Site]map[int64]int64 `cbor:"2,keyasint,omitempty"`
+	DayRows  map[int64]int64                `cbor:"3,keyasint,omitempty"`
 
 	back func() map[time.Time]bool // the days that have been; nil unless Reopened
 }

@@ -4,10 +4,13 @@ package ledger
 // files whose rows the table once had, and whether a day that is loaded again is whole.
 
 import (
+	"hash/crc32"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 )
@@ -15,32 +18,46 @@ import (
 // countedDays adds about 1 KB to the head. Only seals can show that an older day is whole again.
 const countedDays = 92
 
+// countedAtASite adds about 200 bytes for each site.
+const countedAtASite = 40
+
 func (r Retention) dayNumber(partition string) int64 {
 	p, _ := r.By.Parse(partition)
 	return p.Start.Truncate(wholeDay).Unix() / int64(wholeDay/time.Second)
 }
 
-// checksum sums up how many files some partitions have on which days.
-func (r Retention) checksum(partitions []Partition) (sum int64) {
+// weightedRows is a partition's term in a checksum of its day, so that more rows of one region do not pass for those of another.
+func weightedRows(p Partition) int64 {
+	return p.Rows * (1 + int64(crc32.ChecksumIEEE([]byte(partition.Guess(p.Name).Key()))>>8))
+}
+
+// withFiles adds those of some partitions to a copy of a count by day.
+func (r Retention) withFiles(byDay map[int64]int64, partitions []Partition) map[int64]int64 {
+	byDay = maps.Collect(maps.All(byDay)) // a copy, even of none
 	for _, p := range partitions {
-		sum += int64(p.Files) * r.dayNumber(p.Name)
+		byDay[r.dayNumber(p.Name)] += int64(p.Files)
 	}
-	return sum
+	return byDay
+}
+
+func newestDays(byDay map[int64]int64, most int) map[int64]int64 {
+	for _, day := range slices.Sorted(maps.Keys(byDay))[:max(0, len(byDay)-most)] {
+		delete(byDay, day)
+	}
+	return byDay
 }
 
 // counting adds the files and rows of a load's partitions as they expire.
 func (r Retention) counting(load Load) Retention {
-	r.FileSums, r.DayRows = maps.Collect(maps.All(r.FileSums)), maps.Collect(maps.All(r.DayRows)) // copies, even of none
-	r.FileSums[load.Origin()] += r.checksum(load.Partitions)
+	r.DayFiles, r.DayRows = maps.Collect(maps.All(r.DayFiles)), maps.Collect(maps.All(r.DayRows))
+	r.DayFiles[load.Origin()] = newestDays(r.withFiles(r.DayFiles[load.Origin()], load.Partitions), countedAtASite)
 	for _, p := range load.Partitions {
 		// A count that began after some of the day had expired would be too low.
 		if _, counted := r.DayRows[r.dayNumber(p.Name)]; counted || !r.isWithin(r.Gone, p.Name) {
-			r.DayRows[r.dayNumber(p.Name)] += p.Rows
+			r.DayRows[r.dayNumber(p.Name)] += weightedRows(p)
 		}
 	}
-	for _, day := range slices.Sorted(maps.Keys(r.DayRows))[:max(0, len(r.DayRows)-countedDays)] {
-		delete(r.DayRows, day)
-	}
+	r.DayRows = newestDays(r.DayRows, countedDays)
 	return r
 }
 
@@ -49,19 +66,21 @@ func (r Retention) isWithin(spans []span, partition string) bool {
 	return slices.ContainsFunc(spans, func(s span) bool { return !p.Start.Before(s.From) && !p.End.After(s.To) })
 }
 
-// neverRead gives those of the partitions that a site's load skips whose rows the bounds in Expired may not cover. That is all of
-// them, unless they have just the files that have expired at the site or are about to, as when it loads one growing folder.
+// neverRead gives those of the partitions that a site's load skips whose rows the bounds in Expired may not cover. They do cover a day
+// with just as many files as have expired at the site, or are about to. A day that is too old to be counted must lie in the site's history.
 func (r Retention) neverRead(site piece.Site, skipped []Partition, expiring []Load) []Partition {
-	sum, known := r.FileSums[site], r.Gone
+	expired, offered := r.DayFiles[site], r.withFiles(nil, skipped)
+	oldest := slices.Min(slices.AppendSeq([]int64{math.MaxInt64}, maps.Keys(expired)))
 	for _, load := range expiring {
 		if load.Origin() == site {
-			sum, known = sum+r.checksum(load.Partitions), r.withDays(known, load.Partitions)
+			expired = r.withFiles(expired, load.Partitions)
 		}
 	}
-	if sum != r.checksum(skipped) {
-		known = nil
-	}
-	return except(skipped, func(p Partition) bool { return r.isWithin(known, p.Name) || r.isWithin(r.PassedOver, p.Name) })
+	return except(skipped, func(p Partition) bool {
+		day := r.dayNumber(p.Name)
+		uncounted := day < oldest && r.Began[site] != "" && r.dayNumber(r.Began[site]) <= day && r.isWithin(r.Gone, p.Name)
+		return uncounted || expired[day] > 0 && expired[day] == offered[day] || r.isWithin(r.PassedOver, p.Name)
+	})
 }
 
 // PartlyBack names the periods that had expired and have been loaded since, but not with all the rows that they had.
@@ -77,13 +96,13 @@ func PartlyBack(t Table) map[piece.Site][]string {
 		for _, p := range load.Partitions {
 			if p.Rows > 0 && load.first() > r.Advanced && r.isWithin(r.Gone, p.Name) {
 				again = append(again, p)
-				rows[r.dayNumber(p.Name)] += p.Rows
+				rows[r.dayNumber(p.Name)] += weightedRows(p)
 			}
 		}
 	}
 	short := r.periodsOf(r.withDays(nil, except(again, func(p Partition) bool {
 		had, counted := r.DayRows[r.dayNumber(p.Name)]
-		return counted && rows[r.dayNumber(p.Name)] >= had && !r.isWithin(r.PassedOver, p.Name)
+		return counted && rows[r.dayNumber(p.Name)] == had && !r.isWithin(r.PassedOver, p.Name)
 	})))
 	bySite := map[piece.Site][]string{}
 	for site, first := range r.Began {

@@ -26,15 +26,16 @@ type partialWrite struct {
 	// Until has those that it did change, and that have not been overwritten since. It ends with the last of them.
 	Until []string `cbor:"3,keyasint"`
 	// Query is set if the statement named no partition. Its missing rows may then belong to other partitions than those of Until, so only an
-	// overwrite with the same query counts, which writes those too. It is from queryWithSources, and is zero in a head of disk format 9.
+	// overwrite with the same query counts, which writes those too. It and Text are from queryDigests, and are zero in a head of disk format 9.
 	Query piece.ID `cbor:"4,keyasint,omitzero"`
+	Text  piece.ID `cbor:"5,keyasint,omitzero"`
 }
 
 type partialWrites []partialWrite
 
 // after gives those that stand once a job has made an edit.
 func (all partialWrites) after(j Job, edit Edit) partialWrites {
-	next := all.less(j.Spec, edit)
+	next := all.less(j, edit)
 	// A rewrite is also partial if it has only read this table's partial rows. A mark of its own would outlast theirs.
 	if len(j.Partial) == 0 || j.Does(Compact) || j.Does(Rewrite) && !j.AllowPartial && len(except(j.Partial, all.have)) == 0 {
 		return next
@@ -44,31 +45,34 @@ func (all partialWrites) after(j Job, edit Edit) partialWrites {
 		own.Within = strings.Join(j.Writes.Named, "/")
 		own.Until = []string{own.Within}
 	} else if len(added) > 0 && !j.Does(Rewrite) {
-		own.Until, own.Query = added, queryWithSources(j.Spec)
+		own.Until = added
+		own.Query, own.Text = queryDigests(j)
 	}
 	return append(next, own).bounded()
 }
 
-// queryWithSources is the same for statements that have one query, and the same views, macros and outputs behind its names.
-// A staging table that was made anew may hold fewer partitions, so a query on it is another query.
-func queryWithSources(s Spec) piece.ID {
-	var sources []string
-	target, _ := s.TableKey()
-	for _, use := range s.Uses {
-		if use.Key != target {
-			sources = append(sources, fmt.Sprint("revision ", use.Revision))
+// queryDigests gives two digests, either of which shows that two statements have the same query over the same outputs and SQL tables.
+// A staging table that has changed may hold fewer partitions, so a query on it is another query. The first goes by the revisions of views
+// and macros, and holds between a CREATE and an INSERT. The second goes by their text, and so holds after a view is created again.
+func queryDigests(j Job) (byRevisions, byText piece.ID) {
+	var inputs, revisions []string
+	for name, input := range j.Inputs {
+		if input == j.TableID() {
+			continue
+		}
+		inputs = append(inputs, string(input))
+		for _, pin := range except(j.Pin, func(pin Pin) bool { return pin.Table != name }) {
+			inputs = append(inputs, fmt.Sprint(input, " ", pin.Version))
 		}
 	}
-	for _, job := range s.Inputs {
-		if s.Writes == nil || job != s.Writes.Table {
-			sources = append(sources, string(job))
-		}
+	target, _ := j.TableKey()
+	for _, use := range except(j.Uses, func(use Use) bool { return use.Key == target }) {
+		revisions = append(revisions, fmt.Sprint("revision ", use.Revision))
 	}
-	query := parseWrite(s).query
-	if len(sources) == 0 {
-		return query
+	if byRevisions = parseWrite(j.Spec).query; len(inputs)+len(revisions) > 0 {
+		byRevisions = piece.Name(byRevisions.String(), unionOf(inputs, revisions))
 	}
-	return piece.Name(query.String(), strings.Join(unionOf(sources, nil), ","))
+	return byRevisions, piece.Name(j.Query(), j.TimeZone, unionOf(inputs, nil))
 }
 
 func unionOf(some, others []string) []string {
@@ -80,15 +84,15 @@ func (all partialWrites) have(s Shortfall) bool {
 }
 
 // less gives those that a statement has not made good.
-func (all partialWrites) less(s Spec, edit Edit) (left partialWrites) {
+func (all partialWrites) less(j Job, edit Edit) (left partialWrites) {
 	if len(all) == 0 {
 		return nil
 	}
 	var cleared selectors
-	cleared.add(1, clearedBy(s, edit.Replaces))
-	query := queryWithSources(s)
+	cleared.add(1, clearedBy(j.Spec, edit.Replaces))
+	query, text := queryDigests(j)
 	for _, w := range all {
-		if w.Query == (piece.ID{}) || w.Query == query {
+		if w.Query == (piece.ID{}) || w.Query == query || w.Text == text {
 			w.Until = except(w.Until, cleared.selects)
 		}
 		if len(w.Until) > 0 && !cleared.selects(w.Within) {

@@ -27,6 +27,8 @@ The table keeps, for each site, a checksum of how many files expired on which da
 
 A count for each site and day would be exact, but would add some 20 KB to a record that every load writes. Taking every skipped file for unread needs no record, but warns on every ordinary night.
 
+The checksum gave false warnings, and [M3040](M3040.md) replaced it by counts of the newest days.
+
 ## What it cost
 
 A site that prunes its folder later than the table does, or has several loaders, now gets the warning for filters that do not name the date. So does a table whose rows expired under an earlier release.

@@ -23,7 +23,7 @@ A mark ends only when the missing rows are written or unwanted: "only the same q
 
 ## The fix
 
-A mark remembers the revisions of the views and macros that its query used, and the jobs whose outputs it read (`queryWithSources`). Only a statement with all of those ends it.
+A mark remembers the revisions of the views and macros that its query used, and the jobs whose outputs it read (`queryDigests`). Only a statement with all of those ends it.
 
 ## What it cost
 

@@ -189,8 +189,15 @@ func (h history) hasSealedLabel(p period.Period, label partition.Partition) bool
 func (h history) onlySealed() (periods []labelled) {
 	for _, seal := range h.sealedLabels {
 		p := seal.period
-		if i := firstFrom(h.loaded, p.Start); i > 0 && i == firstFrom(h.loaded, p.End) && lengthOf(h.loaded[i-1]) == lengthOf(p) {
+		i := firstFrom(h.loaded, p.Start)
+		switch {
+		case i == 0 || i < firstFrom(h.loaded, p.End):
+		case lengthOf(h.loaded[i-1]) == lengthOf(p):
 			periods = append(periods, labelled{period: p})
+		case lengthOf(h.loaded[i-1]) < day && lengthOf(p) == day: // it stands for the hours of the last day with rows
+			for _, hour := range h.loaded[firstFrom(h.loaded, h.loaded[i-1].Start.Truncate(day)):i] {
+				periods = append(periods, labelled{period: hour.At(p.Start.Add(timeOfDay(hour.Start)))})
+			}
 		}
 	}
 	return periods

@@ -65,17 +65,22 @@ func floatLiteral(p *parser) string {
 	return ""
 }
 
-// membership reads = ANY('{a,7}'). The strings of an IN list take the other side's type, which those of an array do not.
+// membership reads = ANY('{a,7}') and <> ALL. The strings of an IN list take the other side's type, which those of an array do not.
 func membership(p *parser) string {
-	if before := p.sql[:p.words[0].offset]; strings.TrimRight(before, "<>!=") != before || !p.take("= any (") {
+	operator := " IN ("
+	if before := p.sql[:p.words[0].offset]; strings.TrimRight(before, "<>!=") != before {
+		return ""
+	} else if p.take("< > all (", "! = all (") {
+		operator = " NOT IN ("
+	} else if !p.take("= any (") {
 		return ""
 	}
 	text, _ := p.text()
 	list, err := value.List(text, sqltext.Quote)
-	if err != nil || !strings.HasPrefix(list, "['") || !p.take(")") {
+	if err != nil || list == "[]" || !p.take(")") {
 		return ""
 	}
-	return " IN (" + list[1:len(list)-1] + ")"
+	return operator + list[1:len(list)-1] + ")"
 }
 
 // losslessCast is to an array whose elements DuckDB reads as Postgres does.
@@ -182,8 +187,9 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 			q, err = s.localQuery(ctx, query, reads)
 		}
 	}
-	if err != nil && mayLoseDigits(query) && strings.Contains(err.Error(), api.ColumnsNotKnown) { // its job would wait, and then run unchecked
-		return errorf(unsupported, "the query has a number or bytes as a string, and reads a job %s; send it again then, or give that value a type", api.ColumnsNotKnown)
+	if mayLoseDigits(q.SQL) && err != nil && strings.Contains(err.Error(), api.ColumnsNotKnown) { // its job may wait, and then run unchecked
+		return errorf(unsupported, "the query has a number or bytes as a string, and the types of some of its columns are not known yet; "+
+			"send it again once its input has come, or give that value a type")
 	}
 	if err == nil && mayLoseDigits(q.SQL) {
 		if err = catalog.RefuseRounding(ctx, s.pool, q); isUsers(err) && strings.HasPrefix(err.Error(), "Conversion Error") {

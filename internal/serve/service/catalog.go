@@ -202,7 +202,7 @@ func (s *Service) lookUp(ctx context.Context, spec ledger.Spec, current bool) (_
 	res := &api.CatalogResponse{Sql: spec.Query()}
 	for i, table := range query.tables {
 		if lacksColumns(table) {
-			return nil, refuse("the columns of %s are not known yet; ask again once it has been loaded or made", query.names[i])
+			return nil, refuse("the columns of %s"+api.ColumnsNotKnown+"yet; ask again once it has been loaded or made", query.names[i])
 		}
 		res.Relations = append(res.Relations, relationOf(table, ledger.Job{}))
 	}

@@ -48,7 +48,7 @@ type unboundInput struct {
 func (u unboundInput) Unwrap() error { return u.error }
 
 func refuseUnbound(name string, j ledger.Job) error {
-	return unboundInput{refuse("%s is job %s, %s", name, j.ID, api.ColumnsNotKnown), name, j.ID}
+	return unboundInput{refuse("%s is job %s, whose columns"+api.ColumnsNotKnown+"until the jobs before it have finished", name, j.ID), name, j.ID}
 }
 
 // deferBehind makes a query wait for its unbound input.

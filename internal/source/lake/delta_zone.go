@@ -38,5 +38,12 @@ func (t *deltaTable) withOffset(text, file string, bySpark bool) (string, error)
 		return "", fmt.Errorf("%s %w: Spark wrote the partition time %q in its session's zone, which the log does not name; "+
 			"attach the table with that zone, as in --writer-zone UTC or --writer-zone Europe/Berlin", t.location, origin.ErrRefused, text)
 	}
+	if changed, _ := local.ZoneBounds(); !changed.IsZero() { // Java takes the first instant of an hour that repeats, and Go either
+		_, offset := local.Zone()
+		_, before := changed.Add(-time.Second).Zone()
+		if first := local.Add(time.Duration(offset-before) * time.Second); first.Before(changed) {
+			local = first
+		}
+	}
 	return local.UTC().Format(time.RFC3339Nano), nil
 }
