@@ -20,6 +20,7 @@ import (
 	"go.uber.org/zap"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 )
 
 // startServer sends to failed if the member can no longer hear its peers.
@@ -70,7 +71,7 @@ func (o childOrders) config() config.ServerConfig {
 		StrictReconfigCheck:     false,
 		MaxLearners:             2 * piece.MaxShares,
 		MaxRequestBytes:         maxRequest,
-		MaxTxnOps:               1 << 16,
+		MaxTxnOps:               kv.MostOps,
 		QuotaBackendBytes:       -1, // none; package keep has the quota, and says why
 		AutoCompactionMode:      embed.CompactorModeRevision,
 		AutoCompactionRetention: keptRevisions,

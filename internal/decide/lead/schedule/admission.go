@@ -79,6 +79,8 @@ type starvation struct {
 	first, last time.Duration
 	work        *work         // the last that a node refused, if it was a task
 	aloneSince  time.Duration // when it came to have the site to itself, or 0
+	// suspects is set once it has been refused for long enough to be told that it does not fit; see isToBlame.
+	suspects map[piece.Node]bool
 	// parcel says that one from another site was refused. It is offered again only when the link
 	// gets round to it, so each time that such a refusal has lapsed, the next lasts twice as long.
 	parcel bool
@@ -311,7 +313,7 @@ func (s survey) judge(a *job, firstAndStarved bool) order.Shortage {
 		c.blocked = s.impaired || s.isBehindOutput(a)
 	}
 	if c.aloneSince = cmp.Or(c.aloneSince, s.now); !alone || c.blocked {
-		c.aloneSince = 0
+		c.aloneSince, c.suspects = 0, nil
 	}
 	if alone && c.blocked {
 		c.least = max(c.least, s.Room) // it goes last, and should not start again beside another
@@ -325,7 +327,7 @@ func (s survey) judge(a *job, firstAndStarved bool) order.Shortage {
 		shortage.Least, shortage.Need = a.largestMaps()
 	case c.blocked:
 		shortage.State = order.Blocked
-	case c.aloneSince > 0 && c.last-c.aloneSince >= exhaustedAfter:
+	case c.aloneSince > 0 && c.last-c.aloneSince >= exhaustedAfter && s.isToBlame(c):
 		shortage.State, shortage.Room = order.Exhausted, s.Free+s.held(a)
 		shortage.Least, shortage.Kept = s.held(a)+s.mostFree, s.Kept+s.Room-shortage.Room
 	case a.isEvicted():
@@ -354,19 +356,40 @@ func (s survey) isBehindOutput(a *job) bool {
 // isImpaired reports whether a job that does not fit now should wait for the site to be mended:
 // its disks are full whatever jobs do, or hold surplus copies, or too many nodes are down, draining, or filled by another program.
 func (s survey) isImpaired() bool {
+	return s.isClogged() || s.MayHaveSurplus() || s.lacksNodes(func(n *lead.Node) bool {
+		disk, known := s.SpaceOn(n)
+		disk.Room += disk.Unfinished // or a job that is too large would wait for the disks that it fills itself
+		return known && isFilledByOthers(disk)
+	})
+}
+
+// isToBlame reports whether a job that has long been refused with the site to itself is known to be the cause. A disk that has
+// filled up under running tasks may hold their files or another program's, and shows which only by having room again. That is
+// asked once of each node, so it ends: a full node gets no new task, and if it stays full when it is idle, the site is impaired.
+func (s survey) isToBlame(c *tenure) bool {
+	before := c.suspects
+	c.suspects = map[piece.Node]bool{}
+	for n := range s.Nodes().All() {
+		if disk, known := s.SpaceOn(n); known && isFilledByOthers(disk) && (before == nil || before[n.Name()]) {
+			c.suspects[n.Name()] = true
+		}
+	}
+	return !s.lacksNodes(func(n *lead.Node) bool { return c.suspects[n.Name()] })
+}
+
+// lacksNodes reports whether too many nodes are down, draining or filled.
+func (s survey) lacksNodes(isFilled func(*lead.Node) bool) bool {
 	useless := len(s.Absent())
 	for n := range s.Nodes().All() {
-		if n.IsDraining() || s.isFilledByOthers(n) {
+		if n.IsDraining() || isFilled(n) {
 			useless++
 		}
 	}
-	return s.isClogged() || s.MayHaveSurplus() || useless > 0 && float64(useless) >= impairedNodes*float64(s.Nodes().Len()+len(s.Absent()))
+	return useless > 0 && float64(useless) >= impairedNodes*float64(s.Nodes().Len()+len(s.Absent()))
 }
 
 func (s survey) isClogged() bool { return float64(s.Room+s.Unfinished) <= clogged*float64(s.Size) }
 
-func (s survey) isFilledByOthers(n *lead.Node) bool {
-	disk, known := s.SpaceOn(n)
-	room := disk.Room + disk.Unfinished // or a job that is too large would wait for the disks that it fills itself
-	return known && float64(room) <= clogged*float64(disk.Size) && disk.Size-room-disk.Kept > room
+func isFilledByOthers(disk lead.Space) bool {
+	return float64(disk.Room) <= clogged*float64(disk.Size) && disk.Size-disk.Room-disk.Kept > disk.Room
 }

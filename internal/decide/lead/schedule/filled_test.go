@@ -10,7 +10,7 @@ import (
 
 // Another program fills a disk in two steps. After the first a job is refused. The second comes
 // while its next tasks run, of which all but one long one are refused too.
-func TestBugM735(t *testing.T) {
+func TestADiskThatIsFilledUnderARunningTaskFailsNoJob(t *testing.T) {
 	d := newDisk(t, 1000*mb)
 	job := d.submit("job", 10, 50*mb, 0)
 	d.run(lead.Tick)
