@@ -19,6 +19,10 @@ So whether such a job fits is decided by the order of its tries, and braid makes
 Placing by room, which mended the other 13 such seeds. Letting that last try give up all sites but one mended none of the three, and nor did clearing a node for the reduce as is done for a combine. Both were left out.
 Deleting the maps' files as soon as a site's piece is made would lower the peak, and has not been tried. It would make more jobs fit, but leave a like edge further out.
 
+It was looked at again beside [M735](M735.md) and [M2110](M2110.md), in the hope of one rule for all three. They share only their message.
+The first seed to fail is now 4000050315, where a job of two stages fills each of three sites in turn, and last fails in the maps of its second stage. No further fix was tried.
+To promise that every job finishes which fits in some order, braid would have to search the orders, and each try means running the job.
+
 ## The test
 
 `check/bugs/testdata/internal/sim/bug_M410_test.go`, which is expected to fail.

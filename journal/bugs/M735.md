@@ -1,7 +1,7 @@
 # M735: A job fails as too large if another program fills the disk while its task runs
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -10,13 +10,16 @@ Since M491, what a disk loses while tasks run is put down to them until the node
 
 ## The fix
 
-There is none yet. Without M491's rule the reproduction passes, but M491 is back, in which a job that is too large goes round for many minutes. This failure has a reason, and `braid retry` mends it once there is room, so that rule stays.
-A fix needs each node to report what its running tasks have written, which changes the protocol. Withholding the verdict while any such disk is full may never end at a large site.
+A full disk shows whose files it holds only by having room again. So when the verdict is due, the lead notes the nodes that are full of bytes which it cannot account for, and clears each one as soon as it has room.
+It gives the verdict once too few are left to impair the site (`isToBlame` in `lead/schedule/admission.go`). A node that stays full when its tasks have ended impairs the site, and the job waits.
+
+Two other ways were considered. Withholding the verdict while any disk is full may never end at a large site, whereas this asks each node once.
+Having nodes report what their tasks have written would change the protocol.
 
 ## What it cost
 
-Nothing has changed.
+A job that is too large fails later by as long as its tasks on full nodes take to end. A program that leaves over 1/32 of a disk free still fails a job that needs more, which then does not fit.
 
 ## The test
 
-`check/bugs/testdata/internal/decide/lead/schedule/bug_M735_test.go` is expected to fail.
+`TestADiskThatIsFilledUnderARunningTaskFailsNoJob` in `internal/decide/lead/schedule` is the reproduction, unchanged but for its name. M491's test still passes. The tester's run on real processes was not repeated.

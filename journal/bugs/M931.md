@@ -1,16 +1,20 @@
 # M931: A simulated job ends after the limit of four minutes
 
 Kind: broken promise
-Status: open, a race
+Status: no bug
 
 ## How it showed, and its cause
 
-The simulator's chaos found it in seed 2063000900, one of 102,127 fresh ones. A retried job finished, but later than the simulator allows. The cause was not traced, so it may be the scheduler's fault, as [M770](M770.md) was, or a job that cannot be faster.
+The simulator's chaos found it in seed 2063000900, one of 102,127 fresh ones. A retried job finished, but later than the simulator allows.
 
-## What was tried
+## Why it is no bug
 
-Nothing. It was found after the last fixes.
+The seed was later played at c6dd5852, where it still fails, and its trace was read. The job's last stage goes through one reducer, at site a, whose two links carry 324 and 360 kB/s.
+The reduce had ended by 138 s. The output's one part then crossed the faster link to its second site, in one send from 144 s to 302 s, which is about 56 MB. No task was lost or repeated in that stage.
+
+To judge by their combines' times, site a's own piece was about as large as the output, and four times the others together. So reducing elsewhere would have sent as much over the same links.
+The simulator's four minutes are its own limit, and no promise. The job ended with the right answer.
 
 ## The test
 
-`check/bugs/testdata/internal/sim/bug_M931_test.go` plays that seed. Changes to placement and to small jobs have since altered the run, and it ends in time. Nothing was aimed at this bug, so it stays open, and may show in another seed.
+`check/bugs/testdata/internal/sim/bug_M931_test.go` plays that seed, which today ends in time.

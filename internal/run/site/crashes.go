@@ -61,6 +61,9 @@ type panicSearch struct {
 	leftOut  []suspect
 	cause    any
 	trialFor time.Duration
+	// closedFor is how long a term must last before it answers any driver. A lead that panics at once without any job can do no
+	// work, and its site should count as dark: jobs then do without it, or say that they wait for it and end at their deadlines.
+	closedFor time.Duration
 }
 
 func (q panicSearch) leavesOut(attempt piece.Owner) bool {
@@ -70,7 +73,9 @@ func (q panicSearch) leavesOut(attempt piece.Owner) bool {
 // panicked takes a panic that named no job.
 func (q *panicSearch) panicked(m *leadPanic) {
 	if m.lasted >= stalledWithin || len(m.jobs) == 0 {
-		*q = panicSearch{}
+		if *q = (panicSearch{}); m.lasted < leastTrial {
+			q.closedFor = 2 * leastTrial
+		}
 		return
 	}
 	q.cause, q.trialFor = m.cause, max(q.trialFor, trialTimes*m.lasted, leastTrial)
@@ -136,6 +141,12 @@ func (t *leadership) use(orders *order.Orders, work func()) {
 		slog.Error(PanicMessage, "attempt", m.attempt, "panic", cause, "stack", string(debug.Stack()))
 	}()
 	work()
+}
+
+// awaitOpen reports whether the term has lived to serve drivers.
+func (t *leadership) awaitOpen() bool {
+	ctxtime.Sleep(t.ctx, time.Until(t.began.Add(t.panicSearch.closedFor)))
+	return t.ctx.Err() == nil
 }
 
 // admits notes the job that some orders are for, and reports whether this term is to obey them. The caller holds mu.

@@ -314,7 +314,9 @@ func (t *leadership) hearNode(stream *follower) {
 
 func (t *leadership) hearDriver(stream *mesh.Stream[order.Update, order.Orders]) {
 	defer context.AfterFunc(t.ctx, stream.Close)()
-	<-t.settled
+	if <-t.settled; !t.awaitOpen() {
+		return
+	}
 	from := stream.Peer().Site()
 	t.with(func(l *lead.Lead) {
 		if old := t.drivers[from]; old != nil {
