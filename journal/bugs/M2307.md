@@ -28,3 +28,8 @@ As with marks, a node that cannot write to that folder warns and still runs its 
 `TestALoneVotersDiskThatLacksOneWriteIsOldAndTheNewestCanBePutBack` and `TestAVoterThatHasForgottenOneWriteMakesNoQuorumWithOneThatNeverHadIt` fail without the fix.
 `TestALogThatIsAheadOfItsPositionServesAndIsNotedFirst` has the crash between the two syncs.
 `check/bugs/M2307_disk_copied_just_before_a_crash_passes_for_current.py` plays the bug on real processes, and `K1_power_cuts.py` shows that power cuts still need no operator.
+
+## Attempts to break it
+
+A new tester's 64 kills and pauses under load lost nothing, and no disk was taken for old. By reading, that tester found one log that would be: it ends in a snapshot, and an earlier leader's log had been longer.
+Etcd's reader then gives those overwritten entries. They are now left out. `TestALogThatEndsInASnapshotIsNotJudgedByTheEntriesThatWereOverwritten` failed before that.

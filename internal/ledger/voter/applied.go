@@ -14,6 +14,7 @@ import (
 	"expvar"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -116,6 +117,8 @@ func extentOfLog(dir string) (logExtent, error) {
 	}
 	defer log.Close()
 	_, state, entries, err := log.ReadAll()
+	// ReadAll skips the entries up to the snapshot, so it does not see that those have replaced an earlier leader's longer log.
+	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() < latest.GetTerm() })
 	return logExtent{latest.GetIndex(), lastOf(entries, &raftpb.Entry{Index: latest.Index, Term: latest.Term}), state}, err
 }
 

@@ -7,7 +7,10 @@ import (
 	"syscall"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
@@ -136,4 +139,19 @@ func TestAMemberAsksToBeReplacedIfTheMemosDiskHangs(t *testing.T) {
 		reader.Close()
 	}()
 	c.until("it is unfit", func() bool { return c.status("a/0").Phase == Unfit })
+}
+
+func TestALogThatEndsInASnapshotIsNotJudgedByTheEntriesThatWereOverwritten(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "wal")
+	log := must(wal.Create(zap.NewNop(), dir, nil))
+	entry := func(term, index uint64) *raftpb.Entry { return &raftpb.Entry{Term: &term, Index: &index} }
+	last := entry(2, 2)
+	must(0, errors.Join(
+		log.Save(&raftpb.HardState{Term: new(uint64(1))}, []*raftpb.Entry{entry(1, 1), entry(1, 2), entry(1, 3)}),
+		log.Save(&raftpb.HardState{Term: last.Term, Commit: last.Index}, []*raftpb.Entry{last}),
+		log.SaveSnapshot(&walpb.Snapshot{Term: last.Term, Index: last.Index, ConfState: &raftpb.ConfState{Voters: []uint64{1}}}),
+		log.Close()))
+	if found := must(positionOfLog(dir, 1)); found != (position{Seat: 1, Term: 2, Index: 2}) {
+		t.Errorf("the log is said to end at %v", found)
+	}
 }
