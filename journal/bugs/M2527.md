@@ -30,7 +30,7 @@ Reading the value in each job's zone, as Spark does, would need no flag. But a j
 
 ## What it cost
 
-A table that Spark wrote in UTC without offsets needs `--writer-zone UTC` once. One that is attached already is refused from its next commit.
+A table that Spark wrote in UTC without offsets needs `--writer-zone UTC` once. One that is attached already is refused too.
 
 ## The test
 

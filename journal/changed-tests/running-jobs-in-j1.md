@@ -13,3 +13,5 @@ So a time limit has been raised. The seeds, worlds, queries and checks are uncha
 
 A second reader, a model, read the change, and found it **looser on time**. A running job has 240 s where it had 30 s, and so has a waiting job while any other of its world runs. So a stall of between 30 and 240 s now passes.
 The limit was raised after failures, two of which have no known cause. It is stricter on safety and answers, since it now judges what a slow job returns.
+
+**The change has been undone** for that reason, and the script is as it was. `check/bugs/run` plays it before the other scripts, on free cores.

@@ -14,24 +14,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 	"braid/internal/source/origin"
 )
 
-// copyPatience is how long a file in a folder must keep growing before it is taken for a log. One that is being copied
-// in under its final name looks the same, and is better read whole. A store shows no half-written object.
-const copyPatience = 10 * time.Second
-
-// growingFiles is what successive listings know of the files that changed before they could be read, by name.
-type growingFiles map[string]growth
-
-type growth struct {
-	seen  piece.File // its first bytes
-	since time.Time
-}
+// growingFiles has the first bytes of the files that changed before they could be read, by name.
+type growingFiles map[string]piece.File
 
 // A sighting is what a node found in a file that no longer had the listed version.
 type sighting struct {
@@ -42,11 +32,7 @@ type sighting struct {
 
 func (g growingFiles) note(sightings map[string]sighting) {
 	for name, s := range sightings {
-		if s.Appended {
-			g[name] = growth{s.Seen, g[name].since}
-		} else {
-			g[name] = growth{s.Seen, time.Now()}
-		}
+		g[name] = s.Seen
 	}
 }
 
@@ -59,11 +45,10 @@ func (g growingFiles) forgetRested(files []file, sightings map[string]sighting) 
 	}
 }
 
-// describe tells a file's reader what is known of it.
+// describe tells a file's reader what is known of it. Only an object can be taken for a log, since a store
+// shows none half written. In a folder, a file that is still being copied in looks the same.
 func (g growingFiles) describe(f file) file {
-	if known, found := g[f.Name]; found {
-		f.Began, f.IsLog = known.seen, origin.InStore(f.Name) || time.Since(known.since) >= copyPatience
-	}
+	f.Began, f.IsLog = g[f.Name], origin.InStore(f.Name)
 	return f
 }
 
@@ -72,7 +57,7 @@ func (l *lister) recordLengthsRead(a *audit) {
 	sizes := map[piece.ID]int64{}
 	for i, f := range a.listed {
 		if log, found := l.logs[f.Name]; found && l.contents[f.source().ID].Content != (piece.ID{}) {
-			a.listed[i].Size, sizes[f.source().ID] = log.seen.Size, log.seen.Size
+			a.listed[i].Size, sizes[f.source().ID] = log.Size, log.Size
 		}
 	}
 	for i, s := range l.Sources {
@@ -85,7 +70,7 @@ var errGrowing = errors.New("it is read once it rests, or proves to be a log tha
 // fetchLog is for a file that has changed since it was listed. If it has only grown, the copy has the lines that had been begun by then.
 // Otherwise the error is the given one, and also errGrowing if there is a sighting for the next listing.
 func (r *reader) fetchLog(ctx context.Context, f file, to string, changed error) (sighting, error) {
-	if !fileformat.Stated(f.Name, r.Text.Format).IsText() || fileformat.UncompressedName(f.Name) != f.Name {
+	if !f.IsLog || !fileformat.Stated(f.Name, r.Text.Format).IsText() || fileformat.UncompressedName(f.Name) != f.Name {
 		return sighting{}, changed
 	}
 	whole, err := r.Places.FetchGrowing(ctx, f.Name, to)
@@ -99,7 +84,7 @@ func (r *reader) fetchLog(ctx context.Context, f file, to string, changed error)
 	switch {
 	case errors.Is(err, errNoLog):
 		return sighting{}, changed
-	case err == nil && !(s.Appended && f.IsLog):
+	case err == nil && !s.Appended:
 		return s, fmt.Errorf("%w; %w", changed, errGrowing)
 	}
 	return s, err

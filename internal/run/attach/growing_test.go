@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
@@ -14,9 +13,10 @@ import (
 
 // A busyFile is rewritten between each listing and its reading.
 type busyFile struct {
-	t    *testing.T
-	dir  string
-	logs growingFiles
+	t        *testing.T
+	dir      string
+	logs     growingFiles
+	isObject bool // the folder stands in for a store
 }
 
 func (b busyFile) name() string { return filepath.Join(b.dir, "log.csv") }
@@ -34,8 +34,10 @@ func (b busyFile) fetch(whenListed, whenRead string) string {
 	listed, err := places.List(b.t.Context(), b.dir, func(string) bool { return false })
 	b.must(errors.Join(err, os.WriteFile(b.name(), []byte(whenRead), 0o600)))
 	local := filepath.Join(b.t.TempDir(), "copy.csv")
+	f := b.logs.describe(file{File: listed[0]})
+	f.IsLog = f.IsLog || b.isObject
 	r := reader{
-		desk: &desk{Config: Config{Places: places}}, lot: &lot{Files: []file{b.logs.describe(file{File: listed[0]})}},
+		desk: &desk{Config: Config{Places: places}}, lot: &lot{Files: []file{f}},
 		sources: []kernel.Source{{Path: local}}, fetched: make([]piece.File, 1), sightings: map[string]sighting{},
 	}
 	_, err = r.fetchAll(b.t.Context())
@@ -47,25 +49,24 @@ func (b busyFile) fetch(whenListed, whenRead string) string {
 	return string(text)
 }
 
-func TestAChangedFileIsReadOnlyIfItHasLongBeenOnlyAppendedTo(t *testing.T) {
+func TestAChangedFileIsReadOnlyIfItHasBeenOnlyAppendedTo(t *testing.T) {
 	for what, c := range map[string]struct {
 		before, listed, read string
-		grownFor             time.Duration
+		isObject             bool
 		want                 string
 	}{
-		"a log":                            {"k\n1\n", "k\n1\n2\n", "k\n1\n2\n3\n", copyPatience, "k\n1\n2\n"},
-		"listed within a row":              {"k\n1\n", "k\n1\n2", "k\n1\n22\n3", copyPatience, "k\n1\n22\n"},
-		"that row has not ended":           {"k\n1\n", "k\n1\n2", "k\n1\n22", copyPatience, ""},
-		"a copy that has just begun":       {"k\n1\n", "k\n1\n2\n", "k\n1\n2\n3\n", -time.Hour, ""},
-		"rotated, and longer already":      {"k\n1\n", "k\n1\n2\n", "k\n3\n4\n5\n", copyPatience, ""},
-		"rotated, and shorter":             {"k\n1\n", "k\n1\n2\n", "k\n1\n", copyPatience, ""},
-		"only its header was seen earlier": {"k\n", "k\n1\n2\n", "k\n3\n4\n5\n", copyPatience, ""},
+		"a log":                            {"k\n1\n", "k\n1\n2\n", "k\n1\n2\n3\n", true, "k\n1\n2\n"},
+		"listed within a row":              {"k\n1\n", "k\n1\n2", "k\n1\n22\n3", true, "k\n1\n22\n"},
+		"that row has not ended":           {"k\n1\n", "k\n1\n2", "k\n1\n22", true, ""},
+		"a copy into a folder":             {"k\n1\n", "k\n1\n2\n", "k\n1\n2\n3\n", false, ""},
+		"rotated, and longer already":      {"k\n1\n", "k\n1\n2\n", "k\n3\n4\n5\n", true, ""},
+		"rotated, and shorter":             {"k\n1\n", "k\n1\n2\n", "k\n1\n", true, ""},
+		"only its header was seen earlier": {"k\n", "k\n1\n2\n", "k\n3\n4\n5\n", true, ""},
 	} {
-		b := busyFile{t, t.TempDir(), growingFiles{}}
+		b := busyFile{t, t.TempDir(), growingFiles{}, c.isObject}
 		if got := b.fetch("k", c.before); got != "" {
 			t.Errorf("%s: %q was read at its first change", what, got)
 		}
-		b.logs[b.name()] = growth{b.logs[b.name()].seen, time.Now().Add(-c.grownFor)}
 		if got := b.fetch(c.listed, c.read); got != c.want {
 			t.Errorf("%s: read %q, want %q", what, got, c.want)
 		}

@@ -113,8 +113,12 @@ func (r decoder) openDelta(ctx context.Context, location string) (*Snapshot, err
 	table.writerZone = r.writerZone
 	// A table may be removed, and made again up to the same version.
 	head, err := r.outside.Stat(ctx, l.head)
+	id := piece.Name(head, table.schema.Version)
+	if slices.ContainsFunc(table.partitionedBy, func(i int) bool { return table.schema.Fields[i].Type == withZone }) {
+		id = piece.Name(id, r.writerZone) // its rows depend on that too
+	}
 	return &Snapshot{
-		Table: last.MetaData.ID, Name: fmt.Sprint("version ", l.version), ID: piece.Name(head, table.schema.Version), Schema: table.schema,
+		Table: last.MetaData.ID, Name: fmt.Sprint("version ", l.version), ID: id, Schema: table.schema,
 		WritesIceberg: strings.Contains(last.MetaData.Configuration["delta.universalFormat.enabledFormats"], "iceberg"),
 		Files:         func(ctx context.Context, each func(File) error) error { return l.files(ctx, table, each) },
 	}, err
