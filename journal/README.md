@@ -207,3 +207,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A job's history](job-history.md): waits by cause, in the write that ends the job; why a driver that was taken over records nothing
 - [Stale outputs, late sites and failed jobs](stale-outputs.md): worked out on demand from versions and filters; alerts that go by name
 - [Where Iceberg and monitoring meet the other features](where-features-meet-lake.md): three bugs in `get` to Iceberg, and what held
+- [Noting the log's position before each acknowledgement](log-position.md): a note of the log's position before each acknowledgement
+- [One budget for a user's requests and answers](memory-budget.md): one budget for each user, over all protocols
+- [Values that leave a site when nobody asked](values-that-leave.md): what bounds and errors take to other sites
+- [Fourteen places where two documents disagreed](documents-that-disagreed.md): fourteen places, and what braid does in each

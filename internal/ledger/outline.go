@@ -24,6 +24,8 @@ type Outline struct {
 	// Begun is Table.Begun, and Partitions are those of HistoriesOf. Each is worked out once.
 	Begun      func() []string
 	Partitions func() await.Partitions
+	// PartlyBack is of the whole table, since it goes by counts of rows.
+	PartlyBack map[piece.Site][]string
 
 	calendars *lru.Cache[string, func() Calendar]
 }
@@ -50,6 +52,7 @@ func OutlineOf(t Table) *Outline {
 	if last == nil || t.kept {
 		last = new(lastOutline)
 	}
+	back := PartlyBack(t)
 	t.FailedLoads = t.unsettled()  // that takes the newest loads
 	if len(undatedLoads(t)) == 0 { // or else each load's bounds count
 		t.Loads = typicalLoads(t)
@@ -57,9 +60,9 @@ func OutlineOf(t Table) *Outline {
 	t.Version, t.readAt, t.Loading, t.Replaced, t.index, t.sums, t.outlined = 0, 0, nil, nil, nil, nil, nil
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	if last.outline == nil || !reflect.DeepEqual(last.table, t) {
+	if last.outline == nil || !reflect.DeepEqual(last.table, t) || !reflect.DeepEqual(last.outline.PartlyBack, back) {
 		calendars, _ := lru.New[string, func() Calendar](cachedCalendars) // fails only for a size below 1
-		last.outline = &Outline{t, sync.OnceValue(t.Begun), sync.OnceValue(func() await.Partitions { return await.Read(HistoriesOf(t)) }), calendars}
+		last.outline = &Outline{t, sync.OnceValue(t.Begun), sync.OnceValue(func() await.Partitions { return await.Read(HistoriesOf(t)) }), back, calendars}
 	}
 	last.table = t
 	return last.outline
@@ -67,7 +70,7 @@ func OutlineOf(t Table) *Outline {
 
 // Equal is quick for outlines that OutlineOf has found to be equal.
 func (o *Outline) Equal(other *Outline) bool {
-	return o == other || reflect.DeepEqual(o.Table, other.Table)
+	return o == other || reflect.DeepEqual(o.Table, other.Table) && reflect.DeepEqual(o.PartlyBack, other.PartlyBack)
 }
 
 // Calendar is for a job whose clock says now. No period begins within a minute, so the jobs of one minute share it.

@@ -32,6 +32,8 @@ which do not apply to an irregular table, and find no earlier day by which to mi
 
 The table counts the expired rows of its newest 92 such days. A job that may read a day which is back with fewer rows is warned, until the sites that had begun by then have sealed it (`Table.PartlyBack`). That is the rule for a drop of part of a date, and a warning is what promise 17e asks for.
 
+The first version counted the rows of the table's outline, which leaves out loads that are alike, and so warned of a whole day. A random seed of `TestAKeptVerdictAndASleepingJobAgreeWithAFreshJudgement` showed that, and is now one of its fixed seeds.
+
 ## What it cost
 
 About 1 KB in the table's record. A day without a count, since it is older or expired under an earlier release, warns until it is sealed, even if all its rows are back.

@@ -256,7 +256,7 @@ func TestWhatCannotBeAttachedIsRefusedByName(t *testing.T) {
 	w.refused("c", `s3://logs/t/clash.parquet: column "v" is DATE`, "sql", "FROM t")
 	w.remove("t/clash.parquet")
 	w.put("t/words.csv", "SELECT 1 AS k, 'many' AS v")
-	w.refused("c", `s3://logs/t/words.csv: .*many`, "sql", "FROM t")
+	w.refused("c", `s3://logs/t/words.csv: line 2: "man`, "sql", "FROM t")
 	w.s3.Put(t, "t/words.txt", filepath.Join(w.twins, "t/words.csv"))
 	w.refused("c", "s3://logs/t/words.txt: its name does not say its format", "sql", "FROM t")
 }

@@ -118,7 +118,7 @@ func (d *randomDiary) step() {
 func TestAKeptVerdictAndASleepingJobAgreeWithAFreshJudgement(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for _, seed := range []uint64{1, rand.Uint64()} {
+	for _, seed := range []uint64{1, 13264450119313536148, rand.Uint64()} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			d := &randomDiary{diary: newDiary(t), Rand: rand.New(rand.NewPCG(seed, 0)), sites: someSites{}}

@@ -179,7 +179,7 @@ func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *ledger
 		}
 		q.ask(question, func(passed plan.PartitionAnswer) { v.noteExpired(q, table, passed, bounded) })
 	}
-	in.askAboutReloaded(q, v, table)
+	in.askAboutReloaded(q, v, outline)
 	v.askAboutColumns(q, table)
 	v.askAboutAttached(q, table)
 }

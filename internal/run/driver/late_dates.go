@@ -257,8 +257,8 @@ func (v *MissingInput) noteExpired(q *questionnaire, table ledger.Table, passed 
 }
 
 // askAboutReloaded warns a job that may read a date which had expired, and of which only some rows have been loaded again.
-func (in Inspection) askAboutReloaded(q *questionnaire, v *MissingInput, table ledger.Table) {
-	bySite := ledger.PartlyBack(table)
+func (in Inspection) askAboutReloaded(q *questionnaire, v *MissingInput, outline *ledger.Outline) {
+	table, bySite := outline.Table, outline.PartlyBack
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
 		// A site that cannot seal could never end the warning.
 		if len(bySite[site]) == 0 || in.sites.standing(site) == mesh.Removed || len(table.Sites) > 0 && !slices.Contains(table.Sites, site) {
