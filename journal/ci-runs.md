@@ -11,7 +11,7 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 | d1563f91 | Nothing, until the race tests had failed | One test failed, for [a slice that it did not expect](changed-tests/slices-after-chaos.md). The reproductions ran apart, and M1760's broke |
 | a81cffc7 | Nothing; this was CI itself | Passed in 47 minutes. Only the quick tests, `lab/chaos` and the reproductions had been run on that commit beforehand |
 | ad487376 | Other builds and tests | Staticcheck failed after a minute, on a new deferred call |
-| 0ff00621 | Other builds and tests | Two race tests failed. One [expected a whole value in an error](changed-tests/value-in-an-attached-files-error.md), and the other found a fault in the fix of [M2502](bugs/M2502.md). It was stopped before the reproductions |
+| 0ff00621 | Other builds and tests | Three race tests failed. [One](changed-tests/value-in-an-attached-files-error.md) and [another](changed-tests/withheld-errors.md) expected a whole value in an error, and the third found a fault in the fix of [M2502](bugs/M2502.md). It was stopped before the reproductions |
 
 `TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
