@@ -15,3 +15,8 @@ The last six are leads for wrong answers. A row of totals, a row of units and a 
 Numbers with thousands separators or decimal commas stay text, and a space after each separator stays in the values.
 
 [Files that are in doubt](../doubtful-files.md) says what became of them.
+
+## Again, at 0a7e8153
+
+Of 67 variants of another such file, 31 gave the expected rows, and 11 were refused, among them the rows of totals, of units and of bare separators. A space after each separator and a separator at each line's end are still refused.
+The others were changed on purpose, or kept their values as they were typed, such as `1200,5`.
