@@ -15,6 +15,8 @@ The seed was traced later. The job's first stage goes through one reducer, so si
 and each of its four nodes had 2.36 MB free before any job of the burst began. Alone on those disks, the job fails from every site and under both placements.
 So it does not fit alone, and [the docs](../../docs/sizing.md#when-disks-run-short) say what such a stage needs. The simulator sizes disks by a site's peak and not by a node's, as in four seeds of [B13](B13.md).
 
+A second reader, a model, found that the argument holds: the promise covers only jobs that fit alone, and 3 MB of rows for one reducer exceed the 2.36 MB free on any node. The reader did not replay the seed, but the test demands that proof for each site and placement.
+
 ## The test
 
 `check/bugs/testdata/internal/sim/bug_M2110_test.go` plays that seed, and accepts the failure only with that proof ([the change](../changed-tests/one-reducer-seed.md)).

@@ -14,6 +14,8 @@ Keeping a lead in office would only hide the fault, as before M627. Each node th
 
 Braid could avoid the fault by never sending large segments inside a site. That would take jumbo frames from every sound network, and Linux already has a setting for an unsound one, `net.ipv4.tcp_mtu_probing`. Neither was tried.
 
+A second reader, a model, found that the argument holds only in part: no choice of lead mends such a network, but M627 records that jobs finished at a site of three once one node was left, so the fault alone does not force them to wait. Why a site of four differs is unexplained, and neither remedy was tried, so "no bug" is not yet shown.
+
 ## The test
 
 M627's tests cover the check. This case has none.

@@ -15,6 +15,8 @@ The reduce had ended by 138 s. The output's one part then crossed the faster lin
 To judge by their combines' times, site a's own piece was about as large as the output, and four times the others together. So reducing elsewhere would have sent as much over the same links.
 The simulator's four minutes are its own limit, and no promise. The job ended with the right answer.
 
+A second reader, a model, found that the argument holds: 56 MB at 360 kB/s take about 156 s, which accounts for the send, and the four minutes are only the simulator's limit. That no other placement would have been faster is less sure, since the sizes are inferred from times, and the reader did not see the trace.
+
 ## The test
 
 `check/bugs/testdata/internal/sim/bug_M931_test.go` plays that seed, which today ends in time.

@@ -7,4 +7,4 @@ and each of those runs shows by its bytes that a site's rows of a stage with one
 
 **Why:** the promise is for jobs that fit alone, and this one does not ([M2110](../bugs/M2110.md)).
 
-Not yet checked.
+A second reader, a model, read the change, and found it looser in one way: a "does not fit" failure now passes, given that proof. `broken` looks only at the violation that the seed reports, so an excused run does not show that the other jobs finish rightly. The proof goes by braid's own map bytes, and this test lacks the cap on excuses by which the other notices if those grow.
