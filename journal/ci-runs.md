@@ -40,3 +40,18 @@ A second reader, a model, read that change and ran the script. It is as strict: 
   It found no wrong answer or loss in 5,213 calls under 43 faults, and `braid forgo` was played. It was not played again.
 - All 515 reproductions ran forty at a time, just before 479197ae. Two were not as expected: [X5 and M2563](changed-tests/restore-after-a-query.md), each for a race in its set-up.
 - Seed 2804 of the recorded check failed at a81cffc7, at a load average of 142, with 179 reports of jobs that took too long and no wrong output ([the tester's report](testers/exchange-and-record.md)).
+  Its stall was looked for in the scheduler, by reading and with modelled nodes, and no starvation was found. On two slots, beside another user's three hogs and a stream of shorter jobs, eight jobs of seven steps all ended within twice their tasks' total time, with tasks of 0.5 to 14 s.
+  A job is told that another "holds them without progress" once it has finished no task for 15 s, holds no slot, and any hog runs at the site. That is so even if the hog has only its user's share, so the words do not show starvation. The seed was not played again.
+
+## Tests that draw a fresh seed
+
+These ran many times at 98f67953, on crowded cores and without the race detector, and none failed. That does not rule out a failure in one run of some hundreds.
+
+| Test | Fresh draws |
+|---|---|
+| `TestAKeptVerdictAndASleepingJobAgreeWithAFreshJudgement` | 164 |
+| `TestAMirrorThatFollowsChangesEqualsATableMadeFromScratch` | 142 |
+| `TestLeadsSettleAfterRandomFaults` | 185 |
+| The three properties of the voters' seating | 100,000 each |
+| The two properties of scrubs and restores | 10,000 each |
+| The property of covers, in `base/piece` | 200,000 |
