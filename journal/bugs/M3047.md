@@ -26,4 +26,11 @@ Include the files' sizes or fingerprints. Fix it together with [M3040](M3040.md)
 
 ## Why it is open
 
-The fix of M3040 counts files by day. Their sizes are in a list outside the table's record, which expiry does not read. No fix has been tried.
+The fix of M3040 counts files by day. Their sizes are in a list outside the table's record, which expiry does not read.
+
+No fix was built, since none is possible without a change to a stored record or a message. Expiry deletes a load with its list of files, and leaves only counts and merged bounds.
+An offer has a file's hashes and size, but no bounds or rows. So the two have only the number of files in common, and that is the same for a corrected file.
+
+- To take every skipped file for unread brings back the false warnings of M3040 on every sound night.
+- A file's time cannot tell either, since an old day may be exported and loaded just before it expires.
+- A sum of `Source.contentMark` for each site and day, beside `DayFiles`, would tell. It needs a new disk format, and expiry must read the lists of files first.

@@ -98,6 +98,8 @@ type Outbox struct {
 	pendingNotices map[string]PendingNotice // by fileName
 	// scarce has, by fileName, the nodes that keep each notice which this one could not give all its copies.
 	scarce map[string][]piece.Node
+	// delivered has the tables, in lower case, of which this run of the node has delivered a notice.
+	delivered map[string]bool
 
 	// One survey of the site's nodes runs at a time, and answers all who asked before it began.
 	surveying sync.Mutex
@@ -110,7 +112,7 @@ type Outbox struct {
 // since the node would then say that its site owes nothing.
 func Open(m *mesh.Mesh, dir string) (*Outbox, error) {
 	o := &Outbox{CallLimit: callLimit, mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
-	o.opened, o.scarce = time.Now(), map[string][]piece.Node{}
+	o.opened, o.scarce, o.delivered = time.Now(), map[string][]piece.Node{}, map[string]bool{}
 	paths, err := look.List(dir, "load-*")
 	if err := cmp.Or(err, o.pointers.read(dir)); err != nil {
 		return nil, fmt.Errorf("list the loaders' notices: %w", err)
@@ -347,6 +349,7 @@ func (o *Outbox) deliver(ctx context.Context, pendingNotice PendingNotice) error
 		return err
 	}
 	o.mu.Lock()
+	o.delivered[strings.ToLower(pendingNotice.Table)] = true
 	delete(o.pendingNotices, pendingNotice.fileName())
 	delete(o.scarce, pendingNotice.fileName())
 	o.mu.Unlock()

@@ -105,6 +105,7 @@ func TestALetterOutlivesTwoOfItsThreeNodes(t *testing.T) {
 	if len(keepers) != 3 {
 		t.Fatalf("the letter is on %v", keepers)
 	}
+	w.tend(nodesOfC[slices.IndexFunc(nodesOfC, func(node piece.Node) bool { return !slices.Contains(keepers, node) })])
 	w.Stop(keepers[0])
 	w.Stop(keepers[1])
 	w.awaitAnswer("t", ErrKept)

@@ -1,7 +1,7 @@
 package outbox
 
 // All of a notice's nodes may be down while others serve, as when a site's machines boot minutes apart. To wait for any three absent nodes
-// would hold every job at a large site. So each other node syncs a pointer to the notice, and speaks for it while none of its nodes is up.
+// would hold every job at a large site. So each other node syncs a pointer to the notice, and speaks for it while it may be on no node that is up.
 
 import (
 	"context"
@@ -26,6 +26,8 @@ const (
 	pointMethod, pointerPrefix = "outbox.Point", "pointer-"
 	// checkPointersEvery is seldom, since all of a site's nodes ask the same three.
 	checkPointersEvery = 2 * time.Second
+	// witnesses is how many keepers must lack a notice to show that it was delivered. One alone may have lost it with its disk.
+	witnesses = 2
 )
 
 // A pointer says that some nodes keep a notice of a table, which is named in lower case. Its file has a line of nodes, and then the table.
@@ -102,10 +104,10 @@ func (ps *pointers) drop(path string, p *pointer) {
 	}
 }
 
-// stranded lists the tables of which a notice is only on nodes that are down.
+// stranded lists the tables of which a notice may be only on nodes that are down.
 func (ps *pointers) stranded(m *mesh.Mesh) (kept backlog) {
 	for _, p := range ps.all() {
-		if up, anyDown := p.whereabouts(m.Roster()); len(up) == 0 && anyDown {
+		if up, anyDown := p.whereabouts(m.Roster()); len(up) < witnesses && anyDown {
 			kept.Tables = append(kept.Tables, p.Table)
 		}
 	}
@@ -123,30 +125,57 @@ func (o *Outbox) point(ctx context.Context, p pointer) {
 	telling.Wait()
 }
 
+// acceptPointer reports whether the pointer may be needed. Only a keeper that has delivered the notice knows that it is not.
 func (o *Outbox) acceptPointer(ctx context.Context, p *pointer) (*bool, error) {
 	if site := o.mesh.Self().Site(); mesh.Caller(ctx).Site() != site {
 		return nil, fmt.Errorf("only nodes of site %s keep its notices", site)
 	}
+	if slices.Contains(p.Keepers, o.mesh.Self()) {
+		return new(!o.hasDelivered(p.Table)), nil
+	}
 	return new(true), o.pointers.add(o.dir, p)
 }
 
-// tendPointers drops each pointer once one of its keepers has delivered the notice, or all have been removed.
+// hasDelivered reports whether this node has delivered a notice of a table since it started, and keeps no other.
+func (o *Outbox) hasDelivered(table string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.delivered[table] {
+		return false
+	}
+	for _, pendingNotice := range o.pendingNotices {
+		if strings.ToLower(pendingNotice.Table) == table {
+			return false
+		}
+	}
+	return true
+}
+
+// isNeedless asks a pointer's keeper. Silence keeps the pointer.
+func (o *Outbox) isNeedless(ctx context.Context, keeper piece.Node, p *pointer) bool {
+	needed, err := call[pointer, bool](ctx, o, keeper, pointMethod, p)
+	return err == nil && !*needed
+}
+
+// tendPointers drops each pointer once its notice has been delivered, or none of the keepers that are left has it.
 func (o *Outbox) tendPointers(ctx context.Context) {
 	for warned := (map[*pointer]bool{}); ctxtime.Sleep(ctx, checkPointersEvery); {
 		answers := map[piece.Node]*backlog{} // all are later than this round's pointers
 		for path, p := range o.pointers.all() {
 			up, anyDown := p.whereabouts(o.mesh.Roster())
-			hasDelivered := func(node piece.Node) bool {
+			mayKeep := func(node piece.Node) bool {
 				if _, asked := answers[node]; !asked {
 					answers[node], _ = call[bool, backlog](ctx, o, node, listMethod, new(true)) // silence keeps the pointer
 				}
-				return answers[node] != nil && !slices.Contains(answers[node].Tables, p.Table)
+				return answers[node] == nil || slices.Contains(answers[node].Tables, p.Table)
 			}
-			if len(up) == 0 && !anyDown || slices.ContainsFunc(up, hasDelivered) {
+			lacking := len(slices.DeleteFunc(slices.Clone(up), mayKeep))
+			if lacking >= witnesses || lacking == len(up) && !anyDown || len(up) == 1 && answers[up[0]] != nil && o.isNeedless(ctx, up[0], p) {
 				o.pointers.drop(path, p)
-			} else if len(up) == 0 && !warned[p] {
+			} else if lacking == len(up) && !warned[p] {
 				warned[p] = true
-				slog.Warn("jobs wait for a load that only absent nodes know of; start one of them, or remove them all and repeat that load", "table", p.Table, "nodes", p.Keepers)
+				absent := slices.DeleteFunc(slices.Clone(p.Keepers), func(node piece.Node) bool { return slices.Contains(up, node) })
+				slog.Warn("jobs wait for a load that only absent nodes know of; start one of them, or remove them all and repeat that load", "table", p.Table, "nodes", absent)
 			}
 		}
 	}

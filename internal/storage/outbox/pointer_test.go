@@ -50,6 +50,13 @@ func TestAPointerGoesWithItsNotice(t *testing.T) {
 	}
 }
 
+// tend has a node look after its pointers until the test ends.
+func (w *world) tend(node piece.Node) {
+	box, ended := w.boxes[node], make(chan bool)
+	go func() { box.tendPointers(w.t.Context()); close(ended) }()
+	w.t.Cleanup(func() { <-ended })
+}
+
 func TestANoticeGoesToOtherRacksFirst(t *testing.T) {
 	var roster []mesh.Member
 	for _, node := range []piece.Node{"x1", "x2", "x3", "y1", "y2", "z1", "z2"} {
