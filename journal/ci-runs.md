@@ -12,6 +12,8 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 | a81cffc7 | Nothing; this was CI itself | Passed in 47 minutes. Only the quick tests, `lab/chaos` and the reproductions had been run on that commit beforehand |
 | ad487376 | Other builds and tests | Staticcheck failed after a minute, on a new deferred call |
 | 0ff00621 | Other builds and tests | Three race tests failed. [One](changed-tests/value-in-an-attached-files-error.md) and [another](changed-tests/withheld-errors.md) expected a whole value in an error, and the third found a fault in the fix of [M2502](bugs/M2502.md). It was stopped before the reproductions |
+| 98f67953 | Nothing | Passed in 49 minutes |
+| 98f67953 | Nothing; this was CI itself | One reproduction of 573 broke. Only the log's end was kept, which does not name it. [M2800's](changed-tests/missed-kill-in-m2800.md) is the likely one, as below |
 
 `TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
@@ -55,3 +57,43 @@ These ran many times at 98f67953, on crowded cores and without the race detector
 | The three properties of the voters' seating | 100,000 each |
 | The two properties of scrubs and restores | 10,000 each |
 | The property of covers, in `base/piece` | 200,000 |
+
+## The search for the reproduction that broke
+
+All 562 scripts ran four times at 98f67953, 18 at a time on nine cores. Two of the 2,248 plays were not as expected.
+M2800's broke, and [now counts its hits](changed-tests/missed-kill-in-m2800.md). [M1740](bugs/M1740.md) showed its bug, and is open again as a race. The runner now repeats every failure at the end of its output.
+
+## The last recorded check
+
+The plan was 16 seeds by someone who wrote no fix, each on four cores of its own. The lead developer started them, eight at a time on 32 cores, and some builds and tests shared those cores. None was played again.
+Seeds 17001 and 17002 ran earlier, at 98f67953, and the others at 64ed5a77. The table has the kinds of report that each run printed.
+
+| Seed | Result | Load average |
+|---|---|---|
+| 17001 | Passed | 58 |
+| 17002 | Failed: `incomplete`, `work_goes_on` | 105 |
+| 18001 | Failed: `work_goes_on` | 343 |
+| 18002 | Passed | 341 |
+| 18003 | Failed: `failures_have_cause`, `work_goes_on` | 351 |
+| 18004 | Failed: `work_goes_on` | 296 |
+| 18005 | Failed: `failures_have_cause`, `incomplete`, `work_goes_on` | 379 |
+| 18006 | Failed: `work_goes_on` | 293 |
+| 18007 | Passed | 280 |
+| 18008 | Failed: `work_goes_on` | 361 |
+| 18009 | Failed: `work_goes_on` | 369 |
+| 18010 | Failed: `work_goes_on` | 210 |
+| 18011 | Passed | 243 |
+| 18012 | Passed | 126 |
+| 18013 | Failed: `work_goes_on` | 371 |
+| 18014 | Failed: `incomplete`, `work_goes_on` | 266 |
+| 18015 | Failed: `work_goes_on` | 288 |
+| 18016 | Failed: `work_goes_on` | 384 |
+
+In 17002, `braid forgo` took over 30 s on a busy table. By reading, `checkSentAfter` rejects each try that another write overtakes; that is not proved.
+In 18003 and 18005, jobs failed with "table rates has been dropped", for which the judge saw no cause. **No other failure was traced, and overload is not shown to be the cause.**
+
+Five runs of `TestChaos` began, each with `-seeds 3800` (about 10,000 seeds), from 4000000 in steps of 10000. 5 of them had ended when this was written, with 1 failed seeds.
+
+- Seed 4004010114, not traced: `at 1m51.2s: job7 failed without cause: it does not fit on the disks at site b, even with no other job's scratch: it has room for 40 MB there`
+
+Among some 4,000 earlier seeds from 3180000000, seed 15180000045 failed, and fails again when it is replayed: a job fails for a lost split, and the simulator sees no cause. It was not traced.

@@ -24,3 +24,15 @@ The developer who mended DuckDB's other bugs found it, by [running DuckDB's late
 
 No fix has been tried. The forms that plain use is likelier to meet came first. Each needs a row in `internal/kernel/duckbug`, or a newer DuckDB.
 `check/bugs/M2616_rare_forms_still_give_duckdbs_wrong_answers.py` is expected to fail.
+
+## More forms, seen only in plain DuckDB 2.0.1
+
+These were not run through braid.
+
+- `true IN (2 IN (SELECT 2))` is false.
+- The `median` of 123456789012345677 and 123456789012345679, as `DECIMAL(18, 0)`, ends in 680.
+- `list_select([{a: k}], [2])[1].a` is not NULL.
+- `list([k, k + 1]::INT[2]) OVER (ROWS UNBOUNDED PRECEDING)` repeats the first array.
+- `'a' COLLATE de < ANY (SELECT 'B')` is false.
+
+A refusal of aliases such as `"0"` was tried and not merged, since it also refused queries that braid answers rightly.

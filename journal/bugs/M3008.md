@@ -27,3 +27,5 @@ Refuse for both errors. To cover the column of NULLs too, mark the job, and chec
 ## What has been done
 
 The query on a table without a load is now refused, which the script demands. The column of NULLs is left. Refusing a column without a type was tried and did not help, since this one has the type that its file states.
+
+Calling `refuseRounding` again after the job, in `runBesideCheck` and `askCluster`, made the script right in five of five runs, and the package's tests passed. It was not merged, since no time was left for the other suites or a tester.

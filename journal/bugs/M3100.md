@@ -1,0 +1,26 @@
+# M3100: A day that has expired twice is counted twice, so jobs are warned though all its rows are back
+
+Kind: other promise
+Status: open
+
+## Who found it
+
+The tester of the core.
+
+## How it showed
+
+A day expires, the policy is ended, and the day is loaded again. Jobs have no warning. After the same steps once more, the answer is right but warns that "not all the expired rows" of that day "are known to be back". It showed in 2 of 2 runs.
+
+## The promise
+
+docs/retention.md: jobs are warned "until each of its partitions has just as many rows as expired".
+
+## The cause
+
+`Retention.counting` (ledger/retention_counts.go) adds the second expiry to `DayRows` of the first. By reading, it doubles `DayFiles` too.
+
+## The proposed fix
+
+Note the table's version at which each day was first counted, and begin its counts again when a load that is newer than that expires. A day that was only partly back must keep its larger count.
+
+No fix has been tried, for lack of time. `check/bugs/M3100_day_that_expired_twice_is_never_whole_again.py` shows it.
