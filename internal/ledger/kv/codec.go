@@ -107,6 +107,15 @@ func whole(value []byte) bool {
 // Content is a value without its checksums.
 func Content(value []byte) []byte { return value[:max(0, len(value)-2*crc32.Size)] }
 
+// decodedSize is about what a value takes once it is decoded. Long SQL can be a thousand times its compressed record.
+func decodedSize(value []byte) int {
+	var frame zstd.Header
+	if len(value) == 0 || value[0] != formatZstd || frame.Decode(value[1:]) != nil {
+		return len(value)
+	}
+	return max(len(value), int(min(frame.FrameContentSize, MaxDecoded)))
+}
+
 // PassOver reports whether a listing should go on without a record, given the error of reading it.
 // One record that nobody can read must not stop the listing, dropping or expiry of all others.
 // Whatever needs that very record still gets the error, so its files are kept.

@@ -4,7 +4,7 @@ import "context"
 
 type meterKey struct{}
 
-// WithMeter has each read in a context tell of the bytes that it has brought into memory.
+// WithMeter has each read in a context tell of the bytes that its records take once they are decompressed.
 func WithMeter(ctx context.Context, meter func(bytes int)) context.Context {
 	return context.WithValue(ctx, meterKey{}, meter)
 }

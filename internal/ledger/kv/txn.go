@@ -68,7 +68,7 @@ func (t *Txn) Fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 			if !gets[i].IsKeysOnly() && !Intact(kv.Key, kv.Value) {
 				return nil, Unanswered{fmt.Errorf("%q: %w", kv.Key, ErrCorrupt)}
 			}
-			bytes += len(kv.Key) + len(kv.Value)
+			bytes += len(kv.Key) + decodedSize(kv.Value)
 		}
 	}
 	tellMeter(t.Ctx, bytes)

@@ -14,9 +14,9 @@ import (
 
 // These are reserved for an answer until a procedure's answers turn out to take more.
 const (
-	// oneRecord is for an answer about one job, load or user.
+	// oneRecord is for an answer about one load or user.
 	oneRecord = 256 << 10
-	// oneFile is for one that comes from a manifest or a list of files, or that streams a file.
+	// oneFile is for one that comes from a job's SQL, a manifest or a list of files, or that streams a file.
 	oneFile = 2 << 20
 	// oneListing is for one that grows with the cluster's tables, jobs or users.
 	oneListing = 16 << 20
@@ -36,7 +36,8 @@ func costOf(procedure string, c Config) budget.Cost {
 			cost.Request += maxProgram
 		}
 	case api.BraidStatusProcedure, api.BraidExplainProcedure, api.BraidGetOutputProcedure, api.BraidPlanReadProcedure, api.BraidReadPartProcedure,
-		api.BraidSelectPartProcedure, api.BraidBackupProcedure, api.BraidNodesProcedure, api.BraidDoctorProcedure, api.BraidForecastProcedure:
+		api.BraidSelectPartProcedure, api.BraidBackupProcedure, api.BraidNodesProcedure, api.BraidDoctorProcedure, api.BraidForecastProcedure,
+		api.BraidGetJobProcedure, api.BraidWatchProcedure, api.BraidCancelProcedure, api.BraidRetryProcedure:
 		cost.Answer = oneFile
 	case api.BraidJobsProcedure, api.BraidHistoryProcedure, api.BraidTablesProcedure, api.BraidCatalogProcedure, api.BraidLoadsProcedure,
 		api.BraidGrantsProcedure, api.BraidUsersProcedure:
