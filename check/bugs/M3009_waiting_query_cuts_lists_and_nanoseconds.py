@@ -18,10 +18,13 @@ CASES = [
 ]
 
 
-def ask(query, value, warnings):
+def ask(query, value, warnings, cursor):
     with psycopg.connect(autocommit=True) as db:
         db.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
         try:
+            if cursor:
+                db.execute(f"DECLARE c CURSOR WITH HOLD FOR {query}", [value])
+                return db.execute("FETCH c").fetchone()[0]
             return db.execute(query, [value]).fetchone()[0]
         except (psycopg.DataError, psycopg.NotSupportedError, psycopg.ProgrammingError) as error:
             print("refused:", error)
@@ -33,22 +36,23 @@ def load(table, name, value):
     c.must("load", table, folder.parent, "--append", site="a")
 
 
-def play(table, first, late, condition, value, right):
+def play(table, first, late, condition, value, right, cursor=False):
     """Gives the count of the query that waited, and the right one."""
     query, warnings = f"SELECT count(*) FROM {table} WHERE {condition}", []
     c.must("declare", table, "--sites", "a", "--seal-by", "batch")
     if first:
         load(table, "first", first)
-    early = pool.submit(ask, query, value, warnings)
+    early = pool.submit(ask, query, value, warnings, cursor)
     eventually(lambda: early.done() or warnings, "the query waited, or was refused")
     load(table, "late", late)
     c.must("seal", table, "batch=1", site="a")
     got = early.result()
-    assert ask(query, value, []) == right
+    assert ask(query, value, [], cursor) == right
     return got, right
 
 
 with ThreadPoolExecutor() as pool, plain("a/1") as c:
     os.environ.update(json.loads(c.must("env", "--json")))
     counts = [play(f"t{n}", *case) for n, case in enumerate(CASES)]
+    counts.append(play("fetched", *CASES[0], cursor=True))
 verdict(all(got in (right, None) for got, right in counts), f"each query's count, and the right one: {counts}")

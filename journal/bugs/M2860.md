@@ -9,5 +9,9 @@ The developer who mended [M3009](M3009.md) found it. A list of times is compared
 
 ## What has been done
 
-A query is checked after it has run, and fails. A write has taken effect by then, and a cursor is not checked either. The job would have to record the types that its values were written for, and fail when it is bound to others.
-A cast on the parameter avoids it. `check/bugs/M2860_waiting_write_cuts_its_values_to_the_old_type.py` shows it.
+A query or a cursor is checked after it has run, and fails. A write has taken effect by then.
+In a write, a text list of up to 1,000 plain times or floats in `= ANY($1)` or `<> ALL($1)` now becomes an `IN` list, which takes the column's type when the job runs. That mends the case that first showed the bug.
+
+Other lists, binary values and nanoseconds with an offset are left. So is a number in a string beside a column that had only NULLs, as in [M3008](M3008.md).
+For those the job would have to record the types that its values were written for, and fail when it is bound to others, which changes the job's record. Refusing every such write would stop nights on which no type changes.
+A cast on the parameter avoids it. `check/bugs/M2860_waiting_write_cuts_its_values_to_the_old_type.py` demands what is mended, and shows the column of NULLs.

@@ -1,7 +1,7 @@
 # M3008: A waiting Postgres query rounds `price >= '0.251'` to 0.25, if the column was text with only NULLs until the awaited load
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,12 +20,15 @@ The same happens if the column has had only NULLs so far, and so is text until t
 
 `refuseRounding` (pgwire/literals.go) refuses only an error that has `api.ColumnsNotKnown`, which is the fix of [M2835](M2835.md). `lookUp` (service/catalog.go) has other words for a table without columns, so its error counts as the user's, and the job runs unchecked. A column of NULLs is described as text, for which no check is needed.
 
-## The proposed fix
+## The fix
 
-Refuse for both errors. To cover the column of NULLs too, mark the job, and check for rounding when it is bound again at its start.
+The query on a table without a load is refused. A query that has such a string, in itself or in a view, is also checked again after its job, against the columns as they are then. If the string would be rounded, no row is sent, and the error says to send the query again.
+Refusing a column without a type was tried and did not help, since this one has the type that its file states. The second check is too late for a write, which is [M2860](M2860.md).
 
-## What has been done
+## What it cost
 
-The query on a table without a load is now refused, which the script demands. The column of NULLs is left. Refusing a column without a type was tried and did not help, since this one has the type that its file states.
+One more check, with a round trip to the ledger, for each such query.
 
-Calling `refuseRounding` again after the job, in `runBesideCheck` and `askCluster`, made the script right in five of five runs, and the package's tests passed. It was not merged, since no time was left for the other suites or a tester.
+## The test
+
+`check/bugs/M3008_query_that_waits_for_a_first_load_rounds_its_string.py` shows the bug without the fix.

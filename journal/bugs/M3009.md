@@ -22,7 +22,7 @@ The job's SQL keeps a cast to the type that was inferred at submission. The fix 
 
 ## The fix
 
-A query whose parameters' types were inferred from tables infers them again once it has run. If they differ, it sends no rows, and gives the error that makes drivers prepare it again. That is too late for a write, which is [M2860](M2860.md).
+A query or a cursor whose parameters' types were inferred from tables infers them again once it has run. If they differ, it sends no rows, and gives the error that makes drivers prepare it again. That is too late for a write, which is [M2860](M2860.md).
 
 ## What it cost
 

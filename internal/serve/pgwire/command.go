@@ -37,6 +37,8 @@ type result struct {
 	left int64
 	// borrowed says that the rows are a cursor's.
 	borrowed bool
+	// declared is the cursor that the command has opened, if any.
+	declared *portal
 }
 
 const all = math.MaxInt64
@@ -214,7 +216,7 @@ func parseDeclare(p *parser) command {
 			s.closePortal(name)
 			return nil, err
 		}
-		return &result{tag: "DECLARE CURSOR"}, nil
+		return &result{tag: "DECLARE CURSOR", declared: cursor}, nil
 	}}
 }
 

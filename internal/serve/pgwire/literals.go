@@ -67,12 +67,8 @@ func floatLiteral(p *parser) string {
 
 // membership reads = ANY('{a,7}') and <> ALL. The strings of an IN list take the other side's type, which those of an array do not.
 func membership(p *parser) string {
-	operator := " IN ("
-	if before := p.sql[:p.words[0].offset]; strings.TrimRight(before, "<>!=") != before {
-		return ""
-	} else if p.take("< > all (", "! = all (") {
-		operator = " NOT IN ("
-	} else if !p.take("= any (") {
+	operator := membershipOperator(p)
+	if operator == "" {
 		return ""
 	}
 	text, _ := p.text()
@@ -81,6 +77,18 @@ func membership(p *parser) string {
 		return ""
 	}
 	return operator + list[1:len(list)-1] + ")"
+}
+
+// membershipOperator consumes the opening of = ANY or <> ALL, and gives that of the IN list which means the same.
+func membershipOperator(p *parser) string {
+	switch before := p.sql[:p.words[0].offset]; {
+	case strings.TrimRight(before, "<>!=") != before:
+	case p.take("< > all (", "! = all ("):
+		return " NOT IN ("
+	case p.take("= any ("):
+		return " IN ("
+	}
+	return ""
 }
 
 // losslessCast is to an array whose elements DuckDB reads as Postgres does.
@@ -187,6 +195,8 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 			q, err = s.localQuery(ctx, query, reads)
 		}
 	}
+	// After an error, the strings in its views have not been seen.
+	s.mayRound = err != nil || mayLoseDigits(q.SQL)
 	if mayLoseDigits(q.SQL) && err != nil && strings.Contains(err.Error(), api.ColumnsNotKnown) { // its job may wait, and then run unchecked
 		return errorf(unsupported, "the query has a number or bytes as a string, and the types of some of its columns are not known yet; "+
 			"send it again once its input has come, or give that value a type")

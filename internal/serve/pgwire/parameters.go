@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"braid/internal/base/ddl"
 	"braid/internal/base/sqltext"
 	"braid/internal/serve/pgwire/value"
 )
@@ -17,7 +18,7 @@ import (
 // withValues needs a value for each parameter.
 func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
 	total := 0
-	return sqltext.Bind(st.sql, func(name string) (literal string, err error) {
+	return sqltext.Bind(withUntypedLists(st, m), func(name string) (literal string, err error) {
 		n, _ := strconv.Atoi(name) // parse has checked it
 		kind, given, needed := st.kind(n-1), m.Parameters[n-1], ""
 		if st.needed != nil && st.declared[n-1] == 0 {
@@ -40,6 +41,33 @@ func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
 		}
 		return literal, nil
 	})
+}
+
+// withUntypedLists leaves a list in = ANY($1) or <> ALL($1) without a type, if the inferred one would cut its values. It becomes an IN list,
+// which takes the type that the column has when the job runs. A write needs that, since checkParameters would come too late for it.
+func withUntypedLists(st *statement, m *pgproto3.Bind) string {
+	lists := map[string]string{}
+	for i, needed := range st.needed {
+		if st.declared[i] == 0 && !isBinary(m.ParameterFormatCodes, i) && value.CutsList(needed, m.Parameters[i]) {
+			lists["$"+strconv.Itoa(i+1)] = sqltext.Quote(string(m.Parameters[i]))
+		}
+	}
+	if len(lists) == 0 {
+		return st.sql
+	} else if changes, _ := ddl.Parse(st.sql); changes == nil {
+		return st.sql
+	}
+	var places []word
+	var forms []string
+	for p, room := newParser(st.sql), maxMessage; len(p.words) > 2; p.words = p.words[min(1, len(p.words)):] {
+		if membershipOperator(p) != "" && len(p.words) > 1 && lists[p.words[0].text] != "" && p.words[1].text == ")" {
+			places, forms = append(places, p.words[0]), append(forms, lists[p.words[0].text])
+			if room -= len(lists[p.words[0].text]); room < 0 {
+				return st.sql // withValues refuses so many
+			}
+		}
+	}
+	return replaceWords(st.sql, places, forms)
 }
 
 // checkParameters infers a statement's types again, since a load may have widened a column. A client

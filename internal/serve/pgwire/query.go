@@ -68,7 +68,25 @@ func runBesideCheck(ctx context.Context, s *session, sql string) (*rows, error) 
 		rows.release()
 		return nil, refusal
 	}
-	return rows, cmp.Or(refusal, err)
+	if err = cmp.Or(refusal, err); err != nil {
+		return nil, err
+	}
+	return unlessRounded(ctx, s, sql, rows)
+}
+
+// unlessRounded checks a query's strings again after its job, which may have waited for a load that gave a column another type.
+func unlessRounded(ctx context.Context, s *session, sql string, rows *rows) (*rows, error) {
+	if !s.mayRound {
+		return rows, nil
+	}
+	err := s.refuseRounding(ctx, sql)
+	if err == nil {
+		return rows, nil
+	}
+	if rows.release(); isUsers(err) {
+		err = errorf(unsupported, "a column's type has changed since the query was sent, so send it again: %v", err)
+	}
+	return nil, err
 }
 
 // query runs a SELECT wherever it belongs.
@@ -215,7 +233,11 @@ func (s *session) askCluster(ctx context.Context, sql string) (*rows, error) {
 	if rows, err := readDirectly(ctx, s, sql); !errors.Is(err, client.ErrNeedsJob) {
 		return rows, err
 	}
-	return runJob(ctx, s, sql)
+	rows, err := runJob(ctx, s, sql)
+	if err != nil {
+		return nil, err
+	}
+	return unlessRounded(ctx, s, sql, rows)
 }
 
 func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {

@@ -36,6 +36,7 @@ type session struct {
 	transaction    *transaction // nil outside BEGIN and COMMIT
 	skipping       bool         // after an error, until the next Sync
 	caughtUp       bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
+	mayRound       bool         // the last query that refuseRounding saw has a string that a column's type could change
 	// These are of its user's budget: for the session itself, for a query on the catalog, and for parsing a long statement.
 	kept, listing, words *budget.Hold
 	requests             requestIDs
@@ -279,8 +280,10 @@ func (s *session) open(ctx context.Context, p *portal) error {
 		return nil
 	}
 	r, err := p.run(s, ctx)
-	if err == nil && p.statement != nil && r.tag == "SELECT" {
-		if err = checkParameters(ctx, s, p.statement, true); err != nil {
+	if err == nil && p.statement != nil && (r.tag == "SELECT" || r.declared != nil) {
+		if err = checkParameters(ctx, s, p.statement, true); err != nil && r.declared != nil {
+			s.closePortals(func(p *portal) bool { return p == r.declared })
+		} else if err != nil {
 			r.rows.close()
 		}
 	}
