@@ -10,7 +10,7 @@ There were 70 queries through psycopg, psycopg2, asyncpg and SQLAlchemy, and 80 
 
 These are all clear errors.
 
-- With asyncpg, `extract(year FROM d) = $1 AND d >= make_date($1, 1, 3)` fails on `make_date(HUGEINT, ...)`. By reading, `allowFractions` (pgwire/catalog/parameters.go) widens a parameter whatever its other uses are, so this may be a regression. `description` could fall back to the narrow type if the wide one does not bind.
+- With asyncpg, `extract(year FROM d) = $1 AND d >= make_date($1, 1, 3)` fails on `make_date(HUGEINT, ...)`. By reading, `allowFractions` (pgwire/catalog/parameters.go) widens a parameter whatever its other uses are, so this may be a regression. It was one, and has since been filed and fixed as [M3240](../bugs/M3240.md).
 - With asyncpg, these do not bind: `d + $1 > DATE '...'`, `d > DATE '...' - $1`, `ts > TIMESTAMP '...' - $1`, `round(price, $1)`, and `extract(day FROM d) = $1 AND k <= $1`. Postgres may refuse the first three too.
 - `INSERT ... BY NAME SELECT %s AS l` and `MERGE ... USING (SELECT %s AS v)` fail for psycopg's lists of strings, and for `[]` and `[None]` from both psycopgs. `VALUES` and a plain `INSERT ... SELECT` store them rightly.
 - With psycopg, `list_column || %s` fails for a list of strings.

@@ -38,6 +38,11 @@ func wholeNumbersAndNulls(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
 			t.Errorf("%s with %v gives %s and %v, want %s", test.item, test.value, got, err, test.want)
 		}
 	}
+	var sameYear, later bool // only the first parameter must stay an integer
+	const twoUses = "SELECT extract(year FROM seen) = $1 AND seen >= make_date($1, 1, 3), extract(hour FROM seen) >= $2 FROM t"
+	if err := conn.QueryRow(c.Context(), twoUses, 2027, 1.5).Scan(&sameYear, &later); err != nil || !sameYear || later {
+		t.Errorf("%s gives %t, %t and %v", twoUses, sameYear, later, err)
+	}
 	declared := conn.PgConn().ExecParams(c.Context(), "SELECT coalesce($1, price) FROM t", [][]byte{nil}, []uint32{pgtype.NumericOID}, nil, nil).Read()
 	if c.Must(declared.Err); string(declared.Rows[0][0]) != "1.5" {
 		t.Errorf("beside a NULL of the type numeric, 1.5 is %s", declared.Rows[0][0])

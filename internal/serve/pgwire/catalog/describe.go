@@ -74,14 +74,37 @@ func (p prepared) overEmptyTables(tables []Relation, work func() error) (err err
 func (p prepared) description(declared []uint32) (Description, error) {
 	inferIn := func(tree syntax.Node) ([]string, error) { return p.inferParameters(tree, declared) }
 	types, err := inferIn(p.tree.Clone())
+	wide := slices.Clone(types)
 	if err == nil && slices.Contains(declared, 0) {
-		err = allowFractions(p, types, inferIn)
+		err = allowFractions(p, wide, inferIn)
 	}
 	if err != nil {
 		return Description{}, err
 	}
+	d, err := p.correctedDescription(declared, wide)
+	if err == nil || slices.Equal(wide, types) {
+		return d, err
+	}
+	// Another use of a widened parameter may need an integer, as in make_date($1, 1, 1). Only such a parameter stays one.
+	d, err = p.correctedDescription(declared, types)
+	for i, narrow := range types {
+		if err == nil && narrow != wide[i] {
+			types[i] = wide[i]
+			if wider, failure := p.correctedDescription(declared, types); failure == nil {
+				d = wider
+			} else {
+				types[i] = narrow
+			}
+		}
+	}
+	return d, err
+}
+
+// correctedDescription tries other types for the operands of arithmetic, if the query does not bind with the given ones.
+func (p prepared) correctedDescription(declared []uint32, types []string) (Description, error) {
 	d, err := p.descriptionWith(p.kindsOf(declared, types))
 	if err != nil {
+		types = slices.Clone(types)
 		correctOperands(p.tree, types)
 		if corrected, failure := p.descriptionWith(p.kindsOf(declared, types)); failure == nil {
 			return corrected, nil
