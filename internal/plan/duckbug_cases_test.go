@@ -147,6 +147,11 @@ var bugCases = map[string][]bugCase{
 	"rank-in-own-order": {
 		{sql: "SELECT rank(ORDER BY lane) OVER (ORDER BY lane ROWS BETWEEN 3 PRECEDING AND 2 PRECEDING) FROM trips WHERE id < 6", want: "1;1;1;2;3;3"},
 	},
+	"ilike-over-ascii": {
+		{sql: "SELECT count(*) FROM trips WHERE if(id < 9, 'izmir', 'bursa') ILIKE 'İz%'", want: "9"},
+		{sql: "SELECT count(*) FROM trips WHERE dock NOT ILIKE 'doc\u212a' || '%'", want: "0"},
+		{sql: "SELECT if(id < 9, 'İZMİR', 'Bursa') ILIKE 'İz%', count(*) FROM trips GROUP BY if(id < 9, 'İZMİR', 'Bursa') ILIKE 'İz%'", want: "false|51;true|9"},
+	},
 	"sort-after-unnest": {
 		{sql: "SELECT unnest({'a': dock, 'b': dock}), said FROM trips ORDER BY said COLLATE nocase LIMIT 1", want: mustRefuse + "Dock-A|Dock-A|2024-05-01 12:00"},
 		{sql: "SELECT unnest(stop), -id FROM trips UNION ALL SELECT 0, 0, 0 ORDER BY -id LIMIT 1", want: mustRefuse + "1|0|-59"},

@@ -93,6 +93,8 @@ var Known = []Bug{
 	{Name: "quantile-ignores-descending", Upstream: "39f71b49731", Remedy: Rewrite},
 	// rank(ORDER BY x) OVER (ORDER BY x ROWS ...) is wrong where the frame ends before the row.
 	{Name: "rank-in-own-order", Upstream: "6ee90655a61", Remedy: Rewrite},
+	// Over a column of only ASCII, ILIKE does not lower the two other letters whose lower case is ASCII.
+	{Name: "ilike-over-ascii", Upstream: "061dc6e576e", Remedy: Rewrite},
 
 	// Beside an unnested struct, some terms of ORDER BY sort by another column.
 	{Name: "sort-after-unnest", Upstream: "2ad59a44b6a eb56cfe3a80", Remedy: Refuse},

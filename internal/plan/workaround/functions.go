@@ -131,3 +131,17 @@ func (q *query) keepPatterns() error {
 		return args[1].Spell(q.ask, "'()' || #1", args[1])
 	})
 }
+
+// lowerPatterns lowers a pattern of ILIKE in which the query writes a dotted capital I or a Kelvin sign.
+func (q *query) lowerPatterns() error {
+	operators := syntax.Set("~~* !~~*")
+	hasLetter := func(n syntax.Node) bool { return strings.ContainsAny(n.Text("text"), "\u0130\u212a") }
+	isAffected := func(n syntax.Node) bool {
+		return operators[functionOf(n)] && len(n.List("arguments")) == 2 && n.Children("arguments")[1].Any(hasLetter) &&
+			!isStar(n.Children("arguments")[0].Child("expression")) // * ILIKE picks columns, and takes only a literal
+	}
+	return q.rewrite(isAffected, func(call syntax.Node) error {
+		pattern := call.Children("arguments")[1].Child("expression")
+		return pattern.Spell(q.ask, "lower(#1)", pattern)
+	})
+}
