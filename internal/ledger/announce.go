@@ -109,6 +109,7 @@ func IsRunOf(id piece.Owner, table string) bool {
 }
 
 // Announce records a notice. It is bounded, however much the notice holds. Only a success has a balance.
+// With an error, that is what the last try would have left.
 func (l *Ledger) Announce(ctx context.Context, n Notice) (left Balance, err error) {
 	regions, err := nearbyRegions(ctx, l, tableID(n.Table))
 	if err != nil {
@@ -128,8 +129,11 @@ func (l *Ledger) Announce(ctx context.Context, n Notice) (left Balance, err erro
 // succeed asks only the nearest voter if that shows that the command has ended, as its last commit mostly has it. An end is final.
 func (n Notice) succeed(ctx context.Context, l *Ledger) (left Balance, err error) {
 	paid := paymentOf(n)
-	record := func(t *txn) (err error) {
-		left, err = n.recordSuccess(t, paid)
+	record := func(t *txn) error {
+		balance, err := n.recordSuccess(t, paid)
+		if err == nil {
+			left = balance
+		}
 		return err
 	}
 	ended, err := view(ctx, l.Local(), func(t *txn) (bool, error) {

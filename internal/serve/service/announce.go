@@ -72,7 +72,8 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	}}
 	left, err := s.recordNotice(briefly, pendingNotice)
 	if err != nil && !errors.As(err, new(outbox.Refusal)) {
-		left, err = ledger.Balance{}, s.Outbox.Keep(context.WithoutCancel(ctx), pendingNotice)
+		// Nobody hears the answer to a kept notice, so this is the only chance to ask for one more run.
+		left, err = ledger.Balance{Again: left.Again}, s.Outbox.Keep(context.WithoutCancel(ctx), pendingNotice)
 	}
 	if refusal, refused := errors.AsType[outbox.Refusal](err); refused {
 		err = refusal.Err

@@ -2,8 +2,11 @@ package service_test
 
 import (
 	"context"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -85,10 +88,10 @@ func (c *cluster) command() *api.LoadCommand {
 	return &api.LoadCommand{Id: string(c.ledger.NewRun(c.ctx, "t")), Loader: "dock"}
 }
 
-func (c *cluster) tell(node piece.Node, command *api.LoadCommand, stage api.LoadStage) {
+func (c *cluster) tell(node piece.Node, command *api.LoadCommand, stage api.LoadStage) *api.Load {
 	ctx, at := c.direct(node)
 	found := []*api.FoundPartition{{Name: "day=7", Files: []*api.FoundFile{{Path: 1, Stamp: xxh3.HashString(command.Id)}}}}
-	must(at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: stage, Found: found}))
+	return must(at.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: "t", Site: "a", Command: command, Stage: stage, Found: found}))
 }
 
 func TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand(t *testing.T) {
@@ -129,5 +132,33 @@ func TestALoaderOfAnotherReleaseOwesItsPartitionsAndPaysNothing(t *testing.T) {
 	run(api.LoadStage_SEARCHING, api.LoadStage_GAVE_UP)
 	if run(api.LoadStage_SEARCHING, api.LoadStage_LOADED); c.owing() != 1 {
 		t.Error("its failure is not owed")
+	}
+}
+
+func TestALoaderIsToldToRunAgainThoughItsSuccessIsKeptForLater(t *testing.T) {
+	c := startWithPatience(t, time.Second, "a/0", "a/1")
+	record := func(id string, stage ledger.Stage) ledger.Balance {
+		found := ledger.Finding{Partition: "day=7", Listed: []ledger.FoundFile{{Path: 1, Stamp: xxh3.HashString(id)}}}
+		run := ledger.Run{Announcement: piece.Owner(id), LoaderName: "dock"}
+		return must(c.ledger.Announce(c.ctx, ledger.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []ledger.Finding{found}}))
+	}
+	failed, repeat := c.command(), c.command()
+	record(failed.Id, ledger.GaveUp) // too late for the repeat to pay
+
+	var refused atomic.Bool
+	c.refuses.Store(new(func(key string) bool {
+		its := strings.Contains(key, repeat.Id)
+		refused.CompareAndSwap(false, its)
+		return its
+	}))
+	var again string
+	for !refused.Load() { // on a slow machine, the patience may end before the write
+		again = c.tell("a/0", repeat, api.LoadStage_LOADED).Again
+	}
+	if again == "" {
+		t.Fatal("the loader was not told to run again, so jobs would wait for its next command")
+	}
+	if left := record(again, ledger.Loaded); len(left.Owing) > 0 || left.Again != "" {
+		t.Errorf("the second run has left %+v", left)
 	}
 }

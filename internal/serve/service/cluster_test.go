@@ -58,6 +58,47 @@ type cluster struct {
 	pool   *kernel.Pool
 	token  string
 	asks   atomic.Int64
+	// refuses, if set, says which keys cannot be written to the ledger.
+	refuses atomic.Pointer[func(key string) bool]
+}
+
+// A refusingKV fails the transactions that write some keys, as a ledger without a leader would.
+type refusingKV struct {
+	clientv3.KV
+	refuses *atomic.Pointer[func(string) bool]
+}
+
+func (kv refusingKV) Txn(ctx context.Context) clientv3.Txn {
+	return &refusingTxn{Txn: kv.KV.Txn(ctx), refuses: kv.refuses}
+}
+
+type refusingTxn struct {
+	clientv3.Txn
+	refuses *atomic.Pointer[func(string) bool]
+	ops     []clientv3.Op
+}
+
+func (t *refusingTxn) If(guards ...clientv3.Cmp) clientv3.Txn {
+	t.Txn = t.Txn.If(guards...)
+	return t
+}
+
+func (t *refusingTxn) Then(ops ...clientv3.Op) clientv3.Txn {
+	t.Txn, t.ops = t.Txn.Then(ops...), ops
+	return t
+}
+
+func (t *refusingTxn) Else(ops ...clientv3.Op) clientv3.Txn {
+	t.Txn = t.Txn.Else(ops...)
+	return t
+}
+
+func (t *refusingTxn) Commit() (*clientv3.TxnResponse, error) {
+	refuses := t.refuses.Load()
+	if refuses != nil && slices.ContainsFunc(t.ops, func(op clientv3.Op) bool { return !op.IsGet() && (*refuses)(string(op.KeyBytes())) }) {
+		return nil, errors.New("there is no leader")
+	}
+	return t.Txn.Commit()
 }
 
 func start(t *testing.T, nodes ...piece.Node) *cluster {
@@ -69,7 +110,7 @@ func startWithPatience(t *testing.T, patience time.Duration, nodes ...piece.Node
 	t.Parallel()
 	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, boxes: map[piece.Node]*outbox.Outbox{}, token: client.NewToken()}
 	etcd := ledgertest.Client(t)
-	c.etcd = etcd
+	c.etcd, etcd.KV = etcd, refusingKV{etcd.KV, &c.refuses}
 	c.pool = kernel.NewPool(kernel.Config{Slots: 2, Dir: t.TempDir()})
 	t.Cleanup(c.pool.Close)
 	var cancel context.CancelFunc
