@@ -227,6 +227,22 @@ func TestASealOrAForgoThatWasSentBeforeALoadDoesNotApplyToIt(t *testing.T) {
 	}
 }
 
+func TestOtherLoadersFailuresDoNotKeepTurningAForgoBack(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	f.command(1).tell(ledger.GaveUp, "day=2")
+	call := ledger.Call{ID: "1", Table: "t", Site: "a", Since: f.table().Version}
+	distant, beside := f.command(2), f.command(3)
+	distant.notice.Loader, beside.notice.LoaderName = "b/0", "gate"
+	distant.tell(ledger.GaveUp, "day=2")
+	beside.tell(ledger.GaveUp, "day=3")
+
+	f.is(f.Forgo(call.Within(f.ctx), "t", "a", ledger.Waiver{Partitions: []string{"day=2"}}), nil)
+	f.same([][]string{f.owed("a"), f.owed("b")}, [][]string{{"day=3"}, {"day=2"}})
+	_, overtaken := errors.AsType[ledger.OvertakenError](f.Forgo(call.Within(f.ctx), "t", "a", ledger.Waiver{}))
+	f.same([]any{overtaken, f.owed("a")}, []any{true, []string{"day=3"}})
+}
+
 func TestASiteDoesNotOweTheFilesThatItHasHandedToAnHeir(t *testing.T) {
 	f := setUp(t)
 	c := f.command(1)

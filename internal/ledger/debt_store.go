@@ -130,9 +130,10 @@ type account struct {
 	t    *txn
 	h    history
 	site piece.Site
-	// debts and changed are by the loader's name.
+	// debts, changed and written are by the loader's name. The last has the revision of its record.
 	debts   map[string]Debt
 	changed map[string]bool
+	written map[string]int64
 	// since is the Since of the site's FailedLoad.
 	since int64
 }
@@ -147,7 +148,7 @@ func (a *account) prefix() string { return loadersPrefix(a.h.id) + string(a.site
 // readAccount needs no guard but the head's. It leaves out what a seal, an expiry or a drop has taken from the site's FailedLoad, so
 // that none of that comes back with a later failure.
 func readAccount(t *txn, h history, site piece.Site) (*account, error) {
-	a := &account{t: t, h: h, site: site, debts: map[string]Debt{}, changed: map[string]bool{}}
+	a := &account{t: t, h: h, site: site, debts: map[string]Debt{}, changed: map[string]bool{}, written: map[string]int64{}}
 	kvs, err := t.List(a.prefix())
 	if err != nil || len(kvs) == 0 {
 		return a, err
@@ -163,7 +164,7 @@ func readAccount(t *txn, h history, site piece.Site) (*account, error) {
 		if err := kv.Decode(stored.Value, &d); err != nil {
 			return nil, err
 		}
-		a.debts[d.Loader] = d
+		a.debts[d.Loader], a.written[d.Loader] = d, stored.ModRevision
 	}
 	isSettled, isNamed := now.settles(entry), anySelects(entry.Partitions)
 	a.strike(func(_ string, part OwedPart) bool { return isSettled(part.Partition) || !isNamed(part.Partition) })

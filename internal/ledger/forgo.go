@@ -51,32 +51,36 @@ func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, w Wai
 		if err != nil {
 			return err
 		}
-		var found bool
-		if h.FailedLoads, found, err = w.withoutRemovedSites(t, h.latest().unsettled()); err != nil {
+		var inHead bool // of the failures that have no record but the head
+		if h.FailedLoads, inHead, err = w.withoutRemovedSites(t, h.latest().unsettled()); err != nil {
 			return err
 		}
 		a, err := readAccount(t, h, site)
 		if err != nil {
 			return err
 		}
-		found = found || newest > 0
 		a.strike(func(loader string, part OwedPart) bool {
 			goes := w.covers(loader, part.Partition)
-			found = found || goes
+			if goes {
+				newest = max(newest, a.written[loader])
+			}
 			return goes
 		})
 		for i, s := range h.FailedLoads {
 			if s.Site == site && !s.Dropped && !s.sumsUp(site) {
 				h.FailedLoads[i].Partitions = except(s.Partitions, func(name string) bool { return w.covers("", name) })
-				found = found || len(h.FailedLoads[i].Partitions) < len(s.Partitions)
+				inHead = inHead || len(h.FailedLoads[i].Partitions) < len(s.Partitions)
 			}
 		}
-		if !found {
+		if inHead { // only then, since every site's failures write the head, and would turn a forgo back for as long as they go on
+			newest = max(newest, h.headRevision)
+		}
+		if newest == 0 {
 			return w.misspelled(t, h.FailedLoads, site)
 		}
 		next, _ := a.save()
 		t.extend(next)
-		return t.checkSentAfter(max(newest, h.headRevision))
+		return t.checkSentAfter(newest)
 	})
 }
 
