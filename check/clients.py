@@ -180,10 +180,12 @@ class Client:
         return lot
 
     def await_pin(self, job):
-        self.insist(
-            lambda: self.lab.call(self.site(), "status", job["id"]),
-            lambda reply: any(seen["job"]["state"] != "waiting" for seen in reply["got"]),
-        )
+        def call():
+            status = self.lab.call(self.site(), "status", job["id"])
+            self.settle_late_searches(status)
+            return status
+
+        self.insist(call, lambda reply: any(seen["job"]["state"] != "waiting" for seen in reply["got"]))
 
     def shelve(self, site, name, old=None):
         """Puts a new file in a site's attached folder, by renaming it. It takes the place of the lot `old`."""

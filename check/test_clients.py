@@ -22,6 +22,13 @@ class ClientTest(unittest.TestCase):
         client.draw.random = lambda: 0  # It first submits twice at once.
         self.assertEqual(client.submit({"query": "books"}), job)
 
+    def test_a_client_that_awaits_a_pin_settles_late_searches_as_one_that_awaits_the_end_does(self):
+        waiting, running = [{"got": [{"job": {"state": state}}]} for state in ("waiting", "running")]
+        client = Client(Mock(now=lambda: 0, call=Mock(side_effect=[waiting, running])), Shift(["a"]), "test")
+        client.settle_late_searches = Mock()
+        client.await_pin({"id": "j"})
+        client.settle_late_searches.assert_any_call(waiting)
+
     def test_only_the_checks_own_time_is_given_back_and_only_to_the_operator(self):
         clock = [60]
         lab = Mock(now=lambda: clock[0], record=lambda *_: {"ended": clock[0]})

@@ -71,6 +71,30 @@ class Doctored(Record):
         self.read(log="0,1,6", chain="0 4 2,3 2", slot="5")
         self.expect()
 
+    def test_an_insert_may_be_overtaken_only_as_a_retry_and_by_a_later_update(self):
+        def update_first():
+            self.send(2, "update", "chain")
+            self.reply(2, "running")
+
+        for case, before, rival, verb, *checks in [
+            ["sound", None, ("update", "chain"), "retry"],
+            ["not retried", None, ("update", "chain"), "wait", CAUSELESS],
+            ["by an insert", None, ("insert", "chain"), "retry", CAUSELESS],
+            ["in another book", None, ("update", "night"), "retry", CAUSELESS],
+            ["by an earlier update", update_first, None, "retry", CAUSELESS],
+        ]:
+            with self.subTest(case):
+                del self.entries[1:]
+                if before:
+                    before()
+                self.send(1, "insert", "chain")
+                if rival:
+                    self.send(2, *rival)
+                self.reply(2)
+                self.reply(1, "waiting", verb)
+                self.reply(1, "failed", reason=OVERTAKEN)
+                self.expect(*checks)
+
     def test_lost_insert(self):
         self.write(1, "insert", "log")
         self.read()

@@ -47,11 +47,17 @@ class Write:
     def seen(self, *states: str) -> list[dict]:
         return [seen for seen in self.sightings if seen["state"] in states]
 
+    def retries(self) -> list[dict]:
+        return [call for call in self.calls if call["sent"][0] == "retry" or "--retry" in call["sent"]]
+
+    def may_follow(self, other: "Write") -> bool:
+        """Whether it may have been submitted after the other."""
+        return other.plan["began"] < earliest(self.sightings, "ended")
+
     def void_until(self) -> float:
         """It had no effect before then: its start, or the first retry that can have followed a failure."""
-        retries = [call for call in self.calls if call["sent"][0] == "retry" or "--retry" in call["sent"]]
         revivals = [
-            earliest([r for r in retries if settled(r) > seen["began"]], "began")
+            earliest([r for r in self.retries() if settled(r) > seen["began"]], "began")
             for seen in self.seen("failed", "cancelled")
         ]
         return max([self.plan["began"], *revivals, *(seen["began"] for seen in self.seen("failed", "cancelled"))])
@@ -191,7 +197,7 @@ def readers_see_one_version(history: History, oracle: Oracle) -> Iterator[str]:
 
 
 def writes_fail_only_in_a_race(history: History, oracle: Oracle) -> Iterator[str]:
-    """No insert or reader fails. Another statement fails only if a write to its book may have taken effect while it ran."""
+    """No reader fails, nor an insert unless it is retried. Another statement fails only if a write to its book may have taken effect while it ran."""
     writes = {write.plan["request"]: write for write in writes_of(history, reads_of(history, oracle)).values()}
     for seen in sightings(history):
         write = writes.get(seen["request_id"])
@@ -214,10 +220,13 @@ def writes_fail_only_in_a_race(history: History, oracle: Oracle) -> Iterator[str
 
 def lost_a_race(write: Write, failure: dict, writes: list[Write]) -> bool:
     rivals = [other for other in writes if other is not write and other.plan["book"] == write.plan["book"]]
+    if write.plan["kind"] == "insert":  # Only its retry may fail, and only for an update that may have been submitted later.
+        is_retried = earliest(write.retries(), "began") < failure["ended"]
+        rivals = [other for other in rivals if is_retried and other.plan["kind"] == "update" and other.may_follow(write)]
     has_rival = any(
         other.plan["began"] < failure["ended"] and write.plan["began"] < other.known_by < math.inf for other in rivals
     )
-    return has_rival and write.plan["kind"] != "insert" and OVERTAKEN in failure["reason"]
+    return has_rival and OVERTAKEN in failure["reason"]
 
 
 def is_doomed(history: History, table: str = TABLE) -> bool:
