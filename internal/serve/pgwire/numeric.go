@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"braid/internal/plan/syntax"
@@ -15,6 +16,10 @@ import (
 func withNumericWidths(sql string) (string, error) {
 	const places, wholeDigits, maxDigits = 3, 15, 38 // DuckDB's
 	words := castWords(sql)
+	if floats := floatsToWiden(words); floats != nil {
+		sql = replaceWords(sql, floats, slices.Repeat([]string{"DOUBLE"}, len(floats)))
+		words = castWords(sql)
+	}
 	var read phrase
 	var types []word
 	var forms []string
@@ -36,9 +41,6 @@ func withNumericWidths(sql string) (string, error) {
 			nested.depth = len(read.open) + 1
 			read.add(w.text)
 			continue
-		}
-		if w.text == "float" && next == ")" && read.wantsDouble() {
-			types, forms = append(types, w), append(forms, "DOUBLE")
 		}
 		if isName(w.text) && numericName.MatchString(w.text) && next != "(" {
 			use := read.useOfCast(words[i+1:])

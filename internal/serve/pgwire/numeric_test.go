@@ -92,3 +92,17 @@ func TestACastWhoseTypeNobodySeesKeepsMorePlaces(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatementsCastsToFloatHaveOneWidth(t *testing.T) {
+	for items, want := range map[string]string{
+		"CAST(a AS FLOAT) / CAST(b AS FLOAT)":                       "CAST(a AS DOUBLE) / CAST(b AS DOUBLE)",
+		"CAST(j ->> 'a' AS FLOAT) = ANY($1::float[]) OR a::Float":   "CAST(j ->> 'a' AS DOUBLE) = ANY($1::DOUBLE[]) OR a::DOUBLE",
+		"TRY_CAST(a AS FLOAT), 0.1234::numeric / CAST(b AS FLOAT)":  "TRY_CAST(a AS DOUBLE), 0.1234::VARCHAR::DOUBLE / CAST(b AS DOUBLE)",
+		"a::float(24), a::real AS float, float / CAST(b AS FLOAT)":  "a::float(24), a::real AS float, float / CAST(b AS DOUBLE)",
+		"x = 0.1::Float, CAST(a AS FLOAT) / b, a::float / b::float": "",
+	} {
+		if got, err := withNumericWidths("SELECT " + items); got != "SELECT "+cmp.Or(want, items) || err != nil {
+			t.Errorf("%s became %s, %v", items, got, err)
+		}
+	}
+}

@@ -53,11 +53,38 @@ func (p *phrase) useOfCast(after []word) castUse {
 	return castUse{divides: isDividend || isDivisor && next(0) != "::" && next(0) != "["}
 }
 
+// floatsToWiden gives the types of all of a statement's casts to FLOAT, if one of them wants 64 bits.
+// With two widths, equal values would compare as unequal, and a cast would no longer match its twin in GROUP BY.
+func floatsToWiden(words []word) (types []word) {
+	var read phrase
+	widen := false
+	for i, w := range words {
+		if w.text == "float" && (i+1 == len(words) || words[i+1].text != "(") && read.awaitsType() {
+			types, widen = append(types, w), widen || i+1 < len(words) && words[i+1].text == ")" && read.wantsDouble()
+		}
+		read.add(w.text)
+	}
+	if !widen {
+		return nil
+	}
+	return types
+}
+
+// awaitsType reports whether a cast's type comes next.
+func (p *phrase) awaitsType() bool {
+	last := len(p.words) - 1
+	return p.at(last) == "::" || p.operand() < last
+}
+
 // wantsDouble reports whether a cast to FLOAT is one that SQLAlchemy adds by itself, to a divisor or to a JSON field.
 // It means Postgres's 64 bits, where DuckDB has 32. It is called before the type is added to the phrase.
 func (p *phrase) wantsDouble() bool {
-	start, end := p.operand(), len(p.words)-1
-	if start >= end || p.at(end) != "as" || p.at(start-2) != "cast" {
+	end := len(p.words) - 1
+	if p.at(end) != "as" {
+		return false
+	}
+	start := p.operand()
+	if start >= end || p.at(start-2) != "cast" {
 		return false
 	}
 	return p.at(start-3) == "/" || strings.Contains(strings.Join(p.words[start:end], " "), " > > ")
