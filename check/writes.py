@@ -220,9 +220,9 @@ def writes_fail_only_in_a_race(history: History, oracle: Oracle) -> Iterator[str
 
 def lost_a_race(write: Write, failure: dict, writes: list[Write]) -> bool:
     rivals = [other for other in writes if other is not write and other.plan["book"] == write.plan["book"]]
-    if write.plan["kind"] == "insert":  # Only its retry may fail, and only for an update that may have been submitted later.
+    if write.plan["kind"] == "insert":  # Only its retry may fail, and only for a later update.
         is_retried = earliest(write.retries(), "began") < failure["ended"]
-        rivals = [other for other in rivals if is_retried and other.plan["kind"] == "update" and other.may_follow(write)]
+        rivals = [r for r in rivals if is_retried and r.plan["kind"] == "update" and r.may_follow(write)]
     has_rival = any(
         other.plan["began"] < failure["ended"] and write.plan["began"] < other.known_by < math.inf for other in rivals
     )
