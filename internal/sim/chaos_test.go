@@ -122,3 +122,10 @@ func TestASiteThatHasABroadcastReducesWhileItIsOnItsWayToTheOthers(t *testing.T)
 		t.Error(violation)
 	}
 }
+
+// In this seed a node dies for good during a rewind of its site, and the other two with a split are then to be wiped.
+func TestACopyOnANodeThatIsDeadForGoodExcusesNoWipe(t *testing.T) {
+	if violation := chaos(15180000045, nil).violation; violation != "" {
+		t.Error(violation)
+	}
+}

@@ -100,7 +100,7 @@ func (w *trial) scar() {
 		if len(s.nodes) > 2 && spare {
 			w.say("SCAR %s is dead", n.name)
 			w.reach("for good: a dead node")
-			n.wipe()
+			n.deadForGood = n.wipe() != nil
 		}
 	case 2:
 		if len(s.nodes) > 1 {

@@ -34,6 +34,9 @@ func (n *node) pause() (cure func()) {
 // swapDisk gives the node another disk, and records which files the site has
 // lost by it. It does nothing if that would lose a split, unless it may.
 func (n *node) swapDisk(other disk, restart bool) (cure func()) {
+	if n.deadForGood { // or else a rewind would give it copies that count, and that nobody can ever read
+		other = disk{}
+	}
 	was := n.disk
 	n.disk = other
 	var lost []copyAt

@@ -28,6 +28,8 @@ type node struct {
 
 	// These count the faults that are on it.
 	killed, paused, isolated, slow, full, draining int
+
+	deadForGood bool
 }
 
 // keeps reports whether a good copy is synced for the owner.
