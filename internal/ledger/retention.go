@@ -390,7 +390,7 @@ func (t Table) passingOver(site piece.Site, partitions []Partition, now time.Tim
 	}
 	r = t.Retention
 	r.By, r.Horizon = t.DateColumns(), t.horizon(r.Days, now)
-	unknown := r.neverRead(site, skipped, t.expiring(r.Horizon))
+	unknown := r.neverRead(site, skipped, t.Loads, t.expiring(r.Horizon))
 	if offered := partitionNames(partitions); !t.offersInheritedHistory(site, offered) {
 		r = r.withBegan(site, r.datesOf(slices.DeleteFunc(partitionNames(skipped), t.mistypedAt(site, offered...))))
 	}
@@ -430,6 +430,8 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 	h.Retention.By, h.Retention.Horizon = h.latest().DateColumns(), horizon
 	h.LastDropped = maps.Collect(maps.All(h.LastDropped))                                     // a copy, even of none
 	mistyped := sync.OnceValue(func() func(string) bool { return h.latest().mistypedAt("") }) // jobs went by all sites' dates until now
+	var uncounted func(Load) Load
+	h.Retention, uncounted = h.Retention.recounted(before.Loads)
 	for _, load := range loads {
 		record, _ := h.load(load.ID)
 		t.dropFrom(h, record, func(p Partition) bool { return load.has(p.Name) })
@@ -437,7 +439,7 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 			h.LastDropped[load.Origin()] = max(h.LastDropped[load.Origin()], slices.Max(real))
 			h.Retention = h.Retention.withBegan(load.Origin(), h.Retention.datesOf(real))
 		}
-		h.Retention = h.Retention.counting(load).afterExpiryOf(load, h.latest().Columns, h.Version)
+		h.Retention = h.Retention.counting(uncounted(load)).afterExpiryOf(load, h.latest().Columns, h.Version)
 		if begun := versionIn(load.ID); begun < h.Version { // or else the id is forged
 			h.BegunBefore = max(h.BegunBefore, begun)
 		}

@@ -61,6 +61,57 @@ func (r Retention) counting(load Load) Retention {
 	return r
 }
 
+// isBack reports whether a load has brought rows to a partition after its date had expired.
+func (r Retention) isBack(load Load, p Partition) bool {
+	return load.first() > r.Advanced && r.isWithin(r.Gone, p.Name)
+}
+
+// rowsBack sums up such partitions by day, as DayRows does.
+func (r Retention) rowsBack(loads []Load) (again []Partition, rows map[int64]int64) {
+	rows = map[int64]int64{}
+	for _, load := range loads {
+		for _, p := range load.Partitions {
+			if p.Rows > 0 && r.isBack(load, p) {
+				again = append(again, p)
+				rows[r.dayNumber(p.Name)] += weightedRows(p)
+			}
+		}
+	}
+	return again, rows
+}
+
+// isWhole reports whether a partition's day has just the rows that expired, given those that are back.
+func (r Retention) isWhole(rows map[int64]int64, p Partition) bool {
+	had, counted := r.DayRows[r.dayNumber(p.Name)]
+	return counted && rows[r.dayNumber(p.Name)] == had && !r.isWithin(r.PassedOver, p.Name)
+}
+
+// recounted prepares the counts for days that are whole again, whose rows must not count twice when they expire once more.
+// Their files are counted as they are now, since they may have been compacted. The function leaves them out of a load.
+//
+// A day that is only partly back is not left out. Its rows may be new ones, and too high a count only keeps a warning.
+func (r Retention) recounted(loads []Load) (_ Retention, uncounted func(Load) Load) {
+	if !r.Reopened {
+		return r, func(load Load) Load { return load }
+	}
+	was := r
+	_, rows := was.rowsBack(loads)
+	isCounted := func(load Load, p Partition) bool { return was.isBack(load, p) && was.isWhole(rows, p) }
+	files := map[piece.Site]map[int64]int64{}
+	for _, load := range loads {
+		if back := load.Only(func(p Partition) bool { return isCounted(load, p) }); len(back.Partitions) > 0 {
+			files[load.Origin()] = r.withFiles(files[load.Origin()], back.Partitions)
+		}
+	}
+	r.DayFiles = maps.Collect(maps.All(r.DayFiles))
+	for site, now := range files {
+		byDay := maps.Collect(maps.All(r.DayFiles[site]))
+		maps.Copy(byDay, now)
+		r.DayFiles[site] = newestDays(byDay, countedAtASite)
+	}
+	return r, func(load Load) Load { return load.Only(func(p Partition) bool { return !isCounted(load, p) }) }
+}
+
 func (r Retention) isWithin(spans []span, partition string) bool {
 	p, _ := r.By.Parse(partition)
 	return slices.ContainsFunc(spans, func(s span) bool { return !p.Start.Before(s.From) && !p.End.After(s.To) })
@@ -68,18 +119,19 @@ func (r Retention) isWithin(spans []span, partition string) bool {
 
 // neverRead gives those of the partitions that a site's load skips whose rows the bounds in Expired may not cover. They do cover a day
 // with just as many files as have expired at the site, or are about to. A day that is too old to be counted must lie in the site's history.
-func (r Retention) neverRead(site piece.Site, skipped []Partition, expiring []Load) []Partition {
+func (r Retention) neverRead(site piece.Site, skipped []Partition, loads, expiring []Load) []Partition {
+	r, uncounted := r.recounted(loads)
 	expired, offered := r.DayFiles[site], r.withFiles(nil, skipped)
 	oldest := slices.Min(slices.AppendSeq([]int64{math.MaxInt64}, maps.Keys(expired)))
 	for _, load := range expiring {
 		if load.Origin() == site {
-			expired = r.withFiles(expired, load.Partitions)
+			expired = r.withFiles(expired, uncounted(load).Partitions)
 		}
 	}
 	return except(skipped, func(p Partition) bool {
 		day := r.dayNumber(p.Name)
-		uncounted := day < oldest && r.Began[site] != "" && r.dayNumber(r.Began[site]) <= day && r.isWithin(r.Gone, p.Name)
-		return uncounted || expired[day] > 0 && expired[day] == offered[day] || r.isWithin(r.PassedOver, p.Name)
+		isTooOld := day < oldest && r.Began[site] != "" && r.dayNumber(r.Began[site]) <= day && r.isWithin(r.Gone, p.Name)
+		return isTooOld || expired[day] > 0 && expired[day] == offered[day] || r.isWithin(r.PassedOver, p.Name)
 	})
 }
 
@@ -90,20 +142,8 @@ func PartlyBack(t Table) map[piece.Site][]string {
 	if !r.SomeAreBack() {
 		return nil
 	}
-	var again []Partition
-	rows := map[int64]int64{}
-	for _, load := range t.Loads {
-		for _, p := range load.Partitions {
-			if p.Rows > 0 && load.first() > r.Advanced && r.isWithin(r.Gone, p.Name) {
-				again = append(again, p)
-				rows[r.dayNumber(p.Name)] += weightedRows(p)
-			}
-		}
-	}
-	short := r.periodsOf(r.withDays(nil, except(again, func(p Partition) bool {
-		had, counted := r.DayRows[r.dayNumber(p.Name)]
-		return counted && rows[r.dayNumber(p.Name)] == had && !r.isWithin(r.PassedOver, p.Name)
-	})))
+	again, rows := r.rowsBack(t.Loads)
+	short := r.periodsOf(r.withDays(nil, except(again, func(p Partition) bool { return r.isWhole(rows, p) })))
 	bySite := map[piece.Site][]string{}
 	for site, first := range r.Began {
 		began, _ := period.Parse(first)

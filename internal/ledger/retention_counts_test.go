@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,4 +48,25 @@ func TestAnExpiredDayIsPartlyBackUntilItHasAllItsRowsOrIsSealed(t *testing.T) {
 	f.same(ledger.PartlyBack(f.table()), "map[a:[] b:["+day+"] c:[]]")
 	f.load("t", "b", us)
 	f.same(ledger.PartlyBack(f.table()), "map[a:[] b:[] c:[]]")
+}
+
+func TestADayThatExpiresAgainIsCountedOnce(t *testing.T) {
+	const day = "day=2024-01-01"
+	f, eu, us, newest := setUp(t), file{"eu", day + "/region=eu"}, file{"us", day + "/region=us"}, file{"newest", "day=2024-01-09/region=eu"}
+	expire := func() {
+		ok(0, f.Retain(f.ctx, "t", 2, true))
+		ok(f.begin("t", "a", eu, newest)) // skips a day that is about to expire
+		ok(f.Expire(f.ctx, time.Now()))
+		ok(f.begin("t", "a", eu, newest))
+		f.same(f.table().Retention.NeverLoaded(), "[]")
+		ok(0, f.Retain(f.ctx, "t", 0, false))
+	}
+	for range 3 {
+		f.load("t", "a", eu, newest)
+		f.load("t", "b", us)
+		f.same(slices.Concat(slices.Collect(maps.Values(ledger.PartlyBack(f.table())))...), "[]")
+		expire()
+	}
+	f.load("t", "a", eu)
+	f.same(ledger.PartlyBack(f.table()), "map[a:["+day+"] b:["+day+"]]")
 }

@@ -1,7 +1,7 @@
 # M3100: A day that has expired twice is counted twice, so jobs are warned though all its rows are back
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,14 @@ docs/retention.md: jobs are warned "until each of its partitions has just as man
 
 `Retention.counting` (ledger/retention_counts.go) adds the second expiry to `DayRows` of the first. By reading, it doubles `DayFiles` too.
 
-## The proposed fix
+## The fix
 
-Note the table's version at which each day was first counted, and begin its counts again when a load that is newer than that expires. A day that was only partly back must keep its larger count.
+A day that is wholly back is not added to `DayRows` when it expires again, and its `DayFiles` become those that it has then (`Retention.recounted`).
 
-No fix has been tried, for lack of time. `check/bugs/M3100_day_that_expired_twice_is_never_whole_again.py` shows it.
+## What it cost
+
+A day that was only partly back is still added, since its rows may be new ones. So are the loads beyond the first 200 that expire at once. The count is then too high, which only keeps the warning until the day is sealed.
+
+## The test
+
+`TestADayThatExpiresAgainIsCountedOnce`, and `check/bugs/M3100_day_that_expired_twice_is_never_whole_again.py`.
