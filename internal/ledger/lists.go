@@ -207,6 +207,10 @@ func (ls Lists) WithStats(ctx context.Context, load Load) ([]piece.Split, error)
 	if err != nil {
 		return nil, err
 	}
+	return ls.allWithStats(ctx, load, index)
+}
+
+func (ls Lists) allWithStats(ctx context.Context, load Load, index *splitlist.Index) ([]piece.Split, error) {
 	sections, err := index.Sections([]string{})
 	if err != nil {
 		return nil, err

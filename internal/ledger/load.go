@@ -374,6 +374,11 @@ func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed)
 	if err != nil {
 		return load, err
 	}
+	if len(open.Pending.Heals) == 0 {
+		if err := l.refuseCompacted(ctx, h.latest(), open.Pending.Intent, staged, begun.Sources, listed.columns); err != nil {
+			return load, err
+		}
+	}
 	rivals := l.rivalsOf(ctx, h, open, begun.Sources)
 	err = l.update(ctx, func(t *txn) (err error) {
 		if load, err = t.commitLoad(begun, staged, listed, rivals); len(t.Writes) > 0 {

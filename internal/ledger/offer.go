@@ -355,13 +355,16 @@ func addClues(index map[clue][]*loadedFile, f *loadedFile) {
 // findGone notes the loaded files that are neither offered, under any name, nor still in their folder.
 func (c *comparison) findGone() {
 	c.gone = map[clue][]*loadedFile{}
+	foldersNow := c.foldersNow()
 	for _, f := range c.loaded {
 		if print := f.Fingerprint; len(c.Present) > 0 && f.load.knownAt(c.site) && !f.hasOwnInFolder && f.offered == nil && print.Folder != 0 && !print.Empty && !c.paths.isPresent(f) {
-			folder := clue{f.Partition, print.Folder}
-			if i := slices.IndexFunc(c.gone[folder], func(other *loadedFile) bool { return other.load.Origin() == f.load.Origin() }); i >= 0 {
-				c.gone[folder][i] = f
-			} else {
-				c.gone[folder] = append(c.gone[folder], f)
+			for _, hash := range foldersNow(f) {
+				folder := clue{f.Partition, hash}
+				if i := slices.IndexFunc(c.gone[folder], func(other *loadedFile) bool { return other.load.Origin() == f.load.Origin() }); i >= 0 {
+					c.gone[folder][i] = f
+				} else {
+					c.gone[folder] = append(c.gone[folder], f)
+				}
 			}
 		}
 	}

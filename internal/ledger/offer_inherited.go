@@ -74,7 +74,7 @@ func (c *comparison) leftFolder(s *Source, gone []*loadedFile) string {
 	doubt := fmt.Sprintf("%s is in a folder that no longer has %s.\n"+
 		"  If files leave the folder once they are loaded, and these have new rows: load with --append.", s.Path, slices.Concat(inherited, gone)[0].describe())
 	if len(inherited) == 0 {
-		return doubt + "\n  If the folder was written again, and has all the rows of its partition: load with --replace, which takes the earlier rows out."
+		return doubt + "\n  If the folder was written again, and has all the rows of its partition: load with --replace, which takes the earlier rows out." + c.withoutSkipping()
 	}
 	for _, f := range inherited {
 		doubt += fmt.Sprintf("\n  If the folder was written again, with the rows of site %s: %s.", f.load.Origin(), c.howToReplace(f))

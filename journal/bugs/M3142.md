@@ -1,7 +1,7 @@
 # M3142: Once a loader's folder has moved, a day that is compacted there counts twice
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,20 @@ That page does admit that a renamed file counts as new if most of its sampled ro
 
 `findGone` (internal/ledger/offer.go) goes by `Fingerprint.Folder`, which hashes the path of the first load. A command that skips those files in another folder records nothing.
 
-## The proposed fix
+## The fix
 
-Record the folder in which `--skip-loaded` has found a partition's files. More simply, under `--skip-loaded` refuse a new file with a `Folder` if its partition has such a loaded file, known at this site, that is not offered.
+Nothing may be recorded without a new format, so two signs stand in for the record (`internal/ledger/offer_moved.go`).
 
-No fix has been tried, for lack of time. `check/bugs/M3142_rerun_in_a_moved_folder_counts_twice.py` shows it.
+- If an offered file has moved from one branch of folders to another, the other loaded files of the first branch are looked for in the second. One that is not offered has gone from there.
+- A command may offer no such file. So under `--skip-loaded` a commit is refused if a partition's large Parquet files have together the row count and the bounds of rows that the site has there.
+
+To refuse any new file under `--skip-loaded` while its partition has a file that is not offered was simpler. But it would have refused every night of a partition that two commands fill from two folders.
+
+## What it cost
+
+The second refusal comes only after conversion, which the loader tries up to five times. Lists of splits are read only if the counts agree.
+A day that is written again with other rows, in a command that offers no moved file, still counts as new. Nothing tells it from a second folder of that partition, and docs/reloading.md says so.
+
+## The test
+
+`TestADayThatIsWrittenAgainInAMovedFolderIsRefused`, which also tries both remedies, and `check/bugs/M3142_rerun_in_a_moved_folder_counts_twice.py`. `TestTwoFoldersOfOnePartitionLoadSideBySideAfterAMove` has the sound nights.
