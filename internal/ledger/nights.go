@@ -33,12 +33,12 @@ func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
 // HistoriesOf gives what each site has done with a table. It takes every site for a member that is in reach.
 func HistoriesOf(table Table) []await.Site {
 	var sites []await.Site
-	dates := sync.OnceValue(table.DateColumns)
+	dates, expiry := sync.OnceValue(table.DateColumns), table.Retention.expiry()
 	at := func(name piece.Site) *await.Site {
 		i := slices.IndexFunc(sites, func(s await.Site) bool { return s.Name == name })
 		if i < 0 {
 			declared := slices.Contains(table.Sites, name)
-			i, sites = len(sites), append(sites, await.Site{Name: name, Withdrawn: table.Withdrawn, Declared: declared, Excused: !declared && len(table.Sites) > 0})
+			i, sites = len(sites), append(sites, await.Site{Name: name, Withdrawn: table.Withdrawn, Expiry: expiry, Declared: declared, Excused: !declared && len(table.Sites) > 0})
 		}
 		return &sites[i]
 	}
@@ -83,6 +83,16 @@ func HistoriesOf(table Table) []await.Site {
 		at(name).Skipped = periods
 	}
 	return sites
+}
+
+func (r Retention) expiry() await.Expiry {
+	runs := func(spans []span) (all []period.Period) {
+		for _, s := range spans {
+			all = append(all, period.Period{Start: s.From.UTC(), End: s.To.UTC()})
+		}
+		return all
+	}
+	return await.Expiry{By: r.By, Gone: runs(r.Gone), Unread: runs(r.PassedOver)}
 }
 
 // undatedLoads lists the loads of the sites that have no date in any partition's name, if other sites have.

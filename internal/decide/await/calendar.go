@@ -52,6 +52,8 @@ type Site struct {
 	Skipped []string
 	// Withdrawn are periods that were taken out of the table on purpose. Only a filter that names one needs it again.
 	Withdrawn []string
+	// Expiry is the table's, and the same for all of its sites.
+	Expiry Expiry
 	// Declared says that an administrator has named it as one of the table's sites.
 	Declared bool
 	// Excused says that it has been removed, or left out of the table's declaration. Its partitions still show which exist.
@@ -77,6 +79,7 @@ type Calendar struct {
 	// reached is how far the table has come. A period before it that no site has was passed over.
 	reached   time.Time
 	withdrawn []period.Period
+	expiry    Expiry
 	// ownTimes are other names of some periods, loaded or not; see addOwnTimes.
 	ownTimes []period.Period
 	// step is the least time between two periods, if there are enough to show a rhythm.
@@ -85,6 +88,8 @@ type Calendar struct {
 	monthly bool
 	// steady says that the table has seldom missed its beat, and nightly that it has lately been loaded night by night.
 	steady, nightly bool
+	// steadyBefore says that it was steady by its expired days too.
+	steadyBefore bool
 	// stray has the start of each period that is probably mistyped.
 	stray map[time.Time]bool
 	// lag is the least time from the start of a day to its first load, or zero unless the table has been loaded night by night.
@@ -127,7 +132,7 @@ func readCalendar(columns period.Columns, sites []Site) (*Calendar, bool) {
 	if maps.DeleteFunc(periods, func(name string, _ period.Period) bool { return !timed[name] }); len(periods) == 0 {
 		return nil, false
 	}
-	c.grain = align(periods, sites)
+	c.grain, c.expiry = align(periods, sites), expiryBy(columns, sites)
 	c.loaded = slices.SortedFunc(maps.Values(periods), byStart)
 	c.loaded = slices.CompactFunc(c.loaded, func(a, b period.Period) bool { return a.Name == b.Name })
 	c.arrivals, c.layouts, c.days = arrivalsOf(sites, periods), layoutsOf(c.loaded), map[time.Time]bool{}

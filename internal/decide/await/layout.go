@@ -79,11 +79,11 @@ func (c *Calendar) makeUp(l *layout) {
 	ahead := c.now.Add(distant).Truncate(day)
 	l.ahead = samplesFrom(ahead, l.like, grain)
 	if lengthOf(newest) > day {
-		for at := first.Start; !at.After(until); at = l.like.At(at).End {
+		for at := c.startOf(first); !at.After(until); at = l.like.At(at).End {
 			l.addUnloaded(at)
 		}
 	} else {
-		c.makeUpDays(l, first.Start, newest.Start, until, grain)
+		c.makeUpDays(l, c.startOf(first), first.Start, newest.Start, until, grain)
 		l.ahead = sortedSet(append(l.ahead, samplesFrom(ahead.Add(day), l.like, grain)...))
 	}
 	newYear := func(year int) time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
@@ -91,14 +91,14 @@ func (c *Calendar) makeUp(l *layout) {
 }
 
 // makeUpDays gives every part to the days near the newest period and near the job's clock. Any other day
-// has those of the last loaded day before it or, deep in a gap, only the first of them.
-func (c *Calendar) makeUpDays(l *layout, first, newest, until time.Time, grain time.Duration) {
+// has those of the last loaded day before it or, deep in a gap, only the first of them. One before the first loaded day has that day's.
+func (c *Calendar) makeUpDays(l *layout, from, first, newest, until time.Time, grain time.Duration) {
 	var parts []time.Duration
 	for since := time.Duration(0); since < day; since += grain {
 		parts = append(parts, since)
 	}
 	near, last := min(distant, mostUnloaded*grain)+day, first.Truncate(day)
-	for midnight := last; !midnight.After(until); midnight = midnight.Add(day) {
+	for midnight := from.Truncate(day); !midnight.After(until); midnight = midnight.Add(day) {
 		times, silence := l.times[last], midnight.Sub(last)
 		if l.times[midnight] != nil {
 			last = midnight
@@ -135,11 +135,12 @@ func (l layout) isOpen(f filter) bool {
 	return f.passesAny(l.farOff) || len(keep(l.ahead, f.passes)) > 1
 }
 
-// isUsualHour reports whether a part of a day was loaded on the last day before. A
+// isUsualHour reports whether a part of a day was loaded on the last day before, or on the first day if that is later. A
 // day of which every site has only the morning is then not taken for complete.
 func (l layout) isUsualHour(p period.Period) bool {
 	first := firstFrom(l.loaded, p.Start.Truncate(day))
-	return lengthOf(p) < day && first > 0 && slices.Contains(l.times[l.loaded[first-1].Start.Truncate(day)], timeOfDay(p.Start))
+	like := l.loaded[max(0, first-1)].Start.Truncate(day)
+	return lengthOf(p) < day && !like.Equal(p.Start.Truncate(day)) && slices.Contains(l.times[like], timeOfDay(p.Start))
 }
 
 // keptTimes gives the test of whether a period begins at a time of day at which a loaded one does. Any may, until there are enough days to tell.

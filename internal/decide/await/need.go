@@ -141,7 +141,7 @@ func (c *Calendar) needSkipped(n *need, l layout, skipped []period.Period, named
 		case lengthOf(p) < day && c.days[midnight]: // other filters go by each site's own habits
 			return named && !isDayOfRest(midnight, func(at time.Time) bool { return slices.Contains(l.times[at], timeOfDay(p.Start)) })
 		default:
-			return (lengthOf(p) > day && c.step < 2*lengthOf(p)-week || c.isOnBeat(midnight)) && (named || c.steady && c.gapAround(p) <= longestGap && !c.isFirstWeekend(midnight) && !c.isWithdrawn(p))
+			return (lengthOf(p) > day && c.step < 2*lengthOf(p)-week || c.isOnBeat(midnight)) && (named || c.isSteadyAt(p) && c.gapAround(p) <= longestGap && !c.isFirstWeekend(midnight) && !c.isWithdrawn(p))
 		}
 	})
 	if !named {
@@ -205,7 +205,14 @@ func (c *Calendar) needNext(n *need, l layout, coming []period.Period, readsNoth
 	}
 }
 
-func (c *Calendar) hasDay(midnight time.Time) bool { return c.days[midnight] }
+// hasDay also counts a day that has expired.
+func (c *Calendar) hasDay(midnight time.Time) bool {
+	return c.days[midnight] || c.expiry.hadDay(midnight)
+}
+
+func (c *Calendar) isSteadyAt(p period.Period) bool {
+	return c.steady && (c.steadyBefore || !c.followsExpiry(p))
+}
 
 // isOnBeat reports whether a table of days, of weeks or of months would have a period on a day.
 func (c *Calendar) isOnBeat(midnight time.Time) bool {
@@ -228,12 +235,15 @@ func (c *Calendar) isWithdrawn(p period.Period) bool {
 func (c *Calendar) isFirstWeekend(midnight time.Time) bool {
 	isWeekend := func(at time.Time) bool { return at.Weekday() == time.Saturday || at.Weekday() == time.Sunday }
 	friday := midnight.AddDate(0, 0, -int(midnight.Weekday()+2)%7)
-	return isWeekend(midnight) && c.days[friday] && c.days[friday.Add(3*day)] &&
+	return isWeekend(midnight) && c.hasDay(friday) && !c.hasDay(midnight.Add(-week)) && c.days[friday.Add(3*day)] &&
 		!slices.ContainsFunc(c.loaded, func(p period.Period) bool { return isWeekend(p.Start) })
 }
 
 // gapAround is how long the table has nothing, around a period that was passed over.
 func (c *Calendar) gapAround(p period.Period) time.Duration {
+	if c.followsExpiry(p) {
+		return c.loaded[0].Start.Sub(c.expiry.end())
+	}
 	i := firstFrom(c.loaded, p.Start)
 	return c.loaded[min(i, len(c.loaded)-1)].Start.Sub(c.loaded[max(0, i-1)].End)
 }
@@ -242,7 +252,11 @@ func (c *Calendar) gapAround(p period.Period) time.Duration {
 func (c *Calendar) isInPause(p period.Period) bool {
 	stopped := 0
 	for _, site := range c.sites {
-		stopped += min(1, firstFrom(site.loaded, p.Start))
+		before := site.loaded
+		if c.followsExpiry(p) {
+			before = site.signs
+		}
+		stopped += min(1, firstFrom(before, p.Start))
 	}
 	return stopped > 1 && c.gapAround(p) >= usualAfter*max(day, c.step)
 }
@@ -261,6 +275,7 @@ func (c *Calendar) findSteadiness() {
 		breaks, covered = breaks+min(1, missing-before), p.End
 	}
 	c.steady = len(c.days) >= usualAfter && missing < len(c.days) && isSteady(breaks, len(c.days))
+	c.steadyBefore = c.wasSteady(breaks)
 }
 
 // nextDue is when the period after the newest begins. The table may have no period for each
