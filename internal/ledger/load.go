@@ -91,6 +91,9 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 	var passedOver []string
 	offered := len(offer.Sources)
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, today); len(offer.Sources) == 0 && len(passedOver) > 0 {
+		if len(offer.Replace) == 0 && offer.OnlyHeal == nil && now.endsWith(site, partitions) {
+			return Loading{Table: table, Site: site, Notes: passedOver, Expired: offered}, nil
+		}
 		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
 	} else if len(passedOver) > 0 && len(offer.Replace) > 0 {
 		offer.Replace = stillToReplace(now, site, offer, today)

@@ -135,6 +135,20 @@ func (r Retention) neverRead(site piece.Site, skipped []Partition, loads, expiri
 	})
 }
 
+// endsWith reports whether the newest of some old partitions is of the last day that a site has loaded. They are then the folder
+// of a site that has been quiet since, and no backfill that its user should hear is in vain.
+func (t Table) endsWith(site piece.Site, old []Partition) bool {
+	r := t.Retention
+	r.By = t.DateColumns()
+	had := slices.Collect(maps.Keys(r.DayFiles[site]))
+	for _, load := range t.Loads {
+		if load.Origin() == site && !load.isAttached() {
+			had = slices.AppendSeq(had, maps.Keys(r.withFiles(nil, load.Partitions)))
+		}
+	}
+	return len(had) > 0 && slices.Max(had) == slices.Max(slices.Collect(maps.Keys(r.withFiles(nil, old))))
+}
+
 // PartlyBack names the periods that had expired and have been loaded since, but not with all the rows that they had.
 // It lists each under the sites that had begun by then, and have not sealed it.
 func PartlyBack(t Table) map[piece.Site][]string {

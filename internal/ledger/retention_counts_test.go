@@ -70,3 +70,17 @@ func TestADayThatExpiresAgainIsCountedOnce(t *testing.T) {
 	f.load("t", "a", eu)
 	f.same(ledger.PartlyBack(f.table()), "map[a:["+day+"] b:["+day+"]]")
 }
+
+func TestAQuietSiteMayRepeatItsFolderOnceAllOfItHasExpired(t *testing.T) {
+	f, older, last := setUp(t), file{"older", "day=2024-01-01"}, file{"last", "day=2024-01-02"}
+	f.load("t", "a", file{"newest", "day=2024-01-09"})
+	f.load("t", "b", older, last)
+	ok(0, f.Retain(f.ctx, "t", 2, true))
+	for range 2 { // before the rows have gone, and after
+		repeat := ok(f.begin("t", "b", older, last))
+		f.same([]any{repeat.ID == "", repeat.Expired, len(repeat.Notes)}, []any{true, 2, 1})
+		f.is(errOf(f.begin("t", "b", older)), ledger.ErrInvalid)
+		ok(f.Expire(f.ctx, time.Now()))
+	}
+	f.is(errOf(f.begin("t", "b", older, last, file{"late", "day=2024-01-03"})), ledger.ErrInvalid)
+}
