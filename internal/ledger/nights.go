@@ -12,6 +12,7 @@ import (
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 	"braid/internal/decide/await"
+	"braid/internal/mesh"
 )
 
 // mostSkipped bounds the nights that are kept for each site, since one that has been removed skips another every day.
@@ -28,6 +29,32 @@ func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
 		skipped[site] = nights[max(0, len(nights)-mostSkipped):]
 	}
 	return skipped
+}
+
+// withAwaited records as passed over the days that jobs on a table wait for, and that have expired by r. Nothing is known of the rows
+// that never came, so the bounds of those that did must not rule them out. Table is as it was before any rows expired by r.
+func (t *txn) withAwaited(r Retention, table Table, now time.Time) (Retention, error) {
+	if table.Irregular {
+		return r, nil
+	}
+	changes, err := NewCollection[StatusChange](t.Ledger, StatusChangeCollection).all(t)
+	if err != nil {
+		return r, err
+	}
+	sites := HistoriesOf(table)
+	for i, site := range sites {
+		sites[i].Excused = site.Excused || changes[string(site.Name)].Standing == mesh.Removed
+	}
+	dates, _ := await.NewDates(sites, now, table.Date) // without a date it has no readings
+	var settled []Partition
+	for _, name := range dates.Awaited(table.Retention.HasExpired) {
+		// A day that is only partly back has had its bounds recorded already.
+		if r.HasExpired(name) && !r.isWithin(table.Retention.Gone, name) {
+			settled = append(settled, Partition{Name: name})
+		}
+	}
+	r.Gone, r.PassedOver = r.withDays(r.Gone, settled), r.withDays(r.PassedOver, settled)
+	return r, nil
 }
 
 // HistoriesOf gives what each site has done with a table. It takes every site for a member that is in reach.

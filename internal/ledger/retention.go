@@ -375,7 +375,10 @@ func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Sit
 		h, err := t.history(tableID(table.Name))
 		if r, changed := h.latest().passingOver(site, partitions, now); err == nil && changed {
 			r.Skipped = skippedBy(h.latest(), r.Horizon, now)
-			h.Retention, h.Retention.back = r.withOwed(h.latest()), nil
+			if r, err = t.withAwaited(r.withOwed(h.latest()), h.latest(), now); err != nil {
+				return err
+			}
+			h.Retention, h.Retention.back = r, nil
 			t.extend(h.head)
 		}
 		return err
@@ -451,7 +454,9 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 		}
 	}
 	if len(t.Writes) > 0 {
-		h.Retention = h.Retention.withOwed(before)
+		if h.Retention, err = t.withAwaited(h.Retention.withOwed(before), before, now); err != nil {
+			return nil, err
+		}
 		h.Retention.Skipped = skippedBy(before, horizon, now)
 		t.Delete(gonePrefix+loadIDsFrom(table, 0), clientv3.WithRange(gonePrefix+loadIDsFrom(table, h.BegunBefore)))
 		t.advance(h.head)

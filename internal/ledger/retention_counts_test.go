@@ -1,12 +1,15 @@
 package ledger_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 )
 
 func TestSkippedFilesHaveKnownBoundsOnlyIfTheyAreThoseThatExpired(t *testing.T) {
@@ -83,4 +86,38 @@ func TestAQuietSiteMayRepeatItsFolderOnceAllOfItHasExpired(t *testing.T) {
 		ok(f.Expire(f.ctx, time.Now()))
 	}
 	f.is(errOf(f.begin("t", "b", older, last, file{"late", "day=2024-01-03"})), ledger.ErrInvalid)
+}
+
+func TestADayThatJobsWaitForCountsAsSkippedOnceItHasExpired(t *testing.T) {
+	const day = "day=2024-01-03"
+	for name, c := range map[string]struct {
+		excuse func(f fixture)
+		want   string
+	}{
+		"owed":     {func(fixture) {}, "[" + day + "]"},
+		"loaded":   {func(f fixture) { f.load("t", "b", file{"late", day}) }, "[]"},
+		"sealed":   {func(f fixture) { ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: day})) }, "[]"},
+		"left out": {func(f fixture) { ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}})) }, "[]"},
+		"removed": {func(f fixture) {
+			removal := ledger.StatusChange{StatusChange: mesh.StatusChange{Name: "b", Standing: mesh.Removed}}
+			ok(0, ledger.NewCollection[ledger.StatusChange](f.Ledger, ledger.StatusChangeCollection).Put(f.ctx, "b", removal))
+		}, "[]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			for night := range 7 {
+				partition := fmt.Sprint("day=2024-01-0", 1+night)
+				if f.load("t", "a", file{"a" + partition, partition}); partition != day {
+					f.load("t", "b", file{"b" + partition, partition})
+				}
+			}
+			c.excuse(f)
+			for _, days := range []int{5, 2} { // the first keeps that day
+				f.same(f.table().Retention.NeverLoaded(), "[]")
+				ok(0, f.Retain(f.ctx, "t", days, true))
+				ok(f.Expire(f.ctx, time.Now()))
+			}
+			f.same(f.table().Retention.NeverLoaded(), c.want)
+		})
+	}
 }

@@ -42,6 +42,22 @@ func (d Dates) Skipped(from, to time.Time, expired func(partition string) bool) 
 	return skipped
 }
 
+// Awaited lists the periods for which a job without a filter waits, in a table with one date. With several, Skipped keeps them owed.
+// Expired is as for Judge.
+func (d Dates) Awaited(expired func(partition string) bool) (periods []string) {
+	if d.several || len(d.readings) == 0 {
+		return nil
+	}
+	candidates, _ := d.Candidates()
+	found := d.Judge(Filters{Read: [][]string{candidates}}, expired)
+	for _, bySite := range []map[piece.Site][]string{found.Late, found.LateLabels} {
+		for _, names := range bySite {
+			periods = append(periods, names...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(periods)))
+}
+
 // stillSkipped gives, by site, the skipped periods that a job's filters pass.
 func (c *Calendar) stillSkipped(filters Filters) map[piece.Site][]string {
 	late := map[piece.Site][]string{}
