@@ -378,7 +378,7 @@ func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed)
 		return load, err
 	}
 	if len(open.Pending.Heals) == 0 {
-		if err := l.refuseCompacted(ctx, h.latest(), open.Pending.Intent, staged, begun.Sources, listed.columns); err != nil {
+		if err := refuseCompacted(ctx, l, h.latest(), open.Pending.Intent, staged, begun.Sources, listed.columns); err != nil {
 			return load, err
 		}
 	}

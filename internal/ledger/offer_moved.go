@@ -49,7 +49,7 @@ func (c *comparison) withoutSkipping() string {
 // refuseCompacted refuses a load from a moved folder if its Parquet files give a partition as many rows as the site has there
 // already, with the same bounds. Files are compared in that way one by one when a load begins, but a compaction changes
 // their number, and only conversion shows their sum.
-func (l *Ledger) refuseCompacted(ctx context.Context, t Table, intent Intent, staged Load, sources []Source, columns []piece.Column) error {
+func refuseCompacted(ctx context.Context, l *Ledger, t Table, intent Intent, staged Load, sources []Source, columns []piece.Column) error {
 	if !intent.SkipLoaded || intent.Append || len(intent.Replace) > 0 {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (l *Ledger) refuseCompacted(ctx context.Context, t Table, intent Intent, st
 	}
 	for _, p := range staged.Partitions {
 		staged.Partitions = []Partition{p}
-		switch old, err := l.withOutlineOf(ctx, staged, earlier[p.Name], columns); {
+		switch old, err := withOutlineOf(ctx, l, staged, earlier[p.Name], columns); {
 		case err != nil:
 			return fmt.Errorf("compare the new rows of %s with the loaded ones: %w. If you know that they are new, give --append", partitionWords(p.Name), err)
 		case old != nil:
@@ -85,7 +85,7 @@ func (l *Ledger) refuseCompacted(ctx context.Context, t Table, intent Intent, st
 
 // withOutlineOf finds an earlier load that has the count and the bounds of a new one's rows, by itself or with all the others of
 // its origin. Each load has just one partition. No list is read unless the counts agree.
-func (l *Ledger) withOutlineOf(ctx context.Context, load Load, earlier []Load, columns []piece.Column) (*Load, error) {
+func withOutlineOf(ctx context.Context, l *Ledger, load Load, earlier []Load, columns []piece.Column) (*Load, error) {
 	var alone [][]Load
 	byOrigin := map[piece.Site][]Load{}
 	for _, old := range slices.Backward(earlier) {
@@ -101,12 +101,12 @@ func (l *Ledger) withOutlineOf(ctx context.Context, load Load, earlier []Load, c
 	if len(candidates) == 0 {
 		return nil, nil
 	}
-	is, err := l.stagedBounds(ctx, load, columns)
+	is, err := stagedBounds(ctx, l, load, columns)
 	if err != nil || len(is) == 0 {
 		return nil, err
 	}
 	for _, loads := range candidates[:min(len(candidates), mostCandidates)] {
-		was, err := l.boundsOf(ctx, loads, columns)
+		was, err := boundsOf(ctx, l, loads, columns)
 		if err != nil {
 			return nil, err
 		}
@@ -120,13 +120,13 @@ func (l *Ledger) withOutlineOf(ctx context.Context, load Load, earlier []Load, c
 }
 
 // boundsOf reads the loads' lists, since their own Stats are of all the partitions that they came with.
-func (l *Ledger) boundsOf(ctx context.Context, loads []Load, columns []piece.Column) ([]piece.Stats, error) {
+func boundsOf(ctx context.Context, l *Ledger, loads []Load, columns []piece.Column) ([]piece.Stats, error) {
 	splits, err := inParallel(ctx, loads, l.Lists().WithStats)
 	return splitlist.Merge(columns, slices.Concat(splits...)), err
 }
 
 // stagedBounds is boundsOf for a load that is not signed yet. This node has just written its index.
-func (l *Ledger) stagedBounds(ctx context.Context, load Load, columns []piece.Column) ([]piece.Stats, error) {
+func stagedBounds(ctx context.Context, l *Ledger, load Load, columns []piece.Column) ([]piece.Stats, error) {
 	index, err := readList(ctx, l, load, load.Splits.Index, splitlist.DecodeIndex)
 	if err != nil {
 		return nil, err
