@@ -76,6 +76,14 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	return beginNearby(ctx, l, table, loader, offer)
 }
 
+// allPassedOver answers an offer whose files would all expire at once: with nothing to load if it is a repeat, and else with a refusal.
+func allPassedOver(t Table, offer Offer, partitions []Partition, repeat Loading) (Loading, error) {
+	if len(offer.Replace) == 0 && offer.OnlyHeal == nil && endsWith(t, repeat.Site, partitions) {
+		return repeat, nil
+	}
+	return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, repeat.Notes[0])
+}
+
 func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader piece.Node, offer Offer) (_ Loading, err error) {
 	id, site, now := tableID(table), loader.Site(), h.latest()
 	offer.Sources, offer.table, offer.types = distinct(offer.Sources), table, typesOf(now)
@@ -91,10 +99,7 @@ func beginFrom(ctx context.Context, l *Ledger, h history, table string, loader p
 	var passedOver []string
 	offered := len(offer.Sources)
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, today); len(offer.Sources) == 0 && len(passedOver) > 0 {
-		if len(offer.Replace) == 0 && offer.OnlyHeal == nil && now.endsWith(site, partitions) {
-			return Loading{Table: table, Site: site, Notes: passedOver, Expired: offered}, nil
-		}
-		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
+		return allPassedOver(now, offer, partitions, Loading{Table: table, Site: site, Notes: passedOver, Expired: offered})
 	} else if len(passedOver) > 0 && len(offer.Replace) > 0 {
 		offer.Replace = stillToReplace(now, site, offer, today)
 	}

@@ -33,7 +33,7 @@ func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
 
 // withAwaited records as passed over the days that jobs on a table wait for, and that have expired by r. Nothing is known of the rows
 // that never came, so the bounds of those that did must not rule them out. Table is as it was before any rows expired by r.
-func (t *txn) withAwaited(r Retention, table Table, now time.Time) (Retention, error) {
+func withAwaited(t *txn, r Retention, table Table, now time.Time) (Retention, error) {
 	if table.Irregular {
 		return r, nil
 	}

@@ -375,7 +375,7 @@ func (l *Ledger) notePassedOver(ctx context.Context, table Table, site piece.Sit
 		h, err := t.history(tableID(table.Name))
 		if r, changed := h.latest().passingOver(site, partitions, now); err == nil && changed {
 			r.Skipped = skippedBy(h.latest(), r.Horizon, now)
-			if r, err = t.withAwaited(r.withOwed(h.latest()), h.latest(), now); err != nil {
+			if r, err = withAwaited(t, r.withOwed(h.latest()), h.latest(), now); err != nil {
 				return err
 			}
 			h.Retention, h.Retention.back = r, nil
@@ -454,7 +454,7 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 		}
 	}
 	if len(t.Writes) > 0 {
-		if h.Retention, err = t.withAwaited(h.Retention.withOwed(before), before, now); err != nil {
+		if h.Retention, err = withAwaited(t, h.Retention.withOwed(before), before, now); err != nil {
 			return nil, err
 		}
 		h.Retention.Skipped = skippedBy(before, horizon, now)

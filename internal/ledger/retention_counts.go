@@ -137,7 +137,7 @@ func (r Retention) neverRead(site piece.Site, skipped []Partition, loads, expiri
 
 // endsWith reports whether the newest of some old partitions is of the last day that a site has loaded. They are then the folder
 // of a site that has been quiet since, and no backfill that its user should hear is in vain.
-func (t Table) endsWith(site piece.Site, old []Partition) bool {
+func endsWith(t Table, site piece.Site, old []Partition) bool {
 	r := t.Retention
 	r.By = t.DateColumns()
 	had := slices.Collect(maps.Keys(r.DayFiles[site]))

@@ -22,7 +22,7 @@ docs/retention.md: "A load skips files that would expire at once, so you can kee
 
 ## The fix
 
-An offer that is wholly passed over is answered as a repeat, with the note, if its newest day is the last that its site has loaded (`Table.endsWith`). A backfill, a later day and a replacement are still refused.
+An offer that is wholly passed over is answered as a repeat, with the note, if its newest day is the last that its site has loaded (`allPassedOver`). A backfill, a later day and a replacement are still refused.
 
 ## The test
 

@@ -43,7 +43,7 @@ func (e Expiry) end() (end time.Time) {
 // startOf gives the time from which a layout's periods are made up. That is before its first one if the table has
 // skipped those after the last that expired. The kept periods may be too few to show a slow beat, such as
 // a weekly one, so it takes expired ones that came in a row.
-func (c *Calendar) startOf(first period.Period) time.Time {
+func startOf(c *Calendar, first period.Period) time.Time {
 	end, length := c.expiry.end(), max(day, lengthOf(first))
 	inARow := func(run period.Period) bool {
 		return end.Sub(run.End) < lately && 2*lengthOf(run) > 3*length && c.expiry.hadDay(run.End.Add(-day))
@@ -55,13 +55,13 @@ func (c *Calendar) startOf(first period.Period) time.Time {
 }
 
 // followsExpiry reports whether a period lies between the expired days and the first loaded one.
-func (c *Calendar) followsExpiry(p period.Period) bool {
+func followsExpiry(c *Calendar, p period.Period) bool {
 	return len(c.expiry.Gone) > 0 && !p.Start.Before(c.expiry.end()) && p.Start.Before(c.loaded[0].Start.Truncate(day))
 }
 
 // wasSteady reports whether the table seldom missed its beat in the last weeks that have expired, even with the gap that follows
 // them and so many breaks since. Its kept days may have no break only because they are few.
-func (c *Calendar) wasSteady(breaks int) bool {
+func wasSteady(c *Calendar, breaks int) bool {
 	if len(c.expiry.Gone) == 0 {
 		return false
 	}

@@ -79,11 +79,11 @@ func (c *Calendar) makeUp(l *layout) {
 	ahead := c.now.Add(distant).Truncate(day)
 	l.ahead = samplesFrom(ahead, l.like, grain)
 	if lengthOf(newest) > day {
-		for at := c.startOf(first); !at.After(until); at = l.like.At(at).End {
+		for at := startOf(c, first); !at.After(until); at = l.like.At(at).End {
 			l.addUnloaded(at)
 		}
 	} else {
-		c.makeUpDays(l, c.startOf(first), first.Start, newest.Start, until, grain)
+		c.makeUpDays(l, startOf(c, first), first.Start, newest.Start, until, grain)
 		l.ahead = sortedSet(append(l.ahead, samplesFrom(ahead.Add(day), l.like, grain)...))
 	}
 	newYear := func(year int) time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }

@@ -141,7 +141,7 @@ func (c *Calendar) needSkipped(n *need, l layout, skipped []period.Period, named
 		case lengthOf(p) < day && c.days[midnight]: // other filters go by each site's own habits
 			return named && !isDayOfRest(midnight, func(at time.Time) bool { return slices.Contains(l.times[at], timeOfDay(p.Start)) })
 		default:
-			return (lengthOf(p) > day && c.step < 2*lengthOf(p)-week || c.isOnBeat(midnight)) && (named || c.isSteadyAt(p) && c.gapAround(p) <= longestGap && !c.isFirstWeekend(midnight) && !c.isWithdrawn(p))
+			return (lengthOf(p) > day && c.step < 2*lengthOf(p)-week || c.isOnBeat(midnight)) && (named || isSteadyAt(c, p) && c.gapAround(p) <= longestGap && !c.isFirstWeekend(midnight) && !c.isWithdrawn(p))
 		}
 	})
 	if !named {
@@ -210,8 +210,8 @@ func (c *Calendar) hasDay(midnight time.Time) bool {
 	return c.days[midnight] || c.expiry.hadDay(midnight)
 }
 
-func (c *Calendar) isSteadyAt(p period.Period) bool {
-	return c.steady && (c.steadyBefore || !c.followsExpiry(p))
+func isSteadyAt(c *Calendar, p period.Period) bool {
+	return c.steady && (c.steadyBefore || !followsExpiry(c, p))
 }
 
 // isOnBeat reports whether a table of days, of weeks or of months would have a period on a day.
@@ -241,7 +241,7 @@ func (c *Calendar) isFirstWeekend(midnight time.Time) bool {
 
 // gapAround is how long the table has nothing, around a period that was passed over.
 func (c *Calendar) gapAround(p period.Period) time.Duration {
-	if c.followsExpiry(p) {
+	if followsExpiry(c, p) {
 		return c.loaded[0].Start.Sub(c.expiry.end())
 	}
 	i := firstFrom(c.loaded, p.Start)
@@ -253,7 +253,7 @@ func (c *Calendar) isInPause(p period.Period) bool {
 	stopped := 0
 	for _, site := range c.sites {
 		before := site.loaded
-		if c.followsExpiry(p) {
+		if followsExpiry(c, p) {
 			before = site.signs
 		}
 		stopped += min(1, firstFrom(before, p.Start))
@@ -275,7 +275,7 @@ func (c *Calendar) findSteadiness() {
 		breaks, covered = breaks+min(1, missing-before), p.End
 	}
 	c.steady = len(c.days) >= usualAfter && missing < len(c.days) && isSteady(breaks, len(c.days))
-	c.steadyBefore = c.wasSteady(breaks)
+	c.steadyBefore = wasSteady(c, breaks)
 }
 
 // nextDue is when the period after the newest begins. The table may have no period for each
