@@ -77,7 +77,7 @@ func refuseCompacted(ctx context.Context, l *Ledger, t Table, intent Intent, sta
 			f, c := &loadedFile{Source: Source{Partition: p.Name}, load: old}, comparison{Offer: Offer{Intent: intent, table: t.Name}, site: staged.Site}
 			return fmt.Errorf("%w: the new files of %s have as many rows as, and the same least and greatest values as, those that site %s has loaded there (%s).\n"+
 				"  If the folder was compacted or written again: %s.%s\n"+
-				"  If all their rows are new: load with --append.", ErrInvalid, partitionWords(p.Name), old.Origin(), old.ID, c.howToReplace(f), c.withoutSkipping())
+				"  If all their rows are new: load with --append", ErrInvalid, partitionWords(p.Name), old.Origin(), old.ID, c.howToReplace(f), c.withoutSkipping())
 		}
 	}
 	return nil
