@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -197,7 +198,7 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 	}
 	// After an error, the strings in its views have not been seen.
 	s.mayRound = err != nil || mayLoseDigits(q.SQL)
-	if mayLoseDigits(q.SQL) && err != nil && strings.Contains(err.Error(), api.ColumnsNotKnown) { // its job may wait, and then run unchecked
+	if err != nil && strings.Contains(err.Error(), api.ColumnsNotKnown) && mayLoseDigits(withoutTypedStrings(q.SQL)) { // its job may wait, and then run unchecked
 		return errorf(unsupported, "the query has a number or bytes as a string, and the types of some of its columns are not known yet; "+
 			"send it again once its input has come, or give that value a type")
 	}
@@ -221,6 +222,34 @@ func mayLoseDigits(query string) bool {
 		}
 	}
 	return false
+}
+
+// withoutTypedStrings empties each string that is directly cast to text, or to a decimal that has its places.
+func withoutTypedStrings(query string) string {
+	words := castWords(query)
+	at := func(i int) string {
+		if i < 0 || i >= len(words) {
+			return ""
+		}
+		return words[i].text
+	}
+	var typed []word
+	for i, w := range words {
+		text, first, last := unquoted(w.text), i, i
+		if at(i-1) == "(" && at(i+1) == ")" && (!isName(at(i-2)) || beforeValue[at(i-2)]) { // as a parameter's value is written
+			first, last = i-1, i+1
+		}
+		if text == "" || at(last+1) != "::" && (at(last+1) != "as" || at(first-1) != "(" || at(first-2) != "cast") {
+			continue
+		}
+		name := at(last + 2)
+		places, err := strconv.Atoi(at(last + 6)) // in DECIMAL ( width , places )
+		if (name == "text" || name == "varchar") && at(last+3) != "[" ||
+			numericName.MatchString(name) && at(last+3) == "(" && at(last+5) == "," && err == nil && !value.NeedsPlaces(text, places) {
+			typed = append(typed, w)
+		}
+	}
+	return replaceWords(query, typed, slices.Repeat([]string{"''"}, len(typed)))
 }
 
 // kindsOf gives the types that a query would convert some of its strings to.
