@@ -8,8 +8,19 @@ from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtRuntimeError
 
 
+class BraidColumn(Column):
+    """A column has DuckDB's name for its type where Postgres lacks that type, and dbt knows only Postgres's names, without a precision."""
+
+    def is_integer(self) -> bool:
+        return super().is_integer() or self.dtype.lower() in ("tinyint", "utinyint", "usmallint", "uinteger")
+
+    def is_numeric(self) -> bool:
+        return re.fullmatch(r"u?hugeint|ubigint|bignum|(?:numeric|decimal)(?:\([\d, ]+\))?", self.dtype.lower()) is not None
+
+
 class BraidAdapter(SQLAdapter):
     ConnectionManager = BraidConnectionManager
+    Column = BraidColumn
 
     @classmethod
     def date_function(cls):
@@ -42,8 +53,10 @@ class BraidAdapter(SQLAdapter):
 
     @available
     def takes_rows_from(self, sql: str, relation: BaseRelation) -> bool:
-        """Says whether some SQL deletes, changes or overwrites rows of a table."""
+        """Says whether some SQL deletes, changes or overwrites rows of a table, or drops or replaces it."""
         verb = r"delete\s+from|update|merge\s+into|(?:truncate|insert\s+overwrite)(?:\s+table)?"
+        verb += r"|drop\s+(?:table|view)(?:\s+if\s+exists)?|create\s+or\s+replace\s+(?:table|view)"
+        sql = QUOTED_OR_COMMENT.sub(lambda found: found[1] or " ", sql)
         name = rf"(?:(?:\w+\.)?{re.escape(relation.schema)}\.)?{re.escape(relation.identifier)}"
         return re.search(rf"\b(?:{verb})\s+{name}(?![\w.])", sql.replace('"', ""), re.IGNORECASE) is not None
 
@@ -53,12 +66,12 @@ class BraidAdapter(SQLAdapter):
         return name.encode().lower().decode()
 
     @available
-    def columns_not_in(self, columns: list[Column], others: list[Column]) -> list[Column]:
+    def columns_not_in(self, columns: list[BraidColumn], others: list[BraidColumn]) -> list[BraidColumn]:
         known = {self.fold(other.name) for other in others}
         return [column for column in columns if self.fold(column.name) not in known]
 
     @available.parse_list
-    def get_missing_columns(self, from_relation: BaseRelation, to_relation: BaseRelation) -> list[Column]:
+    def get_missing_columns(self, from_relation: BaseRelation, to_relation: BaseRelation) -> list[BraidColumn]:
         return self.columns_not_in(self.get_columns_in_relation(from_relation), self.get_columns_in_relation(to_relation))
 
     @available
@@ -106,6 +119,7 @@ class BraidAdapter(SQLAdapter):
         return exact_column(column, type_, answer[0][0], values)
 
 
+QUOTED_OR_COMMENT = re.compile(r"""((?<!\w)[eE]'(?:\\.|[^'\\])*'|'[^']*'|"[^"]*"|\$(\w*)\$.*?\$\2\$)|--[^\n]*|/\*.*?\*/""", re.DOTALL)
 NUMBER = re.compile(r"(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:[eE][+-]?\d{1,3})?")
 EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.])")
 # This finds the integers and decimals in a type as DuckDB spells it, and a decimal's places.
