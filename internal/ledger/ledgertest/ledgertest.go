@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
@@ -67,7 +68,8 @@ func start(t testing.TB, dir string) *clientv3.Client {
 	cfg.TickMs, cfg.ElectionMs = 10, 100
 	cfg.MaxTxnOps = kv.MostOps
 	cfg.UnsafeNoFsync = true
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	// Without the hook, a fatal error in etcd would end the test's process without a word.
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop().WithOptions(zap.WithFatalHook(zapcore.WriteThenPanic)))
 	etcd, err := embed.StartEtcd(cfg)
 	if err != nil {
 		t.Fatalf("start etcd: %v", err)
