@@ -38,6 +38,8 @@ Every drain but 18006's was seen to end. The three slow steps below are braid's 
 **No regression was found, and none is ruled out.** No older build was timed beside this one. Drains [outlasted the 90 s before](independent-check.md) on crowded cores, and seed 2804 failed with jobs that took too long at a81cffc7.
 The limit, the workload and the operator are unchanged.
 
+After the fixes, their author played one fresh seed, 19901, at 198c5aee. It passed in 866 s with 63 faults, on four cores and at a load average of 74.
+
 ## "Table rates has been dropped"
 
 That failure was right. The jobs had waited for over 200 s because of [M3300](bugs/M3300.md), so they had pinned nothing. Their client gave up waiting for the pin, and dropped the table itself.
