@@ -28,7 +28,7 @@ That refusal passes a string that is directly cast to text, or to a decimal that
 
 ## What it cost
 
-A write cannot be checked afterwards. So one that waits for its columns, and tests a decimal for equality with `'0.251'::text`, may round that text, as in a81cffc7. That is a case of [M2860](M2860.md), and Postgres refuses such a comparison.
+A write cannot be checked afterwards, so it is still refused for a cast to text. To pass that too was [M3332](M3332.md).
 
 ## The test
 

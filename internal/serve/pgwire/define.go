@@ -59,8 +59,9 @@ func (s *session) define(ctx context.Context, tag, sent, sql, query string) (*re
 			return nil, errorf(readOnly, "%s cannot run while %s is on", tag, guard)
 		}
 	}
+	s.defining = true
 	sql, err := s.withExactLiterals(ctx, sql, query)
-	if err != nil {
+	if s.defining = false; err != nil {
 		return nil, unlessSentBefore(ctx, s, err)
 	}
 	req := &api.SubmitRequest{Sql: sql, RequestId: s.requests.take(s.settings[resendSetting])}

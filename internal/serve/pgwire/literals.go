@@ -196,9 +196,10 @@ func (s *session) refuseRounding(ctx context.Context, query string) error {
 			q, err = s.localQuery(ctx, query, reads)
 		}
 	}
-	// After an error, the strings in its views have not been seen.
-	s.mayRound = err != nil || mayLoseDigits(q.SQL)
-	if err != nil && strings.Contains(err.Error(), api.ColumnsNotKnown) && mayLoseDigits(withoutTypedStrings(q.SQL)) { // its job may wait, and then run unchecked
+	if s.mayRound = ""; err != nil || mayLoseDigits(q.SQL) { // after an error, the strings in its views have not been seen
+		s.mayRound = query
+	}
+	if err != nil && strings.Contains(err.Error(), api.ColumnsNotKnown) && mayLoseDigits(withoutTypedStrings(q.SQL, !s.defining)) { // its job may wait, and then run unchecked
 		return errorf(unsupported, "the query has a number or bytes as a string, and the types of some of its columns are not known yet; "+
 			"send it again once its input has come, or give that value a type")
 	}
@@ -224,8 +225,9 @@ func mayLoseDigits(query string) bool {
 	return false
 }
 
-// withoutTypedStrings empties each string that is directly cast to text, or to a decimal that has its places.
-func withoutTypedStrings(query string) string {
+// withoutTypedStrings empties each string that is directly cast to a decimal that has its places.
+// A cast to text counts only if the query is checked after its job, since DuckDB may still convert that text.
+func withoutTypedStrings(query string, isCheckedLater bool) string {
 	words := castWords(query)
 	at := func(i int) string {
 		if i < 0 || i >= len(words) {
@@ -244,7 +246,7 @@ func withoutTypedStrings(query string) string {
 		}
 		name := at(last + 2)
 		places, err := strconv.Atoi(at(last + 6)) // in DECIMAL ( width , places )
-		if (name == "text" || name == "varchar") && at(last+3) != "[" ||
+		if isCheckedLater && (name == "text" || name == "varchar") && at(last+3) != "[" ||
 			numericName.MatchString(name) && at(last+3) == "(" && at(last+5) == "," && err == nil && !value.NeedsPlaces(text, places) {
 			typed = append(typed, w)
 		}

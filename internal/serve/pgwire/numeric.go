@@ -17,7 +17,7 @@ func withNumericWidths(sql string) (string, error) {
 	const places, wholeDigits, maxDigits = 3, 15, 38 // DuckDB's
 	words := castWords(sql)
 	if floats := floatsToWiden(words); floats != nil {
-		sql = replaceWords(sql, floats, slices.Repeat([]string{"DOUBLE"}, len(floats)))
+		sql = widenFloats(sql, floats)
 		words = castWords(sql)
 	}
 	var read phrase
@@ -63,6 +63,10 @@ func withNumericWidths(sql string) (string, error) {
 		read.add(w.text)
 	}
 	return replaceWords(sql, types, forms), nil
+}
+
+func widenFloats(sql string, floats []word) string {
+	return replaceWords(sql, floats, slices.Repeat([]string{"DOUBLE"}, len(floats)))
 }
 
 var nestedTypes = syntax.Set("struct row map union")

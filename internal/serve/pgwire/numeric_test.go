@@ -112,7 +112,7 @@ func TestOnlyAStringWithoutATypeNeedsItsColumnsToBeKnown(t *testing.T) {
 		"('0.251'::DECIMAL(4,3))": false, "CAST('0.251' AS numeric(20, 10))": false, "('1.2')::text": false, "CAST(('1.2') AS VARCHAR)": false, "'0.251'::double": false,
 		"'0.251'": true, "'0.251'::numeric(10, 2)": true, "'0.251' AS text": true, "coalesce(price, '0.251')::text": true, "f('0.251')::text": true, "'1.2'::text, '0.251'": true,
 	} {
-		if got := mayLoseDigits(withoutTypedStrings("SELECT " + item)); got != want {
+		if got := mayLoseDigits(withoutTypedStrings("SELECT "+item, true)); got != want {
 			t.Errorf("%s counts as untyped: %t", item, got)
 		}
 	}

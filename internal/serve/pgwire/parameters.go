@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -18,7 +19,11 @@ import (
 // withValues needs a value for each parameter.
 func (s *session) withValues(st *statement, m *pgproto3.Bind) (string, error) {
 	total := 0
-	return sqltext.Bind(withUntypedLists(st, m), func(name string) (literal string, err error) {
+	sql := withUntypedLists(st, m)
+	if strings.Contains(sqltext.Fold(sql), "float") { // later, the cast of a 32-bit value would be widened with the client's own
+		sql = widenFloats(sql, floatsToWiden(castWords(sql)))
+	}
+	return sqltext.Bind(sql, func(name string) (literal string, err error) {
 		n, _ := strconv.Atoi(name) // parse has checked it
 		kind, given, needed := st.kind(n-1), m.Parameters[n-1], ""
 		if st.needed != nil && st.declared[n-1] == 0 {

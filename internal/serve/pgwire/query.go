@@ -71,15 +71,15 @@ func runBesideCheck(ctx context.Context, s *session, sql string) (*rows, error) 
 	if err = cmp.Or(refusal, err); err != nil {
 		return nil, err
 	}
-	return unlessRounded(ctx, s, sql, rows)
+	return unlessRounded(ctx, s, rows)
 }
 
 // unlessRounded checks a query's strings again after its job, which may have waited for a load that gave a column another type.
-func unlessRounded(ctx context.Context, s *session, sql string, rows *rows) (*rows, error) {
-	if !s.mayRound {
+func unlessRounded(ctx context.Context, s *session, rows *rows) (*rows, error) {
+	if s.mayRound == "" {
 		return rows, nil
 	}
-	err := s.refuseRounding(ctx, sql)
+	err := s.refuseRounding(ctx, s.mayRound)
 	if err == nil {
 		return rows, nil
 	}
@@ -237,7 +237,7 @@ func (s *session) askCluster(ctx context.Context, sql string) (*rows, error) {
 	if err != nil {
 		return nil, err
 	}
-	return unlessRounded(ctx, s, sql, rows)
+	return unlessRounded(ctx, s, rows)
 }
 
 func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {

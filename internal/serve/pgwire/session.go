@@ -36,7 +36,8 @@ type session struct {
 	transaction    *transaction // nil outside BEGIN and COMMIT
 	skipping       bool         // after an error, until the next Sync
 	caughtUp       bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
-	mayRound       bool         // the last query that refuseRounding saw has a string that a column's type could change
+	mayRound       string       // the last query that refuseRounding saw, if it has a string that a column's type could change
+	defining       bool         // its statement takes effect, and so cannot be checked after its job
 	// These are of its user's budget: for the session itself, for a query on the catalog, and for parsing a long statement.
 	kept, listing, words *budget.Hold
 	requests             requestIDs
