@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -76,8 +78,11 @@ func start(t testing.TB, dir string) *clientv3.Client {
 	}
 	<-etcd.Server.ReadyNotify()
 	client := v3client.New(etcd.Server)
+	direct := &closingKV{KVClient: adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(etcd.Server))}
+	client.KV = clientv3.NewKVFromKVClient(direct, client)
 	t.Cleanup(func() {
 		_ = client.Close() // it reports only its own cancellation
+		direct.close()
 		etcd.Close()
 	})
 	return client
