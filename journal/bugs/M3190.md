@@ -23,7 +23,7 @@ A keeper says so by declining the pointer, with `false` in the existing reply. A
 ## What it cost
 
 With two keepers down, jobs wait up to 2 s more after the third has delivered the notice. If it restarts before it is asked, they wait until another returns or both are removed.
-Two keepers that both return with empty disks still end the wait. So does one that has since delivered another notice of the same table.
+Two keepers that both returned with empty disks still ended the wait ([M3262](M3262.md)). So did one that had since delivered another notice of the same table ([M3261](M3261.md)).
 
 ## The test
 

@@ -100,6 +100,11 @@ type Outbox struct {
 	scarce map[string][]piece.Node
 	// delivered has the tables, in lower case, of which this run of the node has delivered a notice.
 	delivered map[string]bool
+	// caughtUp says that this node has lost no undelivered notice with an earlier disk. Until then, seenEmpty has the nodes that kept none when asked.
+	caughtUp  bool
+	seenEmpty map[piece.Node]bool
+	// found is what the last survey found, even if it was not complete.
+	found backlog
 
 	// One survey of the site's nodes runs at a time, and answers all who asked before it began.
 	surveying sync.Mutex
@@ -113,6 +118,8 @@ type Outbox struct {
 func Open(m *mesh.Mesh, dir string) (*Outbox, error) {
 	o := &Outbox{CallLimit: callLimit, mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
 	o.opened, o.scarce, o.delivered = time.Now(), map[string][]piece.Node{}, map[string]bool{}
+	o.seenEmpty = map[piece.Node]bool{}
+	o.caughtUp, _ = look.Exists(filepath.Join(dir, caughtUpFile)) // in doubt, it catches up again
 	paths, err := look.List(dir, "load-*")
 	if err := cmp.Or(err, o.pointers.read(dir)); err != nil {
 		return nil, fmt.Errorf("list the loaders' notices: %w", err)
@@ -152,8 +159,19 @@ func (o *Outbox) Serve(record func(context.Context, PendingNotice) error) {
 		return new(true), o.store(*pendingNotice)
 	})
 	mesh.Serve(o.mesh, pointMethod, o.acceptPointer)
-	mesh.Serve(o.mesh, listMethod, func(context.Context, *bool) (*backlog, error) { return new(o.backlog()), nil })
-	mesh.Serve(o.mesh, siteMethod, func(context.Context, *bool) (*[]string, error) {
+	// An earlier release takes both of these arguments for true.
+	mesh.Serve(o.mesh, listMethod, func(_ context.Context, withPointers *bool) (*backlog, error) {
+		if !*withPointers {
+			return &backlog{slices.Collect(maps.Keys(o.byTable()))}, nil
+		}
+		return new(o.backlog()), nil
+	})
+	mesh.Serve(o.mesh, siteMethod, func(_ context.Context, complete *bool) (*[]string, error) {
+		if !*complete {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			return new(o.found.Tables), nil
+		}
 		kept, err := o.siteBacklog()
 		return &kept.Tables, err
 	})
@@ -278,6 +296,7 @@ func (o *Outbox) Run(ctx context.Context) {
 	defer spreading.Wait()
 	spreading.Go(func() { o.spread(ctx) })
 	spreading.Go(func() { o.tendPointers(ctx) })
+	spreading.Go(func() { o.catchUp(ctx) })
 	busy, done := map[string]bool{}, make(chan string)
 	defer func() {
 		for range busy {
@@ -391,6 +410,9 @@ func (o *Outbox) askNodes() (backlog, error) {
 		})
 	}
 	_ = asking.Wait() // they are counted
+	o.mu.Lock()
+	o.found = kept
+	o.mu.Unlock()
 	maps.Copy(away, o.mesh.Away())
 	for node, length := range away {
 		if length < restartWithin && !slices.Contains(silent, node) && node != o.mesh.Self() {
@@ -426,37 +448,39 @@ func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string)
 // ErrKept says that a site has a notice which the ledger lacks.
 var ErrKept = errors.New("it has yet to reach the ledger")
 
-// Ask is one try at Flush.
+// Ask is one try at Flush. A site that cannot yet rule a notice out may still know of one, and then the error is ErrKept too.
 func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
 	kept, err := Tables(ctx, m, site)
 	if err != nil {
-		return err
+		briefly, cancel := context.WithTimeout(ctx, callLimit)
+		defer cancel()
+		kept, _ = askSite(briefly, m, site, false) // the first error stands
 	}
 	if i := slices.IndexFunc(tables, func(table string) bool { return slices.Contains(kept, strings.ToLower(table)) }); i >= 0 {
 		return fmt.Errorf("%w with a load of table %s", ErrKept, tables[i])
 	}
-	return nil
+	return err
 }
 
 // Tables lists, in lower case, those for which a site keeps notices.
 func Tables(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]string, error) {
-	return askSite[[]string](ctx, m, site, siteMethod)
+	return askSite(ctx, m, site, true)
 }
 
-// askSite makes a call that one node answers from a survey of its site.
-func askSite[Res any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string) (none Res, _ error) {
+// askSite has one node list the tables that a new and complete survey of its site finds, or else those that its last one found.
+func askSite(ctx context.Context, m *mesh.Mesh, site piece.Site, complete bool) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*callLimit) // for the survey that is under way, and then its own
 	defer cancel()
 	node := m.Self()
 	if site != node.Site() {
 		var found bool
 		if node, found = m.Lead(site); !found || !m.Reachable(site) {
-			return none, mesh.ErrUnreachable
+			return nil, mesh.ErrUnreachable
 		}
 	}
-	res, err := mesh.Call[bool, Res](ctx, m, node, method, new(true))
+	res, err := mesh.Call[bool, []string](ctx, m, node, siteMethod, &complete)
 	if err != nil {
-		return none, errors.New(err.Error()) // its code is not the caller's
+		return nil, errors.New(err.Error()) // its code is not the caller's
 	}
 	return *res, nil
 }

@@ -48,6 +48,9 @@ func start(t *testing.T) *world {
 		w.open(node)
 		meshtest.Eventually(t, "each node knows the others", func() bool { return len(w.Mesh(node).Live()) == len(nodesOfC) })
 	}
+	for _, node := range nodesOfC {
+		w.boxes[node].catchUp(t.Context())
+	}
 	return w
 }
 

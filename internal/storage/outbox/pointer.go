@@ -26,7 +26,7 @@ const (
 	pointMethod, pointerPrefix = "outbox.Point", "pointer-"
 	// checkPointersEvery is seldom, since all of a site's nodes ask the same three.
 	checkPointersEvery = 2 * time.Second
-	// witnesses is how many keepers must lack a notice to show that it was delivered. One alone may have lost it with its disk.
+	// witnesses is how many keepers must lack a notice to show that it was delivered. One alone may have an old or damaged disk.
 	witnesses = 2
 )
 
@@ -107,7 +107,7 @@ func (ps *pointers) drop(path string, p *pointer) {
 // stranded lists the tables of which a notice may be only on nodes that are down.
 func (ps *pointers) stranded(m *mesh.Mesh) (kept backlog) {
 	for _, p := range ps.all() {
-		if up, anyDown := p.whereabouts(m.Roster()); len(up) < witnesses && anyDown {
+		if _, anyDown := p.whereabouts(m.Roster()); anyDown {
 			kept.Tables = append(kept.Tables, p.Table)
 		}
 	}
@@ -131,6 +131,9 @@ func (o *Outbox) acceptPointer(ctx context.Context, p *pointer) (*bool, error) {
 		return nil, fmt.Errorf("only nodes of site %s keep its notices", site)
 	}
 	if slices.Contains(p.Keepers, o.mesh.Self()) {
+		if o.mayHaveLost(p.Keepers...) {
+			return nil, fmt.Errorf("%s may have lost the notice with an earlier disk", o.mesh.Self())
+		}
 		return new(!o.hasDelivered(p.Table)), nil
 	}
 	return new(true), o.pointers.add(o.dir, p)
@@ -151,32 +154,46 @@ func (o *Outbox) hasDelivered(table string) bool {
 	return true
 }
 
-// isNeedless asks a pointer's keeper. Silence keeps the pointer.
-func (o *Outbox) isNeedless(ctx context.Context, keeper piece.Node, p *pointer) bool {
-	needed, err := call[pointer, bool](ctx, o, keeper, pointMethod, p)
-	return err == nil && !*needed
+// isDelivered asks keepers that lack a pointer's notice whether that shows its delivery. One that is silent or has a new disk shows nothing.
+func (o *Outbox) isDelivered(ctx context.Context, keepers []piece.Node, p *pointer) bool {
+	lacking := 0
+	for _, keeper := range keepers {
+		if needed, err := call[pointer, bool](ctx, o, keeper, pointMethod, p); err == nil {
+			if lacking++; !*needed || lacking == witnesses {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // tendPointers drops each pointer once its notice has been delivered, or none of the keepers that are left has it.
 func (o *Outbox) tendPointers(ctx context.Context) {
 	for warned := (map[*pointer]bool{}); ctxtime.Sleep(ctx, checkPointersEvery); {
-		answers := map[piece.Node]*backlog{} // all are later than this round's pointers
-		for path, p := range o.pointers.all() {
-			up, anyDown := p.whereabouts(o.mesh.Roster())
-			mayKeep := func(node piece.Node) bool {
-				if _, asked := answers[node]; !asked {
-					answers[node], _ = call[bool, backlog](ctx, o, node, listMethod, new(true)) // silence keeps the pointer
-				}
-				return answers[node] == nil || slices.Contains(answers[node].Tables, p.Table)
+		o.checkPointers(ctx, warned)
+	}
+}
+
+// checkPointers is one round of tendPointers.
+func (o *Outbox) checkPointers(ctx context.Context, warned map[*pointer]bool) {
+	answers := map[piece.Node]*backlog{} // all are later than this round's pointers, and leave out the keepers' own, or two could keep each other
+	for path, p := range o.pointers.all() {
+		up, anyDown := p.whereabouts(o.mesh.Roster())
+		mayKeep := func(node piece.Node) bool {
+			if _, asked := answers[node]; !asked {
+				answers[node], _ = call[bool, backlog](ctx, o, node, listMethod, new(false)) // silence keeps the pointer
 			}
-			lacking := len(slices.DeleteFunc(slices.Clone(up), mayKeep))
-			if lacking >= witnesses || lacking == len(up) && !anyDown || len(up) == 1 && answers[up[0]] != nil && o.isNeedless(ctx, up[0], p) {
-				o.pointers.drop(path, p)
-			} else if lacking == len(up) && !warned[p] {
-				warned[p] = true
-				absent := slices.DeleteFunc(slices.Clone(p.Keepers), func(node piece.Node) bool { return slices.Contains(up, node) })
-				slog.Warn("jobs wait for a load that only absent nodes know of; start one of them, or remove them all and repeat that load", "table", p.Table, "nodes", absent)
-			}
+			return answers[node] == nil || slices.Contains(answers[node].Tables, p.Table)
+		}
+		if slices.ContainsFunc(up, mayKeep) {
+			continue
+		}
+		if !anyDown || o.isDelivered(ctx, up, p) {
+			o.pointers.drop(path, p)
+		} else if !warned[p] {
+			warned[p] = true
+			absent := slices.DeleteFunc(slices.Clone(p.Keepers), func(node piece.Node) bool { return slices.Contains(up, node) })
+			slog.Warn("jobs wait for a load that only absent nodes know of; start one of them, or remove them all and repeat that load", "table", p.Table, "nodes", absent)
 		}
 	}
 }
