@@ -30,7 +30,7 @@ An earlier release ignores the argument, and fails as before. To wait for every 
 
 ## What it cost
 
-Each failed question to a site is followed by a second one. A stranger is still given up after 3 s if its survey takes longer, or if it has not yet noticed that the keepers are down.
+A site that answers "not yet" is asked a second question. A stranger is still given up after 3 s if its survey takes longer, or if it has not yet noticed that the keepers are down.
 
 ## The test
 

@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/codec"
@@ -451,7 +452,7 @@ var ErrKept = errors.New("it has yet to reach the ledger")
 // Ask is one try at Flush. A site that cannot yet rule a notice out may still know of one, and then the error is ErrKept too.
 func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
 	kept, err := Tables(ctx, m, site)
-	if err != nil {
+	if errors.As(err, new(incomplete)) {
 		briefly, cancel := context.WithTimeout(ctx, callLimit)
 		defer cancel()
 		kept, _ = askSite(briefly, m, site, false) // the first error stands
@@ -467,6 +468,11 @@ func Tables(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]string, error
 	return askSite(ctx, m, site, true)
 }
 
+// incomplete is the error of a site that has answered, but cannot yet speak for all its nodes.
+type incomplete string
+
+func (e incomplete) Error() string { return string(e) }
+
 // askSite has one node list the tables that a new and complete survey of its site finds, or else those that its last one found.
 func askSite(ctx context.Context, m *mesh.Mesh, site piece.Site, complete bool) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*callLimit) // for the survey that is under way, and then its own
@@ -479,7 +485,9 @@ func askSite(ctx context.Context, m *mesh.Mesh, site piece.Site, complete bool) 
 		}
 	}
 	res, err := mesh.Call[bool, []string](ctx, m, node, siteMethod, &complete)
-	if err != nil {
+	if connect.IsWireError(err) {
+		return nil, incomplete(err.Error())
+	} else if err != nil {
 		return nil, errors.New(err.Error()) // its code is not the caller's
 	}
 	return *res, nil
