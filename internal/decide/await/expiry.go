@@ -46,7 +46,10 @@ func (e Expiry) end() (end time.Time) {
 func startOf(c *Calendar, first period.Period) time.Time {
 	end, length := c.expiry.end(), max(day, lengthOf(first))
 	inARow := func(run period.Period) bool {
-		return end.Sub(run.End) < lately && 2*lengthOf(run) > 3*length && c.expiry.hadDay(run.End.Add(-day))
+		for end.Sub(run.End) < lately && run.End.After(run.Start) && !c.expiry.hadDay(run.End.Add(-day)) {
+			run.End = run.End.Add(-day) // an unread day shows no beat, but those before it do
+		}
+		return end.Sub(run.End) < lately && 2*lengthOf(run) > 3*length
 	}
 	if midnight := first.Start.Truncate(day); !end.Before(midnight) || c.loaded[0].Start.Before(midnight) || !slices.ContainsFunc(c.expiry.Gone, inARow) {
 		return first.Start

@@ -65,5 +65,10 @@ func TestExpiryDoesNotChangeWhichKeptDaysAreOwed(t *testing.T) {
 		}
 		stories = append(stories, s)
 	}
+	// A day that one site never delivered expires as unread, and the days before it still show the beat.
+	outage := expiredUpTo(-1, lacking(days(date, -20, 4), "day=2026-12-31"))
+	lastGone, _ := period.Parse("day=2026-12-30")
+	outage.Expiry.Unread = []period.Period{lastGone}
+	stories = append(stories, alone("a night after an unread one", outage, map[string]string{lastWeek: eve, "day = '2026-12-31'": eve}))
 	judge(t, append(stories, alone("a weekend after expiry", expiredUpTo(1, loaded(weekdays)), map[string]string{"true": "", "day BETWEEN '2027-01-02' AND '2027-01-04'": ""})), waits)
 }
