@@ -100,6 +100,7 @@ func TestAStatementsCastsToFloatHaveOneWidth(t *testing.T) {
 		"TRY_CAST(a AS FLOAT), 0.1234::numeric / CAST(b AS FLOAT)":  "TRY_CAST(a AS DOUBLE), 0.1234::VARCHAR::DOUBLE / CAST(b AS DOUBLE)",
 		"a::float(24), a::real AS float, float / CAST(b AS FLOAT)":  "a::float(24), a::real AS float, float / CAST(b AS DOUBLE)",
 		"x = 0.1::Float, CAST(a AS FLOAT) / b, a::float / b::float": "",
+		"FLOAT '0.1' / CAST(b AS FLOAT)":                            "DOUBLE '0.1' / CAST(b AS DOUBLE)",
 	} {
 		if got, err := withNumericWidths("SELECT " + items); got != "SELECT "+cmp.Or(want, items) || err != nil {
 			t.Errorf("%s became %s, %v", items, got, err)

@@ -59,8 +59,12 @@ func floatsToWiden(words []word) (types []word) {
 	var read phrase
 	widen := false
 	for i, w := range words {
-		if w.text == "float" && (i+1 == len(words) || words[i+1].text != "(") && read.awaitsType() {
-			types, widen = append(types, w), widen || i+1 < len(words) && words[i+1].text == ")" && read.wantsDouble()
+		next := ""
+		if i+1 < len(words) {
+			next = words[i+1].text
+		}
+		if w.text == "float" && (next != "(" && read.awaitsType() || strings.HasPrefix(next, "'")) { // the second is FLOAT '0.1'
+			types, widen = append(types, w), widen || next == ")" && read.wantsDouble()
 		}
 		read.add(w.text)
 	}
