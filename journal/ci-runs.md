@@ -14,6 +14,8 @@ Each is `.ci/run` in a fresh clone, on 32 cores. A commit cannot record the run 
 | 0ff00621 | Other builds and tests | Three race tests failed. [One](changed-tests/value-in-an-attached-files-error.md) and [another](changed-tests/withheld-errors.md) expected a whole value in an error, and the third found a fault in the fix of [M2502](bugs/M2502.md). It was stopped before the reproductions |
 | 98f67953 | Nothing | Passed in 49 minutes |
 | 98f67953 | Nothing; this was CI itself | One reproduction of 573 broke. Only the log's end was kept, which does not name it. [M2800's](changed-tests/missed-kill-in-m2800.md) is the likely one, as below |
+| dfaaaf3e | Nothing; this was CI itself | One test failed, for [a fault of the product](bugs/M3320.md). No full run had been made on that commit |
+| 27df1240 | Other builds and tests | One reproduction broke, for [a race in its set-up](changed-tests/voters-before-a-kill.md), and all else passed, in 48 minutes |
 
 `TestAJobWaitsForTheLoadsThatBeganBeforeIt` showed a fault of a new fix, [M2191](bugs/M2191.md).
 `TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays` had [two races of its own](changed-tests/silent-loader.md).
@@ -63,7 +65,7 @@ These ran many times at 98f67953, on crowded cores and without the race detector
 All 562 scripts ran four times at 98f67953, 18 at a time on nine cores. Two of the 2,248 plays were not as expected.
 M2800's broke, and [now counts its hits](changed-tests/missed-kill-in-m2800.md). [M1740](bugs/M1740.md) showed its bug, and is open again as a race. The runner now repeats every failure at the end of its output.
 
-## The last recorded check
+## The recorded check at 64ed5a77
 
 The plan was 16 seeds by someone who wrote no fix, each on four cores of its own. The lead developer started them, eight at a time on 32 cores, and some builds and tests shared those cores. None was played again.
 Seeds 17001 and 17002 ran earlier, at 98f67953, and the others at 64ed5a77. The table has the kinds of report that each run printed.
@@ -90,10 +92,23 @@ Seeds 17001 and 17002 ran earlier, at 98f67953, and the others at 64ed5a77. The 
 | 18016 | Failed: `work_goes_on` | 384 |
 
 In 17002, `braid forgo` took over 30 s on a busy table. By reading, `checkSentAfter` rejects each try that another write overtakes; that is not proved.
-In 18003 and 18005, jobs failed with "table rates has been dropped", for which the judge saw no cause. **No other failure was traced, and overload is not shown to be the cause.**
+In 18003 and 18005, jobs failed with "table rates has been dropped", for which the judge saw no cause. [These failures were traced later](last-recorded-check.md). The table lacks three reports, since a run prints only eight.
 
 Five runs of `TestChaos` began, each with `-seeds 3800` (about 10,000 seeds), from 4000000 in steps of 10000. 5 of them had ended when this was written, with 1 failed seeds.
 
 - Seed 4004010114, not traced: `at 1m51.2s: job7 failed without cause: it does not fit on the disks at site b, even with no other job's scratch: it has room for 40 MB there`
 
 Among some 4,000 earlier seeds from 3180000000, seed 15180000045 failed, and fails again when it is replayed: a job fails for a lost split, and the simulator sees no cause. It was not traced.
+
+## The refusal of dfaaaf3e, and the search for more
+
+CI refused dfaaaf3e for `TestNoCallFillsANodesMemory`. The product was at fault ([M3320](bugs/M3320.md)), and the failure showed most readily on a quick machine.
+After the fix, the whole test ran over 20 times at a high priority. The highest peak was 1,195 MiB, against a cap of 1,536.
+
+- **A full run at 27df1240 failed** after 48 minutes, on cores that other work shared. Every Go test passed, and one reproduction broke, [for a race in its set-up](changed-tests/voters-before-a-kill.md).
+- The Go tests that are new or changed since a81cffc7 ran 15 times each under the race detector, apart from those of `budget` and `pgwire`. None failed. Those of `voter` reached the command's limit of 40 minutes first.
+- **The tests of `run/driver` once ended with no message,** under load. A read of the tests' etcd after its stop ends the process, as a probe showed, and a restored member stops before its test's goroutines are awaited.
+  `ledgertest` now refuses such reads, and etcd's fatal errors are printed. The probe gave a panic and not silence, so this is the likely cause and is not proved.
+- **`TestManyMovesShareAWriteAndEveryVersionHasEachRowOnce` once failed** at its last step, with 32 tests at once under the race detector and a load average of about 130. Its message was cut off.
+  It needs 16 s of CPU time and its fixture allows two minutes, so that limit is the likely cause. CI runs four tests of a package at once. Nothing was changed.
+- **A test of `internal/node` once failed** while M3263 was being fixed, and its name was cut off. The fix was narrowed afterwards. Five runs of the package at b1a05261 passed, which does not clear it.

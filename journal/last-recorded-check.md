@@ -1,6 +1,6 @@
 # Why the last recorded check failed
 
-Twelve of [its 16 seeds](ci-runs.md#the-last-recorded-check) failed, and so did seed 17002. A developer traced them from their records and logs, and played none again. No report was of a wrong answer or a loss.
+Twelve of [its 16 seeds](ci-runs.md#the-recorded-check-at-64ed5a77) failed, and so did seed 17002. A developer traced them from their records and logs, and played none again. No report was of a wrong answer or a loss.
 
 | Seeds | First failure | Whose fault |
 |---|---|---|

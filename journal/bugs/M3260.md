@@ -1,7 +1,7 @@
 # M3260: A node that was down when a load failed is never told of it, and later says that no load has failed
 
 Kind: wrong answer
-Status: open
+Status: open, a race
 
 ## Who found it
 
@@ -31,3 +31,5 @@ Only the first keeper knows the others, and only until it restarts. So it may be
 
 No fix has been tried, for lack of time. The fix of [M3261](M3261.md) does not touch it, since the fourth node never has a pointer.
 Sending the pointer again would help only until the first keeper restarts. A pulled pointer must not name fewer keepers than the notice has, or it could hold jobs for a node that died after the delivery.
+
+The bug itself is no race. It is marked as one because its script shows it only if the job finishes before a deadline, which a slow machine can miss.

@@ -1,7 +1,7 @@
 # M3266: At a site of three nodes, one that returns with an empty disk says after 30 s that no load has failed, and jobs finish without its rows
 
 Kind: wrong answer
-Status: open
+Status: open, a race
 
 ## Who found it
 
@@ -30,3 +30,5 @@ until it has heard from all but fewer than two of the site's nodes that are not 
 
 No fix has been tried, for lack of time. The fix of [M3261](M3261.md) lets a node tell that it has not caught up, but uses that only for pointers.
 Using it in `askNodes` would hold the jobs of every table. A node that has just been upgraded, or has just joined, looks like one with a new disk, so a small site with two nodes down would then answer no job until they return or are removed.
+
+The bug itself is no race. It is marked as one because its script shows it only if the job finishes before a deadline, which a slow machine can miss.

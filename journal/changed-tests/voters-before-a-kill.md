@@ -8,4 +8,5 @@ Losing one of two voters stops any ledger, and docs/ledger.md states that window
 
 I13 now waits for three voters, and I10, which has the same set-up, for five. Their faults, limits and verdicts are unchanged.
 
-Not yet checked.
+Checked by the tester of the last fixes, who did not write the change. Each script only gains a wait in its set-up, before any fault, and its faults, limits and verdict are untouched, so it is as strict as before.
+The wait is for a state that the cluster reaches by itself, and running out of time breaks the script instead of passing it. I played each once, and both passed. That does not measure how often they would break on crowded cores.

@@ -5,4 +5,5 @@ The script now demands the right count for five such lists, and no longer accept
 
 The script of [M3009](../bugs/M3009.md) keeps its cases and its verdict, and plays its first case through a cursor too.
 
-Not yet checked.
+Checked by the tester of the last fixes, who did not write the change. Both scripts are stricter than before. M2860's now breaks, which fails CI, if any of the five lists gives another count or is refused, and its control still runs for every case. With dfaaaf3e three of the five are wrong, and M3009's cursor gives a wrong count, so both notice if the fix is taken out.
+Neither can fail by chance. Each query is seen to wait before the late load, and cannot run before the seal. M2860's script now takes any notice for that sign, where it looked for "has not sealed", but these statements get no other notice before they wait.
