@@ -112,3 +112,58 @@ After the fix, the whole test ran over 20 times at a high priority. The highest 
 - **`TestManyMovesShareAWriteAndEveryVersionHasEachRowOnce` once failed** at its last step, with 32 tests at once under the race detector and a load average of about 130. Its message was cut off.
   It needs 16 s of CPU time and its fixture allows two minutes, so that limit is the likely cause. CI runs four tests of a package at once. Nothing was changed.
 - **A test of `internal/node` once failed** while M3263 was being fixed, and its name was cut off. The fix was narrowed afterwards. Five runs of the package at b1a05261 passed, which does not clear it.
+
+## The recorded check at b1a05261
+
+**Thirteen of 16 seeds passed, and three failed. No report was of a wrong answer or of lost data.** Each failure is a change of members that outlasted the check's 90 s, as in [the check before](last-recorded-check.md).
+
+Someone who wrote none of the fixes played the fresh seeds 20001 to 20016 with `check/run.py` and its defaults, on an unchanged build. Eight ran at a time on 32 cores, each pinned to four of its own. None was played again. None was stopped before its end.
+The cores were not wholly theirs. The simulator ran at idle priority beside the first eight for nine minutes, and took about 15 cores early on. The kernel shares time between groups of processes first, so that priority did not make it free.
+Some Go tests and bug reproductions ran then too, and other work beside the second eight. The table counts all reports, not only the eight that a run prints. The load average is the machine's, over the five minutes before the seed ended.
+
+| Seed | Result | Reports | Faults | Time | Load average |
+|---|---|---|---|---|---|
+| 20001 | Passed |  | 59 | 877 s | 187 |
+| 20002 | Passed |  | 64 | 787 s | 201 |
+| 20003 | Passed |  | 62 | 858 s | 190 |
+| 20004 | Passed |  | 59 | 845 s | 189 |
+| 20005 | Failed | `incomplete` 3, `work_goes_on` 23 | 49 | 556 s | 337 |
+| 20006 | Passed |  | 60 | 828 s | 193 |
+| 20007 | Passed |  | 62 | 782 s | 202 |
+| 20008 | Failed | `incomplete` 1, `nothing_starves` 1, `work_goes_on` 43 | 46 | 690 s | 238 |
+| 20009 | Passed |  | 62 | 613 s | 203 |
+| 20010 | Passed |  | 60 | 862 s | 122 |
+| 20011 | Passed |  | 65 | 752 s | 139 |
+| 20012 | Passed |  | 62 | 870 s | 98 |
+| 20013 | Passed |  | 66 | 856 s | 264 |
+| 20014 | Failed | `incomplete` 2, `work_goes_on` 54 | 44 | 592 s | 255 |
+| 20015 | Passed |  | 60 | 892 s | 114 |
+| 20016 | Passed |  | 61 | 931 s | 134 |
+
+The runs that ended had 941 faults, 65,367 calls and 4,558 outputs that were compared with DuckDB.
+
+### The failures
+
+| Seed | Change | What took the time |
+|---|---|---|
+| 20005 | Retire a site | Seven calls of `braid drain` had no answer within the check's 10 s, and the eighth passed at 80 s. The removal was refused for a failed load, and the forgo ended at 102 s. Four of the faults struck the heir's disks |
+| 20008 | Replace a voter | Nineteen calls in a row, over 196 s, did not end within 10 s, and only one printed an obstacle. The last 90 s had no fault, hence `nothing_starves`. The removal then succeeded at its first try |
+| 20008 | Retire a site, later | The drain took 59 s. Three removals met undelivered notices of loads, and the operator undid the drain |
+| 20014 | Retire a site | Nine calls had no answer within 10 s. The removal then met an undelivered notice, and the operator undid the drain. Two faults struck the heir's disks |
+
+All clients share the operator's deadline. In 20005 and 20014 the first gave up 90 s after the change began, and in 20008 about 90 s after the rounds of faults ended. That accounts for the other reports of `work_goes_on`.
+Jobs had not stalled: 47 to 67 waits succeeded in those 90 s. A run in which a client gave up skips its later steps, hence `incomplete`.
+**So these three did not test the power cut, the loss of a site or the final reading of all data**, and their finding of no loss covers only the storm.
+
+- **The slow step is one call of `braid drain`.** In 20005 and 20014, the audit log shows 15 of the 16 killed calls still waiting for the ledger when the check ended them. Each new call starts its questions to the ledger again.
+  In 20008, the node gave up its lead 36 s into the drain, and a member on it left the ledger at 55 s. The record does not show when the rest was done.
+  By reading, a call for a node may wait 8 s for its site's lead and then 10.5 s for copies to be read back, which is more than the check allows it.
+- **One seed saturates four cores.** The cores of 20014 were 93 to 99% busy during its drain. Seed 20013 kept its own about as busy while most of the machine was idle. A `braid status` took 1.3 to 1.5 s at the median before the clients gave up.
+- **Not traced:** which of the ledger's answers were slow, and whether these drains would end in time with more cores. Overload is likely, and is not proved to be the only cause.
+
+### The simulator
+
+Ten runs of `TestChaos` played 5,106 seeds each, with `-seeds 1900` and `-first` from 5000000 to 5090000 in steps of 10000. **All 51,060 seeds passed**, and each run reached every path that the test demands.
+A first start was ended after 30 s, with no result, to put the ten into one process session, where they take less from the other runs.
+
+The small fixes of [M3333](bugs/M3333.md) and [M3334](bugs/M3334.md) came after the commit that this check played.
