@@ -14,9 +14,9 @@ const mostMethods = 50
 // largeTypes have more methods than that. Their limits may only fall: give new work a type of its own.
 var largeTypes = map[string]int{
 	"client.Client":                     58,
-	"internal/ledger.Ledger":            167,
-	"internal/ledger.Table":             56,
-	"internal/ledger.txn":               82,
+	"internal/ledger.Ledger":            93,
+	"internal/ledger/tabledb.Ledger":    63,
+	"internal/ledger/tabledb.Table":     55,
 	"internal/mesh.Mesh":                101,
 	"internal/plan/bind.block":          73,
 	"internal/plan/split.splitter":      75,

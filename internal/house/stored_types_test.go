@@ -18,12 +18,12 @@ var storingCalls = map[string]int{
 	"braid/internal/ledger/kv.Encode":                   0,
 	"braid/internal/ledger/kv.EncodeReadable":           0,
 	"braid/internal/ledger/kv.Decode":                   1,
-	"braid/internal/ledger.decodeSources":               3,
+	"braid/internal/ledger/tabledb.decodeSources":       3,
 	"braid/internal/ledger/kv.Putting":                  1,
 	"(*braid/internal/ledger/kv.Txn).Put":               1,
 	"(*braid/internal/ledger/kv.Txn).Get":               1,
-	"(*braid/internal/ledger.Ledger).stage":             2,
-	"(*braid/internal/ledger.Ledger).readBlob":          3,
+	"(*braid/internal/ledger/core.Ledger).Stage":        2,
+	"(*braid/internal/ledger/core.Ledger).ReadBlob":     3,
 	"braid/internal/base/splitlist.marshal":             0,
 	"braid/internal/base/splitlist.compress":            0,
 	"(braid/internal/base/codec.Codec).UnmarshalStored": 3,
@@ -80,7 +80,7 @@ func storedTypes(t *testing.T) (stored []types.Type) {
 func (c *checker) storedBy(node ast.Node) types.Type {
 	switch node := node.(type) {
 	case *ast.Ident:
-		if f, ok := c.info.Uses[node].(*types.Func); ok && f.FullName() == "braid/internal/ledger.NewCollection" {
+		if f, ok := c.info.Uses[node].(*types.Func); ok && f.Name() == "NewCollection" {
 			return c.info.Instances[node].TypeArgs.At(0)
 		}
 	case *ast.CallExpr:

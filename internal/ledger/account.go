@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/tabledb"
 )
 
 // withAccount adds a driver's history, and what an attempt has sent, once. Nobody can ask about a slice's job, so its record does without.
@@ -11,7 +12,7 @@ func (j Job) withAccount(attempt piece.Owner, accounts ...piece.Account) Job {
 	if j.IsSlice() {
 		return j
 	}
-	_, try, _ := parseAttempt(attempt)
+	_, try, _ := tabledb.ParseAttempt(attempt)
 	for _, a := range accounts {
 		if j.Histories = j.Histories.With(a.History); try > j.TrafficTry && a.Sent.Total() > 0 {
 			j.Traffic, j.TrafficTry = j.Traffic.Plus(a.Sent), try

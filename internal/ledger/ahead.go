@@ -14,22 +14,26 @@ import (
 	"strings"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // disownedKey is forgotten with the answers of calls, long after every site has looked.
-func disownedKey(attempt piece.Owner) string { return answeredPrefix + "disowned/" + string(attempt) }
+func disownedKey(attempt piece.Owner) string {
+	return core.AnsweredPrefix + "disowned/" + string(attempt)
+}
 
 // originMark ends the name of each attempt that may begin ahead of its record. No nonce has its first character.
 func originMark(l *Ledger) string {
-	origin := l.voters.OriginID()
+	origin := l.Voters.OriginID()
 	return "0" + hex.EncodeToString(origin[:4])
 }
 
 // WasSubmittedTo reports whether only this ledger can have recorded an attempt, so that whoever finds its files may Disown it.
 // Any other attempt that the ledger has not heard of may be an output that a restore has forgotten.
 func WasSubmittedTo(l *Ledger, attempt piece.Owner) bool {
-	_, isAttempt := JobOf(attempt)
+	_, isAttempt := tabledb.JobOf(attempt)
 	return isAttempt && strings.HasSuffix(string(attempt), originMark(l))
 }
 
@@ -39,11 +43,11 @@ func Disown(ctx context.Context, l *Ledger, attempt piece.Owner) error {
 	if fate, err := l.Fate(ctx, attempt); err != nil || fate.Life != Unknown || !WasSubmittedTo(l, attempt) {
 		return err
 	}
-	id, _ := JobOf(attempt)
+	id, _ := tabledb.JobOf(attempt)
 	return l.update(ctx, func(t *txn) error {
-		absent := []Premise{{key: disownedKey(attempt), sets: true}}
+		absent := []core.Premise{{Key: disownedKey(attempt), Sets: true}}
 		for _, key := range jobKeys(id) {
-			absent = append(absent, Premise{key: key})
+			absent = append(absent, core.Premise{Key: key})
 		}
 		hold, err := premisesHold(t, absent)
 		if hold {
@@ -62,9 +66,9 @@ func lifeWithoutJob(t *txn, attempt piece.Owner) (Life, error) {
 }
 
 // pinning gives the guards and writes that pin a new job in the write that records it. It gives nil if an output is not there to be pinned.
-func pinning(ctx context.Context, l *Ledger, job *Job, tables []Table) (*kv.Txn, error) {
+func pinning(ctx context.Context, l *Ledger, job *Job, tables []tabledb.Table) (*kv.Txn, error) {
 	for name := range job.Inputs {
-		if !slices.ContainsFunc(tables, func(t Table) bool { return t.Name == name && t.IsOutput() }) {
+		if !slices.ContainsFunc(tables, func(t tabledb.Table) bool { return t.Name == name && t.IsOutput() }) {
 			return nil, nil
 		}
 	}
@@ -72,20 +76,20 @@ func pinning(ctx context.Context, l *Ledger, job *Job, tables []Table) (*kv.Txn,
 		t.Guard(disownedKey(job.Attempt), 0)
 		for _, table := range tables {
 			if !table.IsOutput() {
-				t.guardTables([]Table{table})
+				t.GuardTables([]tabledb.Table{table})
 			} else if err := pinOutput(t, *job, table); err != nil {
 				return nil, err
 			}
 		}
-		base, err := baseVersion(t, Job{Spec: job.Spec, Pin: pinsOf(tables)})
+		base, err := baseVersion(t, Job{Spec: job.Spec, Pin: tabledb.PinsOf(tables)})
 		if job.BaseVersion = base; err != nil {
 			return nil, err
 		}
-		regions, err := regionsOf(t, pinsOf(tables))
+		regions, err := regionsOf(t, tabledb.PinsOf(tables))
 		job.Regions = regions
 		return t.Txn, err
 	})
-	if errors.Is(err, ErrChanged) {
+	if errors.Is(err, core.ErrChanged) {
 		return nil, nil
 	}
 	return pin, err

@@ -39,10 +39,10 @@ func TestWhatAnAttachmentHasLostIsKeptForJustAsLongAsItPointsToIt(t *testing.T) 
 	ok(f.listLost(second, nil, "day=1"))
 	ok(f.Tidy(f.ctx))
 	at := f.table().Attachments[0]
-	f.same([]any{chunks > 1, f.blobs(), at.Lacks(), ok(at.ReadLost(f.ctx, f.Ledger)).Equal(*lost)}, []any{true, chunks, "[day=1]", true})
+	f.same([]any{chunks > 1, f.blobs(), at.Lacks(), ok(at.ReadLost(f.ctx, &f.Ledger.TableDB)).Equal(*lost)}, []any{true, chunks, "[day=1]", true})
 
 	at = ok(f.listLost(at, &intact.Record{}))
-	f.same([]any{f.blobs(), at.Lacks(), ok(at.ReadLost(f.ctx, f.Ledger)).IsZero()}, []any{0, "[]", true})
+	f.same([]any{f.blobs(), at.Lacks(), ok(at.ReadLost(f.ctx, &f.Ledger.TableDB)).IsZero()}, []any{0, "[]", true})
 
 	f.is(f.Detach(f.ctx, "t", ok(f.listLost(at, lost, "day=1")).Since), nil)
 	ok(f.Tidy(f.ctx))
@@ -57,12 +57,12 @@ func TestTheWaitsThatCommit571efa79StoredStillHoldJobs(t *testing.T) {
 		"Had": map[string]ledger.Partition{"n=5": {Rows: 1}}, "Folders": map[string][]uint64{"n=6": {8}}, "Awaited": map[uint64]uint8{9: 1},
 	})), &old), nil)
 	const all = "[n=1 n=2 n=3 n=4 n=5 n=6]"
-	lost := ok(old.ReadLost(f.ctx, f.Ledger))
+	lost := ok(old.ReadLost(f.ctx, &f.Ledger.TableDB))
 	f.same([]any{old.Lacks(), lost.Unlisted, lost.Awaited}, []any{all, all, "[9]"})
 
 	ok(f.listLost(old, &lost, lost.Unlisted...))
 	at := f.table().Attachments[0]
-	f.same([]any{at.Lacks(), at.Waits, ok(at.ReadLost(f.ctx, f.Ledger)).Equal(lost)}, []any{all, ledger.Waits{}, true})
+	f.same([]any{at.Lacks(), at.Waits, ok(at.ReadLost(f.ctx, &f.Ledger.TableDB)).Equal(lost)}, []any{all, ledger.Waits{}, true})
 
 	old.Waits = ledger.Waits{Awaited: map[uint64]uint8{0: 1}} // more markers than it could name
 	f.same(old.Lacks(), []string{""})

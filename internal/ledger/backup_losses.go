@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/tabledb"
 )
 
 // listedOutputs gives the jobs in a backup's list whose outputs are still kept.
@@ -16,7 +17,7 @@ func listedOutputs(ctx context.Context, l *Ledger, list []uint64) ([]Job, error)
 		return nil, nil
 	}
 	kept, err := l.KeptJobs(ctx)
-	return except(kept, func(j Job) bool { return j.Life(j.Attempt) != Kept || !isListed(list, j.Attempt) }), err
+	return tabledb.Except(kept, func(j Job) bool { return j.Life(j.Attempt) != Kept || !isListed(list, j.Attempt) }), err
 }
 
 func countFiles(outputs []Job) map[piece.Site]int {
@@ -74,7 +75,7 @@ func (bs Backups) CountRestored(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	kept = except(kept, func(j Job) bool { return j.Life(j.Attempt) != Kept || j.Seq/RevisionJump > b.Revision/RevisionJump })
+	kept = tabledb.Except(kept, func(j Job) bool { return j.Life(j.Attempt) != Kept || j.Seq/RevisionJump > b.Revision/RevisionJump })
 	var list []uint64
 	for _, j := range kept {
 		list = append(append(list, hashOfNames(j.Attempt)), hashesOfCounts(j)...)
@@ -87,7 +88,7 @@ func (bs Backups) CountRestored(ctx context.Context) error {
 // in the site's stock. An output that is still kept counts as whole, since it is repaired.
 func (bs Backups) LostHere(ctx context.Context, stock map[piece.Owner]int) (int, error) {
 	held, err := view(ctx, bs.l, readHeld)
-	b, here := bs.newestSaved(held), bs.l.self.Node().Site()
+	b, here := bs.newestSaved(held), bs.l.Self.Node().Site()
 	if err != nil || b.Outputs[here] == 0 {
 		return 0, err
 	}
@@ -104,7 +105,7 @@ func (bs Backups) LostHere(ctx context.Context, stock map[piece.Owner]int) (int,
 		has[j.Attempt] = max(has[j.Attempt], j.Output.FilesAt(here))
 	}
 	for owner, files := range has {
-		if _, isOutput := JobOf(owner); isOutput && isListed(list, owner) {
+		if _, isOutput := tabledb.JobOf(owner); isOutput && isListed(list, owner) {
 			lost -= b.namedOf(list, owner, here, files)
 		}
 	}

@@ -25,7 +25,9 @@ import (
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -37,7 +39,7 @@ const (
 )
 
 // errBackupOvertaken has the client try again.
-var errBackupOvertaken = fmt.Errorf("%w: the backup took too long, or a later one was saved meanwhile", ErrUnavailable)
+var errBackupOvertaken = fmt.Errorf("%w: the backup took too long, or a later one was saved meanwhile", core.ErrUnavailable)
 
 // A backup is the record of one copy of the ledger.
 type backup struct {
@@ -46,7 +48,7 @@ type backup struct {
 	// Revision is one that the ledger had before the copy was taken.
 	Revision int64 `cbor:"3,keyasint"`
 	// List has the sorted hashes of what the copy names; see hashOfNames. While it is zero, the copy may name any file.
-	List Blob `cbor:"4,keyasint,omitzero"`
+	List core.Blob `cbor:"4,keyasint,omitzero"`
 	// Taken is set by the second write, and Saved by the third.
 	Taken bool `cbor:"5,keyasint,omitempty"`
 	Saved bool `cbor:"6,keyasint,omitempty"`
@@ -81,13 +83,13 @@ type Backups struct{ l *Ledger }
 func BackupsOf(l *Ledger) Backups { return Backups{l} }
 
 // JustRestored reports whether this node still spares all files because of a restore.
-func (bs Backups) JustRestored() bool { return bs.l.voters.GraceLeft() > 0 }
+func (bs Backups) JustRestored() bool { return bs.l.Voters.GraceLeft() > 0 }
 
 // AboveForgotten makes a table's version greater than any that a restore has forgotten, for those who keep it outside the ledger.
-func (bs Backups) AboveForgotten(version int64) int64 { return int64(bs.l.voters.Era())<<32 + version }
+func (bs Backups) AboveForgotten(version int64) int64 { return int64(bs.l.Voters.Era())<<32 + version }
 
 // NewBackupID names a backup that is about to be taken.
-func NewBackupID() piece.Owner { return piece.Owner(backupOwnerPrefix + nonce()) }
+func NewBackupID() piece.Owner { return piece.Owner(backupOwnerPrefix + tabledb.Nonce()) }
 
 // Take writes a copy of the ledger, and holds the files that it names. The copy that snapshot writes
 // must have every write that ended before its call, and none that began after it wrote its first byte.
@@ -102,7 +104,7 @@ func (bs Backups) Take(ctx context.Context, id piece.Owner, to io.Writer, snapsh
 		return err
 	}
 	list, unlisted := view(ctx, bs.l.current(), listNamed)
-	if unlisted != nil && !errors.Is(unlisted, ErrUndecodable) {
+	if unlisted != nil && !errors.Is(unlisted, core.ErrUndecodable) {
 		return unlisted
 	}
 	listed, err := listedOutputs(ctx, bs.l, slices.Sorted(slices.Values(list)))
@@ -162,9 +164,9 @@ const beginPatience = 15 * time.Second
 func (bs Backups) begin(ctx context.Context, id piece.Owner) (revision int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, beginPatience)
 	defer cancel()
-	checked, _ := CheckedTime(ctx, bs.l)
+	checked, _ := core.CheckedTime(ctx, &bs.l.Core)
 	err = bs.l.update(ctx, changeBackups(func(t *txn, r *backupRecord) error {
-		now, err := t.stamp(checked)
+		now, err := t.Stamp(checked)
 		if revision = t.Revision; r.index(id) < 0 {
 			r.Holding = append(r.Holding, backup{ID: id, Began: now, Revision: revision})
 		}
@@ -174,10 +176,10 @@ func (bs Backups) begin(ctx context.Context, id piece.Owner) (revision int64, er
 }
 
 func (bs Backups) setList(ctx context.Context, id piece.Owner, list *[]uint64, outputs map[piece.Site]int) (err error) {
-	var blob Blob
+	var blob core.Blob
 	var last clientv3.Op
 	if list != nil {
-		if blob, last, err = bs.l.stage(ctx, id, *list); err != nil {
+		if blob, last, err = bs.l.Stage(ctx, id, *list); err != nil {
 			return err
 		}
 	}
@@ -216,7 +218,7 @@ func (bs Backups) Saved(ctx context.Context, id piece.Owner) error {
 	return bs.l.update(ctx, changeBackups(func(_ *txn, r *backupRecord) error {
 		i := r.index(id)
 		if i < 0 || !r.Holding[i].Taken {
-			return fmt.Errorf("the backup's hold on its files: %w; a later backup was saved meanwhile", ErrNotFound)
+			return fmt.Errorf("the backup's hold on its files: %w; a later backup was saved meanwhile", core.ErrNotFound)
 		}
 		r.Holding = r.Holding[i:]
 		r.Holding[0].Saved = true
@@ -251,7 +253,7 @@ func (bs Backups) Expire(ctx context.Context, agreed time.Time, age time.Duratio
 
 // isSaved reports whether a backup is known to have reached its client's disk, as one has that was restored.
 func (bs Backups) isSaved(b backup, revision int64) bool {
-	return b.Saved || b.wasRestored(revision) && !bs.l.voters.FromOwnCopy()
+	return b.Saved || b.wasRestored(revision) && !bs.l.Voters.FromOwnCopy()
 }
 
 // Newest says when the newest saved backup was begun, which is zero if there is none, and whether it still holds its files.
@@ -275,7 +277,7 @@ func hashOfNames(owner piece.Owner, more ...any) uint64 {
 
 func hashOfOutput(j Job) uint64 { return hashOfNames(j.Attempt, j.Output.Manifest.Hash[:]) }
 
-func hashOfPartitions(needed Load) uint64 {
+func hashOfPartitions(needed tabledb.Load) uint64 {
 	sources, _ := needed.Sources.File()
 	names := []any{needed.Splits.Index.Hash[:], sources.Hash[:]}
 	for _, p := range needed.Partitions {
@@ -286,7 +288,7 @@ func hashOfPartitions(needed Load) uint64 {
 
 // listNamed lists all that the ledger keeps files for. Segments, compacted or not, are jobs' outputs.
 func listNamed(t *txn) (list []uint64, _ error) {
-	tables, err := t.peekHistories(kv.PassOverNone)
+	tables, err := t.PeekHistories(kv.PassOverNone)
 	if err != nil {
 		return nil, err
 	}
@@ -295,14 +297,14 @@ func listNamed(t *txn) (list []uint64, _ error) {
 		return nil, err
 	}
 	for _, h := range tables {
-		versions := append(h.pinnedVersions(open...), h.Version)
-		for _, load := range h.committed {
-			if needed := load.neededBy(versions); len(needed.Partitions) > 0 || len(load.Partitions) == 0 {
+		versions := append(pinnedVersions(h, open...), h.Version)
+		for _, load := range h.Committed {
+			if needed := load.NeededBy(versions); len(needed.Partitions) > 0 || len(load.Partitions) == 0 {
 				list = append(list, hashOfNames(load.ID), hashOfPartitions(needed))
 			}
 		}
 	}
-	kept, err := t.kept.read(t)
+	kept, err := t.Ledger.kept.read(t)
 	if err != nil {
 		return nil, err
 	}
@@ -328,7 +330,7 @@ func listNamedSince(ctx context.Context, l *Ledger, seen int64) (list []uint64, 
 		if compacted := l.watchFrom(watching, "", &seen, func(e *clientv3.Event) {
 			switch key := string(e.Kv.Key); {
 			case e.Type != mvccpb.PUT:
-			case strings.HasPrefix(key, loadPrefix):
+			case strings.HasPrefix(key, tabledb.LoadPrefix):
 				list = append(list, hashOfNames(piece.Owner(path.Base(key))))
 			case strings.HasPrefix(key, keptPrefix):
 				j, unread := decodeJob(e.Kv)

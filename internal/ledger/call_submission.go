@@ -9,11 +9,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 )
 
 // A Submission is one of the copies of a request for a job.
 type Submission struct {
-	Call
+	core.Call
 	// Changes lists the subjects that its job changes, such as its name. Follows lists those on which a later job must not be undone by it.
 	Changes, Follows []string
 }
@@ -26,7 +27,7 @@ func (s Submission) Within(ctx context.Context) context.Context {
 }
 
 func submittedKey(subject string) string {
-	return answeredPrefix + "submitted/" + piece.Name(subject).String()
+	return core.AnsweredPrefix + "submitted/" + piece.Name(subject).String()
 }
 
 // AdmitSubmission spares the planning of a copy that would be turned back. It goes by the nearest voter, since the job's write has the last word.
@@ -55,7 +56,7 @@ func (t *txn) fenceSubmission(job Job) {
 		return
 	}
 	if !job.Refused {
-		t.Guard(s.key(), 0)
+		t.Guard(s.Key(), 0)
 	}
 	for _, subject := range s.Follows {
 		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(submittedKey(subject)), "<", s.Since+1))
@@ -71,10 +72,10 @@ func (t *txn) checkSubmission(job Job) error {
 	if !within {
 		return nil
 	}
-	if kvs, err := t.Peek(s.key()); err != nil {
+	if kvs, err := t.Peek(s.Key()); err != nil {
 		return err
 	} else if kvs[0] != nil && !job.Refused {
-		return errRefusedBefore
+		return core.ErrRefusedBefore
 	}
 	return t.checkFollows(s)
 }
@@ -87,7 +88,7 @@ func (t *txn) checkFollows(s Submission) error {
 	kvs, err := t.Peek(keys...)
 	for _, stored := range kvs {
 		if stored.GetModRevision() > s.Since {
-			return OvertakenError{t.Revision}
+			return core.OvertakenError{Revision: t.Revision}
 		}
 	}
 	return err

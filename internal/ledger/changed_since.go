@@ -7,21 +7,12 @@ import (
 	"slices"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/tabledb"
 )
-
-// AddedSince lists the load's partitions whose rows were not in a version of its table. Rows that were only moved or healed were.
-func (l Load) AddedSince(version int64) (partitions []string) {
-	for _, p := range l.Partitions {
-		if p.Rows > 0 && max(l.first(), p.Since) > version {
-			partitions = append(partitions, p.Name)
-		}
-	}
-	return partitions
-}
 
 // PartitionsWrittenSince gives a stand-in for each partition of a SQL table that a statement has changed since the job read it.
 // It says that any may have changed if the log no longer has all of those statements, as after a compaction.
-func PartitionsWrittenSince(ctx context.Context, l *Ledger, j Job, table JobID) (standIns []piece.Split, all bool, _ error) {
+func PartitionsWrittenSince(ctx context.Context, l *Ledger, j Job, table tabledb.JobID) (standIns []piece.Split, all bool, _ error) {
 	now, err := SegmentsOf(l).Latest(ctx, table)
 	version := j.versionRead(table)
 	if err != nil || now == nil || now.log.Changed <= version {

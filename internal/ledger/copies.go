@@ -28,12 +28,14 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
 // ErrRead refuses to take away what a job that has not ended may read.
-var ErrRead = fmt.Errorf("%w: a job reads the output", ErrInvalid)
+var ErrRead = fmt.Errorf("%w: a job reads the output", core.ErrInvalid)
 
 // Holders says where one file of an output is.
 type Holders struct {
@@ -106,7 +108,7 @@ type Surplus struct {
 	Copy
 	Survivors [2]piece.Site
 	// Read is the output's manifest as it was before they were asked to.
-	Read Blob
+	Read core.Blob
 }
 
 // Copies changes where the ledger says that outputs are.
@@ -116,8 +118,8 @@ type Copies struct{ l *Ledger }
 func (l *Ledger) Copies() Copies { return Copies{l} }
 
 // Expect comes before a file is sent to a site where it is Unwanted, which would delete it on arrival.
-func (c Copies) Expect(ctx context.Context, id JobID, copies []Copy) error {
-	return c.amend(ctx, id, nil, func(files []Holders, _ Blob) {
+func (c Copies) Expect(ctx context.Context, id tabledb.JobID, copies []Copy) error {
+	return c.amend(ctx, id, nil, func(files []Holders, _ core.Blob) {
 		for _, copy := range copies {
 			files[copy.File].Unwanted = withoutSite(files[copy.File].Unwanted, copy.Site)
 		}
@@ -125,8 +127,8 @@ func (c Copies) Expect(ctx context.Context, id JobID, copies []Copy) error {
 }
 
 // Add records that sites have synced some files. It passes over a site that is Unwanted by now.
-func (c Copies) Add(ctx context.Context, id JobID, copies []Copy) error {
-	return c.amend(ctx, id, nil, func(files []Holders, _ Blob) {
+func (c Copies) Add(ctx context.Context, id tabledb.JobID, copies []Copy) error {
+	return c.amend(ctx, id, nil, func(files []Holders, _ core.Blob) {
 		for _, copy := range copies {
 			if h := &files[copy.File]; !slices.Contains(h.Unwanted, copy.Site) {
 				h.Sites = withSite(h.Sites, copy.Site)
@@ -138,12 +140,12 @@ func (c Copies) Add(ctx context.Context, id JobID, copies []Copy) error {
 // Drop gives up surplus copies, and their sites then delete them. It passes over one whose
 // survivors no longer qualify, and gives ErrInvalid if any survivor is leaving. It gives ErrRead
 // while a job reads the output, since that job has fixed the site at which it reads each part.
-func (c Copies) Drop(ctx context.Context, id JobID, surplus []Surplus) error {
+func (c Copies) Drop(ctx context.Context, id tabledb.JobID, surplus []Surplus) error {
 	var survivors []piece.Site
 	for _, s := range surplus {
 		survivors = withSite(withSite(survivors, s.Survivors[0]), s.Survivors[1])
 	}
-	return c.amend(ctx, id, survivors, func(files []Holders, manifest Blob) {
+	return c.amend(ctx, id, survivors, func(files []Holders, manifest core.Blob) {
 		for _, s := range surplus {
 			h, a, b := &files[s.File], s.Survivors[0], s.Survivors[1]
 			survives := func(site piece.Site) bool {
@@ -158,13 +160,13 @@ func (c Copies) Drop(ctx context.Context, id JobID, surplus []Surplus) error {
 
 // Surplus lists the files of an output that this node's site must not hold, by a read that goes through
 // the ledger's leader. It is the second step of store.DeleteSurplus, which is the only way to delete them.
-func (c Copies) Surplus(ctx context.Context, id JobID) ([]piece.Hash, error) {
+func (c Copies) Surplus(ctx context.Context, id tabledb.JobID) ([]piece.Hash, error) {
 	j, err := view(ctx, c.l.current(), func(t *txn) (Job, error) { return t.job(id) })
 	if err != nil {
 		return nil, err
 	}
 	all, err := c.Contents(ctx, j)
-	return all.surplusAt(c.l.self.Node().Site()), err
+	return all.surplusAt(c.l.Self.Node().Site()), err
 }
 
 // AllKept is Ledger.KeptJobs for whoever must miss no output, as before a node or a site is removed.
@@ -175,13 +177,13 @@ func (c Copies) AllKept(ctx context.Context) ([]Job, error) {
 }
 
 // CheckUnread gives ErrRead if Drop would, so that no disks are read in vain.
-func (c Copies) CheckUnread(ctx context.Context, id JobID) error {
+func (c Copies) CheckUnread(ctx context.Context, id tabledb.JobID) error {
 	_, err := view(ctx, c.l.Local(), func(t *txn) (struct{}, error) { return struct{}{}, t.checkUnread(id) })
 	return err
 }
 
 // amend replaces an output's catalog by one with other holders. A change that takes a copy away names its survivors.
-func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, change func(files []Holders, manifest Blob)) error {
+func (c Copies) amend(ctx context.Context, id tabledb.JobID, survivors []piece.Site, change func(files []Holders, manifest core.Blob)) error {
 	for {
 		read, err := c.l.Job(ctx, id)
 		if err != nil {
@@ -196,17 +198,17 @@ func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, cha
 		if next.setHolders(files); slices.Equal(kv.Encode(next), kv.Encode(old)) {
 			return nil
 		}
-		if err := c.l.readBlob(ctx, read.Attempt, read.Output.Manifest, kv.ToRewrite{Into: new(catalog)}); err != nil {
+		if err := c.l.ReadBlob(ctx, read.Attempt, read.Output.Manifest, kv.ToRewrite{Into: new(catalog)}); err != nil {
 			return err
 		}
 		next.Version++
-		blob, last, err := c.l.stage(ctx, read.Attempt, next)
+		blob, last, err := c.l.Stage(ctx, read.Attempt, next)
 		if err != nil {
 			return err
 		}
 		_, err = c.l.change(ctx, id, func(t *txn, j Job) (Job, error) {
 			if j.Output.Manifest != read.Output.Manifest || j.Output.Dropped != "" {
-				return j, ErrChanged
+				return j, core.ErrChanged
 			}
 			if err := t.checkStaying(survivors); err != nil {
 				return j, err
@@ -224,7 +226,7 @@ func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, cha
 			j.Output.summarize(files)
 			return j, nil
 		})
-		if !errors.Is(err, ErrChanged) {
+		if !errors.Is(err, core.ErrChanged) {
 			return err
 		}
 	}
@@ -233,10 +235,10 @@ func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, cha
 // checkStaying refuses a site that is draining or removed, and guards against one becoming so.
 func (t *txn) checkStaying(sites []piece.Site) error {
 	for _, site := range sites {
-		if standing, err := t.standingOf(site); err != nil {
+		if standing, err := t.StandingOf(site); err != nil {
 			return err
 		} else if standing != mesh.Serving {
-			return fmt.Errorf("%w: site %s is leaving, so no copy is given up for its own", ErrInvalid, site)
+			return fmt.Errorf("%w: site %s is leaving, so no copy is given up for its own", core.ErrInvalid, site)
 		}
 	}
 	return nil
@@ -245,35 +247,27 @@ func (t *txn) checkStaying(sites []piece.Site) error {
 // retireCatalog deletes the catalog that is being replaced, unless a job has pinned it. Reading the
 // key of pins guards it, so a pin that comes first is seen, and one that comes later is refused.
 func (t *txn) retireCatalog(j Job, takesAway bool) error {
-	var pinned Blob
+	var pinned core.Blob
 	found, err := t.Get(readPrefix+string(j.ID), &pinned)
 	if err == nil && found && takesAway {
 		err = t.checkUnread(j.ID)
 	}
 	if pinned != j.Output.Manifest {
-		t.Delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
+		t.Delete(j.Output.Manifest.Prefix(j.Attempt), clientv3.WithPrefix())
 	}
 	return err
 }
 
-func (t *txn) checkUnread(output JobID) error {
+func (t *txn) checkUnread(output tabledb.JobID) error {
 	// Every pin leaves this mark (see beginReading). Most outputs have none, and thousands of jobs may be open.
-	if marked, err := t.Get(readPrefix+string(output), new(Blob)); !marked || err != nil {
+	if marked, err := t.Get(readPrefix+string(output), new(core.Blob)); !marked || err != nil {
 		return err
 	}
 	open, err := t.openJobs(kv.PassOverNone)
 	for _, j := range open {
-		if slices.ContainsFunc(j.Pin, func(p Pin) bool { return p.reads(output) }) {
+		if slices.ContainsFunc(j.Pin, func(p tabledb.Pin) bool { return p.Reads(output) }) {
 			return fmt.Errorf("%w: job %s", ErrRead, j.ID)
 		}
 	}
 	return err
-}
-
-func (p Pin) reads(output JobID) bool {
-	if p.Reading == nil {
-		return false
-	}
-	id, _ := JobOf(p.Reading.Attempt)
-	return id == output
 }

@@ -14,17 +14,19 @@ import (
 
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // A Deferral says when a job's SQL is bound.
 type Deferral struct {
 	// After lists the jobs that must have finished. The job fails if one of them does.
-	After []JobID `cbor:"1,keyasint,omitempty"`
+	After []tabledb.JobID `cbor:"1,keyasint,omitempty"`
 	// Reads and Writes name tables and other definitions. The job does not overtake an earlier one that it conflicts with.
 	Reads  []string `cbor:"2,keyasint,omitempty"`
 	Writes []string `cbor:"3,keyasint,omitempty"`
 	// Inputs are those of Spec.Inputs that were fixed at submission.
-	Inputs map[string]JobID `cbor:"4,keyasint,omitempty"`
+	Inputs map[string]tabledb.JobID `cbor:"4,keyasint,omitempty"`
 	// Label is the client's own.
 	Label string `cbor:"7,keyasint,omitempty"`
 	// Bound says that the rest of the Spec has been filled in.
@@ -34,7 +36,7 @@ type Deferral struct {
 }
 
 // Needs lists the jobs that must have finished, with those whose outputs are read.
-func (d *Deferral) Needs() []JobID {
+func (d *Deferral) Needs() []tabledb.JobID {
 	return slices.AppendSeq(slices.Clip(d.After), maps.Values(d.Inputs))
 }
 
@@ -127,7 +129,7 @@ func bindDeferred(ctx context.Context, l *Ledger, spec Spec, driver piece.Site, 
 		deferral.Changes = spec.Creates != nil || spec.Writes != nil || finish != nil && finish.Put != nil
 		j.Deferral, j.Outstanding, j.Binds = &deferral, outstanding, nil
 		if finish != nil {
-			j.State, j.Ended, j.Output.Dropped, j.Unsettled = Finished, l.Now(), noOutput, t.voters.Lopsided()
+			j.State, j.Ended, j.Output.Dropped, j.Unsettled = Finished, l.Now(), noOutput, t.Ledger.Voters.Lopsided()
 			return j, finish.write(t)
 		}
 		if t.expectReading(j); driver != j.Driver {
@@ -156,5 +158,5 @@ func refuseLaterTable(t *txn, j Job, w *Write) error {
 		return err
 	}
 	return fmt.Errorf("%w: a statement that was submitted later has made table %s anew, so this one would not do what it "+
-		"would have done in its turn; if its SQL is still right, run that with `braid sql`", ErrInvalid, w.Key)
+		"would have done in its turn; if its SQL is still right, run that with `braid sql`", core.ErrInvalid, w.Key)
 }

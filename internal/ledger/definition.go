@@ -26,7 +26,9 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/decide/access"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // A Definition is the record of something that a statement has created. A table's has no Query.
@@ -38,10 +40,10 @@ type Definition struct {
 	// Sources are those of a view's or a macro's query when it was created. They are nil in a record of format 6 or less.
 	Sources *access.Sources `cbor:"210,keyasint,omitempty"`
 	// Job made a table's rows. The next three are copied from its record.
-	Job     JobID `cbor:"12,keyasint,omitempty"`
-	Rows    int64 `cbor:"13,keyasint,omitempty"`
-	Bytes   int64 `cbor:"14,keyasint,omitempty"`
-	Partial bool  `cbor:"15,keyasint,omitempty"`
+	Job     tabledb.JobID `cbor:"12,keyasint,omitempty"`
+	Rows    int64         `cbor:"13,keyasint,omitempty"`
+	Bytes   int64         `cbor:"14,keyasint,omitempty"`
+	Partial bool          `cbor:"15,keyasint,omitempty"`
 	// Seq is that of the last statement that changed it.
 	Seq int64 `cbor:"16,keyasint,omitempty"`
 	// PartitionBy names the columns by which a table is partitioned.
@@ -158,21 +160,21 @@ type Defined struct {
 	// All is in the order of schemas and names.
 	All []Definition
 	// Tables says which table each job's output is.
-	Tables map[JobID]ddl.Key
+	Tables map[tabledb.JobID]ddl.Key
 	// unread counts the records that could not be decoded, any of which may be a table's.
 	unread int
 }
 
 func newDefined() *digest[Definition, Defined] {
-	return &digest[Definition, Defined]{latch: newLatch(), mirror: newListing(definedPrefix, decodeDefinition), work: func(m *mirror[Definition]) Defined {
-		all := m.sorted(func(a, b *Definition) int { return strings.Compare(definitionKey(a.Key()), definitionKey(b.Key())) })
-		tables := map[JobID]ddl.Key{}
+	return &digest[Definition, Defined]{latch: core.NewLatch(), mirror: core.NewListing(definedPrefix, decodeDefinition), work: func(m *core.Mirror[Definition]) Defined {
+		all := m.Sorted(func(a, b *Definition) int { return strings.Compare(definitionKey(a.Key()), definitionKey(b.Key())) })
+		tables := map[tabledb.JobID]ddl.Key{}
 		for _, d := range all {
 			if d.Kind == ddl.Table {
 				tables[d.Job] = d.Key()
 			}
 		}
-		return Defined{all, tables, len(m.records) - len(all)}
+		return Defined{all, tables, len(m.Records) - len(all)}
 	}}
 }
 
@@ -190,7 +192,7 @@ func checkUses(t *txn, uses []Use) error {
 	found, err := findDefinitions(t, keys...)
 	for i, d := range found {
 		if d.revision != uses[i].Revision {
-			return fmt.Errorf("%s has %w", keys[i], ErrChanged)
+			return fmt.Errorf("%s has %w", keys[i], core.ErrChanged)
 		}
 	}
 	return err
@@ -214,7 +216,7 @@ func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, chang
 	if spec.Binds != nil {
 		return bindDeferred(ctx, ds.l, spec, at, &change)
 	}
-	job := NewJob(spec, at, nonce())
+	job := NewJob(spec, at, tabledb.Nonce())
 	job.State, job.Ended, job.Output.Dropped = Finished, spec.Now, noOutput
 	repeated := false
 	err := ds.l.update(ctx, func(t *txn) (err error) {
@@ -231,7 +233,7 @@ func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, chang
 		}
 		guardPremises(t, spec.Premises)
 		t.fenceSubmission(job)
-		job.Unsettled = t.voters.Lopsided()
+		job.Unsettled = t.Ledger.Voters.Lopsided()
 		t.putJob(Job{}, job)
 		return change.write(t)
 	})
@@ -272,7 +274,7 @@ func (c Change) write(t *txn) error {
 		if err != nil {
 			return err
 		} else if inside.Count > 1 { // one is the schema's own
-			return fmt.Errorf("%w: schema %s is not empty; drop what is in it first, or add CASCADE", ErrInvalid, c.Delete)
+			return fmt.Errorf("%w: schema %s is not empty; drop what is in it first, or add CASCADE", core.ErrInvalid, c.Delete)
 		}
 		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", t.Revision+1).WithPrefix())
 	}
@@ -334,14 +336,14 @@ func (j Job) publishTable(t *txn, columns []piece.Column) Definition {
 func (j Job) checkRetry(t *txn) error {
 	err := checkUses(t, j.Uses)
 	if _, unread := err.(kv.Unanswered); err != nil && !unread {
-		return fmt.Errorf("%w: job %s cannot be retried, since %v; submit its SQL again", ErrInvalid, j.ID, err)
+		return fmt.Errorf("%w: job %s cannot be retried, since %v; submit its SQL again", core.ErrInvalid, j.ID, err)
 	}
 	if err != nil || j.Creates == nil {
 		return err
 	}
 	reason, err := j.obstacle(t)
 	if reason != "" {
-		return fmt.Errorf("%w: job %s cannot be retried, since %s; submit its SQL again", ErrInvalid, j.ID, reason)
+		return fmt.Errorf("%w: job %s cannot be retried, since %s; submit its SQL again", core.ErrInvalid, j.ID, reason)
 	}
 	return err
 }
@@ -360,11 +362,11 @@ func (j Job) refuseIfTable(t *txn) error {
 		return err
 	}
 	t.Guard(definitionKey(last), kvs[0].GetModRevision())
-	defined, err := t.defined.read(t)
+	defined, err := t.Ledger.defined.read(t)
 	if key, held := defined.Tables[j.ID]; held {
-		return fmt.Errorf("%w: the output of job %s is the table %s; remove it with `braid sql 'DROP TABLE %[3]s'`", ErrInvalid, j.ID, key)
+		return fmt.Errorf("%w: the output of job %s is the table %s; remove it with `braid sql 'DROP TABLE %[3]s'`", core.ErrInvalid, j.ID, key)
 	} else if defined.unread > 0 {
-		return fmt.Errorf("%w: the output of job %s may be a table whose record this node cannot read; the node's log names that record", ErrInvalid, j.ID)
+		return fmt.Errorf("%w: the output of job %s may be a table whose record this node cannot read; the node's log names that record", core.ErrInvalid, j.ID)
 	}
 	return err
 }

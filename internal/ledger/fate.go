@@ -7,6 +7,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // A Life is what the ledger proves of an owner. It only ever moves forward.
@@ -65,9 +66,9 @@ func (l *Ledger) Fate(ctx context.Context, owner piece.Owner) (Fate, error) {
 // what the owner's record says that it should have, it reads no list or manifest, and keeps
 // all. So a stray file outlasts this only if another is missing at the same time.
 func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) (fate Fate, err error) {
-	if job, ok := JobOf(owner); ok {
+	if job, ok := tabledb.JobOf(owner); ok {
 		fate, err = l.attemptFate(ctx, job, owner, stock)
-	} else if table, ok := parseLoad(owner); ok {
+	} else if table, ok := tabledb.ParseLoad(owner); ok {
 		fate, err = l.loadFate(ctx, table, owner, stock)
 	}
 	// No copy of the ledger needs a slice's files. A job that finds them gone reads the rows instead.
@@ -81,7 +82,7 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 	}
 	// A restore may have been from too old a copy. What this ledger calls dead may then be an output or a load that a
 	// newer copy names: a job that it shows as open may have finished, or a move been committed.
-	grace := l.voters.GraceLeft()
+	grace := l.Voters.GraceLeft()
 	if grace == 0 {
 		return fate, nil
 	}
@@ -95,7 +96,7 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 // beganSinceRestore reports whether an owner is sure to be in no other copy of the ledger. Only a job's present attempt can be shown to be:
 // a request that is submitted again has the id of the job that the restore forgot, whose attempt then looks like one that has been replaced.
 func (l *Ledger) beganSinceRestore(ctx context.Context, owner piece.Owner) (bool, error) {
-	id, isAttempt := JobOf(owner)
+	id, isAttempt := tabledb.JobOf(owner)
 	if !isAttempt {
 		return false, nil
 	}
@@ -105,7 +106,7 @@ func (l *Ledger) beganSinceRestore(ctx context.Context, owner piece.Owner) (bool
 	})
 }
 
-func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner, stock int) (Fate, error) {
+func (l *Ledger) attemptFate(ctx context.Context, id tabledb.JobID, attempt piece.Owner, stock int) (Fate, error) {
 	var job Job
 	fate, err := l.viewLife(ctx, func(t *txn, backups *heldBackups) (Life, error) {
 		j, found, expired, err := findJobAndBackups(t, id, backups)
@@ -122,14 +123,14 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner,
 	if err != nil || fate.Life != Kept {
 		return fate, err
 	}
-	if fate.Tallied = stock == job.Output.FilesAt(l.self.Node().Site()); fate.Tallied {
+	if fate.Tallied = stock == job.Output.FilesAt(l.Self.Node().Site()); fate.Tallied {
 		return fate, nil
 	}
 	contents, err := l.Copies().Contents(ctx, job)
 	if err != nil {
 		return Fate{}, err
 	}
-	fate.Files, fate.Surplus, fate.names = map[piece.Hash]bool{}, contents.surplusAt(l.self.Node().Site()), hashOfOutput(job)
+	fate.Files, fate.Surplus, fate.names = map[piece.Hash]bool{}, contents.surplusAt(l.Self.Node().Site()), hashOfOutput(job)
 	for _, file := range contents.Files {
 		fate.Files[file.Hash] = true
 	}
@@ -137,7 +138,7 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner,
 }
 
 // findJobAndBackups is findJob, and reads the record of backups in the same request. Every site asks about every job.
-func findJobAndBackups(t *txn, id JobID, backups *heldBackups) (j Job, found, expired bool, err error) {
+func findJobAndBackups(t *txn, id tabledb.JobID, backups *heldBackups) (j Job, found, expired bool, err error) {
 	if id.IsSlice() {
 		return findSliceJob(t, id)
 	}
@@ -152,9 +153,9 @@ func findJobAndBackups(t *txn, id JobID, backups *heldBackups) (j Job, found, ex
 }
 
 func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, stock int) (Fate, error) {
-	var needed Load
+	var needed tabledb.Load
 	fate, err := l.viewLife(ctx, func(t *txn, backups *heldBackups) (life Life, err error) {
-		h, err := t.history(table)
+		h, err := t.History(table)
 		if err != nil {
 			return Unknown, err
 		}
@@ -167,17 +168,17 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, sto
 		return fate, err
 	}
 	fate.Files, fate.names = map[piece.Hash]bool{}, hashOfPartitions(needed)
-	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p Partition) bool { return p.hasEnded() && !p.isReplaced() })
-	if fate.Tallied = stock == needed.FilesAt(l.self.Node().Site()); fate.Tallied {
+	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p tabledb.Partition) bool { return p.HasEnded() && !p.IsReplaced() })
+	if fate.Tallied = stock == needed.FilesAt(l.Self.Node().Site()); fate.Tallied {
 		return fate, nil
 	}
-	if err := l.checkLoad(needed); err != nil {
+	if err := l.CheckLoad(needed); err != nil {
 		return Fate{}, err
 	}
 	if file, isFile := needed.Sources.File(); isFile {
 		fate.Files[file.Hash] = true
 	}
-	if needed.Site != l.self.Node().Site() { // that is all that other sites have of a load
+	if needed.Site != l.Self.Node().Site() { // that is all that other sites have of a load
 		return fate, nil
 	}
 	splits, lists, err := l.Lists().Stored(ctx, needed)
@@ -193,29 +194,17 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, sto
 	return fate, nil
 }
 
-// FilesAt counts the files that a site should hold for the load. It is too
-// many if some splits are equal, or are read where they lie.
-func (l Load) FilesAt(site piece.Site) (files int) {
-	if _, isFile := l.Sources.File(); isFile {
-		files++
-	}
-	if l.Site == site {
-		files += l.Splits.Files + l.Sum().Splits
-	}
-	return files
-}
-
 // needed keeps the partitions of a load that are in the table, in an open job's pin, or
 // marked as replaced. A new pin has only rows of the latest version, and only a partition
 // with that mark can be reverted to, so none of the others can come back.
-func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
-	load, found := h.load(id)
+func (t *txn) needed(h tabledb.History, id piece.Owner) (tabledb.Load, Life, error) {
+	load, found := h.Load(id)
 	if !found {
-		gone, err := t.isGone(h, id)
+		gone, err := t.IsGone(h, id)
 		if !gone || err != nil {
 			return load, Unknown, err
 		}
-		if kept, err := t.Get(interruptedKey(h.id, id), new(interruption)); kept || err != nil {
+		if kept, err := t.Get(tabledb.InterruptedKey(h.Id, id), new(tabledb.Interruption)); kept || err != nil {
 			return load, Alive, err
 		}
 		return load, Dead, nil
@@ -223,24 +212,20 @@ func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 	if load.Since == 0 {
 		return load, Alive, nil
 	}
-	if !slices.ContainsFunc(load.Partitions, Partition.hasEnded) {
+	if !slices.ContainsFunc(load.Partitions, tabledb.Partition.HasEnded) {
 		return load, Kept, nil
 	}
 	versions, err := t.versionsInUse(h)
 	if err != nil {
 		return load, Unknown, err
 	}
-	if load = load.neededBy(versions); len(load.Partitions) == 0 {
+	if load = load.NeededBy(versions); len(load.Partitions) == 0 {
 		return load, Dead, nil
 	}
 	return load, Kept, nil
 }
 
-func (l Load) neededBy(versions []int64) Load {
-	return l.Only(func(p Partition) bool { return p.isReplaced() || l.carriesAny(p, versions) })
-}
-
-func (t *txn) versionsInUse(h history) ([]int64, error) {
+func (t *txn) versionsInUse(h tabledb.History) ([]int64, error) {
 	open, err := t.openJobs(kv.PassOverNone)
-	return append(h.pinnedVersions(open...), h.Version), err
+	return append(pinnedVersions(h, open...), h.Version), err
 }

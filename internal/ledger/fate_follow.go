@@ -12,6 +12,7 @@ import (
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // FollowFates names each owner whose Fate may have changed, until the context ends, so that
@@ -22,7 +23,7 @@ import (
 // Like Collection.Follow, it does not hurry a node to another site's voter.
 func (l *Ledger) FollowFates(ctx context.Context, changed func(piece.Owner), reset func()) {
 	l = l.Local()
-	l.store.Idle = true
+	l.Store.Idle = true
 	for ctx.Err() == nil {
 		from, err := view(ctx, l, func(t *txn) (int64, error) {
 			_, err := t.Peek(jobPrefix)
@@ -67,7 +68,7 @@ func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.
 	defer cancel()
 	var telling sync.Mutex
 	var watching sync.WaitGroup
-	for _, prefix := range []string{jobPrefix, loadPrefix, interruptedPrefix} {
+	for _, prefix := range []string{jobPrefix, tabledb.LoadPrefix, tabledb.InterruptedPrefix} {
 		watching.Go(func() {
 			defer cancel()
 			for seen := from; ctx.Err() == nil; {
@@ -90,7 +91,7 @@ func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.
 
 // watchFrom calls back for each change after a revision, which it keeps current, until the watch breaks.
 func (l *Ledger) watchFrom(ctx context.Context, prefix string, seen *int64, each func(*clientv3.Event)) (compacted bool) {
-	client, err := l.store.Pick(ctx)
+	client, err := l.Store.Pick(ctx)
 	if err != nil {
 		return false
 	}
@@ -114,7 +115,7 @@ func (l *Ledger) watchFrom(ctx context.Context, prefix string, seen *int64, each
 // ownersOf lists the owners that a write to a job's or a load's record may have ended or cut down.
 func ownersOf(e *clientv3.Event) (owners []piece.Owner) {
 	key := string(e.Kv.Key)
-	if strings.HasPrefix(key, loadPrefix) || strings.HasPrefix(key, interruptedPrefix) {
+	if strings.HasPrefix(key, tabledb.LoadPrefix) || strings.HasPrefix(key, tabledb.InterruptedPrefix) {
 		return []piece.Owner{piece.Owner(path.Base(key))}
 	}
 	var before, after Job // an unreadable record names no owner, which can only keep too much

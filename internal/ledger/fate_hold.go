@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 )
 
@@ -79,7 +80,7 @@ func namesMore(ctx context.Context, l *Ledger, b backup, owner piece.Owner, fate
 		isNew, err := l.beganSinceRestore(ctx, owner)
 		return !isNew, err
 	}
-	if b.List == (Blob{}) {
+	if b.List == (core.Blob{}) {
 		return true, nil
 	}
 	list, err := readBackupList(ctx, l, b)
@@ -93,7 +94,7 @@ func namesMore(ctx context.Context, l *Ledger, b backup, owner piece.Owner, fate
 func readBackupList(ctx context.Context, l *Ledger, b backup) (list []uint64, _ error) {
 	if cached, found := l.holds.lists.Load(b.ID); found {
 		return cached.([]uint64), nil
-	} else if err := l.readBlob(ctx, b.ID, b.List, &list); err != nil {
+	} else if err := l.ReadBlob(ctx, b.ID, b.List, &list); err != nil {
 		return nil, err
 	}
 	l.holds.lists.Store(b.ID, list)
@@ -107,7 +108,7 @@ func isListed(sorted []uint64, owner piece.Owner, more ...any) bool {
 
 // secondSiteHas reports whether a revision would outlive the loss of any one site.
 func secondSiteHas(ctx context.Context, l *Ledger, revision int64, mayWait bool) bool {
-	if !l.voters.Lopsided() || l.holds.secondHas.Load() >= revision {
+	if !l.Voters.Lopsided() || l.holds.secondHas.Load() >= revision {
 		return true
 	}
 	if !mayWait {
@@ -115,7 +116,7 @@ func secondSiteHas(ctx context.Context, l *Ledger, revision int64, mayWait bool)
 	}
 	ctx, cancel := context.WithTimeout(ctx, secondSiteWithin)
 	defer cancel()
-	if l.voters.AwaitSecondSite(ctx, revision) != nil {
+	if l.Voters.AwaitSecondSite(ctx, revision) != nil {
 		l.holds.secondLagged.Store(new(time.Now()))
 		return false
 	}
@@ -128,7 +129,7 @@ func secondSiteHas(ctx context.Context, l *Ledger, revision int64, mayWait bool)
 // FollowFates does not tell of that. One call serves any number of holds.
 func HoldsEnded(ctx context.Context, l *Ledger) (func(Hold) bool, error) {
 	local := l.Local()
-	local.store.Idle = true
+	local.Store.Idle = true
 	held, err := view(ctx, local, readHeld)
 	if err != nil {
 		return nil, err

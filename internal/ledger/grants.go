@@ -17,7 +17,9 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/decide/access"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // A grantRecord has a name's grant, or says that a table of that name was renamed.
@@ -39,9 +41,9 @@ func newGranted() *digest[grantRecord, access.Policy] {
 		r.revision = stored.ModRevision
 		return r, err
 	}
-	work := func(m *mirror[grantRecord]) access.Policy {
+	work := func(m *core.Mirror[grantRecord]) access.Policy {
 		policy := access.Policy{Grants: map[string]access.Grant{}, Renames: map[string][]access.Rename{}}
-		for _, r := range m.sorted(func(a, b *grantRecord) int {
+		for _, r := range m.Sorted(func(a, b *grantRecord) int {
 			return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.RenamedTo, b.RenamedTo))
 		}) {
 			if r.RenamedTo == "" {
@@ -52,7 +54,7 @@ func newGranted() *digest[grantRecord, access.Policy] {
 		}
 		return policy
 	}
-	return &digest[grantRecord, access.Policy]{latch: newLatch(), mirror: newMirror(grantPrefix, decode), work: work}
+	return &digest[grantRecord, access.Policy]{latch: core.NewLatch(), mirror: core.NewMirror(grantPrefix, decode), work: work}
 }
 
 // ReadGrants reads only the records that have changed since this node last asked. Callers share the policy, and must not change it.
@@ -108,7 +110,7 @@ func renameGrant(t *txn, from, to ddl.Key) error {
 
 // versionOf identifies a created table's rows, as access.Source has it. A compaction leaves it as it is.
 func versionOf(table Definition, head logHead) int64 {
-	digest := piece.Name(table.revision, max(head.Changed, firstVersion))
+	digest := piece.Name(table.revision, max(head.Changed, tabledb.FirstVersion))
 	return int64(binary.BigEndian.Uint64(digest[:]) | 1)
 }
 
@@ -151,7 +153,7 @@ func (f SourceFinder) Remember(jobs []Job) {
 }
 
 // Job reads a job's record, or gives the one that it remembers.
-func (f SourceFinder) Job(ctx context.Context, id JobID) (Job, error) {
+func (f SourceFinder) Job(ctx context.Context, id tabledb.JobID) (Job, error) {
 	return view(ctx, f.l, func(t *txn) (Job, error) {
 		f.t = t
 		return f.job(id)
@@ -179,5 +181,5 @@ func (f SourceFinder) OfQuery(ctx context.Context, spec Spec) (access.Sources, e
 // OfTable gives the sources of whoever reads a created table.
 func (f SourceFinder) OfTable(ctx context.Context, d Definition) (access.Sources, error) {
 	name := d.Key().String()
-	return f.OfQuery(ctx, Spec{Tables: []string{name}, Inputs: map[string]JobID{name: d.Job}})
+	return f.OfQuery(ctx, Spec{Tables: []string{name}, Inputs: map[string]tabledb.JobID{name: d.Job}})
 }

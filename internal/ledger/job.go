@@ -10,16 +10,14 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/permit"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
-// A JobID is derived from the user and the request id, so a repeated submission
-// finds its own record and no counter is needed.
-type JobID string
-
 // IDOf returns the id that a submission has, or will have.
-func IDOf(user, requestID string) JobID {
+func IDOf(user, requestID string) tabledb.JobID {
 	id := piece.Name(user, requestID)
-	return JobID(hex.EncodeToString(id[:6]))
+	return tabledb.JobID(hex.EncodeToString(id[:6]))
 }
 
 // A State is where a job stands. Only Finished is final.
@@ -49,9 +47,9 @@ type Spec struct {
 	Now       time.Time `cbor:"8,keyasint"` // when it was submitted, and the value of now()
 	Placement string    `cbor:"9,keyasint,omitempty"`
 	// Inputs says which of the Tables are other jobs' outputs.
-	Inputs map[string]JobID `cbor:"30,keyasint,omitempty"`
+	Inputs map[string]tabledb.JobID `cbor:"30,keyasint,omitempty"`
 	// Program, if set, runs over the one table that the SQL names.
-	Program Blob `cbor:"31,keyasint,omitzero"`
+	Program core.Blob `cbor:"31,keyasint,omitzero"`
 	// Limits are those that the job set for itself.
 	Limits piece.Limits `cbor:"213,keyasint,omitzero"`
 	// FourLimits is only in stored records, and lacks the limit on egress. It becomes Limits as it is read.
@@ -94,7 +92,7 @@ type Spec struct {
 	// the job checks them all, so a query sees every statement that ended before it began.
 	Consulted []Use `cbor:"-"`
 	// Premises are the other records that the submission went by. The same write checks them.
-	Premises []Premise `cbor:"-"`
+	Premises []core.Premise `cbor:"-"`
 	// SubmittedWith has the folded names of the jobs of the same folder. The query may read those only as Inputs.
 	SubmittedWith []string `cbor:"-"`
 }
@@ -113,24 +111,16 @@ func (s Spec) ListedName() string {
 }
 
 // BuildsOn gives the earlier run of its own name that the job reads, if any.
-func (s Spec) BuildsOn() JobID { return s.Inputs[sqltext.Fold(s.Name)] }
+func (s Spec) BuildsOn() tabledb.JobID { return s.Inputs[sqltext.Fold(s.Name)] }
 
 // Data describes what the job computes, for package permit.
 func (s Spec) Data() permit.Data { return permit.Data{Tables: s.Tables} }
-
-// A Pin fixes one table's input.
-type Pin struct {
-	_       struct{} `was:"array"`
-	Table   string   `cbor:"1,keyasint"`
-	Version int64    `cbor:"2,keyasint"`
-	Reading *Reading `cbor:"3,keyasint"` // if the table is a job's output
-}
 
 // A Job is a job's record. Its methods are pure: each returns the record after
 // a change, or the reason why the change is refused.
 type Job struct {
 	Spec
-	ID JobID `cbor:"10,keyasint"`
+	ID tabledb.JobID `cbor:"10,keyasint"`
 	// Seq rises with the order of submission.
 	Seq     int64       `cbor:"11,keyasint,omitempty"`
 	Attempt piece.Owner `cbor:"12,keyasint"`
@@ -140,7 +130,7 @@ type Job struct {
 	// Epoch rises with each new driver and each new attempt.
 	Epoch int64 `cbor:"16,keyasint"`
 	// Pin is set from Running on.
-	Pin []Pin `cbor:"17,keyasint,omitempty"`
+	Pin []tabledb.Pin `cbor:"17,keyasint,omitempty"`
 	// PinID is drawn at random with the pin. A ledger that is restored from a backup may pin an attempt a
 	// second time, even at the same versions, and nothing that was made for the first pin may count then.
 	PinID   string    `cbor:"22,keyasint,omitempty"`
@@ -149,11 +139,11 @@ type Job struct {
 	// Refused marks the record of a submission that was never accepted.
 	Refused bool `cbor:"21,keyasint,omitempty"`
 	// Repeats is set if the refused submission had the request id of this earlier job.
-	Repeats JobID `cbor:"85,keyasint,omitempty"`
+	Repeats tabledb.JobID `cbor:"85,keyasint,omitempty"`
 	// Awaited is set while the attempt waits for loads.
 	Awaited []AwaitedLoad `cbor:"61,keyasint,omitempty"`
 	// Partial is set with the pin, if the job runs without some of its input.
-	Partial []Shortfall `cbor:"62,keyasint,omitempty"`
+	Partial []tabledb.Shortfall `cbor:"62,keyasint,omitempty"`
 	// Provisional marks a pin that may yet be dropped, since the job waits for a site's answer; see provisional.go.
 	Provisional bool `cbor:"136,keyasint,omitempty"`
 	// FailedAhead is why the work on an earlier provisional pin failed. The job does no more work until its pin is final.
@@ -167,8 +157,8 @@ type Job struct {
 	Added  map[string][]Addition    `cbor:"134,keyasint,omitempty"`
 	Owed   map[string][]string      `cbor:"135,keyasint,omitempty"`
 	// Kept is the final pin of a job that waits since it has started again, and Outdated names the tables whose pinned versions will not do.
-	Kept     []Pin    `cbor:"131,keyasint,omitempty"`
-	Outdated []string `cbor:"132,keyasint,omitempty"`
+	Kept     []tabledb.Pin `cbor:"131,keyasint,omitempty"`
+	Outdated []string      `cbor:"132,keyasint,omitempty"`
 	// Output is set once the job has finished.
 	Output Output `cbor:"20,keyasint,omitzero"`
 	// Unsettled marks a job that has finished, but may not be Reported so yet; see second_site.go.
@@ -202,8 +192,8 @@ type Output struct {
 	Rows        int64        `cbor:"1,keyasint"`
 	Bytes       int64        `cbor:"2,keyasint"`
 	Sites       []piece.Site `cbor:"3,keyasint"` // that hold any of its files
-	Manifest    Blob         `cbor:"4,keyasint"`
-	FinalStatus Blob         `cbor:"5,keyasint"`
+	Manifest    core.Blob    `cbor:"4,keyasint"`
+	FinalStatus core.Blob    `cbor:"5,keyasint"`
 	// Dropped says why the output is gone, if it is.
 	Dropped string `cbor:"6,keyasint,omitempty"`
 	// Spread shows whether the output is short of copies without reading its manifest.
@@ -224,7 +214,7 @@ func NewJob(spec Spec, driver piece.Site, nonce string) Job {
 
 // Try counts the job's attempts, from 1.
 func (j Job) Try() int {
-	_, try, _ := parseAttempt(j.Attempt)
+	_, try, _ := tabledb.ParseAttempt(j.Attempt)
 	return try
 }
 
@@ -240,13 +230,13 @@ func (j Job) Late(now time.Time, left time.Duration) time.Duration {
 func (j Job) drivenBy(attempt piece.Owner, epoch int64) error {
 	if j.State.Ended() || j.Attempt != attempt || j.Epoch != epoch {
 		return fmt.Errorf("%s in epoch %d is %w: job %s is %s, as %s in epoch %d",
-			attempt, epoch, ErrFenced, j.ID, j.State, j.Attempt, j.Epoch)
+			attempt, epoch, core.ErrFenced, j.ID, j.State, j.Attempt, j.Epoch)
 	}
 	return nil
 }
 
 // WithPin starts a waiting job. An attempt is pinned once: a later pin is ignored.
-func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []Pin) (Job, error) {
+func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []tabledb.Pin) (Job, error) {
 	if err := j.drivenBy(attempt, epoch); err != nil || j.State == Running {
 		return j, err
 	}
@@ -276,7 +266,7 @@ func (j Job) Publish(attempt piece.Owner, epoch int64, out Output, at time.Time)
 		return j, err
 	}
 	if j.State != Running {
-		return j, fmt.Errorf("%w: job %s cannot publish before its input is pinned", ErrInvalid, j.ID)
+		return j, fmt.Errorf("%w: job %s cannot publish before its input is pinned", core.ErrInvalid, j.ID)
 	}
 	j.State, j.Output, j.Ended = Finished, out, at
 	j.Provisional, j.FailedAhead = false, "" // a brief job has had no time to record its answers
@@ -314,7 +304,7 @@ func (j Job) Crashed(attempt piece.Owner, epoch int64, how string, at time.Time)
 // Cancel ends the attempt. A failed or cancelled job stays as it is.
 func (j Job) Cancel(reason string, at time.Time) (Job, error) {
 	if j.State == Finished {
-		return j, fmt.Errorf("job %s has finished, and %w: nothing was cancelled", j.ID, ErrFinished)
+		return j, fmt.Errorf("job %s has finished, and %w: nothing was cancelled", j.ID, core.ErrFinished)
 	}
 	if !j.State.Ended() {
 		j.State, j.Reason, j.Ended = Cancelled, reason, at
@@ -326,10 +316,10 @@ func (j Job) Cancel(reason string, at time.Time) (Job, error) {
 // pins its input anew, and has as long to its deadline as the first had.
 func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	if j.State == Finished {
-		return j, fmt.Errorf("job %s has finished, and %w: submit it again for a new run", j.ID, ErrFinished)
+		return j, fmt.Errorf("job %s has finished, and %w: submit it again for a new run", j.ID, core.ErrFinished)
 	}
 	if j.Refused {
-		return j, fmt.Errorf("%w: job %s was never accepted, so there is nothing to retry; correct it, and submit it again", ErrInvalid, j.ID)
+		return j, fmt.Errorf("%w: job %s was never accepted, so there is nothing to retry; correct it, and submit it again", core.ErrInvalid, j.ID)
 	}
 	j.Reopened = j.Reopened || j.State.Ended()
 	if j.State.Ended() && !j.Deadline.IsZero() {
@@ -351,7 +341,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 // Life says what this record proves of one of the job's attempts. An old record
 // never calls an attempt dead that a newer one would not.
 func (j Job) Life(attempt piece.Owner) Life {
-	_, try, _ := parseAttempt(attempt)
+	_, try, _ := tabledb.ParseAttempt(attempt)
 	switch {
 	case try > j.Try():
 		return Unknown

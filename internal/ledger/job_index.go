@@ -18,13 +18,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // dropped is the outcome of a finished job whose output is gone. The others are States.
 const dropped State = "dropped"
 
-func namedPrefixOf(name string) string { return namedPrefix + tableID(name) + "/" }
+func namedPrefixOf(name string) string { return namedPrefix + tabledb.TableID(name) + "/" }
 
 func (j Job) namedKey() string { return namedPrefixOf(j.Name) + string(j.ID) }
 
@@ -67,9 +69,9 @@ func (t *txn) putJob(before, after Job) {
 		}
 	}
 	if after.Unsettled {
-		t.Put(unsettledPrefix+string(after.ID), true)
+		t.Put(core.UnsettledPrefix+string(after.ID), true)
 	} else if before.Unsettled {
-		t.Delete(unsettledPrefix + string(after.ID))
+		t.Delete(core.UnsettledPrefix + string(after.ID))
 	}
 	t.Put(after.key(), after)
 }
@@ -78,12 +80,12 @@ func (t *txn) deleteJob(j Job) {
 	t.Delete(readPrefix + string(j.ID))
 	t.Delete(j.key())
 	t.Delete(j.namedKey())
-	t.Delete(unsettledPrefix + string(j.ID))
+	t.Delete(core.UnsettledPrefix + string(j.ID))
 	t.Delete(j.endedKey())
 }
 
 // jobsByID reads the jobs that exist, in the order given.
-func (t *txn) jobsByID(ids []JobID) (jobs []Job, err error) {
+func (t *txn) jobsByID(ids []tabledb.JobID) (jobs []Job, err error) {
 	for batch := range slices.Chunk(ids, kv.RecordsPerRead) {
 		var keys []string
 		for _, id := range batch {
@@ -102,10 +104,10 @@ func (t *txn) jobsByID(ids []JobID) (jobs []Job, err error) {
 	return jobs, nil
 }
 
-func idsOf(kvs []*mvccpb.KeyValue) []JobID {
-	ids := make([]JobID, len(kvs))
+func idsOf(kvs []*mvccpb.KeyValue) []tabledb.JobID {
+	ids := make([]tabledb.JobID, len(kvs))
 	for i, stored := range kvs {
-		ids[i] = JobID(path.Base(string(stored.Key)))
+		ids[i] = tabledb.JobID(path.Base(string(stored.Key)))
 	}
 	return ids
 }
@@ -201,11 +203,11 @@ func (t *txn) endings(from, to string, opts ...clientv3.OpOption) ([]*mvccpb.Key
 	return found[0].Kvs, nil
 }
 
-func jobsThatEnded(endings []*mvccpb.KeyValue) []JobID {
-	ids := make([]JobID, len(endings))
+func jobsThatEnded(endings []*mvccpb.KeyValue) []tabledb.JobID {
+	ids := make([]tabledb.JobID, len(endings))
 	for i, stored := range endings {
 		_, attempt := parseEnded(stored)
-		ids[i], _ = JobOf(attempt)
+		ids[i], _ = tabledb.JobOf(attempt)
 	}
 	return ids
 }
@@ -226,18 +228,18 @@ func (l *Ledger) JobsWithoutOutput(ctx context.Context, endedBefore time.Time) (
 
 // A digest is something that is worked out from a mirror, and again only when that has changed.
 type digest[T, D any] struct {
-	latch  latch
-	mirror *mirror[T]
-	work   func(*mirror[T]) D
+	latch  core.Latch
+	mirror *core.Mirror[T]
+	work   func(*core.Mirror[T]) D
 	value  D
 }
 
 func (d *digest[T, D]) read(t *txn) (value D, err error) {
-	if err := d.latch.lock(t.Ctx); err != nil {
+	if err := d.latch.Lock(t.Ctx); err != nil {
 		return value, err
 	}
-	defer d.latch.unlock()
-	changed, err := d.mirror.sync(t)
+	defer d.latch.Unlock()
+	changed, err := d.mirror.Sync(t.CoreTxn)
 	if err != nil {
 		return value, err
 	}
@@ -254,11 +256,11 @@ type keptJobs struct {
 }
 
 func newKeptJobs() *digest[Job, keptJobs] {
-	return &digest[Job, keptJobs]{latch: newLatch(), mirror: newListing(keptPrefix, decodeJob), work: func(m *mirror[Job]) (kept keptJobs) {
-		for _, r := range m.records {
-			kept.unread = cmp.Or(kept.unread, r.leftOut)
+	return &digest[Job, keptJobs]{latch: core.NewLatch(), mirror: core.NewListing(keptPrefix, decodeJob), work: func(m *core.Mirror[Job]) (kept keptJobs) {
+		for _, r := range m.Records {
+			kept.unread = cmp.Or(kept.unread, r.LeftOut)
 		}
-		kept.jobs = m.sorted(func(a, b *Job) int { return cmp.Compare(a.Seq, b.Seq) })
+		kept.jobs = m.Sorted(func(a, b *Job) int { return cmp.Compare(a.Seq, b.Seq) })
 		return kept
 	}}
 }

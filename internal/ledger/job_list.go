@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -30,7 +31,7 @@ type JobList struct {
 	from     *Ledger
 	revision int64
 	// older has the pages that must be read again. All have the oldest first.
-	older  [][]JobID
+	older  [][]tabledb.JobID
 	newest []Job
 }
 

@@ -9,11 +9,13 @@ import (
 	"path"
 	"slices"
 
-	"braid/internal/base/ctxtime"
-	"braid/internal/ledger/kv"
-
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // key moves as a job ends and as its output goes, so that open jobs and outputs are each listed without the rest.
@@ -31,14 +33,14 @@ func (j Job) key() string {
 
 // jobKeys are the places where a job may be. It is in one at most. The first recordPlaces
 // hold its record, and the last says that it has been forgotten.
-func jobKeys(id JobID) []string {
-	return []string{openPrefix + string(id), keptPrefix + string(id), overPrefix + string(id), gonePrefix + string(id)}
+func jobKeys(id tabledb.JobID) []string {
+	return []string{openPrefix + string(id), keptPrefix + string(id), overPrefix + string(id), tabledb.GonePrefix + string(id)}
 }
 
 const recordPlaces = 3
 
 func decodeJob(stored *mvccpb.KeyValue) (j Job, err error) {
-	if err = kv.Decode(stored.Value, &j); errors.Is(err, ErrUndecodable) {
+	if err = kv.Decode(stored.Value, &j); errors.Is(err, core.ErrUndecodable) {
 		return Job{}, fmt.Errorf("job %s: %w; an administrator can remove it with `braid drop %[1]s`", path.Base(string(stored.Key)), err)
 	}
 	if j.FourLimits != [4]int64{} {
@@ -58,7 +60,7 @@ func decodeJob(stored *mvccpb.KeyValue) (j Job, err error) {
 }
 
 // findJob reads and guards a job's record.
-func (t *txn) findJob(id JobID) (j Job, found, expired bool, err error) {
+func (t *txn) findJob(id tabledb.JobID) (j Job, found, expired bool, err error) {
 	if id.IsSlice() {
 		return findSliceJob(t, id)
 	}
@@ -80,10 +82,10 @@ func jobAmong(t *txn, kvs []*mvccpb.KeyValue) (j Job, found, expired bool, err e
 	return j, true, false, err
 }
 
-func (t *txn) job(id JobID) (Job, error) {
+func (t *txn) job(id tabledb.JobID) (Job, error) {
 	j, found, _, err := t.findJob(id)
 	if err == nil && !found {
-		err = fmt.Errorf("job %s: %w", id, ErrNotFound)
+		err = fmt.Errorf("job %s: %w", id, core.ErrNotFound)
 	}
 	return j, err
 }
@@ -116,12 +118,12 @@ func decodeJobs(kvs []*mvccpb.KeyValue, excused func(key string, err error) bool
 
 // Job reads one job. Finished is final, so a finished job is read even when the
 // ledger has no leader; it may then not show that its output was just dropped.
-func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
+func (l *Ledger) Job(ctx context.Context, id tabledb.JobID) (Job, error) {
 	return view(ctx, l, func(t *txn) (Job, error) {
 		if t.Doubted {
-			local := txn{Ledger: l, Txn: t.Txn.Local()}
+			local := wrap(l, t.Txn.Local())
 			if j, err := local.job(id); err == nil && j.State == Finished {
-				if j.Unsettled && l.awaitSecondSite(t.Ctx, j.unsettledAt) != nil {
+				if j.Unsettled && l.AwaitSecondSiteAt(t.Ctx, j.unsettledAt) != nil {
 					return j, nil
 				}
 				return j.settled(), nil // the site that would take the mark off may be lost
@@ -136,7 +138,7 @@ func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
 func (l *Ledger) Jobs(ctx context.Context) ([]Job, error) { return l.FindJobs(ctx, JobSearch{}) }
 
 // JobToRead reads a job in order to give out its output, and so must know of any drop.
-func (l *Ledger) JobToRead(ctx context.Context, id JobID) (Job, error) {
+func (l *Ledger) JobToRead(ctx context.Context, id tabledb.JobID) (Job, error) {
 	return view(ctx, l, func(t *txn) (Job, error) { return t.job(id) })
 }
 
@@ -144,9 +146,9 @@ func (l *Ledger) JobToRead(ctx context.Context, id JobID) (Job, error) {
 // If that has been dropped or is out of reach, this gives the short form.
 func (l *Ledger) FinalStatus(ctx context.Context, j Job, inDetail bool) (finalStatus []byte, err error) {
 	if j.State != Finished {
-		return nil, fmt.Errorf("story of job %s (%s): %w", j.ID, j.State, ErrNotFound)
+		return nil, fmt.Errorf("story of job %s (%s): %w", j.ID, j.State, core.ErrNotFound)
 	}
-	if j.Output.FinalStatus == (Blob{}) { // a statement that ran no query
+	if j.Output.FinalStatus == (core.Blob{}) { // a statement that ran no query
 		return nil, nil
 	}
 	if inDetail {
@@ -154,13 +156,13 @@ func (l *Ledger) FinalStatus(ctx context.Context, j Job, inDetail bool) (finalSt
 			return m.Detail, nil
 		}
 	}
-	err = l.readBlob(ctx, j.Attempt, j.Output.FinalStatus, &finalStatus)
+	err = l.ReadBlob(ctx, j.Attempt, j.Output.FinalStatus, &finalStatus)
 	return finalStatus, err
 }
 
 // WaitJob returns a job once it has ended and is Settled. It costs no wide-area round trip at a
 // site with a voter.
-func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
+func (l *Ledger) WaitJob(ctx context.Context, id tabledb.JobID) (Job, error) {
 	for {
 		var seen int64
 		j, err := view(ctx, l.Local(), func(t *txn) (Job, error) {
@@ -178,7 +180,7 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 			return l.Settled(ctx, j)
 		}
 		// The end that wakes it may be an earlier attempt's, so the job is read again.
-		l.store.Watch(ctx, j.key(), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.DELETE || j.IsSlice() })
+		l.Store.Watch(ctx, j.key(), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.DELETE || j.IsSlice() })
 	}
 }
 
@@ -190,7 +192,7 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 // Before is set for the records that were there when it began.
 func (l *Ledger) Follow(ctx context.Context, each func(j Job, before bool)) {
 	before := true
-	open := map[JobID]Job{}
+	open := map[tabledb.JobID]Job{}
 	show := func(j Job) {
 		if was, ok := open[j.ID]; ok && j.Epoch < was.Epoch {
 			return
@@ -220,11 +222,11 @@ func (l *Ledger) Follow(ctx context.Context, each func(j Job, before bool)) {
 			show(j)
 		}
 		before = false
-		l.store.Watch(ctx, jobPrefix, seen, func(e *clientv3.Event) bool {
+		l.Store.Watch(ctx, jobPrefix, seen, func(e *clientv3.Event) bool {
 			seen = e.Kv.ModRevision
 			if j, err := decodeJob(e.Kv); e.Type == mvccpb.PUT && err == nil {
 				show(j)
-			} else if was := open[JobID(path.Base(string(e.Kv.Key)))]; e.Type == mvccpb.DELETE && was.IsSlice() {
+			} else if was := open[tabledb.JobID(path.Base(string(e.Kv.Key)))]; e.Type == mvccpb.DELETE && was.IsSlice() {
 				show(was.forgotten())
 			}
 			return false
@@ -239,7 +241,7 @@ func (j Job) forgotten() Job {
 }
 
 // openAndEnded lists the open jobs, and those of wereOpen that have ended since.
-func (t *txn) openAndEnded(wereOpen map[JobID]Job) ([]Job, error) {
+func (t *txn) openAndEnded(wereOpen map[tabledb.JobID]Job) ([]Job, error) {
 	jobs, err := t.openJobs(kv.PassOver)
 	if err != nil {
 		return nil, err
@@ -249,7 +251,7 @@ func (t *txn) openAndEnded(wereOpen map[JobID]Job) ([]Job, error) {
 		return nil, err
 	}
 	jobs = append(jobs, hidden...)
-	still := map[JobID]bool{}
+	still := map[tabledb.JobID]bool{}
 	for _, j := range jobs {
 		still[j.ID] = true
 	}

@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // maxReason keeps a long error from a row out of every voter's log.
@@ -25,9 +27,9 @@ const maxReason = 4 << 10
 // read. A job that comes back Waiting is for its driver to pin. It gives ErrChanged
 // if a premise or a definition that was consulted has changed, or its program must be stored again.
 // Ahead is told of a pinned job just before the write, which may then fail (ahead.go).
-func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []Table, ready bool, ahead ...func(Job)) (Job, error) {
+func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []tabledb.Table, ready bool, ahead ...func(Job)) (Job, error) {
 	if spec.RequestID == "" {
-		return Job{}, fmt.Errorf("%w: a submission needs a request id", ErrInvalid)
+		return Job{}, fmt.Errorf("%w: a submission needs a request id", core.ErrInvalid)
 	} else if spec.Binds != nil {
 		return bindDeferred(ctx, l, spec, driver, nil)
 	}
@@ -36,7 +38,7 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 		return Job{}, err
 	}
 	defer leave()
-	job := NewJob(spec, driver, nonce()+originMark(l))
+	job := NewJob(spec, driver, tabledb.Nonce()+originMark(l))
 	var pin *kv.Txn
 	if ready {
 		if pin, err = pinning(ctx, l, &job, tables); err != nil {
@@ -44,7 +46,7 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 		}
 	}
 	if pin != nil {
-		job.State, job.Pin = Running, pinsOf(tables)
+		job.State, job.Pin = Running, tabledb.PinsOf(tables)
 		job.Provisional = job.isProvisional()
 		for _, tell := range ahead {
 			tell(job)
@@ -59,14 +61,14 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 		if found || err != nil {
 			return stored, err
 		}
-		job, pin = NewJob(spec, driver, nonce()), nil // nothing that was made for the other pin may count
+		job, pin = NewJob(spec, driver, tabledb.Nonce()), nil // nothing that was made for the other pin may count
 	}
 }
 
 // enterWindow waits for the turn of a write that comes in bursts. See submitWindow.
 func (l *Ledger) enterWindow(ctx context.Context) (leave func(), err error) {
 	if leave, err = l.submits.Acquire(ctx); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", core.ErrUnavailable, err)
 	}
 	return leave, nil
 }
@@ -74,13 +76,13 @@ func (l *Ledger) enterWindow(ctx context.Context) (leave func(), err error) {
 // RecordRefusal records a submission that was refused, as a job that has failed and
 // cannot be retried. The job has a request id of its own, so that the submitter's
 // stays free for the corrected query. Repeats is the job that the submitter's already belongs to, if any.
-func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, repeats JobID, reason string) error {
+func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, repeats tabledb.JobID, reason string) error {
 	spec = Spec{
-		RequestID: "refused-" + nonce(), User: spec.User, Name: spec.Name, SQL: spec.SQL[:min(len(spec.SQL), maxReason)],
+		RequestID: "refused-" + tabledb.Nonce(), User: spec.User, Name: spec.Name, SQL: spec.SQL[:min(len(spec.SQL), maxReason)],
 		Now: spec.Now, Outstanding: spec.Outstanding,
 	}
 	spec.SQL = strings.ToValidUTF8(spec.SQL, "")
-	job := NewJob(spec, at, nonce())
+	job := NewJob(spec, at, tabledb.Nonce())
 	job.State, job.Refused, job.Repeats, job.Ended = Failed, true, repeats, spec.Now
 	job.Reason = strings.ToValidUTF8("it was refused: "+reason[:min(len(reason), maxReason)], "")
 	_, applied, err := l.create(ctx, job, nil)
@@ -92,8 +94,8 @@ func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, re
 
 // create writes a job without reading first, since nearly every job is new.
 func (l *Ledger) create(ctx context.Context, job Job, pin *kv.Txn) (_ Job, applied bool, err error) {
-	revision, err := l.store.Create(ctx, func(raw *kv.Txn) {
-		t := &txn{Txn: raw}
+	revision, err := l.Store.Create(ctx, func(raw *kv.Txn) {
+		t := wrap(l, raw)
 		for _, key := range jobKeys(job.ID) {
 			t.Guard(key, 0)
 		}
@@ -126,7 +128,7 @@ func (l *Ledger) submitted(ctx context.Context, job Job) (stored Job, found bool
 		return j, err
 	})
 	if expired || found && (stored.RequestID != job.RequestID || stored.User != job.User) {
-		return Job{}, false, fmt.Errorf("%w: request id %q was used before; choose another", ErrInvalid, job.RequestID)
+		return Job{}, false, fmt.Errorf("%w: request id %q was used before; choose another", core.ErrInvalid, job.RequestID)
 	}
 	return stored, found, err
 }
@@ -134,7 +136,7 @@ func (l *Ledger) submitted(ctx context.Context, job Job) (stored Job, found bool
 // change applies a pure change to a job, and returns the record as it then is,
 // even with a refusal. The change may add writes of its own to the transaction;
 // they are dropped if the record stays the same.
-func (l *Ledger) change(ctx context.Context, id JobID, step func(*txn, Job) (Job, error)) (after Job, err error) {
+func (l *Ledger) change(ctx context.Context, id tabledb.JobID, step func(*txn, Job) (Job, error)) (after Job, err error) {
 	err = l.update(ctx, func(t *txn) error {
 		before, err := t.job(id)
 		if err != nil {
@@ -145,7 +147,7 @@ func (l *Ledger) change(ctx context.Context, id JobID, step func(*txn, Job) (Job
 			return err
 		}
 		if after.State.Ended() && !before.State.Ended() {
-			after.Ended, err = t.stamp(after.Ended)
+			after.Ended, err = t.Stamp(after.Ended)
 		}
 		t.putJob(before, after)
 		return err
@@ -155,13 +157,13 @@ func (l *Ledger) change(ctx context.Context, id JobID, step func(*txn, Job) (Job
 
 // changeAttempt is change for a driver, which names its job by its attempt.
 func (l *Ledger) changeAttempt(ctx context.Context, attempt piece.Owner, step func(*txn, Job) (Job, error)) (Job, error) {
-	id, ok := JobOf(attempt)
+	id, ok := tabledb.JobOf(attempt)
 	if !ok {
-		return Job{}, fmt.Errorf("%w: %q is not an attempt", ErrInvalid, attempt)
+		return Job{}, fmt.Errorf("%w: %q is not an attempt", core.ErrInvalid, attempt)
 	}
 	j, err := l.change(ctx, id, step)
-	if id.IsSlice() && errors.Is(err, ErrNotFound) {
-		err = fmt.Errorf("%s is %w: its slice has been dropped", attempt, ErrFenced)
+	if id.IsSlice() && errors.Is(err, core.ErrNotFound) {
+		err = fmt.Errorf("%s is %w: its slice has been dropped", attempt, core.ErrFenced)
 	}
 	return j, err
 }
@@ -169,12 +171,12 @@ func (l *Ledger) changeAttempt(ctx context.Context, attempt piece.Owner, step fu
 // Pin starts a waiting job on the tables as they were read, or gives ErrChanged.
 // Without lists the input that the job goes without. Use the pin in the result: an
 // earlier one may have come first.
-func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table, without ...Shortfall) (Job, error) {
+func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []tabledb.Table, without ...tabledb.Shortfall) (Job, error) {
 	return LineagesOf(l).Pin(ctx, attempt, epoch, tables, nil, without...)
 }
 
 // Pin is Ledger.Pin, which may be given the columns of a plan on those very tables, as for Trace.
-func (ls Lineages) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table, columns map[string][]SourceColumn, without ...Shortfall) (Job, error) {
+func (ls Lineages) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []tabledb.Table, columns map[string][]tabledb.SourceColumn, without ...tabledb.Shortfall) (Job, error) {
 	l := ls.l
 	leave, err := l.enterWindow(ctx)
 	if err != nil {
@@ -182,14 +184,14 @@ func (ls Lineages) Pin(ctx context.Context, attempt piece.Owner, epoch int64, ta
 	}
 	defer leave()
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
-		pinned, err := j.WithPin(attempt, epoch, pinsOf(tables))
+		pinned, err := j.WithPin(attempt, epoch, tabledb.PinsOf(tables))
 		if err != nil || j.State == Running {
 			return pinned, err
 		}
 		for _, table := range tables {
-			if table.reading != nil {
+			if table.Reading != nil {
 				err = pinOutput(t, j, table)
-			} else if !table.kept {
+			} else if !table.Kept {
 				err = t.checkPin(j, table)
 			}
 			if err != nil {
@@ -202,14 +204,14 @@ func (ls Lineages) Pin(ctx context.Context, attempt piece.Owner, epoch int64, ta
 		if pinned.Lineage, err = lineageAtPin(t, j, tables, columns); err != nil {
 			return j, err
 		}
-		pinned.PinID, pinned.Partial = nonce(), partialOf(without, tables)
+		pinned.PinID, pinned.Partial = tabledb.Nonce(), partialOf(without, tables)
 		pinned.Regions, err = regionsOf(t, pinned.Pin)
 		return pinned, err
 	})
 }
 
 // Claim takes a job from the driver of the given epoch, or gives ErrFenced.
-func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.Site) (Job, error) {
+func (l *Ledger) Claim(ctx context.Context, id tabledb.JobID, epoch int64, driver piece.Site) (Job, error) {
 	leave, err := l.enterWindow(ctx)
 	if err != nil {
 		return Job{}, err
@@ -228,8 +230,8 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 }
 
 func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m piece.Manifest, finalStatus []byte, w *tableWrite, undelayed []string) (Job, error) {
-	if err := m.Check(l.sites()); err != nil {
-		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, ErrInvalid, err)
+	if err := m.Check(l.Sites()); err != nil {
+		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, core.ErrInvalid, err)
 	}
 	if IsSlice(attempt) { // nobody can ask how it went
 		finalStatus, m.Detail = nil, nil
@@ -241,11 +243,11 @@ func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m
 	var last [2]clientv3.Op
 	var both errgroup.Group // the job is waiting, so they share their rounds
 	both.Go(func() (err error) {
-		out.Manifest, last[0], err = l.stage(ctx, attempt, catalog)
+		out.Manifest, last[0], err = l.Stage(ctx, attempt, catalog)
 		return err
 	})
 	both.Go(func() (err error) {
-		out.FinalStatus, last[1], err = l.stage(ctx, attempt, finalStatus)
+		out.FinalStatus, last[1], err = l.Stage(ctx, attempt, finalStatus)
 		return err
 	})
 	if err := both.Wait(); err != nil {
@@ -280,7 +282,7 @@ func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m
 			if err := t.admitOutput(out, slices.Concat(m.Witnesses, catalog.witnesses)); err != nil {
 				return j, err
 			}
-			finished.Unsettled = l.voters.Lopsided() && !j.IsSlice()
+			finished.Unsettled = l.Voters.Lopsided() && !j.IsSlice()
 		}
 		t.Writes = append(t.Writes, last[:]...)
 		t.deleteProgram(j)
@@ -318,13 +320,13 @@ func (l *Ledger) Cancel(ctx context.Context, attempt piece.Owner, reason string)
 // Retry replaces an attempt by a new one, driven from the given site, unless that
 // has happened already. For a finished job it gives the record and ErrFinished.
 func (l *Ledger) Retry(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
-	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Retry(driver, nonce(), l.Now()) })
+	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Retry(driver, tabledb.Nonce(), l.Now()) })
 }
 
 // RetryPartial is Retry, but from now on the job does not wait for late sites.
 func (l *Ledger) RetryPartial(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
 	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) {
-		j, err := j.Retry(driver, nonce(), l.Now())
+		j, err := j.Retry(driver, tabledb.Nonce(), l.Now())
 		j.AllowPartial = j.AllowPartial || err == nil
 		return j, err
 	})
@@ -349,19 +351,19 @@ func (l *Ledger) changeOnce(ctx context.Context, attempt piece.Owner, step func(
 
 // DropOutput removes a finished job's output, and frees its name. The job stays
 // in the history, with the reason. It is refused while a running job reads it, or it is a table.
-func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, error) {
+func (l *Ledger) DropOutput(ctx context.Context, id tabledb.JobID, reason string) (Job, error) {
 	return l.dropOutput(ctx, id, reason, func(*txn, Job) error { return nil })
 }
 
 // DropSuperseded is DropOutput for an output that seems to have lost its name, and gives ErrInvalid if it has not.
-func (l *Ledger) DropSuperseded(ctx context.Context, id JobID, reason string) (Job, error) {
+func (l *Ledger) DropSuperseded(ctx context.Context, id tabledb.JobID, reason string) (Job, error) {
 	return l.dropOutput(ctx, id, reason, refuseIfNamed)
 }
 
-func (l *Ledger) dropOutput(ctx context.Context, id JobID, reason string, check func(*txn, Job) error) (Job, error) {
+func (l *Ledger) dropOutput(ctx context.Context, id tabledb.JobID, reason string, check func(*txn, Job) error) (Job, error) {
 	return l.change(ctx, id, func(t *txn, j Job) (Job, error) {
 		if j.State != Finished {
-			return j, fmt.Errorf("%w: job %s is %s, and has no output to drop", ErrInvalid, id, j.State)
+			return j, fmt.Errorf("%w: job %s is %s, and has no output to drop", core.ErrInvalid, id, j.State)
 		}
 		if j.Output.Dropped != "" {
 			return j, j.refuseIfTable(t) // which may have outlived its creator's output
@@ -374,7 +376,7 @@ func (l *Ledger) dropOutput(ctx context.Context, id JobID, reason string, check 
 			return j, err
 		}
 		j.freeName(t)
-		t.Delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
+		t.Delete(j.Output.Manifest.Prefix(j.Attempt), clientv3.WithPrefix())
 		j.Output.Dropped = cmp.Or(dropped, "dropped: "+reason)
 		return j, nil
 	})

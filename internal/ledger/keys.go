@@ -1,14 +1,10 @@
 package ledger
 
 import (
-	"crypto/rand"
-	"encoding/hex"
 	"fmt"
-	"math"
-	"strconv"
-	"strings"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/tabledb"
 )
 
 // The keys, in full:
@@ -58,41 +54,22 @@ import (
 //	clock                          the time, as the sites' clocks last gave it; see clock.go
 //	collection/<kind>/<key>             other packages' records
 const (
-	jobPrefix        = "job/"
-	openPrefix       = "job/open/"
-	keptPrefix       = "job/kept/"
-	overPrefix       = "job/over/"
-	namedPrefix      = "named/"
-	endedPrefix      = "ended/"
-	versionPrefix    = "version/"
-	begunPrefix      = "begun/"
-	sealedPrefix     = "sealed/"
-	delayedPrefix    = "delayed/"
-	owedPrefix       = "owed/"
-	rivalPrefix      = "rival/"
-	namePrefix       = "name/"
-	definedPrefix    = "defined/"
-	grantPrefix      = "grant/"
-	readPrefix       = "read/"
-	tablePrefix      = "table/"
-	revisedPrefix    = "revised/"
-	loadPrefix       = "load/"
-	sealPrefix       = "seal/"
-	blobPrefix       = "blob/"
-	gonePrefix       = "gone/"
-	collectionPrefix = "shelf/"
-	backupsKey       = "backups"
-	clockKey         = "clock"
-	residencyKey     = "residency"
+	jobPrefix     = "job/"
+	openPrefix    = "job/open/"
+	keptPrefix    = "job/kept/"
+	overPrefix    = "job/over/"
+	namedPrefix   = "named/"
+	endedPrefix   = "ended/"
+	namePrefix    = "name/"
+	definedPrefix = "defined/"
+	grantPrefix   = "grant/"
+	readPrefix    = "read/"
+	backupsKey    = "backups"
 
-	answeredPrefix    = "answered/"
-	unsettledPrefix   = "unsettled/"
-	interruptedPrefix = "interrupted/"
-	undefinedPrefix   = "undefined/"
-	gainedPrefix      = "gained/"
-	renamedPrefix     = "renamed/"
-	logHeadPrefix     = "loghead/"
-	logPrefix         = "log/"
+	undefinedPrefix = "undefined/"
+	renamedPrefix   = "renamed/"
+	logHeadPrefix   = "loghead/"
+	logPrefix       = "log/"
 
 	sliceJobPrefix = "job/slice/"
 	unitsPrefix    = "slice/units/"
@@ -102,67 +79,8 @@ const (
 	sliceGoneKey   = "slice/gone"
 )
 
-// tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.
-func tableID(name string) string {
-	id := piece.Name(strings.ToLower(name))
-	return hex.EncodeToString(id[:8])
-}
-
-func loadKey(table string, load piece.Owner) string { return loadPrefix + table + "/" + string(load) }
-
-// nonce keeps owners' ids apart even in a ledger restored from a backup.
-func nonce() string { return strings.ToLower(rand.Text()[:nonceLength]) }
-
-const nonceLength = 10
-
 const attemptPrefix = "job-"
 
-func attemptID(job JobID, try int, nonce string) piece.Owner {
+func attemptID(job tabledb.JobID, try int, nonce string) piece.Owner {
 	return piece.Owner(fmt.Sprintf(attemptPrefix+"%s-%d-%s", job, try, nonce))
-}
-
-// parseAttempt reads an attempt's id. Tries count from 1.
-func parseAttempt(owner piece.Owner) (job JobID, try int, ok bool) {
-	words := strings.Split(string(owner), "-")
-	if len(words) != 4 || words[0] != "job" {
-		return "", 0, false
-	}
-	try, err := strconv.Atoi(words[2])
-	return JobID(words[1]), try, err == nil
-}
-
-// JobOf returns the job that an attempt belongs to, and false for a load.
-func JobOf(attempt piece.Owner) (JobID, bool) {
-	job, _, ok := parseAttempt(attempt)
-	return job, ok
-}
-
-// A load's id has the version of the table at which it was begun, in so many digits of base 36, so that ids sort by age.
-const versionDigits = 8
-
-func loadID(table string, version int64) piece.Owner {
-	return piece.Owner(loadIDsFrom(table, version) + nonce())
-}
-
-// loadIDsFrom sorts after the ids of the loads that were begun before a version, and before all others.
-func loadIDsFrom(table string, version int64) string {
-	return fmt.Sprintf("load-%s-%0*s", table, versionDigits, strconv.FormatInt(version, 36))
-}
-
-// versionIn reads a load's id. What is malformed is taken to be newer than any version, and so is never taken for dead.
-func versionIn(load piece.Owner) int64 {
-	last := load[strings.LastIndex(string(load), "-")+1:]
-	version, err := strconv.ParseInt(string(last[:max(0, len(last)-nonceLength)]), 36, 64)
-	if err != nil {
-		return math.MaxInt64
-	}
-	return version
-}
-
-func parseLoad(owner piece.Owner) (table string, ok bool) {
-	words := strings.Split(string(owner), "-")
-	if len(words) != 3 || words[0] != "load" {
-		return "", false
-	}
-	return words[1], true
 }

@@ -1,25 +1,16 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // This file records what a job waited for, and what it ran without.
-
-// A Shortfall says that a site was behind with a table.
-type Shortfall struct {
-	Table string     `cbor:"Table"`
-	Site  piece.Site `cbor:"Site"`
-	// Why is a sentence, such as "site c has not loaded day=2027-01-05 of table scans".
-	Why string `cbor:"Why"`
-	// LeftOut says that the site was dark too, so that this job reads none of its rows.
-	LeftOut bool `cbor:"LeftOut,omitempty"`
-}
 
 // An AwaitedLoad is a load that was open when a job first looked at its input.
 type AwaitedLoad struct {
@@ -31,16 +22,6 @@ type AwaitedLoad struct {
 	Partitions []string `cbor:"Partitions"`
 
 	_ struct{} `retired:"Announced"`
-}
-
-// digestOf gives Load.Files.
-func digestOf(sources []Source) piece.ID {
-	names := make([]piece.ID, len(sources))
-	for i, s := range sources {
-		names[i] = piece.Name(s.ID, s.Partition)
-	}
-	slices.SortFunc(names, func(a, b piece.ID) int { return bytes.Compare(a[:], b[:]) })
-	return piece.Name(names)
 }
 
 // Await records the loads that a waiting attempt waits for, unless it has some
@@ -71,12 +52,12 @@ func (l *Ledger) Warn(ctx context.Context, attempt piece.Owner, epoch int64, war
 // partialOf lists what a job runs without: what it goes without itself, and what
 // the jobs whose outputs it reads went without. It has one entry for a site and a
 // table, or a job that reads its own last run would gain some every night.
-func partialOf(own []Shortfall, tables []Table) []Shortfall {
+func partialOf(own []tabledb.Shortfall, tables []tabledb.Table) []tabledb.Shortfall {
 	all := slices.Clone(own)
 	for _, table := range tables {
 		for _, s := range table.Partial {
-			if !slices.ContainsFunc(all, func(known Shortfall) bool { return known.Table == s.Table && known.Site == s.Site }) {
-				all = append(all, Shortfall{Table: s.Table, Site: s.Site, Why: s.Why})
+			if !slices.ContainsFunc(all, func(known tabledb.Shortfall) bool { return known.Table == s.Table && known.Site == s.Site }) {
+				all = append(all, tabledb.Shortfall{Table: s.Table, Site: s.Site, Why: s.Why})
 			}
 		}
 	}
@@ -86,7 +67,9 @@ func partialOf(own []Shortfall, tables []Table) []Shortfall {
 // OlderThan reports whether the table was read before a waiting job's record was
 // written, or from a voter that had not heard of that yet. If not, it has every
 // load that began before the job's submission or retry.
-func (t Table) OlderThan(j Job) bool { return t.reading == nil && !t.kept && t.readAt < j.revision }
+func OlderThan(t tabledb.Table, j Job) bool {
+	return t.Reading == nil && !t.Kept && t.ReadAt < j.revision
+}
 
 // checkPin gives ErrChanged unless a job may pin the table as it was read, and
 // guards what shows that.
@@ -96,21 +79,21 @@ func (t Table) OlderThan(j Job) bool { return t.reading == nil && !t.kept && t.r
 // has only been added to since, so none of the version's splits can have been
 // judged dead before the pin is there to hold them. Demanding the latest would let
 // loads that never stop overtake the pin again and again.
-func (t *txn) checkPin(j Job, table Table) error {
-	id, changed := tableID(table.Name), fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
-	if table.OlderThan(j) {
-		kvs, err := t.Peek(versionPrefix + id)
-		if t.Guard(versionPrefix+id, table.Version); err != nil || kvs[0].GetModRevision() == table.Version {
+func (t *txn) checkPin(j Job, table tabledb.Table) error {
+	id, changed := tabledb.TableID(table.Name), fmt.Errorf("pin table %s: %w", table.Name, core.ErrChanged)
+	if OlderThan(table, j) {
+		kvs, err := t.Peek(tabledb.VersionPrefix + id)
+		if t.Guard(tabledb.VersionPrefix+id, table.Version); err != nil || kvs[0].GetModRevision() == table.Version {
 			return err
 		}
 		return changed
 	}
-	kvs, err := t.Peek(revisedPrefix + id)
+	kvs, err := t.Peek(tabledb.RevisedPrefix + id)
 	if err != nil {
 		return err
 	}
 	revised := kvs[0].GetModRevision()
-	if t.Guard(revisedPrefix+id, revised); revised > table.readAt {
+	if t.Guard(tabledb.RevisedPrefix+id, revised); revised > table.ReadAt {
 		return changed
 	}
 	return nil

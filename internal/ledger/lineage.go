@@ -15,7 +15,9 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/access"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // A Lineage says what a job's output is computed from. Its names are in lower case.
@@ -25,37 +27,31 @@ type Lineage struct {
 	// Tables has those of them that are loaded or attached, sorted, or anyTable. A release empties it and Columns.
 	Tables []string `cbor:"2,keyasint,omitempty"`
 	// Columns has, for columns of the output, the columns of the Tables that their values are computed from. Read it with OfColumn.
-	Columns map[string][]SourceColumn `cbor:"3,keyasint,omitempty"`
+	Columns map[string][]tabledb.SourceColumn `cbor:"3,keyasint,omitempty"`
 	// Basis is a digest of the inputs' columns when the query was planned. With other columns it may compute other values, as COLUMNS(*) does.
 	Basis piece.ID `cbor:"4,keyasint,omitzero"`
 	// Unfinished has a digest of the lineage of each input that was still to be made then.
 	// Such a job's own pin may find other sources, and a retry may give a deferred one other SQL.
-	Unfinished map[JobID]piece.ID `cbor:"5,keyasint,omitempty"`
-}
-
-// A SourceColumn is one column of a table, or all of them if Column is empty.
-type SourceColumn struct {
-	Table  string `cbor:"1,keyasint"`
-	Column string `cbor:"2,keyasint,omitempty"`
+	Unfinished map[tabledb.JobID]piece.ID `cbor:"5,keyasint,omitempty"`
 }
 
 // OfColumn gives what one column of the output is computed from. One that is not recorded may come from anything in the Tables.
-func (l Lineage) OfColumn(name string) (from []SourceColumn) {
+func (l Lineage) OfColumn(name string) (from []tabledb.SourceColumn) {
 	if from, recorded := l.Columns[strings.ToLower(name)]; recorded && name != "" {
 		return from
 	}
 	for _, table := range l.Tables {
-		from = append(from, SourceColumn{Table: table})
+		from = append(from, tabledb.SourceColumn{Table: table})
 	}
 	return from
 }
 
 // basisOf ignores the order of the tables, and their names' case.
-func basisOf(tables []Table) piece.ID {
+func basisOf(tables []tabledb.Table) piece.ID {
 	columns := map[string][]string{}
 	for _, table := range tables {
-		if table.Snapshot != nil {
-			columns[strings.ToLower(table.Name)] = []string{table.Snapshot.sources()}
+		if SnapshotOf(table) != nil {
+			columns[strings.ToLower(table.Name)] = []string{SnapshotOf(table).sources()}
 		}
 		for _, c := range table.Columns {
 			columns[strings.ToLower(table.Name)] = append(columns[strings.ToLower(table.Name)], c.Name)
@@ -66,7 +62,7 @@ func basisOf(tables []Table) piece.ID {
 
 // lineageAtPin gives the lineage of a job that runs on these tables. Since it was submitted they may have gained columns, or rows from other sources.
 // Every column may then come from anything, unless the query has been planned on them and its columns are given.
-func lineageAtPin(t *txn, j Job, tables []Table, columns map[string][]SourceColumn) (*Lineage, error) {
+func lineageAtPin(t *txn, j Job, tables []tabledb.Table, columns map[string][]tabledb.SourceColumn) (*Lineage, error) {
 	if j.Lineage == nil {
 		return nil, nil
 	}
@@ -98,7 +94,7 @@ func lineageBeforePin(t *txn, j Job) (*Lineage, error) {
 			now, err = tr.output(id)
 			lineage = lineage.alsoFrom(now.Sources)
 		}
-		if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, kv.ErrUndecodable) { // which its driver cannot have read either
+		if err != nil && !errors.Is(err, core.ErrNotFound) && !errors.Is(err, kv.ErrUndecodable) { // which its driver cannot have read either
 			return j.Lineage, err
 		}
 	}
@@ -122,8 +118,8 @@ func columnsDigest(j Job) piece.ID {
 }
 
 // unfinished gives Lineage.Unfinished for the jobs that have been read.
-func (tr *tracer) unfinished() map[JobID]piece.ID {
-	digests := map[JobID]piece.ID{}
+func (tr *tracer) unfinished() map[tabledb.JobID]piece.ID {
+	digests := map[tabledb.JobID]piece.ID{}
 	for id, j := range tr.known {
 		if j.State != Finished {
 			digests[id] = columnsDigest(*j)
@@ -140,7 +136,7 @@ func LineagesOf(l *Ledger) Lineages { return Lineages{l} }
 
 // Trace gives the lineage of a query, from its spec's Tables, Inputs and Uses. Columns has, for each column of the result,
 // the columns of the given tables that it is computed from. It is nil if that is not known, as for a program.
-func (ls Lineages) Trace(ctx context.Context, spec Spec, tables []Table, columns map[string][]SourceColumn) (Lineage, error) {
+func (ls Lineages) Trace(ctx context.Context, spec Spec, tables []tabledb.Table, columns map[string][]tabledb.SourceColumn) (Lineage, error) {
 	return view(ctx, ls.l, func(t *txn) (Lineage, error) {
 		tr := newTracer(t)
 		lineage, err := tr.traceQuery(spec, columns)
@@ -152,14 +148,14 @@ func (ls Lineages) Trace(ctx context.Context, spec Spec, tables []Table, columns
 }
 
 // NeedsPlan reports whether a residency rule would restrict all of a job's output, if it were pinned to these tables without a new plan.
-func (ls Lineages) NeedsPlan(ctx context.Context, j Job, tables []Table) (bool, error) {
+func (ls Lineages) NeedsPlan(ctx context.Context, j Job, tables []tabledb.Table) (bool, error) {
 	return view(ctx, ls.l, func(t *txn) (bool, error) {
-		rules, err := readRules(t)
+		rules, err := tabledb.ReadRules(t.TableTxn)
 		if err != nil || len(rules.ByTable) == 0 {
 			return false, err
 		}
 		j.Lineage, err = lineageAtPin(t, j, tables, nil)
-		return j.Lineage != nil && rules.OfOutput(j).All.Restricts(), err
+		return j.Lineage != nil && RegionsOf(rules, j).All.Restricts(), err
 	})
 }
 
@@ -172,22 +168,19 @@ func (ls Lineages) Of(ctx context.Context, j Job) (Lineage, error) {
 type tracer struct {
 	t *txn
 	// traced keeps the work linear where jobs without a record share their inputs.
-	traced  map[JobID]Lineage
-	known   map[JobID]*Job
+	traced  map[tabledb.JobID]Lineage
+	known   map[tabledb.JobID]*Job
 	defined *Defined
 	heads   *[]logHead
 	// needed are jobs that cannot have expired, so a voter that lacks one is behind.
-	needed []JobID
+	needed []tabledb.JobID
 }
 
 func newTracer(t *txn) *tracer {
-	return &tracer{t: t, traced: map[JobID]Lineage{}, known: map[JobID]*Job{}}
+	return &tracer{t: t, traced: map[tabledb.JobID]Lineage{}, known: map[tabledb.JobID]*Job{}}
 }
 
-// anyTable stands for the tables behind an input whose record has gone.
-const anyTable = "*"
-
-var unknownLineage = Lineage{Sources: access.Sources{Unknown: true}, Tables: []string{anyTable}}
+var unknownLineage = Lineage{Sources: access.Sources{Unknown: true}, Tables: []string{tabledb.AnyTable}}
 
 // lineageOf reads other jobs only if this one has no record of its lineage.
 func (tr *tracer) lineageOf(j Job) (lineage Lineage, err error) {
@@ -207,7 +200,7 @@ func (tr *tracer) lineageOf(j Job) (lineage Lineage, err error) {
 }
 
 // traceQuery is trace for a query that is about to run, whose inputs must exist.
-func (tr *tracer) traceQuery(spec Spec, columns map[string][]SourceColumn) (Lineage, error) {
+func (tr *tracer) traceQuery(spec Spec, columns map[string][]tabledb.SourceColumn) (Lineage, error) {
 	tr.needed = nil
 	for _, name := range spec.Tables {
 		tr.needed = append(tr.needed, spec.jobsBehind(name)...)
@@ -215,7 +208,7 @@ func (tr *tracer) traceQuery(spec Spec, columns map[string][]SourceColumn) (Line
 	return tr.trace(spec, columns)
 }
 
-func (tr *tracer) trace(spec Spec, columns map[string][]SourceColumn) (lineage Lineage, err error) {
+func (tr *tracer) trace(spec Spec, columns map[string][]tabledb.SourceColumn) (lineage Lineage, err error) {
 	outputs := map[string][]Lineage{}
 	for _, name := range spec.Tables {
 		jobs := spec.jobsBehind(name)
@@ -242,40 +235,42 @@ func (tr *tracer) trace(spec Spec, columns map[string][]SourceColumn) (lineage L
 }
 
 // jobsBehind lists the jobs whose outputs the query reads under a name. A loaded or attached table has none.
-func (s Spec) jobsBehind(name string) []JobID {
+func (s Spec) jobsBehind(name string) []tabledb.JobID {
 	if id := s.Inputs[name]; id != "" {
-		return []JobID{id}
+		return []tabledb.JobID{id}
 	}
 	return nil
 }
 
 // throughOutputs replaces each column of another output by what that was computed from.
-func throughOutputs(columns map[string][]SourceColumn, outputs map[string][]Lineage) map[string][]SourceColumn {
+func throughOutputs(columns map[string][]tabledb.SourceColumn, outputs map[string][]Lineage) map[string][]tabledb.SourceColumn {
 	if len(columns) == 0 {
 		return nil
 	}
-	traced := map[string][]SourceColumn{}
+	traced := map[string][]tabledb.SourceColumn{}
 	for _, name := range slices.Sorted(maps.Keys(columns)) {
 		all := traced[strings.ToLower(name)]
 		for _, from := range columns[name] {
 			behind := outputs[sqltext.Fold(from.Table)]
 			if len(behind) == 0 {
-				all = append(all, SourceColumn{Table: strings.ToLower(from.Table), Column: strings.ToLower(from.Column)})
+				all = append(all, tabledb.SourceColumn{Table: strings.ToLower(from.Table), Column: strings.ToLower(from.Column)})
 			}
 			for _, output := range behind {
 				all = append(all, output.OfColumn(from.Column)...)
 			}
 		}
-		slices.SortFunc(all, func(a, b SourceColumn) int { return strings.Compare(a.Table+"\x00"+a.Column, b.Table+"\x00"+b.Column) })
+		slices.SortFunc(all, func(a, b tabledb.SourceColumn) int {
+			return strings.Compare(a.Table+"\x00"+a.Column, b.Table+"\x00"+b.Column)
+		})
 		traced[strings.ToLower(name)] = slices.Compact(all)
 	}
 	return traced
 }
 
 // output gives the lineage of whoever reads a job's output, which has the output's own name as well.
-func (tr *tracer) output(id JobID) (Lineage, error) {
+func (tr *tracer) output(id tabledb.JobID) (Lineage, error) {
 	j, err := tr.job(id)
-	if errors.Is(err, ErrNotFound) && !slices.Contains(tr.needed, id) {
+	if errors.Is(err, core.ErrNotFound) && !slices.Contains(tr.needed, id) {
 		return unknownLineage, nil
 	} else if err != nil {
 		return unknownLineage, err
@@ -286,7 +281,7 @@ func (tr *tracer) output(id JobID) (Lineage, error) {
 	return tr.outputOf(j)
 }
 
-func (tr *tracer) job(id JobID) (Job, error) {
+func (tr *tracer) job(id tabledb.JobID) (Job, error) {
 	if j := tr.known[id]; j != nil {
 		return *j, nil
 	}
@@ -330,24 +325,24 @@ func (tr *tracer) outputOf(j Job) (Lineage, error) {
 }
 
 // headOf gives the head of a table's log, which is zero if it has none.
-func (tr *tracer) headOf(table JobID) (logHead, error) {
+func (tr *tracer) headOf(table tabledb.JobID) (logHead, error) {
 	if tr.heads == nil {
-		heads, err := tr.t.logs.heads.read(tr.t)
+		heads, err := tr.t.Ledger.logs.heads.read(tr.t)
 		if err != nil {
 			return logHead{}, err
 		}
 		tr.heads = &heads
 	}
-	if i, found := slices.BinarySearchFunc(*tr.heads, table, func(h logHead, id JobID) int { return cmp.Compare(h.table, id) }); found {
+	if i, found := slices.BinarySearchFunc(*tr.heads, table, func(h logHead, id tabledb.JobID) int { return cmp.Compare(h.table, id) }); found {
 		return (*tr.heads)[i], nil
 	}
 	return logHead{}, nil
 }
 
 // tableOf finds the table that has a job's output now, if any.
-func (tr *tracer) tableOf(id JobID) (Definition, error) {
+func (tr *tracer) tableOf(id tabledb.JobID) (Definition, error) {
 	if tr.defined == nil {
-		defined, err := tr.t.defined.read(tr.t)
+		defined, err := tr.t.Ledger.defined.read(tr.t)
 		if err != nil {
 			return Definition{}, err
 		}

@@ -157,6 +157,6 @@ func TestAPinWithANewPlanTracesItsColumns(t *testing.T) {
 	ok(f.commit(ok(f.begin("people", "a", file{name: "two"})), []piece.Column{numbers[0], {Name: "tier", Type: "VARCHAR"}}))
 	f.same(ok(lineages.NeedsPlan(f.ctx, j, people())), true)
 	j = ok(lineages.Pin(f.ctx, j.Attempt, j.Epoch, people(), sourceColumns{"last": {{Table: "people", Column: "n"}}, "count": nil}))
-	regions := ok(f.residency().Rules(f.ctx)).OfOutput(j)
+	regions := ledger.RegionsOf(ok(f.residency().Rules(f.ctx)), j)
 	f.same([]bool{regions.Of("last").Restricts(), regions.Of("count").Restricts()}, []bool{true, false})
 }

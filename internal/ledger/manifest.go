@@ -20,7 +20,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // inlineUpTo is the most bytes of manifest and final status that a job puts in the ledger, so that a night of 200
@@ -85,7 +87,7 @@ func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Ma
 		if err != nil {
 			return c, out, nil, fmt.Errorf("store the manifest of %s: %w", attempt, err)
 		}
-		c.File, c.witnesses, files = fileOf(data), witnesses, append(files, Holders{Sites: sites})
+		c.File, c.witnesses, files = tabledb.FileOf(data), witnesses, append(files, Holders{Sites: sites})
 		out.summarize(files)
 	} else {
 		if len(m.Detail) > 0 {
@@ -111,7 +113,7 @@ func (l *Ledger) putManifest(ctx context.Context, attempt piece.Owner, data []by
 		putting.Go(func() error {
 			err := errors.New("no second site could take it")
 			for sites[i] = range left {
-				if witnesses[i], err = l.files.PutManifest(ctx, attempt, data, sites[i]); err == nil {
+				if witnesses[i], err = l.Files.PutManifest(ctx, attempt, data, sites[i]); err == nil {
 					return nil
 				}
 				err = fmt.Errorf("at %s: %w", sites[i], err)
@@ -123,7 +125,7 @@ func (l *Ledger) putManifest(ctx context.Context, attempt piece.Owner, data []by
 }
 
 func (l *Ledger) nearestFirst(sites []piece.Site) []piece.Site {
-	if here := l.self.Node().Site(); slices.Contains(sites, here) {
+	if here := l.Self.Node().Site(); slices.Contains(sites, here) {
 		return append([]piece.Site{here}, withoutSite(sites, here)...)
 	}
 	return sites
@@ -134,12 +136,12 @@ func (l *Ledger) fetchManifest(ctx context.Context, c catalog) (m *piece.Manifes
 	var data []byte
 	sites := l.nearestFirst(c.Sets[c.SetOf[len(c.SetOf)-1]].Sites)
 	for _, site := range sites {
-		if data, err = l.files.Get(ctx, c.File, site); err == nil {
+		if data, err = l.Files.Get(ctx, c.File, site); err == nil {
 			break
 		}
 	}
 	if err != nil {
-		data, err = l.files.GetAnywhere(ctx, c.File, l.self.Node().Site())
+		data, err = l.Files.GetAnywhere(ctx, c.File, l.Self.Node().Site())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; it was stored at %v (%v)", ErrManifestUnread, sites, err)
@@ -148,8 +150,8 @@ func (l *Ledger) fetchManifest(ctx context.Context, c catalog) (m *piece.Manifes
 	return m, kv.Decode(data, m)
 }
 
-func (l *Ledger) readCatalog(ctx context.Context, attempt piece.Owner, blob Blob) (c catalog, err error) {
-	err = l.readBlob(ctx, attempt, blob, &c)
+func (l *Ledger) readCatalog(ctx context.Context, attempt piece.Owner, blob core.Blob) (c catalog, err error) {
+	err = l.ReadBlob(ctx, attempt, blob, &c)
 	noSet := func(set int) bool { return set < 0 || set >= len(c.Sets) || len(c.Sets[set].Sites) == 0 }
 	if err == nil && (len(c.SetOf) == 0 || slices.ContainsFunc(c.SetOf, noSet)) {
 		err = fmt.Errorf("the manifest of %s: %w", attempt, kv.ErrCorrupt)
@@ -162,10 +164,10 @@ func (l *Ledger) readCatalog(ctx context.Context, attempt piece.Owner, blob Blob
 func (l *Ledger) catalogOf(ctx context.Context, j Job) (catalog, Job, error) {
 	for {
 		if j.Life(j.Attempt) != Kept {
-			return catalog{}, j, fmt.Errorf("output of job %s (%s): %w", j.ID, cmp.Or(j.Output.Dropped, string(j.State)), ErrNotFound)
+			return catalog{}, j, fmt.Errorf("output of job %s (%s): %w", j.ID, cmp.Or(j.Output.Dropped, string(j.State)), core.ErrNotFound)
 		}
 		c, err := l.readCatalog(ctx, j.Attempt, j.Output.Manifest)
-		if !errors.Is(err, ErrNotFound) {
+		if !errors.Is(err, core.ErrNotFound) {
 			return c, j, err
 		}
 		later, err := view(ctx, l.current(), func(t *txn) (Job, error) { return t.job(j.ID) })

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -25,20 +26,20 @@ const (
 // A Move is a load with just the partitions that its site has yet to hand to an heir.
 type Move struct {
 	Table string
-	Load  Load
+	Load  tabledb.Load
 }
 
 // MovesFrom lists what a site must hand over: its rows of each table, and those that only a job's pin still has. Attached files cannot be moved.
 func (l *Ledger) MovesFrom(ctx context.Context, site piece.Site) ([]Move, error) {
 	return view(ctx, l, func(t *txn) (moves []Move, err error) {
-		all, err := t.peekHistories(kv.PassOverNone)
+		all, err := t.PeekHistories(kv.PassOverNone)
 		if err != nil {
 			return nil, err
 		}
 		open, err := t.openJobs(kv.PassOverNone)
 		for _, h := range all {
-			for _, load := range h.toMove(h.committedAt(site), h.pinnedVersions(open...)) {
-				if !load.isAttached() {
+			for _, load := range h.ToMove(h.CommittedAt(site), pinnedVersions(h, open...)) {
+				if !load.IsAttached() {
 					moves = append(moves, Move{h.Name, load})
 				}
 			}
@@ -48,57 +49,43 @@ func (l *Ledger) MovesFrom(ctx context.Context, site piece.Site) ([]Move, error)
 }
 
 // LeftToMove reads a load with just the partitions that MovesFrom would now give.
-func (l *Ledger) LeftToMove(ctx context.Context, id piece.Owner) (Load, error) {
-	table, _ := parseLoad(id)
-	return view(ctx, l, func(t *txn) (Load, error) {
-		h, err := t.history(table)
+func (l *Ledger) LeftToMove(ctx context.Context, id piece.Owner) (tabledb.Load, error) {
+	table, _ := tabledb.ParseLoad(id)
+	return view(ctx, l, func(t *txn) (tabledb.Load, error) {
+		h, err := t.History(table)
 		if err != nil {
-			return Load{}, err
+			return tabledb.Load{}, err
 		}
 		return leftToMove(h, id, func() ([]int64, error) { return t.versionsInUse(h) })
 	})
 }
 
 // leftToMove need not guard the pins, since no new one can have rows that have left the table.
-func leftToMove(h history, id piece.Owner, versionsInUse func() ([]int64, error)) (load Load, err error) {
-	load, _ = h.load(id)
+func leftToMove(h tabledb.History, id piece.Owner, versionsInUse func() ([]int64, error)) (load tabledb.Load, err error) {
+	load, _ = h.Load(id)
 	var versions []int64
-	if slices.ContainsFunc(load.Partitions, Partition.hasEnded) {
+	if slices.ContainsFunc(load.Partitions, tabledb.Partition.HasEnded) {
 		if versions, err = versionsInUse(); err != nil {
 			return load, err
 		}
 	}
-	if due := h.toMove([]Load{load}, versions); len(due) > 0 && load.Since != 0 {
+	if due := h.ToMove([]tabledb.Load{load}, versions); len(due) > 0 && load.Since != 0 {
 		return due[0], nil
 	}
-	return load, fmt.Errorf("the move of %s is %w: its rows have been moved or dropped", id, ErrFenced)
+	return load, fmt.Errorf("the move of %s is %w: its rows have been moved or dropped", id, core.ErrFenced)
 }
 
 // A Handover gives the rows of a load to one that BeginMoves has opened.
 type Handover struct {
-	From Load
+	From tabledb.Load
 	To   piece.Owner
 }
 
 // A stagedMove is a handover whose lists have been copied. It ends when a write has committed it, or with an error.
 type stagedMove struct {
 	Handover
-	sources sourceDraft
+	sources tabledb.SourceDraft
 	err     error
-}
-
-// BeginMoves is BeginEmpty for so many loads, in one write.
-func BeginMoves(ctx context.Context, l *Ledger, table string, heir piece.Node, count int) ([]piece.Owner, error) {
-	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.history(tableID(table)) })
-	if err != nil {
-		return nil, err
-	}
-	ids, loads := make([]piece.Owner, count), make([]Load, count)
-	for i := range ids {
-		ids[i] = loadID(h.id, h.Version)
-		loads[i] = Load{ID: ids[i], Site: heir.Site(), Loader: heir, Began: time.Now().UTC()}
-	}
-	return ids, l.begin(ctx, table, loads, func(history, Load) error { return nil })
 }
 
 // CommitMoves commits handovers within one table, many in each write, and gives an error or nil for each. A handover is never
@@ -140,31 +127,31 @@ func (l *Ledger) CommitMoves(ctx context.Context, handovers []Handover) []error 
 }
 
 // copyLists stores a load's lists for another load at this node's site.
-func (l *Ledger) copyLists(ctx context.Context, from Load, to piece.Owner) (draft sourceDraft, err error) {
+func (l *Ledger) copyLists(ctx context.Context, from tabledb.Load, to piece.Owner) (draft tabledb.SourceDraft, err error) {
 	_, lists, err := l.Lists().Stored(ctx, from)
 	if err != nil {
 		return draft, err
 	}
-	if _, err := inParallel(ctx, lists, func(ctx context.Context, file piece.File) (none struct{}, err error) {
-		data, err := l.files.Get(ctx, file, from.Site)
+	if _, err := tabledb.InParallel(ctx, lists, func(ctx context.Context, file piece.File) (none struct{}, err error) {
+		data, err := l.Files.Get(ctx, file, from.Site)
 		if err != nil {
 			return none, err
 		}
-		return none, l.files.Put(ctx, to, data)
+		return none, l.Files.Put(ctx, to, data)
 	}); err != nil {
 		return draft, err
 	}
-	var sources []Source
-	if err := decodeSources(ctx, l, from, kv.ToRewrite{Into: &sources}); err != nil {
+	var sources []tabledb.Source
+	if err := tabledb.DecodeSources(ctx, &l.TableDB, from, kv.ToRewrite{Into: &sources}); err != nil {
 		return draft, err
 	}
-	draft = draftSources(to, sources)
-	return draft, draft.secure(ctx, l.files)
+	draft = tabledb.DraftSources(to, sources)
+	return draft, draft.Secure(ctx, l.Files)
 }
 
 // commitMoves commits or refuses the first few moves, and says how many.
 func (t *txn) commitMoves(moves []*stagedMove) (ended int, err error) {
-	h, err := t.history(TableOfLoad(moves[0].From.ID))
+	h, err := t.History(tabledb.TableOfLoad(moves[0].From.ID))
 	if err != nil {
 		return 0, err
 	}
@@ -176,35 +163,35 @@ func (t *txn) commitMoves(moves []*stagedMove) (ended int, err error) {
 			break
 		}
 		ended++
-		if open, _ := h.load(m.To); open.Since != 0 {
+		if open, _ := h.Load(m.To); open.Since != 0 {
 			m.err = nil
 			continue
 		}
-		var moved Load
-		if moved, m.err = m.successor(h, versionsInUse); errors.Is(m.err, ErrFenced) {
+		var moved tabledb.Load
+		if moved, m.err = m.successor(h, versionsInUse); errors.Is(m.err, core.ErrFenced) {
 			continue
 		} else if m.err != nil {
 			return 0, m.err
 		}
-		old, _ := h.load(m.From.ID)
+		old, _ := h.Load(m.From.ID)
 		changed[old.ID], changed[m.To], sites[old.Site] = true, true, true
 		before := len(t.Writes)
-		t.putCommitted(h.id, moved)
-		t.Writes = append(t.Writes, m.sources.writes()...)
+		t.PutCommitted(h.Id, moved)
+		t.Writes = append(t.Writes, m.sources.Writes()...)
 		for _, write := range t.Writes[before:] {
 			bytes += len(write.ValueBytes())
 		}
 	}
 	if len(changed) > 0 {
-		t.advance(t.endMoved(h, changed, sites))
+		t.Advance(t.endMoved(h, changed, sites))
 	}
 	return ended, nil
 }
 
 // successor is the record that commits a move.
-func (m *stagedMove) successor(h history, versionsInUse func() ([]int64, error)) (Load, error) {
-	open, found := h.load(m.To)
-	old, _ := h.load(m.From.ID)
+func (m *stagedMove) successor(h tabledb.History, versionsInUse func() ([]int64, error)) (tabledb.Load, error) {
+	open, found := h.Load(m.To)
+	old, _ := h.Load(m.From.ID)
 	moved, err := leftToMove(h, m.From.ID, versionsInUse)
 	if err != nil {
 		return moved, err
@@ -212,10 +199,10 @@ func (m *stagedMove) successor(h history, versionsInUse func() ([]int64, error))
 	for i := range moved.Partitions {
 		moved.Partitions[i].Replaced = nil
 	}
-	if !found || slices.ContainsFunc(moved.Partitions, func(p Partition) bool { return !m.From.has(p.Name) }) {
-		return moved, fmt.Errorf("the move of %s is %w: it was given up, or its partitions have changed", old.ID, ErrFenced)
+	if !found || slices.ContainsFunc(moved.Partitions, func(p tabledb.Partition) bool { return !m.From.Has(p.Name) }) {
+		return moved, fmt.Errorf("the move of %s is %w: it was given up, or its partitions have changed", old.ID, core.ErrFenced)
 	}
-	moved.First, moved.Was = old.first(), old.lineOfIDs()
+	moved.First, moved.Was = old.FirstVersion(), old.LineOfIDs()
 	if old.Site != old.Origin() && !slices.Contains(old.HeldBy, old.Site) {
 		moved.HeldBy = append(slices.Clip(old.HeldBy), old.Site)
 	}
@@ -225,22 +212,16 @@ func (m *stagedMove) successor(h history, versionsInUse func() ([]int64, error))
 
 // endMoved takes the moved loads of some sites out of the table, and gives the head to write.
 // Rows that were replaced at those sites cannot come back, since those that replaced them may now be elsewhere.
-func (t *txn) endMoved(h history, moved map[piece.Owner]bool, sites map[piece.Site]bool) head {
-	for load := range h.all {
+func (t *txn) endMoved(h tabledb.History, moved map[piece.Owner]bool, sites map[piece.Site]bool) tabledb.Head {
+	for load := range h.All {
 		if sites[load.Site] || sites[load.Origin()] {
-			t.rewrite(load, func(p Partition) Partition {
-				if h.head, p.Replaced = h.withReleased(load, p), nil; moved[load.ID] && p.Until == 0 {
+			t.Rewrite(load, func(p tabledb.Partition) tabledb.Partition {
+				if h.Head, p.Replaced = h.WithReleased(load, p), nil; moved[load.ID] && p.Until == 0 {
 					p.Until = h.Version + 1
 				}
 				return p
 			})
 		}
 	}
-	return h.head
-}
-
-// TableOfLoad gives the id, and not the name, of a load's table.
-func TableOfLoad(load piece.Owner) string {
-	table, _ := parseLoad(load)
-	return table
+	return h.Head
 }

@@ -20,7 +20,9 @@ import (
 
 	"braid/internal/base/ddl"
 	"braid/internal/base/sqltext"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // IsNamed reports whether a name is the job's.
@@ -36,9 +38,9 @@ func (j Job) nameValue(key string) string {
 	return kv.Stored(key, fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))
 }
 
-func named(value []byte) JobID {
+func named(value []byte) tabledb.JobID {
 	_, id, _ := strings.Cut(string(kv.Content(value)), " ")
-	return JobID(id)
+	return tabledb.JobID(id)
 }
 
 // takeName points the job's name at its output, unless a newer job has it.
@@ -69,26 +71,26 @@ func refuseIfNamed(t *txn, j Job) error {
 	if !slices.ContainsFunc(kvs, func(stored *mvccpb.KeyValue) bool { return named(stored.GetValue()) == j.ID }) {
 		return nil
 	}
-	names, err := t.names.read(t)
+	names, err := t.Ledger.names.read(t)
 	if holder := names[sqltext.Fold(j.Name)]; err == nil && (holder == j.ID || holder == "") {
-		return fmt.Errorf("%w: the output of job %s still has the name %s", ErrInvalid, j.ID, j.Name)
+		return fmt.Errorf("%w: the output of job %s still has the name %s", core.ErrInvalid, j.ID, j.Name)
 	}
 	return err
 }
 
 // Names says which job's output has each folded name.
-type Names map[string]JobID
+type Names map[string]tabledb.JobID
 
 // HeldBy reports whether a job's output is the one that has its name.
 func (n Names) HeldBy(j Job) bool { return n[sqltext.Fold(j.Name)] == j.ID }
 
 func newNames() *digest[string, Names] {
 	value := func(stored *mvccpb.KeyValue) (string, error) { return string(stored.Value), nil }
-	return &digest[string, Names]{latch: newLatch(), mirror: newMirror(namePrefix, value), work: func(m *mirror[string]) Names {
-		names := make(Names, len(m.records))
-		oldestFirst := func(a, b string) int { return strings.Compare(m.records[a].value, m.records[b].value) }
-		for _, key := range slices.SortedFunc(maps.Keys(m.records), oldestFirst) {
-			names[sqltext.Fold(strings.TrimPrefix(key, namePrefix))] = named([]byte(m.records[key].value))
+	return &digest[string, Names]{latch: core.NewLatch(), mirror: core.NewMirror(namePrefix, value), work: func(m *core.Mirror[string]) Names {
+		names := make(Names, len(m.Records))
+		oldestFirst := func(a, b string) int { return strings.Compare(m.Records[a].Value, m.Records[b].Value) }
+		for _, key := range slices.SortedFunc(maps.Keys(m.Records), oldestFirst) {
+			names[sqltext.Fold(strings.TrimPrefix(key, namePrefix))] = named([]byte(m.Records[key].Value))
 		}
 		return names
 	}}
@@ -100,13 +102,13 @@ func (l *Ledger) Names(ctx context.Context) (Names, error) { return view(ctx, l,
 // Output finds the finished job whose output has the name.
 func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
 	return view(ctx, l, func(t *txn) (Job, error) {
-		names, err := t.names.read(t)
+		names, err := t.Ledger.names.read(t)
 		if err != nil {
 			return Job{}, err
 		}
 		id, found := names[sqltext.Fold(name)]
 		if !found {
-			return Job{}, fmt.Errorf("output %q: %w", name, ErrNotFound)
+			return Job{}, fmt.Errorf("output %q: %w", name, core.ErrNotFound)
 		}
 		return t.job(id)
 	})
@@ -132,14 +134,14 @@ func otherUseOf(t *txn, key ddl.Key) (string, error) {
 	if key.Schema != ddl.Public {
 		return "", nil
 	}
-	id, index := tableID(key.Name), namedPrefixOf(key.Name)
-	found, err := t.Fetch(t.Reading(versionPrefix+id, clientv3.WithKeysOnly()), t.Reading(index, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+	id, index := tabledb.TableID(key.Name), namedPrefixOf(key.Name)
+	found, err := t.Fetch(t.Reading(tabledb.VersionPrefix+id, clientv3.WithKeysOnly()), t.Reading(index, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
 	if err != nil {
 		return "", err
 	}
 	version := append(found[0].Kvs, nil)[0].GetModRevision()
 	if version != 0 {
-		if h, err := t.historyAt(id, version, false); err != nil || holdsItsName(h.latest()) {
+		if h, err := t.HistoryAt(id, version, false); err != nil || tabledb.HoldsItsName(h.Latest()) {
 			return "a loaded table", err
 		}
 	}
@@ -147,17 +149,17 @@ func otherUseOf(t *txn, key ddl.Key) (string, error) {
 	if i := slices.IndexFunc(jobs, func(j Job) bool { return j.IsNamed(key.Name) && j.Life(j.Attempt) != Dead }); i >= 0 {
 		return "job " + string(jobs[i].ID), nil
 	}
-	t.Guard(versionPrefix+id, version)
+	t.Guard(tabledb.VersionPrefix+id, version)
 	t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(index), "<", t.Revision+1).WithPrefix())
 	return "", err
 }
 
 // CheckTableSpelling refuses a name that would lead a load to a table which no query finds by that name.
 func CheckTableSpelling(ctx context.Context, l *Ledger, name string) error {
-	h, err := view(ctx, l, func(t *txn) (history, error) { return t.peekHistory(tableID(name)) })
+	h, err := view(ctx, l, func(t *txn) (tabledb.History, error) { return t.PeekHistory(tabledb.TableID(name)) })
 	if err != nil || h.Name == "" || sqltext.SameName(h.Name, name) {
 		return err
 	}
 	return fmt.Errorf("%w: %s is too like %s, which a table has or once had as its name, and SQL ignores the case only of A to Z; "+
-		"spell it %[3]s, or choose another name", ErrInvalid, name, h.Name)
+		"spell it %[3]s, or choose another name", core.ErrInvalid, name, h.Name)
 }

@@ -11,30 +11,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
-
-// delayedKey is written with every delayed notice of a site's. Only its revision counts.
-func delayedKey(table string, site piece.Site) string {
-	return delayedPrefix + table + "/" + string(site)
-}
-
-// failedKey is written whenever a load of the table fails. Only its revision counts. It lies among the sites' keys, so guardUndelayed covers it.
-func failedKey(table string) string { return delayedKey(table, "") + "/failed" }
-
-// noteDelay follows the recording of a delayed notice, even of one that said nothing new: its command, or a repeat of that, may have
-// overtaken it, and have brought rows that a job should have waited for. It neither writes nor guards the table, or
-// a backlog of notices and the table's loaders would keep undoing each other's writes.
-func (l *Ledger) noteDelay(ctx context.Context, n Notice) error {
-	id := tableID(n.Table)
-	if version, err := l.versionOf(ctx, id); err != nil || version == 0 {
-		return err
-	}
-	return l.update(ctx, func(t *txn) error {
-		t.Put(delayedKey(id, n.Loader.Site()), true)
-		return nil
-	})
-}
 
 // LateNews names the tables of which the ledger has learnt something that a job's pin may not show.
 type LateNews struct {
@@ -51,13 +31,13 @@ func (j Job) noticesSeen() int64 { return max(j.Seq, j.NoticesSeen) }
 func (l *Ledger) ToldLate(ctx context.Context, j Job, tables []string, sites []piece.Site) (LateNews, error) {
 	pinned := map[string]int64{}
 	for _, pin := range j.Pin {
-		pinned[tableID(pin.Table)] = pin.Version
+		pinned[tabledb.TableID(pin.Table)] = pin.Version
 	}
 	var keys []string
 	for _, table := range tables {
-		keys = append(keys, failedKey(tableID(table)))
+		keys = append(keys, tabledb.FailedKey(tabledb.TableID(table)))
 		for _, site := range sites {
-			keys = append(keys, delayedKey(tableID(table), site))
+			keys = append(keys, tabledb.DelayedKey(tabledb.TableID(table), site))
 		}
 	}
 	return view(ctx, l, func(t *txn) (news LateNews, _ error) {
@@ -69,7 +49,7 @@ func (l *Ledger) ToldLate(ctx context.Context, j Job, tables []string, sites []p
 			}
 			for _, stored := range kvs {
 				table, isFailure, written := tables[read/perTable], read%perTable == 0, stored.GetModRevision()
-				if isFailure && written > pinned[tableID(table)] {
+				if isFailure && written > pinned[tabledb.TableID(table)] {
 					news.Failed = append(news.Failed, table)
 				} else if !isFailure && written > j.noticesSeen() {
 					news.Delayed, news.Revision = slices.Compact(append(news.Delayed, table)), max(news.Revision, written)
@@ -84,12 +64,12 @@ func (l *Ledger) ToldLate(ctx context.Context, j Job, tables []string, sites []p
 // guardUndelayed does for a write what ToldLate does, and for all sites. It gives ErrChanged if ToldLate may have news of one of the tables.
 func guardUndelayed(t *txn, j Job, tables []string) error {
 	for _, table := range tables {
-		prefix := delayedKey(tableID(table), "")
+		prefix := tabledb.DelayedKey(tabledb.TableID(table), "")
 		late, err := t.Keys(prefix, clientv3.WithMinModRev(j.noticesSeen()+1))
 		if err != nil {
 			return err
 		} else if len(late.Kvs) > 0 {
-			return fmt.Errorf("a site has told late of table %s, which may have %w", table, ErrChanged)
+			return fmt.Errorf("a site has told late of table %s, which may have %w", table, core.ErrChanged)
 		}
 		t.Guards = append(t.Guards, clientv3.Compare(clientv3.ModRevision(prefix), "<", j.noticesSeen()+1).WithPrefix())
 	}
@@ -99,7 +79,7 @@ func guardUndelayed(t *txn, j Job, tables []string) error {
 // isProvisional reports whether a pin that is being made must wait for the answers of sites. Nothing can be loaded into an output.
 // A job that keeps an earlier pin has been reported as running, and must never drop its input again.
 func (j Job) isProvisional() bool {
-	return len(j.Kept) == 0 && !j.IsSlice() && slices.ContainsFunc(j.Pin, func(p Pin) bool { return p.Reading == nil })
+	return len(j.Kept) == 0 && !j.IsSlice() && slices.ContainsFunc(j.Pin, func(p tabledb.Pin) bool { return p.Reading == nil })
 }
 
 func (j Job) hearing(sites []piece.Site) []piece.Site {
@@ -147,7 +127,7 @@ func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64
 		if err := j.drivenBy(attempt, epoch); err != nil {
 			return j, err
 		}
-		next, err := j.Retry(j.Driver, nonce(), l.Now())
+		next, err := j.Retry(j.Driver, tabledb.Nonce(), l.Now())
 		if next.Rereads, next.Relists = j.Rereads, j.Relists; why.Relists {
 			next.Relists++
 		}
@@ -163,7 +143,7 @@ func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64
 				next.Heard = nil // it may now wait for hours, and a site may be cut off meanwhile
 			}
 		} else if !j.HasOldPin() {
-			next.Kept, next.Outdated = slices.DeleteFunc(slices.Clone(j.Pin), func(p Pin) bool { return p.Reading != nil }), why.Outdated
+			next.Kept, next.Outdated = slices.DeleteFunc(slices.Clone(j.Pin), func(p tabledb.Pin) bool { return p.Reading != nil }), why.Outdated
 		}
 		return next, err
 	})
@@ -179,7 +159,7 @@ type Addition struct {
 }
 
 // Saw lists those of a replaced load's partitions that the job had in one of its pins.
-func (j Job) Saw(load Load, pin Pin) []string {
+func (j Job) Saw(load tabledb.Load, pin tabledb.Pin) []string {
 	for _, addition := range j.Added[pin.Table] {
 		if slices.ContainsFunc(addition.Loads, load.AnswersTo) {
 			pin.Version = addition.Version

@@ -13,68 +13,62 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // Restrict gives a table a rule, and returns the one that is then in force. The table need not exist yet. The sites replace
 // those of an earlier rule, but the columns add to its own, so that none is freed by being left out.
 // Call Enforce afterwards, which is safe to repeat.
-func (r Residency) Restrict(ctx context.Context, table string, asked Rule) (rule Rule, err error) {
+func (r Residency) Restrict(ctx context.Context, table string, asked tabledb.Rule) (rule tabledb.Rule, err error) {
 	asked.Sites, asked.Columns = slices.Compact(slices.Sorted(slices.Values(asked.Sites))), slices.Clone(asked.Columns)
 	for i, column := range asked.Columns {
 		asked.Columns[i] = strings.ToLower(column)
 	}
 	if len(asked.Sites) < 2 {
-		return rule, fmt.Errorf("%w: a region needs at least two sites, since every output is kept at two", ErrInvalid)
+		return rule, fmt.Errorf("%w: a region needs at least two sites, since every output is kept at two", core.ErrInvalid)
 	}
 	if err := r.recordLineages(apartFromCall(ctx)); err != nil {
 		return rule, err
 	}
 	name := strings.ToLower(table)
 	err = r.l.update(ctx, func(t *txn) error {
-		h, err := t.history(tableID(table))
+		h, err := t.History(tabledb.TableID(table))
 		if err != nil {
 			return err
 		}
-		rules, err := readRules(t)
+		rules, err := tabledb.ReadRules(t.TableTxn)
 		if err != nil {
 			return err
 		}
 		if rules.ByTable == nil {
-			rules.ByTable = map[string]Rule{}
+			rules.ByTable = map[string]tabledb.Rule{}
 		}
 		old := rules.ByTable[name]
-		rule = asked.after(old)
+		rule = asked.After(old)
 		rules.ByTable[name] = rule
-		t.Put(residencyKey, rules)
-		now := h.latest()
+		t.Put(tabledb.ResidencyKey, rules)
+		now := h.Latest()
 		if len(now.Columns) > 0 {
-			added := Rule{Columns: except(asked.Columns, func(column string) bool { return slices.Contains(old.Columns, column) })}
-			err = added.checkColumns(table, now.Columns)
+			added := tabledb.Rule{Columns: tabledb.Except(asked.Columns, func(column string) bool { return slices.Contains(old.Columns, column) })}
+			err = added.CheckColumns(table, now.Columns)
 		}
 		for _, load := range slices.Concat(now.Loads, now.Loading, now.Replaced) {
-			err = cmp.Or(err, checkPartitionNames(rules.OfTable(name), partitionNames(load.Partitions)))
+			err = cmp.Or(err, tabledb.CheckPartitionNames(rules.OfTable(name), tabledb.PartitionNames(load.Partitions)))
 		}
 		return cmp.Or(err, checkPartitionColumns(t, rules))
 	})
 	return rule, err
 }
 
-// after gives what holds once the rule has followed an older one, which may be zero.
-func (r Rule) after(old Rule) Rule {
-	if coveredAll := len(old.Sites) > 0 && len(old.Columns) == 0; coveredAll || len(r.Columns) == 0 {
-		return Rule{Sites: r.Sites}
-	}
-	return Rule{Sites: r.Sites, Columns: slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Columns, old.Columns))))}
-}
-
 // End takes a table's rule away, if it has one. That frees all outputs of the table too.
 func (r Residency) End(ctx context.Context, table string) error {
 	return r.l.update(ctx, func(t *txn) error {
-		rules, err := readRules(t)
+		rules, err := tabledb.ReadRules(t.TableTxn)
 		if _, found := rules.ByTable[strings.ToLower(table)]; found {
 			delete(rules.ByTable, strings.ToLower(table))
-			t.Put(residencyKey, rules)
+			t.Put(tabledb.ResidencyKey, rules)
 		}
 		return err
 	})
@@ -87,13 +81,13 @@ type Enforcement struct {
 	// Series counts the series of slices that were dropped.
 	Series int
 	// Restarted are the running jobs that began again.
-	Restarted []JobID
+	Restarted []tabledb.JobID
 	// Outputs have copies outside their regions, which the keepers will move. Stranded ones have fewer than two sites to go to.
-	Outputs, Stranded []JobID
+	Outputs, Stranded []tabledb.JobID
 	// Histories counts the ended jobs that read the table under a weaker rule or none. Their errors and keys may have its values.
 	Histories int
 	// Inherited are loads of the region's sites that an heir outside it holds.
-	Inherited []Load
+	Inherited []tabledb.Load
 }
 
 // Enforce applies a table's rule to what was stored or begun before it.
@@ -104,13 +98,13 @@ func (r Residency) Enforce(ctx context.Context, table string) (e Enforcement, er
 	}
 	all, err := SlicesOf(r.l).AllSeries(ctx)
 	for _, series := range all {
-		if err == nil && tableID(series.Table) == tableID(table) {
+		if err == nil && tabledb.TableID(series.Table) == tabledb.TableID(table) {
 			e.Series, err = e.Series+1, SlicesOf(r.l).Remove(ctx, series.Recipe)
 		}
 	}
 	for more := true; more && err == nil; e.Bounds = e.Bounds || more {
 		err = r.l.update(ctx, func(t *txn) (err error) {
-			more, err = withholdStored(t, table)
+			more, err = tabledb.WithholdStored(t.TableTxn, table)
 			return err
 		})
 	}
@@ -125,7 +119,7 @@ func (r Residency) Enforce(ctx context.Context, table string) (e Enforcement, er
 }
 
 // restartJobs gives a new attempt, on the same input, to each job that runs under a weaker rule. Sites then delete the old one's files.
-func (r Residency) restartJobs(ctx context.Context) (restarted []JobID, err error) {
+func (r Residency) restartJobs(ctx context.Context) (restarted []tabledb.JobID, err error) {
 	open, err := view(ctx, r.l, func(t *txn) ([]Job, error) { return t.openJobs(kv.PassOver) })
 	if err != nil {
 		return nil, err
@@ -161,16 +155,16 @@ func (r Residency) survey(ctx context.Context, table string, e *Enforcement) err
 	rules, badRules := r.Rules(ctx)
 	jobs, badJobs := r.l.Jobs(ctx)
 	loaded, err := r.l.Table(ctx, table)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, core.ErrNotFound) {
 		err = nil
 	}
 	if err := cmp.Or(badRules, badJobs, err); err != nil {
 		return err
 	}
-	e.Inherited = except(loaded.Loads, func(load Load) bool { return rules.OfLoad(load).Allows(load.Site) })
+	e.Inherited = tabledb.Except(loaded.Loads, func(load tabledb.Load) bool { return rules.OfLoad(load).Allows(load.Site) })
 	name := strings.ToLower(table)
 	for _, j := range jobs {
-		region := rules.OfOutput(j).Whole()
+		region := RegionsOf(rules, j).Whole()
 		switch {
 		case j.Life(j.Attempt) != Kept || !slices.Contains(region.Tables, name) || len(region.Among(j.Output.Sites)) == len(j.Output.Sites):
 		case len(region.Sites) < 2:
@@ -186,19 +180,19 @@ func (r Residency) survey(ctx context.Context, table string, e *Enforcement) err
 }
 
 // ranWithout reports whether a job read a table's rows before its present rule. Of one that read them in a copy, it can tell only if there was no rule.
-func ranWithout(j Job, table string, rules Rules) bool {
+func ranWithout(j Job, table string, rules tabledb.Rules) bool {
 	var known piece.Region
 	for _, pin := range j.Pin {
-		if known = known.And(j.Regions[pin.Table].Whole()); tableID(pin.Table) == tableID(table) {
+		if known = known.And(j.Regions[pin.Table].Whole()); tabledb.TableID(pin.Table) == tabledb.TableID(table) {
 			return !j.Regions[pin.Table].Within(rules.OfTable(table))
 		}
 	}
-	return len(j.Pin) > 0 && !slices.Contains(known.Tables, table) && slices.Contains(rules.OfOutput(j).Whole().Tables, table)
+	return len(j.Pin) > 0 && !slices.Contains(known.Tables, table) && slices.Contains(RegionsOf(rules, j).Whole().Tables, table)
 }
 
 // apartFromCall is for writes that only follow from the rules as they are. A late copy of a request can do no harm with those.
 func apartFromCall(ctx context.Context) context.Context {
-	return context.WithValue(ctx, callKey{}, nil)
+	return context.WithValue(ctx, core.CallKey{}, nil)
 }
 
 // recordLineages traces the jobs that read outputs and were stored without a lineage. Every rule would otherwise apply to them.
@@ -207,7 +201,7 @@ func (r Residency) recordLineages(ctx context.Context) error {
 	kept, badKept := r.l.KeptJobs(ctx)
 	var recording errgroup.Group
 	recording.SetLimit(submitWindow)
-	for _, listed := range except(slices.Concat(open, kept), func(j Job) bool { return j.Lineage != nil || len(j.Inputs) == 0 }) {
+	for _, listed := range tabledb.Except(slices.Concat(open, kept), func(j Job) bool { return j.Lineage != nil || len(j.Inputs) == 0 }) {
 		recording.Go(func() error {
 			_, err := r.l.change(ctx, listed.ID, withLineage)
 			return err
@@ -227,7 +221,7 @@ func withLineage(t *txn, j Job) (Job, error) {
 
 // Release frees the output of a finished job from every rule, present and future. That also holds for
 // what later jobs compute from it. Who may read it does not change.
-func (r Residency) Release(ctx context.Context, id JobID) error {
+func (r Residency) Release(ctx context.Context, id tabledb.JobID) error {
 	if snapshot, err := SegmentsOf(r.l).Latest(ctx, id); err != nil {
 		return err
 	} else if snapshot != nil { // the job stands for the table that it created
@@ -235,7 +229,7 @@ func (r Residency) Release(ctx context.Context, id JobID) error {
 	}
 	_, err := r.l.change(ctx, id, func(t *txn, j Job) (Job, error) {
 		if j.Life(j.Attempt) != Kept {
-			return j, fmt.Errorf("%w: job %s has no output to release", ErrInvalid, id)
+			return j, fmt.Errorf("%w: job %s has no output to release", core.ErrInvalid, id)
 		}
 		return released(t, j)
 	})

@@ -13,72 +13,26 @@ import (
 	"strings"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
-// A Rule keeps the values of a table's columns at some sites.
-type Rule struct {
-	// Sites are sorted.
-	Sites []piece.Site `cbor:"1,keyasint"`
-	// Columns are sorted, and in lower case. If there are none, the rule covers every column, also those that come later.
-	Columns []string `cbor:"2,keyasint,omitempty"`
-}
-
-// Rules are all the residency rules at one revision of the ledger.
-type Rules struct {
-	// ByTable goes by a loaded or attached table's name, in lower case.
-	ByTable map[string]Rule `cbor:"1,keyasint,omitempty"`
-}
-
-// OfTable gives the regions of a loaded or attached table.
-func (r Rules) OfTable(table string) (regions piece.Regions) {
-	table = strings.ToLower(table)
-	rule, found := r.ByTable[table]
-	if !found {
-		return regions
-	}
-	region := piece.Region{Tables: []string{table}, Sites: rule.Sites}
-	if len(rule.Columns) == 0 {
-		return piece.Regions{All: region}
-	}
-	regions.Columns = map[string]piece.Region{}
-	for _, column := range rule.Columns {
-		regions.Columns[column] = region
-	}
-	return regions
-}
-
-// OfOutput gives the regions of a job's output.
-func (r Rules) OfOutput(j Job) (regions piece.Regions) {
+// RegionsOf gives the regions of a job's output.
+func RegionsOf(r tabledb.Rules, j Job) (regions piece.Regions) {
 	if len(r.ByTable) == 0 {
 		return regions
 	}
 	lineage := j.knownLineage()
 	if len(lineage.Columns) == 0 {
-		return piece.Regions{All: r.ofSources(lineage.OfColumn(""))}
+		return piece.Regions{All: r.OfSources(lineage.OfColumn(""))}
 	}
 	regions.Columns = map[string]piece.Region{}
 	for column, sources := range lineage.Columns {
-		if region := r.ofSources(sources); region.Restricts() {
+		if region := r.OfSources(sources); region.Restricts() {
 			regions.Columns[column] = region
 		}
 	}
 	return regions
-}
-
-func (r Rules) ofSources(sources []SourceColumn) (region piece.Region) {
-	for _, source := range sources {
-		switch {
-		case source.Table == anyTable:
-			for table := range r.ByTable {
-				region = region.And(r.OfTable(table).Whole())
-			}
-		case source.Column == "":
-			region = region.And(r.OfTable(source.Table).Whole())
-		default:
-			region = region.And(r.OfTable(source.Table).Of(source.Column))
-		}
-	}
-	return region
 }
 
 // knownLineage goes by the job's own record. If that has no lineage, another job's output may come from any table.
@@ -88,7 +42,7 @@ func (s Spec) knownLineage() (lineage Lineage) {
 	}
 	for _, table := range s.Tables {
 		if len(s.jobsBehind(table)) > 0 {
-			table = anyTable
+			table = tabledb.AnyTable
 		}
 		lineage.Tables = append(lineage.Tables, strings.ToLower(table))
 	}
@@ -102,33 +56,18 @@ type Residency struct{ l *Ledger }
 func ResidencyOf(l *Ledger) Residency { return Residency{l} }
 
 // Rules reads all the rules.
-func (r Residency) Rules(ctx context.Context) (Rules, error) { return view(ctx, r.l, readRules) }
-
-// readRules reads and guards.
-func readRules(t *txn) (rules Rules, err error) {
-	_, err = t.Get(residencyKey, &rules)
-	return rules, err
+func (r Residency) Rules(ctx context.Context) (tabledb.Rules, error) {
+	return view(ctx, r.l, func(t *txn) (tabledb.Rules, error) { return tabledb.ReadRules(t.TableTxn) })
 }
 
 // OfInputs gives what Job.Regions would be if these tables were pinned now.
-func (r Residency) OfInputs(ctx context.Context, tables []Table) (map[string]piece.Regions, error) {
-	return view(ctx, r.l, func(t *txn) (map[string]piece.Regions, error) { return regionsOf(t, pinsOf(tables)) })
-}
-
-// outputs lists the jobs whose outputs the pin reads.
-func (p Pin) outputs() []JobID {
-	if p.Reading == nil {
-		return nil
-	} else if p.Reading.Segments != nil { // asTable gives its creator the lineage of them all
-		return []JobID{p.Reading.Segments.Table}
-	}
-	id, _ := JobOf(p.Reading.Attempt)
-	return []JobID{id}
+func (r Residency) OfInputs(ctx context.Context, tables []tabledb.Table) (map[string]piece.Regions, error) {
+	return view(ctx, r.l, func(t *txn) (map[string]piece.Regions, error) { return regionsOf(t, tabledb.PinsOf(tables)) })
 }
 
 // regionsOf guards the rules that it goes by. It leaves out the inputs that have no restricted column.
-func regionsOf(t *txn, pins []Pin) (all map[string]piece.Regions, err error) {
-	rules, err := readRules(t)
+func regionsOf(t *txn, pins []tabledb.Pin) (all map[string]piece.Regions, err error) {
+	rules, err := tabledb.ReadRules(t.TableTxn)
 	if err != nil || len(rules.ByTable) == 0 {
 		return nil, err
 	}
@@ -140,15 +79,15 @@ func regionsOf(t *txn, pins []Pin) (all map[string]piece.Regions, err error) {
 		if pin.Version >= 0 {
 			regions = rules.OfTable(pin.Table)
 		}
-		for _, id := range pin.outputs() {
+		for _, id := range pin.Outputs() {
 			j, err := t.job(id)
-			if err == nil && pin.segments() != nil {
+			if err == nil && pin.Segments() != nil {
 				j, err = asTable(t, j)
 			}
 			if err != nil {
 				return nil, err
 			}
-			regions = regions.And(rules.OfOutput(j))
+			regions = regions.And(RegionsOf(rules, j))
 		}
 		if regions.Whole().Restricts() {
 			if all == nil {
@@ -172,20 +111,20 @@ func stricterRule(t *txn, j Job) (reason string, err error) {
 }
 
 // OfOutput gives the region of a job's whole output. It reads the job first, so the rules are at least as new as that record.
-func (r Residency) OfOutput(ctx context.Context, id JobID) (piece.Region, error) {
+func (r Residency) OfOutput(ctx context.Context, id tabledb.JobID) (piece.Region, error) {
 	return view(ctx, r.l, func(t *txn) (piece.Region, error) {
 		j, err := t.job(id)
 		if err != nil {
 			return piece.Region{}, err
 		}
-		rules, err := readRules(t)
-		return rules.OfOutput(j).Whole(), err
+		rules, err := tabledb.ReadRules(t.TableTxn)
+		return RegionsOf(rules, j).Whole(), err
 	})
 }
 
 // A HeadStart is what the sites are told of a job that begins beside the write which records it.
 type HeadStart struct {
-	Pin     []Pin                    `cbor:"1,keyasint"`
+	Pin     []tabledb.Pin            `cbor:"1,keyasint"`
 	Regions map[string]piece.Regions `cbor:"2,keyasint,omitempty"`
 }
 
@@ -193,7 +132,7 @@ type HeadStart struct {
 func (h HeadStart) Check(ctx context.Context, l *Ledger) error {
 	reason, err := view(ctx, l.Local(), func(t *txn) (string, error) { return stricterRule(t, Job{Pin: h.Pin, Regions: h.Regions}) })
 	if reason != "" {
-		return fmt.Errorf("%s, so its input has %w", reason, ErrChanged)
+		return fmt.Errorf("%s, so its input has %w", reason, core.ErrChanged)
 	}
 	return err
 }

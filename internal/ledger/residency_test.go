@@ -20,7 +20,7 @@ func (f fixture) restrict(table string, columns ...string) error {
 }
 
 func (f fixture) regionsOf(j ledger.Job) piece.Regions {
-	return ok(f.residency().Rules(f.ctx)).OfOutput(ok(f.Job(f.ctx, j.ID)))
+	return ledger.RegionsOf(ok(f.residency().Rules(f.ctx)), ok(f.Job(f.ctx, j.ID)))
 }
 
 // stores reports whether any record has some text.

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 )
 
 // A Segment is one part of a job's output.
@@ -54,8 +55,8 @@ type commit struct {
 	Attempt piece.Owner `cbor:"1,keyasint,omitempty"`
 	Mode    WriteMode   `cbor:"2,keyasint"`
 	// A large edit is stored as a Blob of the attempt's instead.
-	Edit *Edit `cbor:"3,keyasint,omitempty"`
-	Blob Blob  `cbor:"4,keyasint,omitzero"`
+	Edit *Edit     `cbor:"3,keyasint,omitempty"`
+	Blob core.Blob `cbor:"4,keyasint,omitzero"`
 
 	number int64
 }

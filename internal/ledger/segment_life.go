@@ -16,7 +16,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // needs says which commits of a log may not go.
@@ -38,7 +40,7 @@ func (g tableLog) needs(defined bool, open []Job) needs {
 			held[g.Version] = true
 		}
 		for _, pin := range j.Pin {
-			if version := (Job{Pin: []Pin{pin}}).versionRead(g.table); version != 0 {
+			if version := (Job{Pin: []tabledb.Pin{pin}}).versionRead(g.table); version != 0 {
 				held[version] = true
 			}
 		}
@@ -70,7 +72,7 @@ func guardNeeds(t *txn, g tableLog) (needs, error) {
 		return needs{}, err
 	}
 	err = creator.refuseIfTable(t)
-	defined := errors.Is(err, ErrInvalid)
+	defined := errors.Is(err, core.ErrInvalid)
 	if err != nil && !defined {
 		return needs{}, err
 	}
@@ -79,7 +81,7 @@ func guardNeeds(t *txn, g tableLog) (needs, error) {
 }
 
 // guardPins lists the open jobs. No other job has pinned the table when the write applies, and none pins what it read before that.
-func guardPins(t *txn, table JobID) ([]Job, error) {
+func guardPins(t *txn, table tabledb.JobID) ([]Job, error) {
 	if _, err := t.Get(pinnedKey(table), new(bool)); err != nil {
 		return nil, err
 	}
@@ -106,7 +108,7 @@ func releaseOutput(t *txn, j Job) (dropped string, err error) {
 	if i := slices.IndexFunc(g.commits, func(c commit) bool { return c.Attempt == j.Attempt }); i >= 0 {
 		return releaseCommit(t, j, g, g.commits[i])
 	} else if j.Output.Commit != 0 {
-		return "", fmt.Errorf("%w: the output of job %s is part of a table, whose log this node cannot read whole", ErrInvalid, j.ID)
+		return "", fmt.Errorf("%w: the output of job %s is part of a table, whose log this node cannot read whole", core.ErrInvalid, j.ID)
 	} else if err := j.refuseIfTable(t); err != nil {
 		return "", err
 	} else if j.Creates != nil {
@@ -121,9 +123,9 @@ func releaseCommit(t *txn, j Job, g tableLog, c commit) (dropped string, _ error
 		return "", err
 	case n.files[c.number] && n.defined:
 		key, _ := j.TableKey()
-		return "", fmt.Errorf("%w: job %s wrote rows to the table %s, and they are still needed; remove them with DELETE or DROP TABLE", ErrInvalid, j.ID, key)
+		return "", fmt.Errorf("%w: job %s wrote rows to the table %s, and they are still needed; remove them with DELETE or DROP TABLE", core.ErrInvalid, j.ID, key)
 	case n.files[c.number]:
-		return "", fmt.Errorf("%w: another job reads the output of job %s; drop it once that has ended", ErrInvalid, j.ID)
+		return "", fmt.Errorf("%w: another job reads the output of job %s; drop it once that has ended", core.ErrInvalid, j.ID)
 	case n.defined:
 		dropped = movedOn
 	}
@@ -158,19 +160,19 @@ func checkSegmentsUnread(t *txn, output Job) error {
 
 // Released picks, from some jobs that have outputs, those that were written to tables and that no table needs any more. It says
 // of each whether a compaction has taken its rows. The handle must know of all those jobs. DropOutput has the last word.
-func (s Segments) Released(ctx context.Context, kept []Job) (map[JobID]bool, error) {
-	byTable := map[JobID][]Job{}
+func (s Segments) Released(ctx context.Context, kept []Job) (map[tabledb.JobID]bool, error) {
+	byTable := map[tabledb.JobID][]Job{}
 	for _, j := range kept {
 		if table := j.TableID(); table != "" {
 			byTable[table] = append(byTable[table], j)
 		}
 	}
-	return view(ctx, s.l, func(t *txn) (map[JobID]bool, error) {
-		defined, err := t.defined.read(t)
+	return view(ctx, s.l, func(t *txn) (map[tabledb.JobID]bool, error) {
+		defined, err := t.Ledger.defined.read(t)
 		if err != nil {
 			return nil, err
 		}
-		released := map[JobID]bool{}
+		released := map[tabledb.JobID]bool{}
 		for table, jobs := range byTable {
 			var g tableLog
 			if _, isDefined := defined.Tables[table]; isDefined {
@@ -184,7 +186,7 @@ func (s Segments) Released(ctx context.Context, kept []Job) (map[JobID]bool, err
 			for _, j := range jobs {
 				number := j.Output.Commit
 				if j.Creates != nil {
-					number = firstVersion
+					number = tabledb.FirstVersion
 				}
 				if !needed[number] {
 					released[j.ID] = absorbed[number]
@@ -207,7 +209,7 @@ func (g tableLog) absorbed() map[int64]bool {
 }
 
 // Tables lists those that have logs, defined or not.
-func (s Segments) Tables(ctx context.Context) (tables []JobID, _ error) {
+func (s Segments) Tables(ctx context.Context) (tables []tabledb.JobID, _ error) {
 	heads, err := view(ctx, s.l, s.l.logs.heads.read)
 	for _, head := range heads {
 		tables = append(tables, head.table)
@@ -227,7 +229,7 @@ func (s Segments) Tidy(ctx context.Context) error {
 // commitsAtOnce keeps a write that deletes commits to some 50 KB.
 const commitsAtOnce = 1000
 
-func tidyLog(t *txn, table JobID) error {
+func tidyLog(t *txn, table tabledb.JobID) error {
 	g, err := readLog(t, table)
 	hasFiles := func(c commit) bool { return c.Attempt != "" }
 	isIdle := func(c commit) bool { return !hasFiles(c) && !g.hiding[c.number] }

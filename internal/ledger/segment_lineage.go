@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/tabledb"
 )
 
 // union is the lineage of a table with these columns, and with rows of both.
@@ -17,10 +18,10 @@ func (l Lineage) union(other Lineage, columns []piece.Column) Lineage {
 	if len(l.Columns)+len(other.Columns) == 0 || len(columns) == 0 {
 		return both
 	}
-	both.Columns = map[string][]SourceColumn{}
+	both.Columns = map[string][]tabledb.SourceColumn{}
 	for _, c := range columns {
 		from := slices.Concat(l.OfColumn(c.Name), other.OfColumn(c.Name))
-		slices.SortFunc(from, func(a, b SourceColumn) int {
+		slices.SortFunc(from, func(a, b tabledb.SourceColumn) int {
 			return cmp.Or(strings.Compare(a.Table, b.Table), strings.Compare(a.Column, b.Column))
 		})
 		both.Columns[strings.ToLower(c.Name)] = slices.Compact(from)
@@ -30,7 +31,7 @@ func (l Lineage) union(other Lineage, columns []piece.Column) Lineage {
 
 // sources changes when one of the table's columns gains a source.
 func (s *TableSnapshot) sources() string {
-	var sources [][]SourceColumn
+	var sources [][]tabledb.SourceColumn
 	for _, c := range s.Columns {
 		sources = append(sources, s.log.Lineage.OfColumn(c.Name))
 	}
@@ -43,7 +44,7 @@ func asTable(t *txn, j Job) (Job, error) {
 		return j, nil
 	}
 	head, err := readLogHead(t, j.ID)
-	if head.Changed > firstVersion {
+	if head.Changed > tabledb.FirstVersion {
 		j.Lineage, j.Output = &head.Lineage, Output{}
 	}
 	return j, err

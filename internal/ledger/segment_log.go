@@ -14,11 +14,10 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
-
-// firstVersion is a table as it was created. One that is not partitioned has no log until its first write.
-const firstVersion = 1
 
 // A logHead is written by every commit. The table's Definition is not, so a write disturbs no submission that has read that.
 type logHead struct {
@@ -37,25 +36,25 @@ type logHead struct {
 	// Partial has the statements that ran without some input, and have not been made good.
 	Partial partialWrites `cbor:"10,keyasint,omitempty"`
 
-	table JobID
+	table tabledb.JobID
 }
 
-func logHeadKey(table JobID) string { return logHeadPrefix + string(table) }
+func logHeadKey(table tabledb.JobID) string { return logHeadPrefix + string(table) }
 
-func logPrefixOf(table JobID) string { return logPrefix + string(table) + "/" }
+func logPrefixOf(table tabledb.JobID) string { return logPrefix + string(table) + "/" }
 
-func commitKey(table JobID, number int64) string {
+func commitKey(table tabledb.JobID, number int64) string {
 	return fmt.Sprint(logPrefixOf(table), "commit/", number)
 }
 
 // trimmedKey is written whenever something is taken away that a pin on its way might name.
-func trimmedKey(table JobID) string { return logPrefixOf(table) + "trimmed" }
+func trimmedKey(table tabledb.JobID) string { return logPrefixOf(table) + "trimmed" }
 
 // pinnedKey is written by every pin, so that whoever takes something away can be sure to have seen them all.
-func pinnedKey(table JobID) string { return logPrefixOf(table) + "pinned" }
+func pinnedKey(table tabledb.JobID) string { return logPrefixOf(table) + "pinned" }
 
 func decodeLogHead(stored *mvccpb.KeyValue) (h logHead, err error) {
-	h.table = JobID(path.Base(string(stored.Key)))
+	h.table = tabledb.JobID(path.Base(string(stored.Key)))
 	err = kv.Decode(stored.Value, &h)
 	return h, err
 }
@@ -88,26 +87,26 @@ func (g tableLog) at(version int64) ([]LiveSegment, map[int64]bool) {
 }
 
 type logMirror struct {
-	latch   latch
-	commits *mirror[commit]
+	latch   core.Latch
+	commits *core.Mirror[commit]
 	log     tableLog
 }
 
 type logMirrors struct {
-	byTable *lru.Cache[JobID, *logMirror]
+	byTable *lru.Cache[tabledb.JobID, *logMirror]
 	heads   *digest[logHead, []logHead]
 }
 
 func newLogMirrors() logMirrors {
-	byTable, _ := lru.New[JobID, *logMirror](cachedTables) // fails only for a size below 1
-	sorted := func(m *mirror[logHead]) []logHead {
-		return m.sorted(func(a, b *logHead) int { return cmp.Compare(a.table, b.table) })
+	byTable, _ := lru.New[tabledb.JobID, *logMirror](tabledb.CachedTables) // fails only for a size below 1
+	sorted := func(m *core.Mirror[logHead]) []logHead {
+		return m.Sorted(func(a, b *logHead) int { return cmp.Compare(a.table, b.table) })
 	}
-	return logMirrors{byTable, &digest[logHead, []logHead]{latch: newLatch(), mirror: newListing(logHeadPrefix, decodeLogHead), work: sorted}}
+	return logMirrors{byTable, &digest[logHead, []logHead]{latch: core.NewLatch(), mirror: core.NewListing(logHeadPrefix, decodeLogHead), work: sorted}}
 }
 
 // readLogHead guards nothing. It gives a Version of 0 if the table has no log.
-func readLogHead(t *txn, table JobID) (logHead, error) {
+func readLogHead(t *txn, table tabledb.JobID) (logHead, error) {
 	kvs, err := t.Peek(logHeadKey(table))
 	if err != nil || kvs[0] == nil {
 		return logHead{}, err
@@ -116,37 +115,37 @@ func readLogHead(t *txn, table JobID) (logHead, error) {
 }
 
 // readLog guards nothing.
-func readLog(t *txn, table JobID) (g tableLog, err error) {
+func readLog(t *txn, table tabledb.JobID) (g tableLog, err error) {
 	kvs, err := t.Peek(logHeadKey(table), trimmedKey(table))
 	if err != nil || kvs[0] == nil {
 		return g, err
 	}
-	m := &logMirror{latch: newLatch(), commits: newMirror(logPrefixOf(table)+"commit/", decodeCommit)}
-	if known, found, _ := t.logs.byTable.PeekOrAdd(table, m); found {
+	m := &logMirror{latch: core.NewLatch(), commits: core.NewMirror(logPrefixOf(table)+"commit/", decodeCommit)}
+	if known, found, _ := t.Ledger.logs.byTable.PeekOrAdd(table, m); found {
 		m = known
 	}
-	if err := m.latch.lock(t.Ctx); err != nil {
+	if err := m.latch.Lock(t.Ctx); err != nil {
 		return g, err
 	}
-	defer m.latch.unlock()
+	defer m.latch.Unlock()
 	if g.written, g.trimmed = kvs[0].ModRevision, kvs[1].GetModRevision(); m.log.written == g.written && m.log.trimmed == g.trimmed {
 		return m.log, nil
 	}
 	if g.logHead, err = decodeLogHead(kvs[0]); err != nil {
 		return g, err
 	}
-	if _, err := m.commits.sync(t); err != nil {
+	if _, err := m.commits.Sync(t.CoreTxn); err != nil {
 		return g, err
 	}
-	for _, r := range m.commits.records {
-		if c, edit := &r.value, new(Edit); c.Edit == nil {
-			if err := t.readBlob(t.Ctx, c.Attempt, c.Blob, edit); err != nil {
+	for _, r := range m.commits.Records {
+		if c, edit := &r.Value, new(Edit); c.Edit == nil {
+			if err := t.Ledger.ReadBlob(t.Ctx, c.Attempt, c.Blob, edit); err != nil {
 				return g, err
 			}
 			c.Edit = edit
 		}
 	}
-	g.commits = m.commits.sorted(func(a, b *commit) int { return cmp.Compare(a.number, b.number) })
+	g.commits = m.commits.Sorted(func(a, b *commit) int { return cmp.Compare(a.number, b.number) })
 	g.live, g.hiding = replay(g.commits, g.Version)
 	m.log = g
 	return g, nil
@@ -160,7 +159,7 @@ func SegmentsOf(l *Ledger) Segments { return Segments{l} }
 
 // A TableSnapshot is one version of a SQL table. Do not change what it points to.
 type TableSnapshot struct {
-	Table       JobID
+	Table       tabledb.JobID
 	Version     int64
 	Columns     []piece.Column
 	PartitionBy []piece.Column
@@ -177,7 +176,7 @@ func (g tableLog) snapshot(version, readAt int64) *TableSnapshot {
 }
 
 // Latest reads the table that a job has created. It gives nil if there is none, or if the table is just that job's output.
-func (s Segments) Latest(ctx context.Context, table JobID) (*TableSnapshot, error) {
+func (s Segments) Latest(ctx context.Context, table tabledb.JobID) (*TableSnapshot, error) {
 	return view(ctx, s.l, func(t *txn) (*TableSnapshot, error) {
 		g, err := readLog(t, table)
 		if err != nil || !g.exists() {
@@ -200,7 +199,7 @@ func (s Segments) WithSizes(ctx context.Context, definitions []Definition) ([]De
 	heads, err := view(ctx, s.l, s.l.logs.heads.read)
 	definitions = slices.Clone(definitions)
 	for i, d := range definitions {
-		if at, found := slices.BinarySearchFunc(heads, d.Job, func(h logHead, id JobID) int { return cmp.Compare(h.table, id) }); found {
+		if at, found := slices.BinarySearchFunc(heads, d.Job, func(h logHead, id tabledb.JobID) int { return cmp.Compare(h.table, id) }); found {
 			definitions[i].writes = max(0, heads[at].Order.Sets-1) // the first is the creator's
 			definitions[i].Rows, definitions[i].Bytes = heads[at].Rows, heads[at].Bytes
 			definitions[i].Partial = d.Partial || len(heads[at].Partial) > 0
@@ -223,7 +222,8 @@ func (s Segments) WrittenSince(ctx context.Context, j Job) (string, error) {
 	})
 }
 
-// IsOfWrittenTable reports whether the pin is of a SQL table, at a later version than its creator made.
-func (p Pin) IsOfWrittenTable() bool {
-	return p.segments() != nil && p.segments().Version > firstVersion
+// SnapshotOf gives nil unless the table is a SQL table that has a log.
+func SnapshotOf(t tabledb.Table) *TableSnapshot {
+	s, _ := t.Log.(*TableSnapshot)
+	return s
 }

@@ -14,6 +14,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -74,7 +75,7 @@ type writeOrder struct {
 	Last int64 `cbor:"3,keyasint,omitempty"`
 }
 
-func writeSetPrefix(table JobID) string { return logPrefixOf(table) + "wrote/" }
+func writeSetPrefix(table tabledb.JobID) string { return logPrefixOf(table) + "wrote/" }
 
 func (h logHead) forgotten() int64 {
 	if h.Order.Sets == 0 {
@@ -170,7 +171,7 @@ func (h logHead) isOvertaken(t *txn, j Job, w Written) (bool, error) {
 		if !set.Rewrites || !j.Reopened {
 			continue
 		}
-		var filters []Filter
+		var filters []tabledb.Filter
 		for _, scan := range set.Scans {
 			filters = append(filters, w.FilterOf(&piece.Scan{Columns: scan.Columns, Keep: scan.Keep, TimeZone: scan.TimeZone}))
 		}

@@ -13,6 +13,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // partialWritesBytes bounds them in a log's head. What is left out for that marks more queries, and never fewer.
@@ -20,7 +21,7 @@ const partialWritesBytes = 32 << 10
 
 // A partialWrite is one such statement. It names partitions as Edit.Replaces does, so an empty name is the whole table.
 type partialWrite struct {
-	Without []Shortfall `cbor:"1,keyasint"`
+	Without []tabledb.Shortfall `cbor:"1,keyasint"`
 	// Within selects the partitions that the missing input could have changed.
 	Within string `cbor:"2,keyasint,omitempty"`
 	// Until has those that it did change, and that have not been overwritten since. It ends with the last of them.
@@ -37,10 +38,10 @@ type partialWrites []partialWrite
 func (all partialWrites) after(j Job, edit Edit) partialWrites {
 	next := all.less(j, edit)
 	// A rewrite is also partial if it has only read this table's partial rows. A mark of its own would outlast theirs.
-	if len(j.Partial) == 0 || j.Does(Compact) || j.Does(Rewrite) && !j.AllowPartial && len(except(j.Partial, all.have)) == 0 {
+	if len(j.Partial) == 0 || j.Does(Compact) || j.Does(Rewrite) && !j.AllowPartial && len(tabledb.Except(j.Partial, all.have)) == 0 {
 		return next
 	}
-	own := partialWrite{Without: partialOf(nil, []Table{{Partial: j.Partial}}), Until: everywhere}
+	own := partialWrite{Without: partialOf(nil, []tabledb.Table{{Partial: j.Partial}}), Until: everywhere}
 	if added := edit.partitionsAdded(); j.Does(OverwriteNamed) {
 		own.Within = strings.Join(j.Writes.Named, "/")
 		own.Until = []string{own.Within}
@@ -61,12 +62,12 @@ func queryDigests(j Job) (byRevisions, byText piece.ID) {
 			continue
 		}
 		inputs = append(inputs, string(input))
-		for _, pin := range except(j.Pin, func(pin Pin) bool { return pin.Table != name }) {
+		for _, pin := range tabledb.Except(j.Pin, func(pin tabledb.Pin) bool { return pin.Table != name }) {
 			inputs = append(inputs, fmt.Sprint(input, " ", pin.Version))
 		}
 	}
 	target, _ := j.TableKey()
-	for _, use := range except(j.Uses, func(use Use) bool { return use.Key == target }) {
+	for _, use := range tabledb.Except(j.Uses, func(use Use) bool { return use.Key == target }) {
 		revisions = append(revisions, fmt.Sprint("revision ", use.Revision))
 	}
 	if byRevisions = parseWrite(j.Spec).query; len(inputs)+len(revisions) > 0 {
@@ -79,7 +80,7 @@ func unionOf(some, others []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, others))))
 }
 
-func (all partialWrites) have(s Shortfall) bool {
+func (all partialWrites) have(s tabledb.Shortfall) bool {
 	return slices.ContainsFunc(all, func(w partialWrite) bool { return slices.Contains(w.Without, s) })
 }
 
@@ -93,7 +94,7 @@ func (all partialWrites) less(j Job, edit Edit) (left partialWrites) {
 	query, text := queryDigests(j)
 	for _, w := range all {
 		if w.Query == (piece.ID{}) || w.Query == query || w.Text == text {
-			w.Until = except(w.Until, cleared.selects)
+			w.Until = tabledb.Except(w.Until, cleared.selects)
 		}
 		if len(w.Until) > 0 && !cleared.selects(w.Within) {
 			left = append(left, w)
@@ -117,7 +118,7 @@ func (all partialWrites) bounded() partialWrites {
 
 // and gives one that ends no sooner than either.
 func (w partialWrite) and(other partialWrite) partialWrite {
-	both := partialWrite{Without: partialOf(w.Without, []Table{{Partial: other.Without}}), Until: everywhere}
+	both := partialWrite{Without: partialOf(w.Without, []tabledb.Table{{Partial: other.Without}}), Until: everywhere}
 	if w.Query == other.Query {
 		both.Until, both.Query = unionOf(w.Until, other.Until), w.Query
 	}
@@ -125,12 +126,12 @@ func (w partialWrite) and(other partialWrite) partialWrite {
 }
 
 // Lacking adds, to some shortfalls, those of the statements whose missing rows might have passed one of some filters. With none it adds all.
-func (s *TableSnapshot) Lacking(ctx context.Context, known []Shortfall, filters ...Filter) ([]Shortfall, error) {
+func (s *TableSnapshot) Lacking(ctx context.Context, known []tabledb.Shortfall, filters ...tabledb.Filter) ([]tabledb.Shortfall, error) {
 	var standIns []piece.Split
 	for _, w := range s.log.Partial {
 		standIn := piece.Split{Rows: 1}
 		for term := range strings.SplitSeq(w.Within, "/") { // it may name any of the columns, in any order
-			column := except(s.PartitionBy, func(c piece.Column) bool { return !strings.HasPrefix(term, piece.PartitionTermPrefix(c)) })
+			column := tabledb.Except(s.PartitionBy, func(c piece.Column) bool { return !strings.HasPrefix(term, piece.PartitionTermPrefix(c)) })
 			standIn.Stats = append(standIn.Stats, partitionStandIn(column, term).Stats...)
 		}
 		standIns = append(standIns, standIn)
@@ -140,7 +141,7 @@ func (s *TableSnapshot) Lacking(ctx context.Context, known []Shortfall, filters 
 	}
 	places, err := passingAny(ctx, standIns, filters)
 	for _, i := range places {
-		known = partialOf(known, []Table{{Partial: s.log.Partial[i].Without}})
+		known = partialOf(known, []tabledb.Table{{Partial: s.log.Partial[i].Without}})
 	}
 	return known, err
 }

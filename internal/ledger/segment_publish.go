@@ -12,7 +12,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // Written is what a driver has found in the output of a job that HasSegments.
@@ -21,10 +23,10 @@ type Written struct {
 	// Changed is for Output.Changed.
 	Changed int64
 	// Filters gives those of the job's scans of its own table. It is called only if another statement has come between.
-	Filters func(context.Context) ([]Filter, error)
+	Filters func(context.Context) ([]tabledb.Filter, error)
 	// Scans gives those scans themselves, to be stored, and FilterOf judges by one that another statement has stored.
 	Scans    func(context.Context) ([]*piece.Scan, error)
-	FilterOf func(*piece.Scan) Filter
+	FilterOf func(*piece.Scan) tabledb.Filter
 }
 
 // A stagedCommit has stored all of a large edit but what the last writes add.
@@ -35,9 +37,9 @@ type stagedCommit struct {
 
 func stageCommit(ctx context.Context, l *Ledger, attempt piece.Owner, mode WriteMode, edit Edit) (c stagedCommit, err error) {
 	c.commit = commit{Attempt: attempt, Mode: mode, Edit: &edit}
-	if len(kv.Encode(edit)) > chunkSize {
+	if len(kv.Encode(edit)) > core.ChunkSize {
 		c.last = make([]clientv3.Op, 1)
-		c.Blob, c.last[0], err = l.stage(ctx, attempt, edit)
+		c.Blob, c.last[0], err = l.Stage(ctx, attempt, edit)
 	}
 	return c, err
 }
@@ -52,8 +54,8 @@ func (c stagedCommit) appendTo(t *txn, g tableLog) tableLog {
 	return g
 }
 
-func (c stagedCommit) put(t *txn, table JobID, number int64) {
-	if c.Blob != (Blob{}) {
+func (c stagedCommit) put(t *txn, table tabledb.JobID, number int64) {
+	if c.Blob != (core.Blob{}) {
 		c.Edit = nil
 	}
 	t.Put(commitKey(table, number), c.commit)
@@ -86,7 +88,7 @@ func (s Segments) Publish(ctx context.Context, j Job, m piece.Manifest, finalSta
 }
 
 // stageFirst makes segments, without bounds, of a table that is just its creator's output. It gives nil for any other.
-func (s Segments) stageFirst(ctx context.Context, table JobID) (*stagedCommit, error) {
+func (s Segments) stageFirst(ctx context.Context, table tabledb.JobID) (*stagedCommit, error) {
 	creator, err := view(ctx, s.l.Local(), func(t *txn) (j Job, err error) {
 		if head, err := readLogHead(t, table); head.Version > 0 || err != nil {
 			return j, err
@@ -113,7 +115,7 @@ func (s Segments) stageFirst(ctx context.Context, table JobID) (*stagedCommit, e
 
 // begin starts the log of a table with its creator's commit.
 func begin(t *txn, creator Job, d Definition, first stagedCommit) (g tableLog, err error) {
-	g.logHead = logHead{table: d.Job, Columns: d.Columns, Changed: firstVersion}
+	g.logHead = logHead{table: d.Job, Columns: d.Columns, Changed: tabledb.FirstVersion}
 	if err := g.noteWrite(t, first.Edit.writeSet(creator.Seq)); err != nil {
 		return g, err
 	} else if creator.Creates.Replace {
@@ -121,7 +123,7 @@ func begin(t *txn, creator Job, d Definition, first stagedCommit) (g tableLog, e
 	}
 	g.Seq, g.Partial = creator.Seq, g.Partial.after(creator, *first.Edit)
 	if g.PartitionBy, err = piece.PartitionColumns(d.Columns, d.PartitionBy); err != nil {
-		return g, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return g, fmt.Errorf("%w: %w", core.ErrInvalid, err)
 	}
 	g.Lineage, err = newTracer(t).lineageOf(creator)
 	return first.appendTo(t, g), err
@@ -140,7 +142,7 @@ func (g tableLog) putHead(t *txn) {
 func changeTable(t *txn, j *Job, columns []piece.Column, w *tableWrite) (reason string, err error) {
 	switch {
 	case j.HasSegments() != (w != nil):
-		return "", fmt.Errorf("%w: job %s must be published with its segments, if and only if it has any", ErrInvalid, j.ID)
+		return "", fmt.Errorf("%w: job %s must be published with its segments, if and only if it has any", core.ErrInvalid, j.ID)
 	case j.Writes != nil:
 		return w.apply(t, j)
 	case j.Creates == nil:
@@ -215,7 +217,7 @@ func (w *tableWrite) logOf(t *txn, d Definition) (tableLog, error) {
 	if t.Queue = string(d.Job); g.exists() || err != nil {
 		return g, err
 	} else if w.first == nil { // the nearest voter was behind
-		return g, fmt.Errorf("table %s has %w", d.Key(), ErrChanged)
+		return g, fmt.Errorf("table %s has %w", d.Key(), core.ErrChanged)
 	}
 	creator, err := t.job(d.Job)
 	if err != nil {
@@ -302,11 +304,11 @@ func baseVersion(t *txn, j Job) (int64, error) {
 	}
 	var head logHead
 	_, err := t.Get(logHeadKey(j.Writes.Table), &head)
-	return max(head.Version, firstVersion), err
+	return max(head.Version, tabledb.FirstVersion), err
 }
 
 // losesWrites reports whether replacing a table would undo a statement that was submitted later, or one that the job has not read.
-func losesWrites(t *txn, j Job, table JobID) (bool, error) {
+func losesWrites(t *txn, j Job, table tabledb.JobID) (bool, error) {
 	var head logHead
 	_, err := t.Get(logHeadKey(table), &head)
 	read := j.versionRead(table)

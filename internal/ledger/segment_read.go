@@ -14,19 +14,10 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/base/splitlist"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
-
-// A SegmentPin is the Reading of a table that has a log.
-type SegmentPin struct {
-	Table   JobID `cbor:"1,keyasint"`
-	Version int64 `cbor:"2,keyasint"`
-	// Runs has, for each site, pairs of the first place and the length of each run of the version's segments that it reads.
-	Runs map[piece.Site][]int `cbor:"3,keyasint,omitempty"`
-	// Count and Rows sum up all segments of the version. Once no open job holds that, they show whether it is still whole.
-	Count int   `cbor:"4,keyasint,omitempty"`
-	Rows  int64 `cbor:"5,keyasint,omitempty"`
-}
 
 func (s *TableSnapshot) rows() (rows int64) {
 	for _, segment := range s.Segments {
@@ -35,23 +26,13 @@ func (s *TableSnapshot) rows() (rows int64) {
 	return rows
 }
 
-// places lists the segments that a site reads.
-func (p *SegmentPin) places(site piece.Site) (places []int) {
-	for run := range slices.Chunk(p.Runs[site], 2) {
-		for i := range run[len(run)-1] {
-			places = append(places, run[0]+i)
-		}
-	}
-	return places
-}
-
 // Outline gives the table with its columns and no rows, to plan from. It cannot be pinned.
-func (s *TableSnapshot) Outline(name string) Table {
-	return Table{Name: name, Version: -s.Version, Columns: s.Columns, Snapshot: s, reading: new(Reading)}
+func (s *TableSnapshot) Outline(name string) tabledb.Table {
+	return tabledb.Table{Name: name, Version: -s.Version, Columns: s.Columns, Log: s, Reading: new(tabledb.Reading)}
 }
 
 // Passing lists the places of the segments in which a row may pass one of some filters. With none it lists all.
-func (s *TableSnapshot) Passing(ctx context.Context, filters ...Filter) ([]int, error) {
+func (s *TableSnapshot) Passing(ctx context.Context, filters ...tabledb.Filter) ([]int, error) {
 	files := make([]piece.Split, len(s.Segments))
 	for i, segment := range s.Segments {
 		files[i] = piece.Split{Rows: segment.FileRows, Stats: segment.Bounds}
@@ -76,7 +57,7 @@ func (s *TableSnapshot) Passing(ctx context.Context, filters ...Filter) ([]int, 
 }
 
 // passingPartitions goes by their names alone.
-func passingPartitions(ctx context.Context, by []piece.Column, names []string, filters []Filter) (passing []string, _ error) {
+func passingPartitions(ctx context.Context, by []piece.Column, names []string, filters []tabledb.Filter) (passing []string, _ error) {
 	standIns := make([]piece.Split, len(names))
 	for i, name := range names {
 		standIns[i] = partitionStandIn(by, name)
@@ -88,7 +69,7 @@ func passingPartitions(ctx context.Context, by []piece.Column, names []string, f
 	return passing, err
 }
 
-func passingAny(ctx context.Context, splits []piece.Split, filters []Filter) (places []int, _ error) {
+func passingAny(ctx context.Context, splits []piece.Split, filters []tabledb.Filter) (places []int, _ error) {
 	passes := slices.Repeat([]bool{len(filters) == 0}, len(splits))
 	for _, filter := range filters {
 		verdicts, err := filter.Judge(ctx, splits)
@@ -133,7 +114,7 @@ func (s Segments) Locate(ctx context.Context, snapshot *TableSnapshot, places []
 		attempts = append(attempts, snapshot.Segments[i].Attempt)
 	}
 	from := s.l.Local()
-	from.store.Floor = snapshot.readAt
+	from.Store.Floor = snapshot.readAt
 	if located.Jobs, err = readKept(ctx, from, slices.Compact(attempts)); err != nil {
 		return located, err
 	}
@@ -164,7 +145,7 @@ func readKept(ctx context.Context, from *Ledger, attempts []piece.Owner) (jobs [
 	for some := range slices.Chunk(attempts, kv.RecordsPerRead) {
 		keys := make([]string, len(some))
 		for i, attempt := range some {
-			id, _ := JobOf(attempt)
+			id, _ := tabledb.JobOf(attempt)
 			keys[i] = keptPrefix + string(id)
 		}
 		found, err := view(ctx, from, func(t *txn) ([]Job, error) {
@@ -175,7 +156,7 @@ func readKept(ctx context.Context, from *Ledger, attempts []piece.Owner) (jobs [
 			return decodeJobs(kvs, kv.PassOverNone)
 		})
 		if err != nil || !slices.EqualFunc(found, some, func(j Job, attempt piece.Owner) bool { return j.Attempt == attempt }) {
-			return nil, cmp.Or(err, fmt.Errorf("a table's segments have %w", ErrChanged))
+			return nil, cmp.Or(err, fmt.Errorf("a table's segments have %w", core.ErrChanged))
 		}
 		jobs = append(jobs, found...)
 	}
@@ -193,9 +174,9 @@ func (l Located) Sites() (sites []piece.Site) {
 }
 
 // AsTable gives the parts as a table to pin. The last two are as in a Reading.
-func (l Located) AsTable(name string, avoid []piece.Site, except ...PartAt) Table {
-	pin := &SegmentPin{Table: l.Table, Version: l.Version, Runs: map[piece.Site][]int{}, Count: len(l.Segments), Rows: l.rows()}
-	readAt := (&Reading{Avoid: avoid, Except: except}).chooser()
+func (l Located) AsTable(name string, avoid []piece.Site, except ...tabledb.PartAt) tabledb.Table {
+	pin := &tabledb.SegmentPin{Table: l.Table, Version: l.Version, Runs: map[piece.Site][]int{}, Count: len(l.Segments), Rows: l.rows()}
+	readAt := (&tabledb.Reading{Avoid: avoid, Except: except}).Chooser()
 	for _, part := range l.Parts {
 		site := readAt(part.Part)
 		if runs, n := pin.Runs[site], len(pin.Runs[site]); n > 0 && runs[n-2]+runs[n-1] == part.place {
@@ -210,54 +191,42 @@ func (l Located) AsTable(name string, avoid []piece.Site, except ...PartAt) Tabl
 }
 
 // Partial lists the input that the parts' jobs ran without.
-func (l Located) Partial() []Shortfall {
-	var all Table
+func (l Located) Partial() []tabledb.Shortfall {
+	var all tabledb.Table
 	for _, j := range l.Jobs {
 		all.Partial = append(all.Partial, j.Partial...)
 	}
-	return partialOf(nil, []Table{all})
+	return partialOf(nil, []tabledb.Table{all})
 }
 
 // pinned gives each site's segments as one load.
-func (s *TableSnapshot) pinned(name string, pin *SegmentPin) Table {
+func (s *TableSnapshot) pinned(name string, pin *tabledb.SegmentPin) tabledb.Table {
 	table := s.Outline(name)
-	table.reading.Segments = pin
+	table.Reading.Segments = pin
 	for _, site := range slices.Sorted(maps.Keys(pin.Runs)) {
-		load := Load{ID: piece.Owner("segments-" + site), Site: site, ofSegments: true}
-		for _, i := range pin.places(site) {
+		load := tabledb.Load{ID: piece.Owner("segments-" + site), Site: site, OfSegments: true}
+		for _, i := range pin.Places(site) {
 			segment := s.Segments[i]
-			load.parts = append(load.parts, piece.Split{
+			load.Parts = append(load.Parts, piece.Split{
 				File: segment.File, Rows: segment.FileRows, Stats: segment.Bounds, Owner: segment.Attempt, Mask: segment.mask(s.PartitionBy).OrNil(),
 			})
-			load.Partitions = addPartition(load.Partitions, Partition{Rows: segment.Rows(), Bytes: segment.Bytes(), Splits: 1})
+			load.Partitions = tabledb.AddPartition(load.Partitions, tabledb.Partition{Rows: segment.Rows(), Bytes: segment.Bytes(), Splits: 1})
 			load.Splits.Rows += segment.FileRows
 		}
-		load.Stats = splitlist.Merge(s.Columns, load.parts)
+		load.Stats = splitlist.Merge(s.Columns, load.Parts)
 		// Every lead must skip the same files, and a residency rule may take any bounds away but those of the partition's columns.
-		for i, part := range load.parts {
-			load.parts[i].Stats = except(part.Stats, func(stats piece.Stats) bool { return !isAmong(s.PartitionBy, stats.Column) })
+		for i, part := range load.Parts {
+			load.Parts[i].Stats = tabledb.Except(part.Stats, func(stats piece.Stats) bool { return !isAmong(s.PartitionBy, stats.Column) })
 		}
 		// A map's files have one mask.
-		slices.SortStableFunc(load.parts, func(a, b piece.Split) int { return a.Mask.Compare(b.Mask) })
+		slices.SortStableFunc(load.Parts, func(a, b piece.Split) int { return a.Mask.Compare(b.Mask) })
 		table.Loads = append(table.Loads, load)
 	}
 	return table
 }
 
-// scanSegments is Lists.Scan for such a load. The pin has what any of the job's scans may need.
-func scanSegments(ctx context.Context, load Load, filter Filter) (kept []piece.Split, _ error) {
-	verdicts, err := filter.Judge(ctx, load.parts)
-	for i, verdict := range verdicts {
-		if split := load.parts[i]; !verdict.Skip {
-			split.Stats, split.Meets = nil, verdict.Meets
-			kept = append(kept, split)
-		}
-	}
-	return kept, err
-}
-
 // snapshotOf gives ErrNotFound for a version that is no longer whole.
-func (s Segments) snapshotOf(ctx context.Context, pin *SegmentPin) (*TableSnapshot, error) {
+func (s Segments) snapshotOf(ctx context.Context, pin *tabledb.SegmentPin) (*TableSnapshot, error) {
 	return view(ctx, s.l.Local(), func(t *txn) (*TableSnapshot, error) {
 		g, err := readLog(t, pin.Table)
 		if err != nil {
@@ -265,21 +234,21 @@ func (s Segments) snapshotOf(ctx context.Context, pin *SegmentPin) (*TableSnapsh
 		}
 		snapshot := g.snapshot(pin.Version, t.Revision)
 		if g.Version < pin.Version || len(snapshot.Segments) != pin.Count || snapshot.rows() != pin.Rows {
-			return nil, fmt.Errorf("version %d of the table that job %s created: %w", pin.Version, pin.Table, ErrNotFound)
+			return nil, fmt.Errorf("version %d of the table that job %s created: %w", pin.Version, pin.Table, core.ErrNotFound)
 		}
 		return snapshot, nil
 	})
 }
 
 // LocatePinned finds where the segments of a pin are by now.
-func (s Segments) LocatePinned(ctx context.Context, pin *SegmentPin) (Located, error) {
+func (s Segments) LocatePinned(ctx context.Context, pin *tabledb.SegmentPin) (Located, error) {
 	snapshot, err := s.snapshotOf(ctx, pin)
 	if err != nil {
 		return Located{}, err
 	}
 	var places []int
 	for site := range pin.Runs {
-		places = append(places, pin.places(site)...)
+		places = append(places, pin.Places(site)...)
 	}
 	slices.Sort(places)
 	return s.Locate(ctx, snapshot, places)
@@ -289,24 +258,24 @@ func (s Segments) LocatePinned(ctx context.Context, pin *SegmentPin) (Located, e
 //
 // A job must see every statement that ended before it was submitted. So one that is pinned as it is submitted takes the latest
 // version. One that has waited takes any version that was read since, or a table that is written all the time could never be pinned.
-func pinOutput(t *txn, j Job, table Table) error {
-	s := table.Snapshot
+func pinOutput(t *txn, j Job, table tabledb.Table) error {
+	s := SnapshotOf(table)
 	if s == nil {
-		if id, _ := JobOf(table.reading.Attempt); j.Seq == 0 || j.State == Waiting { // a job that moves to other copies keeps its version
+		if id, _ := tabledb.JobOf(table.Reading.Attempt); j.Seq == 0 || j.State == Waiting { // a job that moves to other copies keeps its version
 			if grown, err := t.Get(logHeadKey(id), new(logHead)); grown || err != nil {
-				return cmp.Or(err, fmt.Errorf("table %s has %w", table.Name, ErrChanged))
+				return cmp.Or(err, fmt.Errorf("table %s has %w", table.Name, core.ErrChanged))
 			}
 		}
-		return t.beginReading(table.reading)
+		return t.beginReading(table.Reading)
 	}
-	if table.reading.Segments == nil {
-		return fmt.Errorf("%w: the segments of table %s have not been chosen", ErrInvalid, table.Name)
+	if table.Reading.Segments == nil {
+		return fmt.Errorf("%w: the segments of table %s have not been chosen", core.ErrInvalid, table.Name)
 	}
 	kvs, err := t.Peek(trimmedKey(s.Table))
 	if err != nil {
 		return err
 	} else if kvs[0].GetModRevision() != s.log.trimmed || s.readAt < j.revision {
-		return fmt.Errorf("table %s has %w", table.Name, ErrChanged)
+		return fmt.Errorf("table %s has %w", table.Name, core.ErrChanged)
 	}
 	if t.Guard(trimmedKey(s.Table), s.log.trimmed); j.Seq == 0 {
 		t.Guard(logHeadKey(s.Table), s.log.written)
@@ -319,22 +288,15 @@ func pinOutput(t *txn, j Job, table Table) error {
 }
 
 // versionRead gives the version of a SQL table that the job has pinned, or 0.
-func (j Job) versionRead(table JobID) (version int64) {
+func (j Job) versionRead(table tabledb.JobID) (version int64) {
 	for _, pin := range j.Pin {
-		if pin.reads(table) {
-			return firstVersion
-		} else if p := pin.segments(); p != nil && p.Table == table {
+		if pin.Reads(table) {
+			return tabledb.FirstVersion
+		} else if p := pin.Segments(); p != nil && p.Table == table {
 			version = min(cmp.Or(version, p.Version), p.Version)
 		}
 	}
 	return version
-}
-
-func (p Pin) segments() *SegmentPin {
-	if p.Reading == nil {
-		return nil
-	}
-	return p.Reading.Segments
 }
 
 // AsJob gives the record of the table's creator as if it had made this version, for those who download the table or read it with no job.
@@ -345,15 +307,15 @@ func (s *TableSnapshot) AsJob(creator Job) Job {
 }
 
 // Blank names, for a table without rows, the job that left it so. Its output is kept, so that a download has a file with the columns.
-func (s *TableSnapshot) Blank() (id JobID) {
+func (s *TableSnapshot) Blank() (id tabledb.JobID) {
 	if n := len(s.log.commits); n > 0 {
-		id, _ = JobOf(s.log.commits[n-1].Attempt)
+		id, _ = tabledb.JobOf(s.log.commits[n-1].Attempt)
 	}
 	return id
 }
 
 // IsAsCreated reports whether no statement has changed the table's rows.
-func (s *TableSnapshot) IsAsCreated() bool { return s.log.Changed == firstVersion }
+func (s *TableSnapshot) IsAsCreated() bool { return s.log.Changed == tabledb.FirstVersion }
 
 // LastWrite is the last version that a statement made, rather than a compaction. It is zero for a table as it was created.
 func (s *TableSnapshot) LastWrite() int64 {
@@ -364,7 +326,7 @@ func (s *TableSnapshot) LastWrite() int64 {
 }
 
 // FormOf gives the columns of the table that has a job's output as segments, and the mask of one in which nothing has been replaced.
-func (s Segments) FormOf(ctx context.Context, id JobID) (columns []piece.Column, mask piece.Mask, err error) {
+func (s Segments) FormOf(ctx context.Context, id tabledb.JobID) (columns []piece.Column, mask piece.Mask, err error) {
 	columns, err = view(ctx, s.l, func(t *txn) ([]piece.Column, error) {
 		j, err := t.job(id)
 		if err != nil {
@@ -372,7 +334,7 @@ func (s Segments) FormOf(ctx context.Context, id JobID) (columns []piece.Column,
 		}
 		head, err := readLogHead(t, j.TableID())
 		if mask = (piece.Mask{Markers: j.Does(Rewrite), By: head.PartitionBy}); head.Version == 0 && err == nil {
-			err = fmt.Errorf("the table of job %s: %w", id, ErrNotFound)
+			err = fmt.Errorf("the table of job %s: %w", id, core.ErrNotFound)
 		}
 		return head.Columns, err
 	})

@@ -10,24 +10,26 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
-func (h logHead) regions(rules Rules) piece.Regions {
-	return rules.OfOutput(Job{Spec: Spec{Lineage: &h.Lineage}})
+func (h logHead) regions(rules tabledb.Rules) piece.Regions {
+	return RegionsOf(rules, Job{Spec: Spec{Lineage: &h.Lineage}})
 }
 
 // checkPartitionColumns refuses rules under which the names of a SQL table's partitions would have restricted values.
-func checkPartitionColumns(t *txn, rules Rules) error {
-	heads, err := t.logs.heads.read(t)
+func checkPartitionColumns(t *txn, rules tabledb.Rules) error {
+	heads, err := t.Ledger.logs.heads.read(t)
 	if err != nil {
 		return err
 	}
-	defined, err := t.defined.read(t)
+	defined, err := t.Ledger.defined.read(t)
 	for _, h := range heads {
 		key, isDefined := defined.Tables[h.table]
 		if i := slices.IndexFunc(h.PartitionBy, func(c piece.Column) bool { return h.regions(rules).Of(c.Name).Restricts() }); i >= 0 && isDefined {
 			return fmt.Errorf("%w: table %s is partitioned by %s, which the rule would cover, and every site sees the names of partitions; "+
-				"leave that column's source out of the rule, or first drop or release that table", ErrInvalid, key, h.PartitionBy[i].Name)
+				"leave that column's source out of the rule, or first drop or release that table", core.ErrInvalid, key, h.PartitionBy[i].Name)
 		}
 	}
 	return err
@@ -56,11 +58,11 @@ func (s Segments) withholdBounds(ctx context.Context) (found bool, _ error) {
 	return found, err
 }
 
-func (s Segments) dropBounds(ctx context.Context, table JobID, c commit, goes func(piece.Stats) bool) error {
+func (s Segments) dropBounds(ctx context.Context, table tabledb.JobID, c commit, goes func(piece.Stats) bool) error {
 	edit := *c.Edit
 	edit.Adds = slices.Clone(edit.Adds)
 	for i := range edit.Adds {
-		edit.Adds[i].Bounds = except(edit.Adds[i].Bounds, goes)
+		edit.Adds[i].Bounds = tabledb.Except(edit.Adds[i].Bounds, goes)
 	}
 	staged, err := stageCommit(ctx, s.l, c.Attempt, c.Mode, edit)
 	if err != nil {
@@ -71,8 +73,8 @@ func (s Segments) dropBounds(ctx context.Context, table JobID, c commit, goes fu
 		if _, err := t.Get(commitKey(table, c.number), &now); err != nil || now.Attempt == "" { // its segments have gone
 			return err
 		}
-		if now.Blob != (Blob{}) && now.Blob != staged.Blob {
-			t.Delete(now.Blob.prefix(c.Attempt), clientv3.WithPrefix())
+		if now.Blob != (core.Blob{}) && now.Blob != staged.Blob {
+			t.Delete(now.Blob.Prefix(c.Attempt), clientv3.WithPrefix())
 		}
 		staged.put(t, table, c.number)
 		t.Put(trimmedKey(table), true) // so that nodes read the log again
@@ -82,9 +84,9 @@ func (s Segments) dropBounds(ctx context.Context, table JobID, c commit, goes fu
 
 // release frees all present rows of a table from every residency rule. Later statements bring their own.
 func (s Segments) release(ctx context.Context, snapshot *TableSnapshot) error {
-	jobs := []JobID{snapshot.Table}
+	jobs := []tabledb.JobID{snapshot.Table}
 	for _, c := range snapshot.log.commits {
-		if id, hasFiles := JobOf(c.Attempt); hasFiles && id != snapshot.Table {
+		if id, hasFiles := tabledb.JobOf(c.Attempt); hasFiles && id != snapshot.Table {
 			jobs = append(jobs, id)
 		}
 	}
@@ -98,7 +100,7 @@ func (s Segments) release(ctx context.Context, snapshot *TableSnapshot) error {
 		if _, err := t.Get(logHeadKey(snapshot.Table), &head); err != nil {
 			return err
 		} else if head.Version != snapshot.Version {
-			return fmt.Errorf("%w: a statement wrote to the table while it was being released; release it again", ErrInvalid)
+			return fmt.Errorf("%w: a statement wrote to the table while it was being released; release it again", core.ErrInvalid)
 		}
 		head.Lineage = Lineage{Sources: head.Lineage.Sources}
 		t.Put(logHeadKey(snapshot.Table), head)

@@ -33,7 +33,7 @@ func TestRulesAndSourcesReachTheRowsThatATableGainsLater(t *testing.T) {
 	j = ok(d.Pin(d.ctx, j.Attempt, j.Epoch, d.toPin()))
 	d.same(j.Lineage.Tables, []string{"people"})
 	d.same([]bool{j.Regions["s.t"].Of("n").Restricts(), j.Regions["s.t"].Of("day").Restricts()}, []bool{true, false})
-	d.same(ok(residency.Rules(d.ctx)).OfOutput(j).Of("x").Restricts(), true)
+	d.same(ledger.RegionsOf(ok(residency.Rules(d.ctx)), j).Of("x").Restricts(), true)
 
 	d.is(residency.Release(d.ctx, d.Definition.Job), nil)
 	d.same(len(ok(residency.OfInputs(d.ctx, d.toPin()))), 0)

@@ -14,6 +14,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // A pastWrite is a statement that has taken effect.
@@ -25,9 +26,9 @@ type pastWrite struct {
 // Standing lists the statements on some tables that no later one has overwritten or done again. It
 // knows of those that are in the job history, and that their table remembers (keptWriteSets).
 // readsClock says whether some SQL may mean other rows on another day.
-func (s Segments) Standing(ctx context.Context, tables []JobID, readsClock func(sql string) bool) ([]Job, error) {
+func (s Segments) Standing(ctx context.Context, tables []tabledb.JobID, readsClock func(sql string) bool) ([]Job, error) {
 	return view(ctx, s.l, func(t *txn) (standing []Job, _ error) {
-		defined, err := t.defined.read(t)
+		defined, err := t.Ledger.defined.read(t)
 		if err != nil || len(tables) == 0 {
 			return nil, err
 		}
@@ -35,7 +36,7 @@ func (s Segments) Standing(ctx context.Context, tables []JobID, readsClock func(
 		if err != nil {
 			return nil, err
 		}
-		ids := map[int64]JobID{}
+		ids := map[int64]tabledb.JobID{}
 		for i, id := range idsOf(unnamed.Kvs) {
 			ids[unnamed.Kvs[i].CreateRevision] = id
 		}
@@ -54,14 +55,14 @@ func (s Segments) Standing(ctx context.Context, tables []JobID, readsClock func(
 }
 
 // pastWrites lists a table's in the order in which they took effect. It is given the job of each Seq.
-func pastWrites(t *txn, table JobID, ids map[int64]JobID) (writes []pastWrite, _ error) {
+func pastWrites(t *txn, table tabledb.JobID, ids map[int64]tabledb.JobID) (writes []pastWrite, _ error) {
 	stored, err := t.List(writeSetPrefix(table))
 	if err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(stored, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
-	var wanted []JobID
-	sets := map[JobID]writeSet{}
+	var wanted []tabledb.JobID
+	sets := map[tabledb.JobID]writeSet{}
 	for _, record := range stored {
 		var set writeSet
 		if err := kv.Decode(record.Value, &set); err != nil {
@@ -85,14 +86,14 @@ func standingAmong(oldestFirst []pastWrite, readsClock func(string) bool) (stand
 		isRepeat := func(other Job) bool {
 			return other.Night == w.job.Night && (other.Night != "" || maps.Equal(other.Inputs, w.job.Inputs) && !readsClock(other.Query()))
 		}
-		if len(except(w.reach(), cleared.selects)) > 0 && !slices.ContainsFunc(later[query], isRepeat) {
+		if len(tabledb.Except(w.reach(), cleared.selects)) > 0 && !slices.ContainsFunc(later[query], isRepeat) {
 			standing = append(standing, w.job)
 		}
 		isAbridged := func(name string) bool {
 			terms, _ := termsOf(name)
 			return len(terms) < len(w.job.PartitionBy())
 		}
-		cleared.add(1, clearedBy(w.job.Spec, except(w.Replaced, isAbridged)))
+		cleared.add(1, clearedBy(w.job.Spec, tabledb.Except(w.Replaced, isAbridged)))
 		later[query] = append(later[query], w.job)
 	}
 	return standing

@@ -10,6 +10,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
+	"braid/internal/ledger/tabledb"
 )
 
 // A WriteMode says which rows of a table give way to a job's output.
@@ -36,7 +37,7 @@ type Write struct {
 	// Key is the table's name. The statement fails if that means another table, or none, by the time that it publishes.
 	Key ddl.Key `cbor:"1,keyasint"`
 	// Table is the table's Definition.Job, which is its identity.
-	Table JobID `cbor:"2,keyasint"`
+	Table tabledb.JobID `cbor:"2,keyasint"`
 	// PartitionBy is the table's Definition.PartitionBy.
 	PartitionBy []string  `cbor:"3,keyasint,omitempty"`
 	Mode        WriteMode `cbor:"4,keyasint"`
@@ -111,7 +112,7 @@ func (s Spec) TableKey() (_ ddl.Key, ok bool) {
 }
 
 // TableID gives the Definition.Job of the table that the job creates or writes to, or else nothing.
-func (j Job) TableID() JobID {
+func (j Job) TableID() tabledb.JobID {
 	switch {
 	case j.Creates != nil:
 		return j.ID
@@ -150,13 +151,13 @@ func (s Spec) TableColumns(output []piece.Column) []piece.Column {
 func (s *TableSnapshot) Compaction(d Definition, segments []SegmentID) Spec {
 	name := sqltext.Fold(d.Key().String())
 	spec := Spec{User: d.Owner, Statement: "COMPACT", SQL: "COMPACT " + name, Expanded: "FROM " + sqltext.Name(name)}
-	spec.Tables, spec.Inputs = []string{name}, map[string]JobID{name: s.Table}
+	spec.Tables, spec.Inputs = []string{name}, map[string]tabledb.JobID{name: s.Table}
 	before := " ORDER BY "
 	for _, c := range s.PartitionBy {
 		spec.Expanded, before = spec.Expanded+before+sqltext.Name(c.Name), ", "
 	}
 	spec.Writes, spec.Lineage = d.Write(Compact), new(s.log.Lineage)
-	spec.Writes.Segments, spec.Lineage.Basis = segments, basisOf([]Table{s.Outline(name)})
+	spec.Writes.Segments, spec.Lineage.Basis = segments, basisOf([]tabledb.Table{s.Outline(name)})
 	spec.Uses = []Use{d.Use(d.Key())}
 	spec.Consulted = spec.Uses
 	return spec

@@ -17,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 )
 
@@ -76,7 +77,7 @@ func readSeries(t *txn, recipe piece.ID) (s Series, err error) {
 	}
 	t.Guards = append(t.Guards, clientv3.Compare(clientv3.CreateRevision(seriesKey(recipe)), "=", kvs[0].GetCreateRevision()))
 	if kvs[0] == nil {
-		return s, fmt.Errorf("series %v: %w", recipe, ErrNotFound)
+		return s, fmt.Errorf("series %v: %w", recipe, core.ErrNotFound)
 	}
 	if s, err = decodeSeries(kvs[0]); err == nil && kvs[1] != nil {
 		s.Plan, err = decodePlan(kvs[1])
@@ -88,12 +89,12 @@ func readSeries(t *txn, recipe piece.ID) (s Series, err error) {
 // Family is by default the recipe, and Registered the present time.
 func (s Slices) Register(ctx context.Context, series Series) (Series, error) {
 	if series.Recipe == (piece.ID{}) || series.Table == "" {
-		return Series{}, fmt.Errorf("%w: a series needs a recipe and a table", ErrInvalid)
+		return Series{}, fmt.Errorf("%w: a series needs a recipe and a table", core.ErrInvalid)
 	}
 	series.Family, series.Registered = cmp.Or(series.Family, series.Recipe), cmp.Or(series.Registered, s.l.Now())
 	var stored Series
 	err := s.l.update(ctx, func(t *txn) (err error) {
-		if stored, err = readSeries(t, series.Recipe); !errors.Is(err, ErrNotFound) {
+		if stored, err = readSeries(t, series.Recipe); !errors.Is(err, core.ErrNotFound) {
 			return err
 		}
 		stored = series
@@ -144,11 +145,11 @@ func (s Slices) Series(ctx context.Context, recipe piece.ID) (Series, error) {
 func (s Slices) AllSeries(ctx context.Context) ([]Series, error) { return view(ctx, s.l, allSeries) }
 
 func allSeries(t *txn) (all []Series, err error) {
-	records, err := t.sliced.series.read(t)
+	records, err := t.Ledger.sliced.series.read(t)
 	if err != nil {
 		return nil, err
 	}
-	plans, err := t.sliced.plans.read(t)
+	plans, err := t.Ledger.sliced.plans.read(t)
 	for id, series := range records {
 		all = append(all, *series)
 		if plan := plans[id]; plan != nil {
@@ -211,7 +212,7 @@ func (s Slices) tidyHomes(ctx context.Context) error {
 		}
 		guardPrefix(t, seriesPrefix)
 		for _, homes := range stored.Kvs {
-			if !inUse[string(homes.Key)] && len(t.Writes) < buriedAtOnce {
+			if !inUse[string(homes.Key)] && len(t.Writes) < core.BuriedAtOnce {
 				t.Delete(string(homes.Key))
 			}
 		}

@@ -58,7 +58,7 @@ func (f fixture) removeIfEmpty(site piece.Site) error {
 }
 
 func (f fixture) removeAfter(site piece.Site, gain int64) error {
-	return f.statusChanges().UpdateIfEmpty(f.ctx, site, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
+	return ledger.UpdateIfEmpty(f.ctx, f.Ledger, f.statusChanges(), site, gain, func(*standing) (*standing, error) { return &standing{2}, nil })
 }
 
 func TestASitesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {

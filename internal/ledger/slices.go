@@ -14,7 +14,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // SlicePriority is that of a slice's job. Every user's job comes first, and so does the copying of stored files.
@@ -58,11 +60,11 @@ func newSliceMirrors() sliceMirrors {
 }
 
 func byKey[T any](prefix string, decode func(*mvccpb.KeyValue) (T, error)) *digest[T, map[string]*T] {
-	return &digest[T, map[string]*T]{latch: newLatch(), mirror: newListing(prefix, decode), work: func(m *mirror[T]) map[string]*T {
-		values := make(map[string]*T, len(m.records))
-		for key, r := range m.records {
-			if r.leftOut == nil {
-				values[strings.TrimPrefix(key, prefix)] = &r.value
+	return &digest[T, map[string]*T]{latch: core.NewLatch(), mirror: core.NewListing(prefix, decode), work: func(m *core.Mirror[T]) map[string]*T {
+		values := make(map[string]*T, len(m.Records))
+		for key, r := range m.Records {
+			if r.LeftOut == nil {
+				values[strings.TrimPrefix(key, prefix)] = &r.Value
 			}
 		}
 		return values
@@ -83,7 +85,7 @@ func byUnit(a, b piece.Unit) int {
 // in another live slice, ErrNotFound if there is no such series, and ErrInvalid if that is stopped or has no plan.
 func (s Slices) Begin(ctx context.Context, recipe piece.ID, units []piece.Unit, driver piece.Site) (slice Slice, err error) {
 	if len(units) == 0 {
-		return slice, fmt.Errorf("%w: a slice needs at least one unit", ErrInvalid)
+		return slice, fmt.Errorf("%w: a slice needs at least one unit", core.ErrInvalid)
 	}
 	units = slices.Compact(slices.SortedFunc(slices.Values(units), byUnit))
 	err = s.l.update(ctx, func(t *txn) error {
@@ -96,24 +98,24 @@ func (s Slices) Begin(ctx context.Context, recipe piece.ID, units []piece.Unit, 
 		case err != nil || slices.Equal(slice.Units, units):
 			return err
 		case overlaps:
-			return fmt.Errorf("%s has some of those units, so the series has %w", slice.Attempt, ErrChanged)
+			return fmt.Errorf("%s has some of those units, so the series has %w", slice.Attempt, core.ErrChanged)
 		case len(series.Plan) == 0:
-			return fmt.Errorf("%w: the series has no plan yet", ErrInvalid)
+			return fmt.Errorf("%w: the series has no plan yet", core.ErrInvalid)
 		case series.Stopped != "":
-			return fmt.Errorf("%w: the series is stopped: %s", ErrInvalid, series.Stopped)
+			return fmt.Errorf("%w: the series is stopped: %s", core.ErrInvalid, series.Stopped)
 		}
 		h, err := unrevisedHistory(t, series.Table)
 		if err != nil {
 			return err
 		}
-		if !unitsIn(h.latest()).hasAll(units) {
-			return fmt.Errorf("a unit is not in table %s, which has %w", series.Table, ErrChanged)
+		if !unitsIn(h.Latest()).hasAll(units) {
+			return fmt.Errorf("a unit is not in table %s, which has %w", series.Table, core.ErrChanged)
 		}
 		id := sliceID(recipe, t.Revision)
 		slice = newSlice(Job{
-			Spec: Spec{Slice: recipe, User: series.User, Tables: []string{h.Name}, Priority: SlicePriority, Now: t.Now()},
-			ID:   id, Attempt: attemptID(id, 1, nonce()), State: Running, Driver: driver, Epoch: 1,
-			Pin: []Pin{{Table: h.Name, Version: h.Version}},
+			Spec: Spec{Slice: recipe, User: series.User, Tables: []string{h.Name}, Priority: SlicePriority, Now: t.Ledger.Now()},
+			ID:   id, Attempt: attemptID(id, 1, tabledb.Nonce()), State: Running, Driver: driver, Epoch: 1,
+			Pin: []tabledb.Pin{{Table: h.Name, Version: h.Version}},
 		}, units)
 		if slice.Job.Regions, err = regionsOf(t, slice.Job.Pin); err != nil {
 			return err
@@ -146,11 +148,11 @@ func liveSliceWithAny(t *txn, recipe piece.ID, sorted []piece.Unit) (_ Slice, fo
 }
 
 func listSlices(t *txn, idPrefix string) (list []Slice, err error) {
-	jobs, err := t.sliced.jobs.read(t)
+	jobs, err := t.Ledger.sliced.jobs.read(t)
 	if err != nil || len(jobs) == 0 {
 		return nil, err
 	}
-	units, err := t.sliced.units.read(t)
+	units, err := t.Ledger.sliced.units.read(t)
 	for id, j := range jobs {
 		if strings.HasPrefix(id, idPrefix) && units[id] != nil {
 			list = append(list, newSlice(*j, *units[id]))
@@ -184,7 +186,7 @@ func (s Slices) Published(ctx context.Context, recipe piece.ID) (published []pie
 
 // Get reads the slice that an attempt makes or has made. It gives ErrNotFound if that has been dropped.
 func (s Slices) Get(ctx context.Context, attempt piece.Owner) (Slice, error) {
-	id, _ := JobOf(attempt)
+	id, _ := tabledb.JobOf(attempt)
 	return view(ctx, s.l, func(t *txn) (Slice, error) {
 		kvs, err := t.Peek(sliceJobPrefix+string(id), unitsPrefix+string(id))
 		if err != nil {
@@ -197,7 +199,7 @@ func (s Slices) Get(ctx context.Context, attempt piece.Owner) (Slice, error) {
 				return newSlice(j, units), err
 			}
 		}
-		return Slice{}, fmt.Errorf("slice %s: %w", attempt, ErrNotFound)
+		return Slice{}, fmt.Errorf("slice %s: %w", attempt, core.ErrNotFound)
 	})
 }
 
@@ -218,13 +220,13 @@ func (s Slices) Read(ctx context.Context, attempt piece.Owner) (piece.Slice, pie
 func (s Slices) Drop(ctx context.Context, attempts ...piece.Owner) error {
 	var ids []string
 	for _, attempt := range attempts {
-		id, _ := JobOf(attempt)
+		id, _ := tabledb.JobOf(attempt)
 		if !id.IsSlice() || len(id) != len(sliceID(piece.ID{}, 0)) {
-			return fmt.Errorf("%w: %q is not a slice", ErrInvalid, attempt)
+			return fmt.Errorf("%w: %q is not a slice", core.ErrInvalid, attempt)
 		}
 		ids = append(ids, string(id))
 	}
-	for batch := range slices.Chunk(ids, buriedAtOnce/3) { // each has three kinds of key
+	for batch := range slices.Chunk(ids, core.BuriedAtOnce/3) { // each has three kinds of key
 		if err := s.l.update(ctx, func(t *txn) error {
 			deleteSlices(t, batch...)
 			return nil
@@ -239,14 +241,14 @@ func (s Slices) Drop(ctx context.Context, attempts ...piece.Owner) error {
 // than additions after a revision, and gives the revision to ask with once those slices have been dropped. Begin with 0.
 func (s Slices) Outdated(ctx context.Context, after int64) (outdated []piece.Owner, next int64, err error) {
 	outdated, err = view(ctx, s.l, func(t *txn) (outdated []piece.Owner, _ error) {
-		revised, err := t.Keys(revisedPrefix, clientv3.WithMinModRev(after+1))
+		revised, err := t.Keys(tabledb.RevisedPrefix, clientv3.WithMinModRev(after+1))
 		if next = t.Revision; err != nil || len(revised.Kvs) == 0 {
 			return nil, err
 		}
 		all, err := listSlices(t, "")
 		byTable := map[string][]Slice{}
 		for _, slice := range all {
-			key := revisedPrefix + tableID(slice.Job.Tables[0])
+			key := tabledb.RevisedPrefix + tabledb.TableID(slice.Job.Tables[0])
 			byTable[key] = append(byTable[key], slice)
 		}
 		for _, stored := range revised.Kvs {
@@ -254,11 +256,11 @@ func (s Slices) Outdated(ctx context.Context, after int64) (outdated []piece.Own
 			if len(of) == 0 {
 				continue
 			}
-			h, err := t.peekHistory(tableID(of[0].Job.Tables[0]))
+			h, err := t.PeekHistory(tabledb.TableID(of[0].Job.Tables[0]))
 			if err != nil && !kv.PassOver(string(stored.Key), err) { // a table that cannot be decoded has no units
 				return nil, err
 			}
-			units := unitsIn(h.latest())
+			units := unitsIn(h.Latest())
 			for _, slice := range of {
 				if !units.hasAll(slice.Units) {
 					outdated = append(outdated, slice.Attempt)

@@ -15,48 +15,46 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
-	// sliceMark begins the id of a slice's job, and is no hexadecimal digit.
-	sliceMark = "s"
 	// recipeBytes of the recipe follow it.
 	recipeBytes = 6
 )
-
-// IsSlice reports whether the id is that of a slice's job, which users must never be shown.
-func (id JobID) IsSlice() bool { return strings.HasPrefix(string(id), sliceMark) }
 
 // IsSlice reports whether the job makes a slice.
 func (s Spec) IsSlice() bool { return s.Slice != piece.ID{} }
 
 // IsSlice reports whether an owner is an attempt of a slice's job.
 func IsSlice(owner piece.Owner) bool {
-	id, _ := JobOf(owner)
+	id, _ := tabledb.JobOf(owner)
 	return id.IsSlice()
 }
 
 // sliceIDsOf begins the ids of a recipe's jobs.
-func sliceIDsOf(recipe piece.ID) string { return sliceMark + hex.EncodeToString(recipe[:recipeBytes]) }
+func sliceIDsOf(recipe piece.ID) string {
+	return tabledb.SliceMark + hex.EncodeToString(recipe[:recipeBytes])
+}
 
 // sliceID has a fixed length, so that no id begins another.
-func sliceID(recipe piece.ID, revision int64) JobID {
-	return JobID(fmt.Sprintf("%s%0*s", sliceIDsOf(recipe), versionDigits, strconv.FormatInt(revision, 36)))
+func sliceID(recipe piece.ID, revision int64) tabledb.JobID {
+	return tabledb.JobID(fmt.Sprintf("%s%0*s", sliceIDsOf(recipe), tabledb.VersionDigits, strconv.FormatInt(revision, 36)))
 }
 
 // findSliceJob is findJob for a slice's.
-func findSliceJob(t *txn, id JobID) (j Job, found, gone bool, err error) {
+func findSliceJob(t *txn, id tabledb.JobID) (j Job, found, gone bool, err error) {
 	kvs, err := t.Peek(sliceJobPrefix+string(id), sliceGoneKey)
 	if err != nil {
 		return j, false, false, err
 	}
 	if kvs[0] == nil {
-		begun, malformed := strconv.ParseInt(string(id[min(len(id), len(sliceMark)+2*recipeBytes):]), 36, 64)
+		begun, malformed := strconv.ParseInt(string(id[min(len(id), len(tabledb.SliceMark)+2*recipeBytes):]), 36, 64)
 		lostByRestore := begun/RevisionJump < t.Revision/RevisionJump
 		return j, false, malformed == nil && (begun < kvs[1].GetModRevision() || lostByRestore), nil
 	}
@@ -68,7 +66,7 @@ func findSliceJob(t *txn, id JobID) (j Job, found, gone bool, err error) {
 // deleteSlices deletes all that the ledger has of the slices whose jobs' ids begin with any of the prefixes.
 func deleteSlices(t *txn, prefixes ...string) {
 	for _, ids := range prefixes {
-		for _, kind := range []string{sliceJobPrefix, unitsPrefix, blobPrefix + attemptPrefix} {
+		for _, kind := range []string{sliceJobPrefix, unitsPrefix, core.BlobPrefix + attemptPrefix} {
 			t.Delete(kind+ids, clientv3.WithPrefix())
 		}
 	}
@@ -77,7 +75,7 @@ func deleteSlices(t *txn, prefixes ...string) {
 
 // openSliceJobs lists those that have not ended, the oldest first.
 func openSliceJobs(t *txn) (open []Job, err error) {
-	jobs, err := t.sliced.jobs.read(t)
+	jobs, err := t.Ledger.sliced.jobs.read(t)
 	for _, j := range jobs {
 		if !j.State.Ended() {
 			open = append(open, *j)
@@ -88,10 +86,10 @@ func openSliceJobs(t *txn) (open []Job, err error) {
 }
 
 // UnitOf names one partition of a load that a Table lists.
-func UnitOf(load Load, partition string) piece.Unit {
+func UnitOf(load tabledb.Load, partition string) piece.Unit {
 	unit := piece.Unit{Load: load.ID, Partition: partition}
-	if len(load.hidden) > 0 {
-		unit.Hidden = piece.Name(slices.Compact(slices.Sorted(slices.Values(load.hidden))))
+	if len(load.Hidden) > 0 {
+		unit.Hidden = piece.Name(slices.Compact(slices.Sorted(slices.Values(load.Hidden))))
 	}
 	return unit
 }
@@ -99,7 +97,7 @@ func UnitOf(load Load, partition string) piece.Unit {
 // A unitSet has the units of one version of a table.
 type unitSet map[piece.Unit]bool
 
-func unitsIn(table Table) unitSet {
+func unitsIn(table tabledb.Table) unitSet {
 	units := make(unitSet, len(table.Loads))
 	for _, load := range table.Loads {
 		for _, p := range load.Partitions {
@@ -114,9 +112,9 @@ func (s unitSet) hasAll(units []piece.Unit) bool {
 }
 
 // unrevisedHistory reads a table, and guards against any change that does more than add to it.
-func unrevisedHistory(t *txn, table string) (history, error) {
-	h, err := t.peekHistory(tableID(table))
-	guardPrefix(t, revisedPrefix+tableID(table))
+func unrevisedHistory(t *txn, table string) (tabledb.History, error) {
+	h, err := t.PeekHistory(tabledb.TableID(table))
+	guardPrefix(t, tabledb.RevisedPrefix+tabledb.TableID(table))
 	t.Queue = "" // it writes nothing of the table's, and must not make a loader wait for its turn
 	return h, err
 }
@@ -130,10 +128,10 @@ func keptItsUnits(t *txn, j Job) (bool, error) {
 		return false, err
 	}
 	h, err := unrevisedHistory(t, j.Pin[0].Table)
-	since := h.latest()
+	since := h.Latest()
 	since.Loads = slices.Clone(since.Loads)
 	for i, load := range since.Loads {
-		since.Loads[i] = load.in(j.Pin[0].Version)
+		since.Loads[i] = load.In(j.Pin[0].Version)
 	}
 	return unitsIn(since).hasAll(units), err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/tabledb"
 )
 
 // ErrUnits says that some slices do not fit a pinned table.
@@ -12,7 +13,7 @@ var ErrUnits = errors.New("slices do not fit the pinned table")
 
 // DivideLoads puts each partition of some loads either within the units or without. It refuses
 // units that would not stand for their rows exactly once: one that is given twice, or that the loads do not have.
-func DivideLoads(loads []Load, units []piece.Unit) (within, without []Load, err error) {
+func DivideLoads(loads []tabledb.Load, units []piece.Unit) (within, without []tabledb.Load, err error) {
 	if len(units) == 0 {
 		return nil, loads, nil
 	}

@@ -13,7 +13,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/ddl"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // DropUndecodableTable removes a loaded table, or a definition, that has such a record. It gives ErrNotFound if there is none.
@@ -25,7 +27,7 @@ func (l *Ledger) DropUndecodableTable(ctx context.Context, name string) error {
 			schema, inner = ddl.Public, name
 		}
 		for _, key := range []ddl.Key{ddl.KeyOf(ddl.Table, schema, inner), ddl.KeyOf(ddl.Macro, schema, inner)} {
-			if _, err := t.Get(definitionKey(key), new(Definition)); errors.Is(err, ErrUndecodable) {
+			if _, err := t.Get(definitionKey(key), new(Definition)); errors.Is(err, core.ErrUndecodable) {
 				t.Delete(definitionKey(key))
 				t.Put(undefinedKey(key), true)
 				return nil
@@ -33,50 +35,50 @@ func (l *Ledger) DropUndecodableTable(ctx context.Context, name string) error {
 				return err
 			}
 		}
-		if _, err := t.peekHistory(tableID(name)); errors.Is(err, ErrUndecodable) {
+		if _, err := t.PeekHistory(tabledb.TableID(name)); errors.Is(err, core.ErrUndecodable) {
 			return t.emptyTable(name)
 		} else if err != nil || t.Unsure {
 			return err
 		}
-		return fmt.Errorf("table %s: %w", name, ErrNotFound)
+		return fmt.Errorf("table %s: %w", name, core.ErrNotFound)
 	})
 }
 
 // emptyTable leaves a head that says that all of a table's loads are dead.
 func (t *txn) emptyTable(name string) error {
-	id := tableID(name)
+	id := tabledb.TableID(name)
 	open, err := t.openJobs(kv.PassOverNone)
 	if err != nil {
 		return err
 	}
 	for _, j := range open {
-		if slices.ContainsFunc(slices.Concat(j.Pin, j.Kept), func(pin Pin) bool { return tableID(pin.Table) == id }) {
-			return fmt.Errorf("%w: job %s reads table %s; cancel it first", ErrInvalid, j.ID, name)
+		if slices.ContainsFunc(slices.Concat(j.Pin, j.Kept), func(pin tabledb.Pin) bool { return tabledb.TableID(pin.Table) == id }) {
+			return fmt.Errorf("%w: job %s reads table %s; cancel it first", core.ErrInvalid, j.ID, name)
 		}
 	}
-	kvs, err := t.Peek(versionPrefix + id)
+	kvs, err := t.Peek(tabledb.VersionPrefix + id)
 	if err != nil {
 		return err
 	}
 	version := kvs[0].GetModRevision()
-	t.Guard(versionPrefix+id, version)
-	t.Delete(loadPrefix+id+"/", clientv3.WithPrefix())
-	t.Delete(sealPrefix+id+"/", clientv3.WithPrefix())
-	h := head{id: id}
+	t.Guard(tabledb.VersionPrefix+id, version)
+	t.Delete(tabledb.LoadPrefix+id+"/", clientv3.WithPrefix())
+	t.Delete(tabledb.SealPrefix+id+"/", clientv3.WithPrefix())
+	h := tabledb.Head{Id: id}
 	h.Name, h.Version, h.DroppedAt, h.BegunBefore = name, version, version+1, version+1
-	t.advance(h)
+	t.Advance(h)
 	return nil
 }
 
 // DropUndecodableJob forgets a job whose record is such a one, with its output. It gives ErrNotFound for any other.
-func (l *Ledger) DropUndecodableJob(ctx context.Context, id JobID) error {
+func (l *Ledger) DropUndecodableJob(ctx context.Context, id tabledb.JobID) error {
 	return l.update(ctx, func(t *txn) error {
 		switch _, _, forgotten, err := t.findJob(id); {
 		case forgotten && t.Unsure:
 			return nil
 		case err == nil:
-			return fmt.Errorf("job %s: %w", id, ErrNotFound)
-		case !errors.Is(err, ErrUndecodable):
+			return fmt.Errorf("job %s: %w", id, core.ErrNotFound)
+		case !errors.Is(err, core.ErrUndecodable):
 			return err
 		}
 		// An open job has no output yet. Not asking who reads it lets each of several such jobs be dropped.
@@ -100,10 +102,10 @@ func (l *Ledger) DropUndecodableJob(ctx context.Context, id JobID) error {
 				}
 			}
 		}
-		for _, key := range append(jobKeys(id)[:recordPlaces], unsettledPrefix+string(id)) {
+		for _, key := range append(jobKeys(id)[:recordPlaces], core.UnsettledPrefix+string(id)) {
 			t.Delete(key)
 		}
-		t.Put(gonePrefix+string(id), true)
+		t.Put(tabledb.GonePrefix+string(id), true)
 		return nil
 	})
 }

@@ -8,7 +8,9 @@ import (
 	"strings"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // Forget deletes the record of a job whose last attempt is dead. Its id stays
@@ -24,14 +26,14 @@ func WithdrawRefusal(ctx context.Context, l *Ledger, refusal piece.Owner) error 
 }
 
 func forget(ctx context.Context, l *Ledger, attempt piece.Owner, mustStay func(Job, *txn) (bool, error)) error {
-	id, _ := JobOf(attempt)
+	id, _ := tabledb.JobOf(attempt)
 	return l.update(ctx, func(t *txn) error {
 		j, found, _, err := t.findJob(id)
 		if err != nil || !found {
 			return err
 		}
 		if j.Attempt != attempt || j.Life(attempt) != Dead {
-			return fmt.Errorf("job %s %w", id, ErrChanged)
+			return fmt.Errorf("job %s %w", id, core.ErrChanged)
 		}
 		if hasLog, err := t.Get(logHeadKey(id), new(logHead)); hasLog || err != nil {
 			return err // its table goes by its id
@@ -41,40 +43,37 @@ func forget(ctx context.Context, l *Ledger, attempt piece.Owner, mustStay func(J
 		}
 		t.deleteJob(j)
 		t.deleteProgram(j)
-		t.deleteBlobs(attempt)
-		t.Put(gonePrefix+string(id), true)
+		t.DeleteBlobs(attempt)
+		t.Put(tabledb.GonePrefix+string(id), true)
 		return nil
 	})
 }
 
-// buriedAtOnce keeps a write that buries loads to some 30 KB.
-const buriedAtOnce = 200
-
 // Tidy deletes what no reader can need: loads that were dropped and that no job
 // pins, and the blobs of dead owners. It returns how many owners it cleared.
 func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
-	tables, err := view(ctx, l.Local(), (*txn).histories)
+	tables, err := view(ctx, l.Local(), (*txn).Histories)
 	if err != nil {
 		return 0, err
 	}
 	for _, h := range tables {
-		for more := slices.ContainsFunc(h.committed, Load.hasEnded); more; {
+		for more := slices.ContainsFunc(h.Committed, tabledb.Load.HasEnded); more; {
 			var buried int
 			if err := l.updateIfDue(ctx, func(t *txn) (err error) {
-				buried, err = t.buryDead(h.id)
+				buried, err = t.buryDead(h.Id)
 				return err
 			}); err != nil && !kv.PassOver(h.Name, err) { // the loads stay while a job that may read them cannot be decoded
 				return cleared, fmt.Errorf("clear away the dropped loads of table %s: %w", h.Name, err)
 			}
-			cleared, more = cleared+buried, buried == buriedAtOnce
+			cleared, more = cleared+buried, buried == core.BuriedAtOnce
 		}
 		if len(h.Amendments) > 0 {
-			if err := l.settleAmendments(ctx, h.id); err != nil {
+			if err := l.SettleAmendments(ctx, h.Id); err != nil {
 				return cleared, fmt.Errorf("bring the loads of table %s up to date: %w", h.Name, err)
 			}
 		}
 	}
-	if err := l.updateIfDue(ctx, (*txn).forgetOldAnswers); err != nil {
+	if err := l.updateIfDue(ctx, (*txn).ForgetOldAnswers); err != nil {
 		return cleared, fmt.Errorf("clear away the ids of old requests: %w", err)
 	}
 	if err := SlicesOf(l).tidyHomes(ctx); err != nil {
@@ -100,25 +99,8 @@ func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
 	return cleared, nil
 }
 
-// updateIfDue is update for upkeep, which usually has nothing to write, and need not have the leader confirm that.
-func (l *Ledger) updateIfDue(ctx context.Context, change func(*txn) error) error {
-	due, err := view(ctx, l.Local(), func(t *txn) (bool, error) {
-		err := change(t)
-		return len(t.Writes) > 0, err
-	})
-	if err != nil || !due {
-		return err
-	}
-	return l.update(ctx, change)
-}
-
-// hasEnded reports whether a load is committed, and none of its rows are in the table or can be brought back.
-func (l Load) hasEnded() bool {
-	return l.Since != 0 && len(l.Partitions) > 0 && !slices.ContainsFunc(l.Partitions, func(p Partition) bool { return !p.hasEnded() || p.isReplaced() })
-}
-
 func (t *txn) buryDead(table string) (buried int, err error) {
-	h, err := t.history(table)
+	h, err := t.History(table)
 	if err != nil {
 		return 0, err
 	}
@@ -126,14 +108,14 @@ func (t *txn) buryDead(table string) (buried int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for load := range h.all {
-		if buried < buriedAtOnce && load.hasEnded() && len(load.neededBy(versions).Partitions) == 0 {
-			t.bury(h, load.ID)
+	for load := range h.All {
+		if buried < core.BuriedAtOnce && load.HasEnded() && len(load.NeededBy(versions).Partitions) == 0 {
+			t.Bury(h, load.ID)
 			buried++
 		}
 	}
 	if buried > 0 {
-		t.advance(h.head)
+		t.Advance(h.Head)
 	}
 	return buried, nil
 }
@@ -149,30 +131,30 @@ func (t *txn) doubtfulOwners() (owners []piece.Owner, err error) {
 	for _, stored := range endings.Kvs {
 		if outcome, attempt := parseEnded(stored); outcome == Finished || outcome == dropped {
 			settled[attempt] = true
-		} else if id, ok := JobOf(attempt); ok {
+		} else if id, ok := tabledb.JobOf(attempt); ok {
 			settled[programOwner(id)] = true // for a retry
 		}
 	}
-	sliceJobs, err := t.sliced.jobs.read(t)
+	sliceJobs, err := t.Ledger.sliced.jobs.read(t)
 	if err != nil {
 		return nil, err
 	}
 	for _, j := range sliceJobs {
 		settled[j.Attempt] = true
 	}
-	loads, err := t.Keys(loadPrefix)
+	loads, err := t.Keys(tabledb.LoadPrefix)
 	if err != nil {
 		return nil, err
 	}
 	for _, stored := range loads.Kvs {
 		settled[piece.Owner(path.Base(string(stored.Key)))] = true
 	}
-	blobs, err := t.Keys(blobPrefix)
+	blobs, err := t.Keys(core.BlobPrefix)
 	if err != nil {
 		return nil, err
 	}
 	for _, stored := range blobs.Kvs {
-		if owner, _, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), blobPrefix), "/"); !settled[piece.Owner(owner)] {
+		if owner, _, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), core.BlobPrefix), "/"); !settled[piece.Owner(owner)] {
 			owners = append(owners, piece.Owner(owner))
 		}
 	}
@@ -182,7 +164,7 @@ func (t *txn) doubtfulOwners() (owners []piece.Owner, err error) {
 // clear deletes an owner's blobs if it is dead. A finished job keeps its final status.
 func (t *txn) clear(owner piece.Owner) error {
 	var dead bool
-	if id, ok := JobOf(owner); ok {
+	if id, ok := tabledb.JobOf(owner); ok {
 		j, found, expired, err := t.findJob(id)
 		if err != nil {
 			return err
@@ -195,8 +177,8 @@ func (t *txn) clear(owner piece.Owner) error {
 			return err
 		}
 		dead = expired || j.State == Finished
-	} else if table, ok := parseLoad(owner); ok {
-		h, err := t.history(table)
+	} else if table, ok := tabledb.ParseLoad(owner); ok {
+		h, err := t.History(table)
 		if err != nil {
 			return err
 		}
@@ -204,14 +186,14 @@ func (t *txn) clear(owner piece.Owner) error {
 		if err != nil {
 			return err
 		}
-		_, listed := h.load(owner)
+		_, listed := h.Load(owner)
 		dead = life == Dead && !listed
-	} else if table, listing, ok := parseLost(owner); ok {
-		h, err := t.history(table)
+	} else if table, listing, ok := tabledb.ParseLost(owner); ok {
+		h, err := t.History(table)
 		if err != nil {
 			return err
 		}
-		dead = isDoneWithLost(h, listing)
+		dead = tabledb.IsDoneWithLost(h, listing)
 	} else if strings.HasPrefix(string(owner), backupOwnerPrefix) {
 		var r backupRecord
 		if _, err := t.Get(backupsKey, &r); err != nil {
@@ -220,16 +202,16 @@ func (t *txn) clear(owner piece.Owner) error {
 		dead = r.index(owner) < 0
 	}
 	if dead {
-		t.deleteBlobs(owner)
+		t.DeleteBlobs(owner)
 	}
 	return nil
 }
 
 // OpenLoads lists the loads that have begun and not ended, in all tables.
-func (l *Ledger) OpenLoads(ctx context.Context) (open []Load, err error) {
-	all, err := view(ctx, l, (*txn).histories)
+func (l *Ledger) OpenLoads(ctx context.Context) (open []tabledb.Load, err error) {
+	all, err := view(ctx, l, (*txn).Histories)
 	for _, h := range all {
-		open = append(open, h.latest().Loading...)
+		open = append(open, h.Latest().Loading...)
 	}
 	return open, err
 }

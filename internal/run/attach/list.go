@@ -90,7 +90,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	at.Append, at.TrustTimes = at.Append || q.Append, at.TrustTimes || byUser && q.New.TrustTimes
 	found, err := l.survey(ctx, at)
 	if errors.Is(err, origin.ErrNoFolder) && !byUser {
-		err = errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
+		err = errors.Join(err, at.NoteVacated(ctx, &l.Ledger.TableDB, q.Table))
 	}
 	if err != nil {
 		return Answer{}, unseen{err}
@@ -159,7 +159,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 func (l *lister) doubtEmpty(ctx context.Context, q Question, at ledger.Attachment, records []record) error {
 	if len(records)+len(at.Lacks()) > 0 && !l.byUser {
 		err := fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, q.Table)
-		return errors.Join(err, at.NoteVacated(ctx, l.Ledger, q.Table))
+		return errors.Join(err, at.NoteVacated(ctx, &l.Ledger.TableDB, q.Table))
 	} else if q.Deputed && !origin.InStore(at.Location) { // the lead has found something else there
 		return fmt.Errorf("%s may not be mounted at %s", at.Location, l.Mesh.Self())
 	}

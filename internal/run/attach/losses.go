@@ -45,7 +45,7 @@ func (l *lister) newAudit(ctx context.Context, at ledger.Attachment, records []r
 	if err := found.checkCountedMarkers(at, records); err != nil {
 		return nil, err
 	}
-	if a.lost, err = at.ReadLost(ctx, l.Ledger); err != nil {
+	if a.lost, err = at.ReadLost(ctx, &l.Ledger.TableDB); err != nil {
 		return nil, err
 	}
 	if at.Lost != (ledger.LostFiles{}) {

@@ -32,7 +32,7 @@ func (g *gate) keeping(ctx context.Context, latest []ledger.Table) ([]ledger.Tab
 		if table.IsOutput() {
 			continue
 		}
-		if table.Version != 0 && table.OlderThan(g.record) {
+		if table.Version != 0 && ledger.OlderThan(table, g.record) {
 			return nil, ledger.ErrChanged // it might lack rows only because it is older than the pin
 		}
 		if lacks, err := g.readsAny(ctx, first, first[i].Name, table.Lost(first[i])); err != nil {

@@ -19,7 +19,7 @@ import (
 func Narrow(ctx context.Context, pool *kernel.Pool, stages []piece.Stage, tables []ledger.Table) ([]ledger.Table, error) {
 	tables = slices.Clone(tables)
 	for i, table := range tables {
-		if table.Snapshot != nil { // its pin has only what the job reads
+		if ledger.SnapshotOf(table) != nil { // its pin has only what the job reads
 			continue
 		}
 		read := map[piece.Owner]bool{}

@@ -230,7 +230,7 @@ func (g *gate) byReach(tables []ledger.Table) (reachable []ledger.Table, dark []
 // waits for, and which partitions are in the future, so that loads which never
 // stop cannot hold it.
 func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ MissingInput, err error) {
-	if slices.ContainsFunc(tables, func(t ledger.Table) bool { return t.OlderThan(g.record) }) {
+	if slices.ContainsFunc(tables, func(t ledger.Table) bool { return ledger.OlderThan(t, g.record) }) {
 		return MissingInput{}, ledger.ErrChanged // it might miss a load that began before the job
 	}
 	first := !g.looked

@@ -33,7 +33,9 @@ const (
 func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool, spec ledger.Spec, tables []ledger.Table,
 	flaws ...func(piece.Site) bool) (_ []ledger.Table, warnings []string, _ error) {
 	var stages []piece.Stage
-	if spec.Program == (ledger.Blob{}) && slices.ContainsFunc(tables, func(t ledger.Table) bool { return t.Snapshot != nil && len(t.Snapshot.Segments) > 0 }) {
+	if spec.Program == (ledger.Blob{}) && slices.ContainsFunc(tables, func(t ledger.Table) bool {
+		return ledger.SnapshotOf(t) != nil && len(ledger.SnapshotOf(t).Segments) > 0
+	}) {
 		p, err := plan.Make(ctx, pool, Query(spec, tables))
 		if err != nil {
 			return nil, nil, err
@@ -42,17 +44,17 @@ func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool,
 	}
 	tables = slices.Clone(tables)
 	for i, table := range tables {
-		if table.Snapshot == nil {
+		if ledger.SnapshotOf(table) == nil {
 			continue
 		}
 		filters := filtersOn(pool, stages, table.Name)
-		places, err := table.Snapshot.Passing(ctx, filters...)
+		places, err := ledger.SnapshotOf(table).Passing(ctx, filters...)
 		if err != nil {
 			return nil, nil, err
 		} else if spec.Does(ledger.Compact) {
-			places = table.Snapshot.Places(spec.Writes.Segments)
+			places = ledger.SnapshotOf(table).Places(spec.Writes.Segments)
 		}
-		located, err := ledger.SegmentsOf(from).Locate(ctx, table.Snapshot, places)
+		located, err := ledger.SegmentsOf(from).Locate(ctx, ledger.SnapshotOf(table), places)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -60,7 +62,7 @@ func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool,
 		if spec.Does(ledger.Compact) { // it would pass the table's marks on to rows that outlast them
 			continue
 		}
-		if tables[i].Partial, err = table.Snapshot.Lacking(ctx, tables[i].Partial, filters...); err != nil {
+		if tables[i].Partial, err = ledger.SnapshotOf(table).Lacking(ctx, tables[i].Partial, filters...); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -151,7 +153,7 @@ func (a *attempt) censusRequest(output []piece.Column) (req kernel.CensusRequest
 	if err != nil {
 		return req, err
 	}
-	columns, regions := j.TableColumns(output), rules.OfOutput(j)
+	columns, regions := j.TableColumns(output), ledger.RegionsOf(rules, j)
 	if req.PartitionBy, err = piece.PartitionColumns(ledger.AsStored(columns), j.PartitionBy()); err != nil {
 		return req, refusal{err}
 	}

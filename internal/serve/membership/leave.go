@@ -289,7 +289,7 @@ func (d *Manager) statusChange(ctx context.Context, name Name, standing mesh.Sta
 	case follows == anyStatusChange:
 		err = d.statusChanges.Update(ctx, string(name), change)
 	case name.isSite():
-		err = d.statusChanges.UpdateIfEmpty(ctx, name.site(), follows.gain, change)
+		err = ledger.UpdateIfEmpty(ctx, d.Ledger, d.statusChanges, name.site(), follows.gain, change)
 	default:
 		err = d.statusChanges.UpdateIfNoGain(ctx, piece.Node(name), follows.gain, change)
 	}

@@ -26,7 +26,7 @@ func checkRegions(ctx context.Context, l *ledger.Ledger, p departure, heir piece
 	}
 	kept, badOutput := l.KeptJobs(ctx)
 	for _, j := range kept {
-		if region := rules.OfOutput(j).Whole(); isLeftShort(region) {
+		if region := ledger.RegionsOf(rules, j).Whole(); isLeftShort(region) {
 			return refuse("in the output of job %s, %v, and it needs two of those sites; first drop it, or add a site to those rules", j.ID, region)
 		}
 	}

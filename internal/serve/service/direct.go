@@ -101,7 +101,7 @@ func (d directReads) findSource(ctx context.Context, from *ledger.Ledger, spec *
 
 func (d directReads) planOver(ctx context.Context, from *ledger.Ledger, spec ledger.Spec, src *source) (*api.ReadPlan, error) {
 	// A job works out whether the selected columns may come here, and keeps rows out of its errors.
-	if rules, err := ledger.ResidencyOf(from).Rules(ctx); err != nil || !rules.OfOutput(src.job).Whole().Allows(d.site) {
+	if rules, err := ledger.ResidencyOf(from).Rules(ctx); err != nil || !ledger.RegionsOf(rules, src.job).Whole().Allows(d.site) {
 		return nil, cmp.Or(err, errNeedsJob)
 	}
 	asked := &api.Selection{Sql: spec.Query(), TimeZone: spec.TimeZone}

@@ -53,7 +53,7 @@ func (e Exposure) Exposed() bool { return e.Single+e.Unreachable > 0 }
 // Add counts in a job's output, and reports whether that is exposed. It goes by the job's record alone.
 func (o Outage) Add(e *Exposure, j ledger.Job, now time.Time) (exposed bool) {
 	live := func(site piece.Site) bool { return slices.Contains(o.members, site) && !slices.Contains(o.dark, site) }
-	open := o.rules.Sites(j.Data(), o.residency.OfOutput(j).Whole().Among(o.members), permit.Output)
+	open := o.rules.Sites(j.Data(), ledger.RegionsOf(o.residency, j).Whole().Among(o.members), permit.Output)
 	for _, s := range j.Output.Spread {
 		out := slices.DeleteFunc(slices.Clone(s.Sites), live)
 		switch left := len(s.Sites) - len(out); {

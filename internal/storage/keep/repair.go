@@ -93,7 +93,7 @@ type review struct {
 }
 
 func (s *situation) review(j ledger.Job) review {
-	r, region := review{situation: s, job: j.ID}, s.residency.OfOutput(j).Whole()
+	r, region := review{situation: s, job: j.ID}, ledger.RegionsOf(s.residency, j).Whole()
 	for name := range s.sites {
 		if s.rules.Ask(j.Data(), name, permit.Output) == permit.Yes && region.Allows(name) {
 			r.open = append(r.open, name)

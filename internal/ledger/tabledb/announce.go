@@ -1,0 +1,412 @@
+package tabledb
+
+// This file records a loader's command from before it has looked for any file.
+//
+// The record is an announcement: an open load that will never have rows. Jobs and seals wait for it as for any open load, and if
+// it is given up, by the loader or for the loader's silence, it leaves a debt (debt.go). So nothing depends on a failure being reported.
+// It begins with the partitions that the command's arguments name, and is narrowed to those in which the search has found a file
+// that the table lacks.
+//
+// A notice may come late, twice or out of order, since a site that is cut off keeps them on several disks (package outbox). So
+// a command only moves forward through the stages, and one that has ended leaves a proof.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+)
+
+// A Stage is how far a loader's command has come.
+type Stage int
+
+const (
+	// Searching has not found its files yet.
+	Searching Stage = iota
+	// Found has found them, and is reading or loading them.
+	Found
+	// GaveUp has failed, or was refused.
+	GaveUp
+	// Loaded has loaded all that it found.
+	Loaded
+)
+
+// A Run is one run of a loader's command.
+type Run struct {
+	// Announcement is its id. That has a version which the table had before the command began to search.
+	Announcement piece.Owner `cbor:"Announcement,omitempty"`
+	// LoaderName is shared by commands that see the same files at the same paths.
+	LoaderName string `cbor:"32,keyasint,omitempty"`
+	// Appends and Replaces say that it was given --append and --replace.
+	Appends  bool `cbor:"33,keyasint,omitempty"`
+	Replaces bool `cbor:"Replaces,omitempty"`
+	// Started is when its site gave it the id, if the loader says. It comes with each request, and is not stored.
+	Started time.Time `cbor:"-"`
+}
+
+// longestLoaderName, in bytes, allows the longest name of a host, and a token.
+const longestLoaderName = 128
+
+// CheckLoaderName refuses a name that messages could not show.
+func CheckLoaderName(name string) error {
+	if len(name) > longestLoaderName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%w: a loader's name must be one line of at most %d bytes of UTF-8", core.ErrInvalid, longestLoaderName)
+	}
+	return nil
+}
+
+// A Notice is what a loader says of its command.
+type Notice struct {
+	Run
+	Table  string     `cbor:"Table"`
+	Loader piece.Node `cbor:"Loader"`
+	Stage  Stage      `cbor:"Stage"`
+	Found  []Finding  `cbor:"Found"`
+	// Covered has, once it has Loaded, a hash of every file and folder of which it has loaded all.
+	Covered []uint64 `cbor:"1,keyasint,omitempty"`
+	// Delayed says that the ledger could not be told at once.
+	Delayed bool `cbor:"Delayed"`
+
+	_ struct{} `retired:"Arguments,Began,Disks,Likeness,Places,Roots,SearchEnded,Searched"`
+}
+
+// A Balance is what a successful command has left owed.
+type Balance struct {
+	// Owing tells of its site's debts in the partitions of its files.
+	Owing []Owing
+	// Again is set if its loader has a debt that it would have paid had it begun later. It is the id for one more run.
+	Again piece.Owner
+}
+
+// NewRun gives an id for a command's announcement, and writes nothing. It needs no voter,
+// since an id with too early a version only pays fewer debts.
+func (l *Ledger) NewRun(ctx context.Context, table string) piece.Owner {
+	version, _ := l.Local().versionOf(ctx, TableID(table))
+	return LoadID(TableID(table), version)
+}
+
+// versionOf takes one read, however large the table is. It gives 0 for a table that has never been written.
+func (l *Ledger) versionOf(ctx context.Context, id string) (int64, error) {
+	return view(ctx, l, func(t *Txn) (int64, error) {
+		kvs, err := t.Peek(VersionPrefix + id)
+		if err != nil {
+			return 0, err
+		}
+		return kvs[0].GetModRevision(), nil
+	})
+}
+
+// IsRunOf reports whether an id has the form that NewRun gives for a table.
+func IsRunOf(id piece.Owner, table string) bool {
+	own, ok := ParseLoad(id)
+	isOdd := func(r rune) bool { return r != '-' && (r < '0' || r > '9') && (r < 'a' || r > 'z') }
+	return ok && own == TableID(table) && len(id) == len(LoadID(own, 0)) && !slices.ContainsFunc([]rune(id), isOdd)
+}
+
+// Announce records a notice. It is bounded, however much the notice holds. Only a success has a balance.
+// With an error, that is what the last try would have left.
+func (l *Ledger) Announce(ctx context.Context, n Notice) (left Balance, err error) {
+	regions, err := nearbyRegions(ctx, l, TableID(n.Table))
+	if err != nil {
+		return left, err
+	}
+	if n.Found = withoutRestrictedNames(regions, n.Found); n.Stage == Loaded {
+		left, err = n.succeed(ctx, l)
+	} else {
+		err = n.recordDebt(ctx, l)
+	}
+	if err != nil || !n.Delayed {
+		return left, err
+	}
+	return left, l.noteDelay(ctx, n)
+}
+
+// succeed asks only the nearest voter if that shows that the command has ended, as its last commit mostly has it. An end is final.
+func (n Notice) succeed(ctx context.Context, l *Ledger) (left Balance, err error) {
+	paid := paymentOf(n)
+	record := func(t *Txn) error {
+		balance, err := n.recordSuccess(t, paid)
+		if err == nil {
+			left = balance
+		}
+		return err
+	}
+	ended, err := view(ctx, l.Local(), func(t *Txn) (bool, error) {
+		if ended, err := t.Get(GonePrefix+string(n.Announcement), new(bool)); err != nil || !ended {
+			return false, err
+		}
+		err := record(t)
+		return len(t.Writes) == 0, err
+	})
+	if err == nil && !ended {
+		err = l.update(ctx, record)
+	}
+	return left, err
+}
+
+func (n Notice) recordDebt(ctx context.Context, l *Ledger) error {
+	if n.Stage == GaveUp {
+		if err := n.interruptLoads(ctx, l); err != nil {
+			return err
+		}
+	}
+	h, err := view(ctx, l.Local(), func(t *Txn) (History, error) { return t.PeekHistory(TableID(n.Table)) })
+	if err != nil {
+		return err
+	}
+	debt, err := n.debt(ctx, l, h.Latest())
+	if err != nil {
+		return err
+	}
+	return l.update(ctx, func(t *Txn) error {
+		r, ended, err := n.readRun(t)
+		if err != nil || ended {
+			return err
+		}
+		if err := admitDebt(t, n.Loader.Site()); err != nil {
+			return err
+		}
+		if n.Stage == GaveUp {
+			return r.fail(n, debt, payNothing)
+		}
+		return r.announce(n, debt)
+	})
+}
+
+// interruptLoads ends the loads that a failed command has left open, as it does if a node dies at the wrong moment.
+func (n Notice) interruptLoads(ctx context.Context, l *Ledger) error {
+	h, err := view(ctx, l, func(t *Txn) (History, error) { return t.PeekHistory(TableID(n.Table)) })
+	for _, open := range h.Latest().Loading {
+		if err == nil && open.Announcement == n.Announcement && !open.Announces && open.Site == n.Loader.Site() {
+			err = l.InterruptLoad(ctx, open.ID)
+		}
+	}
+	return err
+}
+
+// debt compares what a command has found with a table. It spares the first notice that, which must be recorded at once.
+func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) {
+	today := timeOfLoads(ctx, l, table.Retention)
+	old, whole := table.wouldExpire(today), table.hasAllDates()
+	found := Except(n.Found, func(f Finding) bool { return old(f.Partition) && whole(f.Partition) })
+	if n.Stage == Searching {
+		return debtOf(n.Run, byArguments, found, 0, func(string, FoundFile) bool { return true }), nil
+	}
+	var searched []Partition // the command may fail before it offers them
+	partitions := map[string]bool{}
+	for _, f := range n.Found {
+		if partitions[f.Partition] = true; len(f.Unsearched) == 0 {
+			searched = append(searched, Partition{Name: f.Partition, Files: len(f.Listed)})
+		}
+	}
+	if err := l.notePassedOver(ctx, table, n.Loader.Site(), searched, today); err != nil {
+		return Debt{}, err
+	}
+	loaded, err := InventoryOf(ctx, l, LoadsIn(table, partitions), n.Loader.Site(), func(partition string) bool { return partitions[partition] })
+	known := bySearch
+	if n.Stage == GaveUp {
+		known = byReading
+	}
+	return debtOf(n.Run, known, found, table.Version, func(partition string, f FoundFile) bool { return loaded.lacks(n.Run, partition, f) }), err
+}
+
+// readRun reads a notice's command, and reports whether that has ended. It guards only the proof of that.
+func (n Notice) readRun(t *Txn) (r *openRun, ended bool, err error) {
+	h, err := t.PeekHistory(TableID(n.Table))
+	if err != nil {
+		return nil, false, err
+	}
+	if open, found := h.Load(n.Announcement); found && (!open.Announces || open.Site != n.Loader.Site()) {
+		return nil, false, fmt.Errorf("%w: %s is the id of another load; ask AnnounceLoad for a new one", core.ErrInvalid, open.ID)
+	}
+	if ended, err = t.Get(GonePrefix+string(n.Announcement), new(bool)); err != nil {
+		return nil, false, err
+	}
+	r, err = readRun(t, h, n.Announcement)
+	return r, ended, err
+}
+
+// announce opens the command's announcement, or narrows it.
+func (r *openRun) announce(n Notice, debt Debt) error {
+	if debt.Known <= r.Known {
+		return nil
+	}
+	load := Load{ID: r.id, Site: n.Loader.Site(), Loader: n.Loader, Began: time.Now().UTC(), Run: n.Run, Announces: true, Listed: true}
+	load.Files = piece.Name(load.ID) // no other load brings those
+	for _, name := range Brief(debt.partitions()) {
+		load.Partitions = AddPartition(load.Partitions, Partition{Name: name})
+	}
+	t, h := r.t, r.h
+	if err := t.refuseIfRemoved(load.Site); err != nil { // only that site's lead would ever give it up
+		return err
+	}
+	if h.Name == "" {
+		h.Name = n.Table
+		t.Put(TablePrefix+h.Id, h.Head)
+	}
+	r.Debt, r.loads = debt, append(r.loads, load)
+	r.save()
+	t.Put(loadKey(h.Id, load.ID), load)
+	t.Put(h.begunKey(load.Site), true)
+	return t.commute(h, h.sealedKey(load.Site), loadKey(h.Id, load.ID), knownKey(r.id))
+}
+
+// fail ends the command, and leaves its loader the debt. If BeginLoad has already said what that is, the load's own end records it.
+// The site's earlier debts are paid first.
+func (r *openRun) fail(n Notice, debt Debt, pay func(Debt) Debt) error {
+	r.t.Guard(VersionPrefix+r.h.Id, r.h.Version)
+	if r.h.Name == "" {
+		r.h.Name = n.Table
+	}
+	a, err := readAccount(r.t, r.h, n.Loader.Site())
+	if err != nil {
+		return err
+	}
+	if a.reduce(pay); debt.Known >= r.Known {
+		err = a.add(r.id, debt)
+	} else if len(r.Parts) > 0 {
+		err = a.add(r.id, r.Debt)
+	}
+	if n.Announcement != "" {
+		r.end()
+	}
+	next, _ := a.save()
+	r.t.extend(next)
+	return err
+}
+
+// recordSuccess ends a command that has loaded all that it found, with any load of its own that is still open, as one is if the
+// answer to its beginning was lost. It pays the site's debts, and those of open commands, since they may have been killed.
+func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
+	own, ended, err := n.readRun(t)
+	if err != nil {
+		return left, err
+	}
+	h, site, found := own.h, n.Loader.Site(), Brief(slices.Clone(paid.partitions))
+	if paid.intact, err = isIntactSince(t, h, paid.seen); err != nil {
+		return left, err
+	}
+	a, err := readAccount(t, h, site)
+	if err != nil {
+		return left, err
+	}
+	others, err := othersIn(t, h, site, own.id, found)
+	if err != nil {
+		return left, err
+	}
+	if !ended {
+		own.end()
+		for _, load := range h.Latest().Loading {
+			if load.Announcement == own.id && !load.Announces && load.Site == site {
+				t.Bury(h, load.ID)
+			}
+		}
+		for _, r := range others {
+			r.narrow(paid.pay(r.Debt))
+		}
+		a.reduce(paid.pay)
+	}
+	missed := slices.ContainsFunc(others, func(r *openRun) bool { return paid.missed(r.Debt) })
+	if missed || paid.missed(a.debts[n.LoaderName]) {
+		left.Again = LoadID(h.Id, h.Version)
+	}
+	next, changed := a.save()
+	if changed {
+		t.extend(next)
+	} else if !ended {
+		err = t.commute(h)
+	}
+	h.Head = next
+	for _, s := range h.Latest().Failures(site) {
+		left.Owing = append(left.Owing, s.OwingIn(found)...)
+	}
+	return left, err
+}
+
+// isIntactSince reports whether a table has lost no rows since a version.
+func isIntactSince(t *Txn, h History, version int64) (bool, error) {
+	revised, err := t.Peek(RevisedPrefix + h.Id)
+	return err == nil && revised[0].GetModRevision() <= version, err
+}
+
+// othersIn reads a site's other open commands that may have files of some partitions.
+func othersIn(t *Txn, h History, site piece.Site, own piece.Owner, partitions []string) (runs []*openRun, err error) {
+	read, overlaps := map[piece.Owner]bool{own: true}, overlapsAny(partitions)
+	for _, open := range h.Latest().Loading {
+		if open.Site != site || !open.Listed || read[open.run()] || !slices.ContainsFunc(open.Partitions, func(p Partition) bool { return overlaps(p.Name) }) {
+			continue
+		}
+		r, err := readRun(t, h, open.run())
+		if err != nil {
+			return nil, err
+		}
+		runs, read[r.id] = append(runs, r), true
+	}
+	return runs, nil
+}
+
+// debt gives what an offer's command owes if the table lacks some of its files.
+func (c *comparison) debt(run piece.Owner, lacking []Source, checked int64) Debt {
+	owed := map[uint64]bool{}
+	for _, s := range lacking {
+		owed[s.asOffered().versionIn(s.Partition)] = true
+	}
+	as := Run{Announcement: run, LoaderName: c.Run.LoaderName, Appends: c.Append, Replaces: len(c.Replace) > 0}
+	return debtOf(as, byOffer, findingsOf(c.Sources), checked, func(partition string, f FoundFile) bool { return owed[f.versionIn(partition)] })
+}
+
+// noteRefusal ends a refused command, which then owes the files that the table lacks. It pays for the others, which an earlier
+// try owes if a fault kept it from getting this answer.
+// If the ledger is out of reach for that, the loader must ask again, since its other notices may owe files that the table has.
+func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, loader piece.Node) error {
+	attachment, attached := table.Attachment(c.site)
+	var lacking, had []Source
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		isNew, _ := c.judge(s)
+		known := c.same[s] != nil || c.byContent[s.content()] != nil || c.tombstones[tombstoneID(*s)] != nil
+		if !s.Fingerprint.Empty && (isNew || !known) && !(attached && attachment.holds(s.Path)) {
+			lacking = append(lacking, *s)
+		} else {
+			had = append(had, *s)
+		}
+	}
+	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Found: findingsOf(had)}
+	if len(lacking) == 0 {
+		n.Covered = c.Covered
+	}
+	debt, paid := c.debt(n.Announcement, lacking, table.Version), paymentOf(n)
+	paid.refused = true
+	return l.update(ctx, func(t *Txn) error {
+		h, err := t.PeekHistory(TableID(c.table))
+		r, ended := &openRun{t: t, h: h}, false
+		if err == nil && n.Announcement != "" {
+			r, ended, err = n.readRun(t)
+		}
+		if err != nil || ended || h.Name == "" || n.Announcement == "" && len(lacking) == 0 {
+			return err
+		}
+		if n.Announcement == "" { // nothing shows that it came after those tries
+			return r.fail(n, debt, payNothing)
+		}
+		if paid.intact, err = isIntactSince(t, r.h, paid.seen); err != nil {
+			return err
+		}
+		others, err := othersIn(t, r.h, c.site, r.id, Brief(slices.Clone(paid.partitions)))
+		if err != nil {
+			return err
+		}
+		for _, other := range others {
+			other.narrow(paid.pay(other.Debt))
+		}
+		return r.fail(n, debt, paid.pay)
+	})
+}
+
+func payNothing(d Debt) Debt { return d }

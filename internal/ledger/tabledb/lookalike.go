@@ -1,0 +1,160 @@
+package tabledb
+
+// This file finds a file that was changed and put in another partition. Its rows alone prove nothing, since a
+// daily snapshot has nearly yesterday's rows every night. So a refusal takes a second sign.
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"braid/internal/base/fileformat"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+)
+
+// rowMarksOfFile is how many of a file's sampled rows lead to it. A correction seldom changes both.
+const rowMarksOfFile = 2
+
+// rowMarks are the hashes by which a file with nearly the same rows finds this one.
+func (f Fingerprint) rowMarks() (marks []uint32) {
+	for _, row := range f.Sample[:min(len(f.Sample), rowMarksOfFile)] {
+		marks = append(marks, uint32(row))
+	}
+	return marks
+}
+
+// rowMarksOf gives the value of Load.RowMarks. Those of larger loads are found in their lists (see loadsWithRows).
+func rowMarksOf(sources []Source) (rows []uint32) {
+	for i := 0; i < len(sources) && len(sources) <= mostContents; i++ {
+		rows = append(rows, sources[i].Fingerprint.rowMarks()...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(rows)))
+}
+
+// sharingRows has the loads whose RowMarks show a row of one of the sources.
+func sharingRows(loads []Load, sources []Source) map[piece.Owner]bool {
+	byRow, found := map[uint32][]piece.Owner{}, map[piece.Owner]bool{}
+	for _, load := range loads {
+		for _, row := range load.RowMarks {
+			byRow[row] = append(byRow[row], load.ID)
+		}
+	}
+	for _, s := range sources {
+		for _, row := range s.Fingerprint.Sample {
+			for _, id := range byRow[uint32(row)] {
+				found[id] = true
+			}
+			delete(byRow, uint32(row))
+		}
+	}
+	return found
+}
+
+// A rowIndex finds files by their rowMarks.
+type rowIndex map[uint32][]*loadedFile
+
+func indexRows(files []*loadedFile, site piece.Site) rowIndex {
+	index := rowIndex{}
+	for _, f := range files {
+		for _, row := range f.Fingerprint.rowMarks() {
+			if f.load.knownAt(site) && f.Partition != "" && len(index[row]) < mostCandidates {
+				index[row] = append(index[row], f)
+			}
+		}
+	}
+	return index
+}
+
+// like lists the files that have most of their rows in common with a source.
+func (index rowIndex) like(s Source) (files []*loadedFile) {
+	for _, row := range s.Fingerprint.Sample {
+		for _, f := range index[uint32(row)] {
+			if s.Fingerprint.SharesRows(f.Fingerprint) {
+				files = append(files, f)
+			}
+		}
+	}
+	return files
+}
+
+// lookalike finds such a file in one other partition. If several have one, the table is of snapshots.
+func (index rowIndex) lookalike(s Source) *loadedFile {
+	files := index.like(s)
+	if len(files) == 0 || s.Partition == "" || slices.ContainsFunc(files, func(f *loadedFile) bool { return f.Partition == s.Partition || f.Partition != files[0].Partition }) {
+		return nil
+	}
+	return files[0]
+}
+
+// A Lookalike is a source that has the name and most of the rows of a file in another partition. It has been moved from there
+// if that file has gone, which only the loader can see.
+type Lookalike struct {
+	Source piece.ID
+	Of     Source
+	// MayBegin says that the question is another: whether the source begins with that file's bytes.
+	MayBegin bool
+	// Refusal is for the user, if so.
+	Refusal string
+}
+
+// lookalikes refuses a replacement that seems to be meant for another partition, and lists the sources that may have moved.
+//
+// The sign of the first is that the file is a version of nothing which it replaces. Where it replaces nothing at
+// all, that counts only if the earlier load did not have the flag too, since a script may always give it.
+func (c *comparison) lookalikes(sources []Source) (found []Lookalike, err error) {
+	if found = c.beginnings(sources); c.Append {
+		return found, nil
+	}
+	staying, going, hasRows := indexRows(c.loaded, c.site), indexRows(c.replacing, c.site), map[string]bool{}
+	for _, f := range c.replacing {
+		hasRows[f.Partition] = hasRows[f.Partition] || !f.Fingerprint.Empty
+	}
+	for _, s := range sources {
+		switch f := staying.lookalike(s); {
+		case f == nil || len(going.like(s)) > 0:
+		case len(c.Replace) > 0 && (hasRows[s.Partition] || !f.load.Replacing):
+			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "and with nothing that it would replace"))
+		case f.offered == nil && f.Fingerprint.Name == s.Fingerprint.Name:
+			found = append(found, Lookalike{Source: s.ID, Of: f.Source, Refusal: c.misplaced(s, f, "which has gone from its folder")})
+		case s.isRenamedCopyOf(f.Source):
+			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "under another name"))
+		}
+	}
+	return found, nil
+}
+
+// isRenamedCopyOf reports whether a source has nearly all of a file's rows, under a name that the next snapshot would not
+// have. A program gives that the same name, or one that follows its partition.
+func (s Source) isRenamedCopyOf(other Source) bool {
+	return s.Fingerprint.Name != other.Fingerprint.Name && s.Path != "" && !s.isNamedInSeries() && s.Fingerprint.hasNearlyAllRowsOf(other.Fingerprint)
+}
+
+// isNamedInSeries reports whether a file's name has a number, a weekday, a month, or a word of its partition's values.
+func (s Source) isNamedInSeries() bool {
+	words := func(text string) []string {
+		return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+	}
+	var values []string
+	for folder := range strings.SplitSeq(s.Partition, "/") {
+		_, value, _ := strings.Cut(folder, "=")
+		values = append(values, words(value)...)
+	}
+	stem := fileformat.Stem(path.Base(s.Path))
+	return strings.ContainsAny(stem, "0123456789") || slices.ContainsFunc(words(stem), func(word string) bool {
+		return slices.Contains(values, word) || slices.ContainsFunc([]string{"Mon", "Monday", "Jan", "January"}, func(layout string) bool {
+			_, err := time.Parse(layout, word)
+			return err == nil
+		})
+	})
+}
+
+func (c *comparison) misplaced(s Source, f *loadedFile, sign string) string {
+	return fmt.Sprintf("%s has rows in common with %s, %s.\n"+
+		"  If it corrects that file: put it in a folder %s with the other files of that partition, and load that with --replace.\n"+
+		"  If that file was in the wrong partition: first `%s`, which drops all the files that this load put there; load those again that did belong.\n"+
+		"  If its rows are new, as a daily snapshot's are: add --append.", s.Path, f.describe(), sign, f.Partition, DropCommand(c.table, f.unit()))
+}

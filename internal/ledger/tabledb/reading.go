@@ -1,0 +1,55 @@
+package tabledb
+
+import (
+	"slices"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+)
+
+// A Reading fixes which output a job reads, and where it reads each part.
+type Reading struct {
+	_        struct{}    `was:"array"`
+	Attempt  piece.Owner `cbor:"1,keyasint"`
+	Manifest core.Blob   `cbor:"2,keyasint"`
+	// Avoid lists the sites that were leaving, dark or short of parts, the worst last. A part is
+	// read at its first other site, or else at the least bad.
+	Avoid []piece.Site `cbor:"3,keyasint"`
+	// Except lists the parts that the site so chosen was found to lack.
+	Except []PartAt `cbor:"4,keyasint"`
+	// Segments is set in place of all those for a SQL table that has a log.
+	Segments *SegmentPin `cbor:"5,keyasint,omitempty"`
+}
+
+// A PartAt says where one part is read.
+type PartAt struct {
+	_    struct{}   `was:"array"`
+	Part piece.Hash `cbor:"1,keyasint"`
+	Site piece.Site `cbor:"2,keyasint"`
+}
+
+// FirstChoice picks, among the sites that hold a part, the one at which it is read unless it is an exception.
+func FirstChoice(holders, avoid []piece.Site) piece.Site {
+	return slices.MinFunc(holders, func(a, b piece.Site) int { return slices.Index(avoid, a) - slices.Index(avoid, b) })
+}
+
+// Chooser returns a function that says where a part is read.
+func (r *Reading) Chooser() func(piece.Part) piece.Site {
+	except := map[piece.Hash]piece.Site{}
+	for _, e := range r.Except {
+		except[e.Part] = e.Site
+	}
+	return func(part piece.Part) piece.Site {
+		if site := except[part.Hash]; slices.Contains(part.Sites, site) {
+			return site
+		}
+		return FirstChoice(part.Sites, r.Avoid)
+	}
+}
+
+// ReadsAlike reports whether two readings of one output read each part at the same site.
+func (t Table) ReadsAlike(u Table) bool {
+	return slices.EqualFunc(t.Loads, u.Loads, func(a, b Load) bool {
+		return a.Site == b.Site && slices.EqualFunc(a.Parts, b.Parts, func(p, q piece.Split) bool { return p.Hash == q.Hash })
+	})
+}

@@ -1,0 +1,255 @@
+package tabledb
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/base/partition"
+	"braid/internal/base/period"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+)
+
+// Declare sets which sites feed a table, and whether its partitions need seals.
+// The table need not have been loaded yet. Its date is set apart from the rest: a declaration
+// with only one of the two keeps the other, and an empty one ends both.
+func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error {
+	if len(d.SealBy) > 0 && (len(d.Sites) == 0 || d.Irregular) {
+		return fmt.Errorf("%w: a table that needs seals must name the sites that seal it, and cannot be irregular", core.ErrInvalid)
+	}
+	return l.update(ctx, func(t *Txn) error {
+		h, err := t.History(TableID(table))
+		if err != nil {
+			return err
+		}
+		d := d.after(h.Declaration)
+		if slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) && h.Irregular == d.Irregular && h.Date == d.Date {
+			return nil
+		}
+		if (d.Irregular || d.Date != "") && len(d.Sites) == 0 && !h.Latest().exists() {
+			return fmt.Errorf("table %s: %w; load it first", table, core.ErrNotFound)
+		}
+		for _, seal := range h.seals {
+			if name, _ := d.sealName(seal.Partition); name != seal.Partition && (len(d.SealBy) > 0 || len(h.SealBy) > 0) {
+				return fmt.Errorf("%w: table %s already has seals such as %s, which --seal-by %q does not fit; check its spelling. "+
+					"If the table is to have other partitions, drop those partitions first, which takes their rows too, and load them again afterwards", core.ErrInvalid, table, seal.Partition, strings.Join(d.SealBy, ","))
+			}
+		}
+		h.Name, h.Declaration = cmp.Or(h.Name, table), d
+		t.Advance(h.Head)
+		return nil
+	})
+}
+
+// after gives what holds once d has followed an older declaration.
+func (d Declaration) after(old Declaration) Declaration {
+	if len(d.Sites) > 0 || d.Irregular {
+		d.Date = cmp.Or(d.Date, old.Date)
+	} else if d.Date != "" {
+		d.Sites, d.SealBy, d.Irregular = old.Sites, old.SealBy, old.Irregular
+	}
+	return d
+}
+
+func sealKey(table string, s Seal) string {
+	return SealPrefix + TableID(table) + "/" + string(s.Site) + "/" + s.Partition
+}
+
+// unseal deletes some seals of a table whose version is guarded, and gives the rest. There may be more than a write has operations.
+func unseal(t *Txn, h History, goes func(Seal) bool) (rest []Seal) {
+	keys := make(map[string]bool, len(h.seals))
+	for _, seal := range h.seals {
+		key := sealKey(h.Name, seal)
+		if keys[key] = goes(seal); !keys[key] {
+			rest = append(rest, seal)
+		}
+	}
+	t.DeleteAmong(keys)
+	return rest
+}
+
+// Seal records that a site has loaded all of a partition, which may be nothing.
+// The site can load no more into it, unless the partition is dropped. It is refused after a load into the partition
+// has failed, since a script that loads and then seals may not have looked at the load's exit code.
+func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
+	return l.seal(ctx, table, seal, false)
+}
+
+// SealDespiteFailure is Seal for a site that means to do without the files of a failed load.
+func (l *Ledger) SealDespiteFailure(ctx context.Context, table string, seal Seal) error {
+	return l.seal(ctx, table, seal, true)
+}
+
+func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailure bool) error {
+	return l.update(ctx, func(t *Txn) error {
+		h, err := t.PeekHistory(TableID(table))
+		if err != nil {
+			return err
+		}
+		now := h.Latest()
+		if !now.exists() {
+			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, core.ErrNotFound)
+		}
+		if len(h.Sites) > 0 && !slices.Contains(h.Sites, seal.Site) {
+			return fmt.Errorf("%w: table %s is declared for %v, not for %s", core.ErrInvalid, table, h.Sites, seal.Site)
+		}
+		name, err := now.checkSeal(seal.Partition)
+		if seal := (Seal{seal.Site, name}); err == nil && !slices.Contains(h.seals, seal) {
+			if open, found := now.stillLoading(seal); found {
+				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", core.ErrLoading, seal.Partition, table, open.ID)
+			}
+			covers := now.shutOutBy(seal)
+			if !despiteFailure && slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
+				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", core.ErrInvalid, seal.Partition, seal.Site)
+			}
+			if err := t.CheckSentAfter(h.lastLoadUnder(seal)); err != nil {
+				return err
+			}
+			t.Put(sealKey(table, seal), seal)
+			t.Put(h.sealedKey(seal.Site), true)
+			return t.commute(h, h.begunKey(seal.Site))
+		}
+		return err
+	})
+}
+
+// shutOutBy gives the test of whether files that are owed to a partition, which may be known only in part, could fall under a seal.
+func (t Table) shutOutBy(seal Seal) func(partition string) bool {
+	sealed := sealedBy(t.Declaration, typesOf(t), []Seal{seal}, seal.Site)
+	return func(partition string) bool { return sealed(partition) || Overlap(seal.Partition, partition) }
+}
+
+// lastLoadUnder is a revision by which the ledger had heard of all the loads, committed or failed, that a seal would cover.
+func (h History) lastLoadUnder(seal Seal) (revision int64) {
+	now := h.Latest()
+	covers := now.shutOutBy(seal)
+	if slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
+		revision = h.headRevision
+	}
+	for _, load := range slices.Backward(now.Loads) { // the newest first, so that few names are read
+		if load.Site == seal.Site && load.created > revision && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return covers(p.Name) }) {
+			revision = load.created
+		}
+	}
+	return revision
+}
+
+// stillLoading finds an open load that a seal would shut out, so that jobs took the partition for complete without it.
+// One whose files a later try has committed is only waiting to be given up.
+func (t Table) stillLoading(seal Seal) (Load, bool) {
+	covers := t.shutOutBy(seal)
+	for _, open := range t.Loading {
+		retried := func(load Load) bool { return load.Site == open.Site && load.Repeats(open.ID, open.Files) }
+		if open.Site == seal.Site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return covers(p.Name) }) && !slices.ContainsFunc(t.Loads, retried) {
+			return open, true
+		}
+	}
+	return Load{}, false
+}
+
+// checkSeal gives the name under which a partition is sealed. A table is sealed by
+// the columns that were declared or, without a declaration, by its date.
+func (t Table) checkSeal(partition string) (string, error) {
+	if len(t.SealBy) > 0 {
+		name, ok := t.sealName(partition)
+		if !ok || len(name) != len(partition) {
+			return "", fmt.Errorf("%w: table %s is sealed by %v; write the partition as %s=VALUE", core.ErrInvalid, t.Name, t.SealBy, t.SealBy[0])
+		}
+		return name, nil
+	}
+	sealed, dated := period.Parse(partition)
+	example := ""
+	for _, load := range slices.Backward(typicalLoads(t)) { // sites may differ in their layouts
+		for _, p := range slices.Backward(load.Partitions) {
+			own, _ := period.Parse(p.Name)
+			if example = cmp.Or(example, own.Name); dated && sealed.Name == partition && hasDateColumns(p.Name, sealed.Columns()) {
+				return partition, nil
+			}
+		}
+	}
+	if example == "" {
+		return "", fmt.Errorf("%w: table %s is not partitioned by date; to seal it, first declare its sites and partition columns", core.ErrInvalid, t.Name)
+	}
+	return "", fmt.Errorf("%w: table %s is sealed by its date alone; write the partition as in %s", core.ErrInvalid, t.Name, example)
+}
+
+// hasDateColumns reports whether each of some columns holds a partition's date, a part of that, or a second date.
+func hasDateColumns(partition string, columns period.Columns) bool {
+	var dates period.Columns
+	for _, name := range append(strings.Split(partition, "/"), partition) {
+		p, _ := period.Parse(name)
+		dates = append(dates, p.Columns()...)
+	}
+	return len(Except(columns, dates.Has)) == 0
+}
+
+// sealedBy gives the test of whether a site has sealed a partition.
+func sealedBy(d Declaration, types partition.Types, seals []Seal, site piece.Site) func(partition string) bool {
+	if len(d.SealBy) > 0 {
+		sealed := types.Set()
+		for _, seal := range seals {
+			if seal.Site == site {
+				sealed.Add(seal.Partition)
+			}
+		}
+		return func(partition string) bool {
+			name, ok := d.sealName(partition)
+			return ok && sealed.Has(name)
+		}
+	}
+	var periods []period.Period
+	for _, seal := range seals {
+		if seal.Site != site {
+			continue
+		}
+		if p, ok := period.Parse(seal.Partition); ok {
+			periods = append(periods, p)
+		}
+	}
+	return func(partition string) bool {
+		// Reading a name is slow and a site has many seals, so it is read once for those that are spelled alike.
+		var like, p period.Period
+		return slices.ContainsFunc(periods, func(seal period.Period) bool {
+			if !seal.HasColumnsOf(like) {
+				like, p = seal, seal.ReadAlike(partition)
+			}
+			return p.Name != "" && seal.Contains(p)
+		})
+	}
+}
+
+// coversAny gives the test of whether a seal covers one of the partitions that are listed for its site. It is sealedBy for many
+// seals, and reads each name once for those that are spelled alike.
+func (h Head) coversAny(partitions map[piece.Site][]string) func(Seal) bool {
+	if len(h.SealBy) > 0 {
+		covering, types := map[Seal]bool{}, h.types()
+		for site, names := range partitions {
+			for _, partition := range names {
+				name, ok := h.sealName(partition)
+				covering[Seal{site, types.Key(name)}] = ok
+			}
+		}
+		return func(seal Seal) bool { return covering[Seal{seal.Site, types.Key(seal.Partition)}] }
+	}
+	var site piece.Site
+	var like period.Period
+	var periods []period.Period
+	return func(seal Seal) bool {
+		sealed, dated := period.Parse(seal.Partition)
+		if dated && (seal.Site != site || !sealed.HasColumnsOf(like)) {
+			site, like, periods = seal.Site, sealed, nil
+			for _, partition := range partitions[site] {
+				periods = append(periods, sealed.ReadAlike(partition))
+			}
+		}
+		return dated && slices.ContainsFunc(periods, func(p period.Period) bool { return p.Name != "" && sealed.Contains(p) })
+	}
+}
+
+// SealedAt gives the test of whether a site has sealed one of the table's partitions.
+func (t Table) SealedAt(site piece.Site) func(partition string) bool {
+	return sealedBy(t.Declaration, typesOf(t), t.Seals, site)
+}
