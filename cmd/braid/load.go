@@ -16,7 +16,7 @@ import (
 
 	"braid/client"
 	"braid/internal/kernel"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
 	"braid/internal/source/origin"
 )
@@ -120,7 +120,7 @@ func identifyLoader(flag string) (name, receipts string, misuse error) {
 		folder, receipts = filepath.Join(cache, "braid"), filepath.Join(cache, "braid", "loads")
 	}
 	name = cmp.Or(flag, os.Getenv("BRAID_LOADER"))
-	if misuse = ledger.CheckLoaderName(name); name == "" || misuse != nil {
+	if misuse = tabledb.CheckLoaderName(name); name == "" || misuse != nil {
 		name = load.DefaultLoader(folder)
 	}
 	return name, receipts, misuse

@@ -12,7 +12,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func loadsVerb() *cobra.Command {
@@ -65,7 +65,7 @@ func adviseDrops(table string, lost []*api.TableLoad) {
 			partitions = []string{""}
 		}
 		for _, name := range partitions {
-			commands = append(commands, ledger.DropCommand(table, ledger.LoadPartition{Load: piece.Owner(load.Id), Partition: name}))
+			commands = append(commands, tabledb.DropCommand(table, tabledb.LoadPartition{Load: piece.Owner(load.Id), Partition: name}))
 		}
 	}
 	if len(commands) > 0 {

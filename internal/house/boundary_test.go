@@ -11,26 +11,35 @@ import (
 
 const mostMethods = 50
 
-// largeTypes have more methods than that. Their limits may only fall: give new work a type of its own.
+// largeTypes have more methods than that. A function that takes a pointer to a type of its own package counts as a method,
+// or a limit could be met by turning methods into functions. The limits may only fall: give new work a type of its own.
 var largeTypes = map[string]int{
-	"client.Client":                     58,
-	"internal/ledger.Ledger":            93,
-	"internal/ledger/tabledb.Ledger":    63,
+	"client.Client":                     71,
+	"internal/decide/await.Calendar":    55,
+	"internal/decide/lead.Lead":         51,
+	"internal/ledger.Ledger":            128,
+	"internal/ledger.txn":               86,
+	"internal/ledger/tabledb.Ledger":    82,
 	"internal/ledger/tabledb.Table":     55,
-	"internal/mesh.Mesh":                101,
-	"internal/plan/bind.block":          73,
-	"internal/plan/split.splitter":      75,
-	"internal/serve/membership.Manager": 67,
-	"internal/serve/service.Service":    120,
-	"internal/storage/store.Store":      81,
+	"internal/ledger/tabledb.Txn":       58,
+	"internal/mesh.Mesh":                113,
+	"internal/plan/bind.block":          74,
+	"internal/plan/split.splitter":      76,
+	"internal/run/driver.attempt":       52,
+	"internal/serve/membership.Manager": 83,
+	"internal/serve/pgwire.session":     63,
+	"internal/serve/service.Service":    150,
+	"internal/storage/store.Store":      88,
 }
 
 func TestTypesHaveFewMethods(t *testing.T) {
 	methods := map[string]int{}
 	for _, s := range sources(t) {
 		for _, declaration := range s.Decls {
-			if f, ok := declaration.(*ast.FuncDecl); ok && f.Recv != nil && !s.isTest() {
-				methods[path.Dir(s.path)+"."+receiver(f)]++
+			if f, ok := declaration.(*ast.FuncDecl); ok && !s.isTest() {
+				for _, name := range handles(f) {
+					methods[path.Dir(s.path)+"."+name]++
+				}
 			}
 		}
 	}
@@ -42,6 +51,36 @@ func TestTypesHaveFewMethods(t *testing.T) {
 	for name, most := range largeTypes {
 		if methods[name] < most {
 			t.Errorf("%s is down to %d methods; lower its limit, so that it stays there", name, methods[name])
+		}
+	}
+}
+
+// handles names a method's receiver, or the types of its own package to which a plain function takes a pointer.
+func handles(f *ast.FuncDecl) (names []string) {
+	if f.Recv != nil {
+		return []string{receiver(f)}
+	}
+	for _, parameter := range f.Type.Params.List {
+		if pointer, ok := parameter.Type.(*ast.StarExpr); ok {
+			if name, ok := pointer.X.(*ast.Ident); ok && !slices.Contains(names, name.Name) {
+				names = append(names, name.Name)
+			}
+		}
+	}
+	return names
+}
+
+// The compiler would refuse these imports only while the packages above happen to import the ones below.
+func TestTablesKnowNothingOfJobs(t *testing.T) {
+	barred := map[string][]string{
+		"internal/ledger/tabledb": {"braid/internal/ledger"},
+		"internal/ledger/core":    {"braid/internal/ledger", "braid/internal/ledger/tabledb"},
+	}
+	for _, s := range sources(t) {
+		for _, imported := range s.imports() {
+			if !s.isTest() && slices.Contains(barred[path.Dir(s.path)], imported) {
+				t.Errorf("%s imports %s, which is above it", s.path, imported)
+			}
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // lookEvery is shorter than any copy lasts: a site must have been back for ten seconds before one is surplus.
@@ -28,12 +28,12 @@ type EarlierReport struct {
 }
 
 // playEarlier runs all the jobs once for each earlier night, at once and without faults, and returns their ids.
-func (n *night) playEarlier(ctx context.Context) (map[ledger.JobID]bool, error) {
+func (n *night) playEarlier(ctx context.Context) (map[tabledb.JobID]bool, error) {
 	meter, err := startMeter(n.cluster)
 	if err != nil {
 		return nil, err
 	}
-	ids := map[ledger.JobID]bool{}
+	ids := map[tabledb.JobID]bool{}
 	for i := 1; i <= n.EarlierNights && err == nil; i++ {
 		earlier, story := *n, *n.Scenario
 		story.Jobs, story.Events = nil, nil
@@ -47,7 +47,7 @@ func (n *night) playEarlier(ctx context.Context) (map[ledger.JobID]bool, error) 
 		end()
 		for _, job := range earlier.report.Jobs {
 			if job.State == finished {
-				ids[ledger.JobID(job.ID)] = true
+				ids[tabledb.JobID(job.ID)] = true
 			}
 		}
 		slog.Info("an earlier night is over", "night", i, "seconds", secondsSince(earlier.zero), "outputs", len(ids))
@@ -65,20 +65,20 @@ func (n *night) playEarlier(ctx context.Context) (map[ledger.JobID]bool, error) 
 }
 
 type fileAt struct {
-	job  ledger.JobID
+	job  tabledb.JobID
 	file string
 	site piece.Site
 }
 
 // watchCopies reads the disks until stop is called, which counts the jobs that had a file at a new site.
 // The nodes' own word would be no test of them, and the disks at the end would miss what was deleted again.
-func watchCopies(c *cluster.Cluster, jobs map[ledger.JobID]bool) (stop func() int) {
+func watchCopies(c *cluster.Cluster, jobs map[tabledb.JobID]bool) (stop func() int) {
 	look := func(each func(fileAt)) {
 		for _, n := range c.Nodes("") {
 			kept := filepath.Join(n.Data, "store", "kept")
 			owners, _ := os.ReadDir(kept) // a disk that is being wiped has nothing
 			for _, owner := range owners {
-				if id, _ := ledger.JobOf(piece.Owner(owner.Name())); jobs[id] {
+				if id, _ := tabledb.JobOf(piece.Owner(owner.Name())); jobs[id] {
 					files, _ := os.ReadDir(filepath.Join(kept, owner.Name()))
 					for _, file := range files {
 						each(fileAt{id, file.Name(), n.Name.Site()})
@@ -87,7 +87,7 @@ func watchCopies(c *cluster.Cluster, jobs map[ledger.JobID]bool) (stop func() in
 			}
 		}
 	}
-	had, copied := map[fileAt]bool{}, map[ledger.JobID]bool{}
+	had, copied := map[fileAt]bool{}, map[tabledb.JobID]bool{}
 	look(func(f fileAt) { had[f] = true })
 	ctx, cancel := context.WithCancel(context.Background())
 	count := make(chan int, 1)

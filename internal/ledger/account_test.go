@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 func TestAJobHasTheTrafficOfEachAttemptOnce(t *testing.T) {
@@ -19,7 +20,7 @@ func TestAJobHasTheTrafficOfEachAttemptOnce(t *testing.T) {
 	f.is(ledger.AddAccount(f.ctx, f.Ledger, j.Attempt, sent("a", "b", 1)), nil)
 
 	j = ok(f.Retry(f.ctx, j.Attempt, "a"))
-	f.is(errOf(f.Fail(f.ctx, j.Attempt, j.Epoch-1, "a driver that was replaced", sent("a", "b", 100))), ledger.ErrFenced)
+	f.is(errOf(f.Fail(f.ctx, j.Attempt, j.Epoch-1, "a driver that was replaced", sent("a", "b", 100))), core.ErrFenced)
 	ok(f.Cancel(f.ctx, j.Attempt, "too slow"))
 	f.is(ledger.AddAccount(f.ctx, f.Ledger, j.Attempt, sent("b", "c", 2)), nil)
 
@@ -41,8 +42,8 @@ func TestLimitsThatWereStoredWithoutEgressStillHold(t *testing.T) {
 	spec.FourLimits = [4]int64{1, 2, 3, 4}
 	j := ok(f.Cancel(f.ctx, ok(f.Submit(f.ctx, spec, "a", nil, false)).Attempt, "which writes it back"))
 	f.same(ok(f.Job(f.ctx, j.ID)).Limits, "[1 2 3 4 0]")
-	f.is(ledger.NewCollection[[4]int64](f.Ledger, "limits").Put(f.ctx, "cluster", spec.FourLimits), nil)
-	policy := ledger.NewCollection[piece.Limits](f.Ledger, "limits")
+	f.is(core.NewCollection[[4]int64](&f.Ledger.Core, "limits").Put(f.ctx, "cluster", spec.FourLimits), nil)
+	policy := core.NewCollection[piece.Limits](&f.Ledger.Core, "limits")
 	f.same(ok(policy.Get(f.ctx, "cluster")), "[1 2 3 4 0]")
 	f.is(policy.Put(f.ctx, "cluster", piece.Limits{piece.Egress: 5}), nil)
 }

@@ -6,13 +6,14 @@ import (
 
 	"braid/internal/base/codec"
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // listLost records a listing of table t at site a that has no files. Its load is therefore buried at once.
-func (f fixture) listLost(from ledger.Attachment, lost *intact.Record, incomplete ...string) (ledger.Attachment, error) {
+func (f fixture) listLost(from tabledb.Attachment, lost *intact.Record, incomplete ...string) (tabledb.Attachment, error) {
 	from.Site, from.Location = "a", "/shared"
-	listing := ledger.Listing{Attachment: from, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: numbers}
+	listing := tabledb.Listing{Attachment: from, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: numbers}
 	listing.SetLost(lost, incomplete)
 	at, err := f.CommitListing(f.ctx, listing)
 	if err != nil {
@@ -32,10 +33,10 @@ func largeLoss() *intact.Record {
 
 func TestWhatAnAttachmentHasLostIsKeptForJustAsLongAsItPointsToIt(t *testing.T) {
 	f := setUp(t)
-	first, lost := ok(f.listLost(ledger.Attachment{}, nil)), largeLoss()
+	first, lost := ok(f.listLost(tabledb.Attachment{}, nil)), largeLoss()
 	second := ok(f.listLost(first, lost, "day=1"))
 	chunks := f.blobs()
-	f.is(errOf(f.listLost(first, largeLoss(), "day=1")), ledger.ErrChanged)
+	f.is(errOf(f.listLost(first, largeLoss(), "day=1")), core.ErrChanged)
 	ok(f.listLost(second, nil, "day=1"))
 	ok(f.Tidy(f.ctx))
 	at := f.table().Attachments[0]
@@ -51,10 +52,10 @@ func TestWhatAnAttachmentHasLostIsKeptForJustAsLongAsItPointsToIt(t *testing.T) 
 
 func TestTheWaitsThatCommit571efa79StoredStillHoldJobs(t *testing.T) {
 	f := setUp(t)
-	var old ledger.Attachment
+	var old tabledb.Attachment
 	f.is(codec.Canonical.Unmarshal(ok(codec.Canonical.Marshal(map[string]any{
 		"Unfinished": []string{"n=1"}, "Emptied": []string{"n=2"}, "Vanished": []string{"n=3"}, "Thinned": map[string]int{"n=4": 2},
-		"Had": map[string]ledger.Partition{"n=5": {Rows: 1}}, "Folders": map[string][]uint64{"n=6": {8}}, "Awaited": map[uint64]uint8{9: 1},
+		"Had": map[string]tabledb.Partition{"n=5": {Rows: 1}}, "Folders": map[string][]uint64{"n=6": {8}}, "Awaited": map[uint64]uint8{9: 1},
 	})), &old), nil)
 	const all = "[n=1 n=2 n=3 n=4 n=5 n=6]"
 	lost := ok(old.ReadLost(f.ctx, &f.Ledger.TableDB))
@@ -62,8 +63,8 @@ func TestTheWaitsThatCommit571efa79StoredStillHoldJobs(t *testing.T) {
 
 	ok(f.listLost(old, &lost, lost.Unlisted...))
 	at := f.table().Attachments[0]
-	f.same([]any{at.Lacks(), at.Waits, ok(at.ReadLost(f.ctx, &f.Ledger.TableDB)).Equal(lost)}, []any{all, ledger.Waits{}, true})
+	f.same([]any{at.Lacks(), at.Waits, ok(at.ReadLost(f.ctx, &f.Ledger.TableDB)).Equal(lost)}, []any{all, tabledb.Waits{}, true})
 
-	old.Waits = ledger.Waits{Awaited: map[uint64]uint8{0: 1}} // more markers than it could name
+	old.Waits = tabledb.Waits{Awaited: map[uint64]uint8{0: 1}} // more markers than it could name
 	f.same(old.Lacks(), []string{""})
 }

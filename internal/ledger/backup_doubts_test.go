@@ -8,6 +8,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
 )
 
@@ -39,8 +40,8 @@ func TestAnUnfinishedBackupCountsAsSavedOnlyIfItWasRestored(t *testing.T) {
 
 func TestABackupGoesByTheTimeThatMostClocksHave(t *testing.T) {
 	f := setUp(t)
-	f.CompareClockBy(func(context.Context) (ledger.ClockComparison, error) {
-		return ledger.ClockComparison{Agreed: true, Sure: true, Behind: -6 * time.Hour}, nil
+	f.CompareClockBy(func(context.Context) (core.ClockComparison, error) {
+		return core.ClockComparison{Agreed: true, Sure: true, Behind: -6 * time.Hour}, nil
 	})
 	f.saveBackup()
 	began, _, err := ledger.BackupsOf(f.Ledger).Newest(f.ctx)
@@ -63,7 +64,7 @@ func TestAStalledBackupFromAClockThatIsAheadStopsDeletionsOnlyForMinutes(t *test
 		return nil
 	})
 	f.same(kept, []bool{true, true, true, false})
-	f.is(err, ledger.ErrUnavailable)
+	f.is(err, core.ErrUnavailable)
 }
 
 func TestFilesThatHaveComeSinceABackupHideNoLoss(t *testing.T) {

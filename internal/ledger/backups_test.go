@@ -10,7 +10,9 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 )
 
 // takeBackup runs meanwhile after the backup has been begun and listed, and before its copy is fixed.
@@ -35,7 +37,7 @@ func (f fixture) keepsFile(owner piece.Owner, file piece.Hash) bool {
 }
 
 func (f fixture) dropRowsOf(table, partition string) {
-	ok(f.DropAsOf(f.ctx, table, ledger.Selection{Partition: partition}, 0))
+	ok(f.DropAsOf(f.ctx, table, tabledb.Selection{Partition: partition}, 0))
 }
 
 func TestTheNewestBackupHoldsJustTheFilesThatItNames(t *testing.T) {
@@ -81,7 +83,7 @@ func TestABackupThatALaterOneHasOvertakenIsNotSaved(t *testing.T) {
 	f := setUp(t)
 	slow := ok(f.takeBackup(nothingMeanwhile))
 	f.saveBackup()
-	f.is(ledger.BackupsOf(f.Ledger).Saved(f.ctx, slow), ledger.ErrNotFound)
+	f.is(ledger.BackupsOf(f.Ledger).Saved(f.ctx, slow), core.ErrNotFound)
 }
 
 func TestASiteKnowsWhenItHasLostFilesThatOnlyABackupNames(t *testing.T) {
@@ -100,7 +102,7 @@ func TestASiteKnowsWhenItHasLostFilesThatOnlyABackupNames(t *testing.T) {
 
 func TestABackupHoldsWhatCameAndWentWhileItWasTaken(t *testing.T) {
 	f := setUp(t)
-	var load ledger.Load
+	var load tabledb.Load
 	var output ledger.Job
 	kept := func() []bool {
 		return []bool{f.keepsFile(load.ID, splitOf("x")), f.keepsFile(output.Attempt, hash("part0"))}
@@ -150,7 +152,7 @@ func TestABackupWhoseNodeStallsStopsDeletionsOnlyForMinutes(t *testing.T) {
 		kept = f.keepsFile(load.ID, splitOf("x"))
 		return err
 	})
-	f.is(err, ledger.ErrUnavailable)
+	f.is(err, core.ErrUnavailable)
 	f.same(kept, false)
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -52,12 +54,12 @@ func TestKeepersCannotDropEachOthersSurvivors(t *testing.T) {
 func TestACopyThatWasMadeAgainSurvivesOnlyIfTheManifestIsAsItWasRead(t *testing.T) {
 	f := setUp(t)
 	j := f.thrice("1")
-	dropAndName := func() ledger.Blob {
+	dropAndName := func() core.Blob {
 		again := []ledger.Copy{{Site: "c"}}
 		f.is(errors.Join(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), f.Copies().Expect(f.ctx, j.ID, again), f.Copies().Add(f.ctx, j.ID, again)), nil)
 		return ok(f.Job(f.ctx, j.ID)).Output.Manifest
 	}
-	for i, read := range []ledger.Blob{dropAndName(), dropAndName()} {
+	for i, read := range []core.Blob{dropAndName(), dropAndName()} {
 		s := surplus("a", "b", "c")
 		s[0].Read = read
 		f.is(f.Copies().Drop(f.ctx, j.ID, s), nil)
@@ -92,7 +94,7 @@ func TestNoCopyIsDroppedUnderAJobThatReadsIt(t *testing.T) {
 	j := f.thrice("1")
 	atC := ok(f.OutputTable(f.ctx, "x", j, []piece.Site{"a", "b"}))
 	first, second := f.reader("2", j), f.reader("3", j)
-	first = ok(f.Pin(f.ctx, first.Attempt, first.Epoch, []ledger.Table{atC}))
+	first = ok(f.Pin(f.ctx, first.Attempt, first.Epoch, []tabledb.Table{atC}))
 	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), ledger.ErrRead)
 	f.is(f.Copies().Add(f.ctx, j.ID, []ledger.Copy{{Site: "d"}}), nil)
 	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), ledger.ErrRead)
@@ -100,15 +102,15 @@ func TestNoCopyIsDroppedUnderAJobThatReadsIt(t *testing.T) {
 
 	ok(f.Cancel(f.ctx, first.Attempt, "by ada"))
 	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), nil)
-	f.is(errOf(f.Pin(f.ctx, second.Attempt, second.Epoch, []ledger.Table{atC})), ledger.ErrChanged)
+	f.is(errOf(f.Pin(f.ctx, second.Attempt, second.Epoch, []tabledb.Table{atC})), core.ErrChanged)
 }
 
 // The drain has counted on the copies at b and c by the time that the keeper's write arrives.
 func TestNoCopyIsDroppedForOneAtASiteThatHasBegunToDrain(t *testing.T) {
 	f := setUp(t)
-	j, statusChanges := f.thrice("1"), ledger.NewCollection[mesh.StatusChange](f.near().Ledger, ledger.StatusChangeCollection)
+	j, statusChanges := f.thrice("1"), core.NewCollection[mesh.StatusChange](&f.near().Ledger.Core, core.StatusChangeCollection)
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, statusChanges.Put(f.ctx, "a", mesh.StatusChange{Name: "a", Standing: mesh.Draining})) })))
-	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), ledger.ErrInvalid)
+	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), core.ErrInvalid)
 	named, kept := f.whereIs(j)
 	f.same([]any{named, kept}, "[[a b c] [a b c]]")
 

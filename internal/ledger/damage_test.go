@@ -12,7 +12,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // forge writes a record with the right checksums, as any node can.
@@ -31,12 +33,12 @@ func (f fixture) oldest(prefix string) *mvccpb.KeyValue {
 
 func TestARecordUnderAnotherKeyIsNotRead(t *testing.T) {
 	f := setUp(t)
-	notes := ledger.NewCollection[string](f.Ledger, "note")
+	notes := core.NewCollection[string](&f.Ledger.Core, "note")
 	f.is(notes.Put(f.ctx, "b", "for b"), nil)
 	ok(f.kv.Put(f.ctx, "shelf/note/c", string(f.oldest("shelf/note/").Value)))
 	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 	defer cancel()
-	f.is(errOf(notes.Get(ctx, "c")), ledger.ErrUnavailable)
+	f.is(errOf(notes.Get(ctx, "c")), core.ErrUnavailable)
 }
 
 func TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted(t *testing.T) {
@@ -89,20 +91,20 @@ func TestWhatIsWrittenCanBeReadBack(t *testing.T) {
 	for i := range 1<<17 + 1 {
 		large[fmt.Sprint(i)] = true
 	}
-	sets := ledger.NewCollection[map[string]bool](f.Ledger, "set")
+	sets := core.NewCollection[map[string]bool](&f.Ledger.Core, "set")
 	f.is(sets.Put(f.ctx, "large", large), nil)
 	f.same(len(ok(sets.Get(f.ctx, "large"))), len(large))
 
 	// A time is stored as text, whose year has four digits.
-	times := ledger.NewCollection[time.Time](f.Ledger, "time")
-	f.is(times.Put(f.ctx, "far", time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC)), ledger.ErrInvalid)
+	times := core.NewCollection[time.Time](&f.Ledger.Core, "time")
+	f.is(times.Put(f.ctx, "far", time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC)), core.ErrInvalid)
 	f.same(len(ok(times.All(f.ctx))), 0)
 
 	var deep any
 	for range 1000 {
 		deep = []any{deep}
 	}
-	f.is(ledger.NewCollection[any](f.Ledger, "any").Put(f.ctx, "deep", deep), ledger.ErrInvalid)
+	f.is(core.NewCollection[any](&f.Ledger.Core, "any").Put(f.ctx, "deep", deep), core.ErrInvalid)
 }
 
 func TestARecordThatDoesNotDecodeCanBeDropped(t *testing.T) {
@@ -111,7 +113,7 @@ func TestARecordThatDoesNotDecodeCanBeDropped(t *testing.T) {
 			f := setUp(t)
 			f.load("bad", "a", file{"old", ""})
 			old := ok(f.Table(f.ctx, "bad")).Loads[0].ID
-			f.is(f.DropUndecodableTable(f.ctx, "bad"), ledger.ErrNotFound)
+			f.is(f.DropUndecodableTable(f.ctx, "bad"), core.ErrNotFound)
 			f.forge(string(f.oldest(prefix).Key), []byte{1, 0xff})
 			fresh := f.near()
 			f.is(fresh.DropUndecodableTable(f.ctx, "bad"), nil)
@@ -134,13 +136,13 @@ func TestAJobThatDoesNotDecodeCanBeDroppedAndStopsNoUpkeep(t *testing.T) {
 	f.forge("blob/"+string(open.Attempt)+"/0/0", []byte{1, 0})
 	fresh := f.near()
 	ok(fresh.Tidy(f.ctx))
-	f.is(fresh.DropUndecodableJob(f.ctx, good.ID), ledger.ErrNotFound)
-	f.is(fresh.DropUndecodableJob(f.ctx, bad.ID), ledger.ErrUndecodable) // the open one may read its output
+	f.is(fresh.DropUndecodableJob(f.ctx, good.ID), core.ErrNotFound)
+	f.is(fresh.DropUndecodableJob(f.ctx, bad.ID), core.ErrUndecodable) // the open one may read its output
 	for _, j := range []ledger.Job{open, bad} {
 		f.is(fresh.DropUndecodableJob(f.ctx, j.ID), nil)
 		f.same(ok(fresh.Fate(f.ctx, j.Attempt)).Life, ledger.Dead)
 	}
-	f.same(ok(fresh.Names(f.ctx)), map[string]ledger.JobID{"good": good.ID})
+	f.same(ok(fresh.Names(f.ctx)), map[string]tabledb.JobID{"good": good.ID})
 }
 
 func TestARecordThatDoesNotDecodeStopsNoListing(t *testing.T) {
@@ -158,9 +160,9 @@ func TestARecordThatDoesNotDecodeStopsNoListing(t *testing.T) {
 	f.same(len(ok(fresh.KeptJobs(f.ctx))), 1)
 	f.same(len(ok(fresh.OpenJobs(f.ctx))), 1)
 	f.same(len(ok(fresh.Jobs(f.ctx))), 2)
-	ok(fresh.DropAsOf(f.ctx, "good", ledger.Selection{}, 0))
+	ok(fresh.DropAsOf(f.ctx, "good", tabledb.Selection{}, 0))
 	f.same(ok(fresh.Tidy(f.ctx)), 0) // the open job that cannot be decoded may have pinned those rows
-	f.is(fresh.DropUndecodableJob(f.ctx, ledger.JobID(path.Base(string(f.oldest("job/open/").Key)))), nil)
+	f.is(fresh.DropUndecodableJob(f.ctx, tabledb.JobID(path.Base(string(f.oldest("job/open/").Key)))), nil)
 	f.same(ok(fresh.Tidy(f.ctx)), 1)
 	if _, err := fresh.Table(f.ctx, "bad"); err == nil {
 		t.Fatal("a table was read without one of its loads")

@@ -5,17 +5,17 @@ import (
 	"testing"
 
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAttachingAFolderPaysForWhatFailedToLoadFromItAndNoMore(t *testing.T) {
 	f := setUp(t)
 	for partition, folder := range map[string]string{"day=1": "/shared", "day=2": "/shared/day=2", "day=3": "/shared-too"} {
 		c := f.command(1)
-		c.notice.Found = []ledger.Finding{{Partition: partition, Folder: folder, Unsearched: []ledger.Unsearched{{Within: []uint64{1}}}}}
-		c.tell(ledger.GaveUp)
+		c.notice.Found = []tabledb.Finding{{Partition: partition, Folder: folder, Unsearched: []tabledb.Unsearched{{Within: []uint64{1}}}}}
+		c.tell(tabledb.GaveUp)
 	}
-	ok(f.list(ledger.Attachment{}, "x")) // which attaches /shared
+	ok(f.list(tabledb.Attachment{}, "x")) // which attaches /shared
 	f.same(f.owed("a"), []string{"day=3"})
 }
 
@@ -23,17 +23,17 @@ func TestTheDebtOfOneLoaderTooManyIsKeptWithoutItsName(t *testing.T) {
 	tier.Slow(t)
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=0"})
-	run := func(loader string, stage ledger.Stage, partition string) {
+	run := func(loader string, stage tabledb.Stage, partition string) {
 		c := f.command(1)
 		c.notice.LoaderName = loader
 		c.tell(stage, partition)
 	}
 	for pod := range 1024 {
-		run(fmt.Sprint("pod", pod), ledger.GaveUp, "day=1")
+		run(fmt.Sprint("pod", pod), tabledb.GaveUp, "day=1")
 	}
-	run("last", ledger.GaveUp, "day=2")
-	run("last", ledger.Loaded, "day=2")
+	run("last", tabledb.GaveUp, "day=2")
+	run("last", tabledb.Loaded, "day=2")
 	f.same(f.owed("a"), []string{"day=1", "day=2"})
-	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{}))
+	ok(0, f.Forgo(f.ctx, "t", "a", tabledb.Waiver{}))
 	f.same(len(f.owed("a")), 0)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // failedOnce is a folder's statement that has been retried, and is to be bound again.
@@ -29,13 +30,13 @@ func TestARetriedInsertStaysOutOfATableThatWasMadeAgain(t *testing.T) {
 	first := f.failedOnce("first night")
 	f.is(f.apply("drop", ledger.Change{Delete: &tableKey}), nil)
 	createDaily(f, nil)
-	f.is(f.bindInsert(first), ledger.ErrInvalid)
+	f.is(f.bindInsert(first), core.ErrInvalid)
 
 	second := f.failedOnce("second night")
 	f.is(f.apply("drop all", ledger.Change{Delete: &schemaKey, Cascade: true}), nil)
 	f.is(f.apply("schema again", ledger.Change{Put: &schema}), nil)
 	createDaily(f, nil)
-	f.is(f.bindInsert(second), ledger.ErrInvalid)
+	f.is(f.bindInsert(second), core.ErrInvalid)
 	f.is(f.bindInsert(f.failedOnce("third night")), nil)
 }
 
@@ -44,7 +45,7 @@ func TestAFoldersStatementThatHasWaitedSparesALaterTable(t *testing.T) {
 	createDaily(f, nil)
 	insert, replace := f.deferred("insert"), binding(f.deferred("replace"))
 	later := createDaily(f, nil)
-	f.is(f.bindInsert(insert), ledger.ErrInvalid)
+	f.is(f.bindInsert(insert), core.ErrInvalid)
 
 	uses := f.uses(tableKey, schemaKey)
 	replace.Creates = &ledger.Target{Schema: "s", Name: "t", Replace: true, Found: uses[0], In: uses[1]}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 func (f fixture) deferred(request string) ledger.Job {
@@ -25,16 +26,16 @@ func TestADeferredStatementHappensOnceAndOnlyForItsDriver(t *testing.T) {
 	cancelled, claimed, before := f.deferred("1"), f.deferred("2"), f.uses(schemaKey)
 	ok(f.Cancel(f.ctx, cancelled.Attempt, "by ana"))
 	heir := ok(f.Claim(f.ctx, claimed.ID, claimed.Epoch, "b"))
-	f.is(createSchema(binding(cancelled)), ledger.ErrFenced)
-	f.is(createSchema(binding(claimed)), ledger.ErrFenced)
+	f.is(createSchema(binding(cancelled)), core.ErrFenced)
+	f.is(createSchema(binding(claimed)), core.ErrFenced)
 	f.same(exists(), false)
 
 	f.is(createSchema(binding(heir, before...)), nil)
 	f.same([]any{exists(), ok(f.Job(f.ctx, heir.ID)).State}, []any{true, ledger.Finished})
-	f.is(createSchema(binding(f.deferred("3"), before...)), ledger.ErrChanged)
+	f.is(createSchema(binding(f.deferred("3"), before...)), core.ErrChanged)
 
 	f.is(f.apply("drop", ledger.Change{Delete: &schemaKey}), nil)
-	f.is(createSchema(binding(heir)), ledger.ErrFenced)
+	f.is(createSchema(binding(heir)), core.ErrFenced)
 	f.same(exists(), false)
 }
 

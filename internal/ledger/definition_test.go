@@ -6,6 +6,8 @@ import (
 
 	"braid/internal/base/ddl"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 var (
@@ -74,7 +76,7 @@ func TestASchemaIsNotDroppedFromUnderANewTable(t *testing.T) {
 	f.is(f.apply("schema", ledger.Change{Put: &schema}), nil)
 	j := f.replacement("1")
 	f.kv.overtake.Store(new(func() { ok(other.publish(j)) }))
-	f.is(f.apply("drop", ledger.Change{Delete: &schemaKey}), ledger.ErrInvalid)
+	f.is(f.apply("drop", ledger.Change{Delete: &schemaKey}), core.ErrInvalid)
 	f.tableIs(j)
 }
 
@@ -82,20 +84,20 @@ func TestATablesRowsStayWhileAnyoneMayReadThem(t *testing.T) {
 	f := setUp(t)
 	f.is(f.apply("schema", ledger.Change{Put: &schema}), nil)
 	old := ok(f.publish(f.replacement("1")))
-	f.is(errOf(f.DropOutput(f.ctx, old.ID, "")), ledger.ErrInvalid)
+	f.is(errOf(f.DropOutput(f.ctx, old.ID, "")), core.ErrInvalid)
 	uses := f.uses(tableKey)
 	read := func(request string) (ledger.Job, error) {
-		spec := ledger.Spec{RequestID: request, Inputs: map[string]ledger.JobID{"s.t": old.ID}, Uses: uses, Consulted: uses}
+		spec := ledger.Spec{RequestID: request, Inputs: map[string]tabledb.JobID{"s.t": old.ID}, Uses: uses, Consulted: uses}
 		return f.Submit(f.ctx, spec, "a", nil, true)
 	}
 	reader := ok(read("reader"))
 	ok(f.publish(f.replacement("2")))
-	f.is(errOf(f.DropOutput(f.ctx, old.ID, "")), ledger.ErrInvalid) // though the reader has not pinned it yet
-	f.is(errOf(read("planned before the replacement")), ledger.ErrChanged)
+	f.is(errOf(f.DropOutput(f.ctx, old.ID, "")), core.ErrInvalid) // though the reader has not pinned it yet
+	f.is(errOf(read("planned before the replacement")), core.ErrChanged)
 	f.same(ok(read("reader")).ID, reader.ID)
 	reader = ok(f.Retry(f.ctx, reader.Attempt, "a"))
 	ok(f.Cancel(f.ctx, reader.Attempt, ""))
-	f.is(errOf(f.Retry(f.ctx, reader.Attempt, "a")), ledger.ErrInvalid)
+	f.is(errOf(f.Retry(f.ctx, reader.Attempt, "a")), core.ErrInvalid)
 	ok(f.DropOutput(f.ctx, old.ID, ""))
 	f.same(f.life(old.Attempt), ledger.Dead)
 }
@@ -104,5 +106,5 @@ func TestATableWhoseRecordCannotBeReadKeepsItsRows(t *testing.T) {
 	f := setUp(t)
 	j := ok(f.publish(f.replacement("only")))
 	f.forge(string(f.oldest("defined/").Key), []byte{1, 0xff})
-	f.is(errOf(f.near().DropOutput(f.ctx, j.ID, "its table was replaced or dropped")), ledger.ErrInvalid)
+	f.is(errOf(f.near().DropOutput(f.ctx, j.ID, "its table was replaced or dropped")), core.ErrInvalid)
 }

@@ -10,6 +10,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // A drop that reports success has dropped what it names. The client reads the table's version and then
@@ -17,7 +19,7 @@ import (
 func TestADropThatSucceedsHasDropped(t *testing.T) {
 	f := setUp(t)
 	today := "day=" + time.Now().UTC().Format(time.DateOnly)
-	drop := func(table string, s ledger.Selection, disturbed bool) error {
+	drop := func(table string, s tabledb.Selection, disturbed bool) error {
 		version := ok(f.Table(f.ctx, table)).Version
 		if disturbed {
 			defer f.AbandonLoad(f.ctx, ok(f.begin(table, "c", file{"elsewhere", today})).ID)
@@ -33,15 +35,15 @@ func TestADropThatSucceedsHasDropped(t *testing.T) {
 
 		f.load(whole, "a", file{"x", today})
 		f.is(f.Retain(f.ctx, whole, 30, false), nil)
-		err := drop(whole, ledger.Selection{}, disturbed)
-		if left, found := f.Table(f.ctx, whole); err == nil && !errors.Is(found, ledger.ErrNotFound) {
+		err := drop(whole, tabledb.Selection{}, disturbed)
+		if left, found := f.Table(f.ctx, whole); err == nil && !errors.Is(found, core.ErrNotFound) {
 			report("after `drop --table` the table is still there, with the columns %v and a retention of %d days", left.Columns, left.Retention.Days)
 		}
 
 		// A drain has handed the load over since `braid loads` listed it.
 		load := f.load(moved, "a", file{"x", today})
 		f.is(f.at("b").CommitMove(f.ctx, ok(f.Load(f.ctx, load.ID)), ok(f.BeginEmpty(f.ctx, moved, "b/0"))), nil)
-		if err := drop(moved, ledger.Selection{Load: load.ID}, disturbed); err == nil && f.rows(moved) > 0 {
+		if err := drop(moved, tabledb.Selection{Load: load.ID}, disturbed); err == nil && f.rows(moved) > 0 {
 			report("`drop --load` has succeeded, and the load's row is still in the table")
 		}
 	}
@@ -49,24 +51,24 @@ func TestADropThatSucceedsHasDropped(t *testing.T) {
 
 func TestATableIsDroppedWholeOrNotAtAllAndOnlyOnce(t *testing.T) {
 	f := setUp(t)
-	drop := func(version int64) error { return errOf(f.DropAsOf(f.ctx, "t", ledger.Selection{}, version)) }
+	drop := func(version int64) error { return errOf(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, version)) }
 	f.add("a", plainly, at(1, "day=1", "x"))
 	seen := ok(f.Table(f.ctx, "t")).Version
 	f.add("a", plainly, at(2, "day=2", "y"))
-	f.is(drop(seen), ledger.ErrChanged)
+	f.is(drop(seen), core.ErrChanged)
 	f.same(f.rows("t"), 2)
 
 	seen = ok(f.Table(f.ctx, "t")).Version
 	f.is(drop(seen), nil)
-	f.is(f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}}), nil)
+	f.is(f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a"}}), nil)
 	f.is(drop(seen), nil)
 	f.same(ok(f.Table(f.ctx, "t")).Sites, "[a]")
 }
 
 func TestTheSealOfAnEmptyPartitionIsDroppedOnceWhateverElseChanges(t *testing.T) {
 	f := setUp(t)
-	seal, day := ledger.Seal{Site: "a", Partition: "day=1"}, ledger.Selection{Partition: "day=1"}
-	f.is(f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"day"}}), nil)
+	seal, day := tabledb.Seal{Site: "a", Partition: "day=1"}, tabledb.Selection{Partition: "day=1"}
+	f.is(f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"day"}}), nil)
 	f.is(f.Seal(f.ctx, "t", seal), nil)
 	seen := ok(f.Table(f.ctx, "t")).Version
 	f.add("a", plainly, at(1, "day=2", "x"))
@@ -83,7 +85,7 @@ func TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads(t *testing.T) {
 	tier.Slow(t)
 	f := setUpWithin(t, 15*time.Minute) // it needs most of a minute of a core under the race detector, and may share that core
 	const loads = 40
-	var last ledger.Load
+	var last tabledb.Load
 	for i := range loads {
 		split := piece.Split{File: piece.File{Hash: hash(fmt.Sprint(i)), Size: 1}, Rows: 1, Partition: fmt.Sprint("day=1/hour=", i)}
 		var columns []piece.Column
@@ -99,12 +101,12 @@ func TestOneWriteReplacesRevertsOrDropsAnyNumberOfLoads(t *testing.T) {
 	fix := f.add("a", replacing, at(99, "day=1/hour=0", "fixed"))
 	f.same([]any{f.rows("t"), rowsAtANewNode(), rowsOf(ok(f.Pinned(f.ctx, job.Pin...))[0])}, []any{1, 1, loads})
 	f.same(ok(f.Revert(f.ctx, "t", fix.ID, "a/0", false)).Rows, loads)
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Load: last.ID}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Load: last.ID}, 0))
 	f.same([]any{f.rows("t"), rowsAtANewNode()}, []any{loads - 1, loads - 1})
 	ok(f.Tidy(f.ctx))
 	f.same([]any{f.rows("t"), rowsAtANewNode()}, []any{loads - 1, loads - 1})
 
-	f.same(ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0)).Rows, loads-1)
+	f.same(ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, 0)).Rows, loads-1)
 	ok(f.Tidy(f.ctx))
 	f.same([]any{rowsOf(ok(f.Pinned(f.ctx, job.Pin...))[0]), f.life(last.ID)}, []any{loads, ledger.Kept})
 	ok(f.publish(job))

@@ -15,6 +15,7 @@ import (
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 )
 
 // fixture is a ledger of two sites whose calls to etcd are counted, and can fail.
@@ -164,7 +165,7 @@ func hash(name string) piece.Hash { return sha256.Sum256([]byte(name)) }
 
 // submit starts a job on the latest version of the tables.
 func (f fixture) submit(request, name string, tables ...string) ledger.Job {
-	var read []ledger.Table
+	var read []tabledb.Table
 	for _, table := range tables {
 		read = append(read, ok(f.Local().Table(f.ctx, table)))
 	}
@@ -197,17 +198,17 @@ var numbers = []piece.Column{{Name: "n", Type: "INTEGER"}}
 // A file is a source with one row, which becomes one split.
 type file struct{ name, partition string }
 
-func (f fixture) begin(table string, site piece.Site, files ...file) (ledger.Loading, error) {
-	var sources []ledger.Source
+func (f fixture) begin(table string, site piece.Site, files ...file) (tabledb.Loading, error) {
+	var sources []tabledb.Source
 	for _, file := range files {
-		sources = append(sources, ledger.Source{ID: piece.Name(file.name), Partition: file.partition})
+		sources = append(sources, tabledb.Source{ID: piece.Name(file.name), Partition: file.partition})
 	}
-	return f.BeginLoad(f.ctx, table, piece.Node(site+"/0"), ledger.Offer{Sources: sources})
+	return f.BeginLoad(f.ctx, table, piece.Node(site+"/0"), tabledb.Offer{Sources: sources})
 }
 
 func splitOf(name string) piece.Hash { return hash(piece.Name(name).String()) }
 
-func (f fixture) commit(begun ledger.Loading, columns []piece.Column) (ledger.Load, error) {
+func (f fixture) commit(begun tabledb.Loading, columns []piece.Column) (tabledb.Load, error) {
 	var splits []piece.Split
 	for _, s := range begun.Sources {
 		splits = append(splits, piece.Split{File: piece.File{Hash: hash(s.ID.String()), Size: 100}, Rows: 1, Partition: s.Partition})
@@ -215,11 +216,11 @@ func (f fixture) commit(begun ledger.Loading, columns []piece.Column) (ledger.Lo
 	return f.at(begun.Site).CommitLoad(f.ctx, begun, columns, splits)
 }
 
-func (f fixture) load(table string, site piece.Site, files ...file) ledger.Load {
+func (f fixture) load(table string, site piece.Site, files ...file) tabledb.Load {
 	return ok(f.commit(ok(f.begin(table, site, files...)), numbers))
 }
 
-func rowsOf(t ledger.Table) (rows int64) {
+func rowsOf(t tabledb.Table) (rows int64) {
 	for _, h := range t.Holdings() {
 		rows += h.Rows
 	}

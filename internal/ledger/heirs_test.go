@@ -11,19 +11,20 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAnHeirThatHasHandedRowsOnStillKnowsTheirFiles(t *testing.T) {
 	f := setUp(t)
-	file, appending := at(1, "day=1", "x"), ledger.Intent{Append: true}
+	file, appending := at(1, "day=1", "x"), tabledb.Intent{Append: true}
 	inherited := f.handOver(f.add("a", plainly, file), "b")
 	f.same(ok(f.offer("b", appending, file)).ID, "")
-	f.handOver(ledger.Load{ID: inherited}, "c")
+	f.handOver(tabledb.Load{ID: inherited}, "c")
 	for _, site := range []piece.Site{"a", "b", "c"} {
 		f.same(ok(f.offer(site, appending, file)).ID, "")
 	}
-	f.add("b", ledger.Intent{Append: true}, at(1, "day=1", "of b"))
+	f.add("b", tabledb.Intent{Append: true}, at(1, "day=1", "of b"))
 	f.add("b", replacing, at(1, "day=1", "of b, fixed"))
 	f.same(f.rows("t"), 2)
 }
@@ -32,8 +33,8 @@ func TestAnHeirThatHasHandedRowsOnStillKnowsTheirFiles(t *testing.T) {
 type drainedWorld struct {
 	fixture
 	*rand.Rand
-	files map[piece.ID]ledger.Source // all that there ever were, by ID
-	want  map[siteDay][]ledger.Source
+	files map[piece.ID]tabledb.Source // all that there ever were, by ID
+	want  map[siteDay][]tabledb.Source
 	undo  map[piece.Owner]replaced
 }
 
@@ -44,12 +45,12 @@ type siteDay struct {
 
 type replaced struct {
 	siteDay
-	before []ledger.Source
+	before []tabledb.Source
 }
 
 func (w drainedWorld) someSite() piece.Site { return piece.Site(rune('a' + w.IntN(3))) }
 
-func (w drainedWorld) newFile(place siteDay, i int) ledger.Source {
+func (w drainedWorld) newFile(place siteDay, i int) tabledb.Source {
 	s := at(uint64(place.day[4])*100+uint64(i), place.day, fmt.Sprint(len(w.files)))
 	w.files[s.ID] = s
 	return s
@@ -57,7 +58,7 @@ func (w drainedWorld) newFile(place siteDay, i int) ledger.Source {
 
 // load offers a site's own files of a day, with at most one changed or added. It may be refused.
 func (w drainedWorld) load(place siteDay) {
-	files, intent := slices.Clone(w.want[place]), ledger.Intent{Append: w.IntN(2) == 0}
+	files, intent := slices.Clone(w.want[place]), tabledb.Intent{Append: w.IntN(2) == 0}
 	if w.IntN(2) == 0 {
 		intent.Replace = []string{place.day}
 	}
@@ -67,7 +68,7 @@ func (w drainedWorld) load(place siteDay) {
 		files[0] = w.newFile(place, 0)
 	}
 	begun, err := w.offer(place.site, intent, files...)
-	if errors.Is(err, ledger.ErrInvalid) && !intent.Append {
+	if errors.Is(err, core.ErrInvalid) && !intent.Append {
 		return
 	}
 	if w.is(err, nil); begun.ID != "" {
@@ -76,9 +77,9 @@ func (w drainedWorld) load(place siteDay) {
 	w.want[place] = files
 }
 
-func (w drainedWorld) heal(load ledger.Load) {
-	offer := ledger.Offer{Lost: func(context.Context, []ledger.Load) ([]ledger.LoadPartition, error) {
-		return []ledger.LoadPartition{{Load: load.ID, Partition: load.Partitions[0].Name}}, nil
+func (w drainedWorld) heal(load tabledb.Load) {
+	offer := tabledb.Offer{Lost: func(context.Context, []tabledb.Load) ([]tabledb.LoadPartition, error) {
+		return []tabledb.LoadPartition{{Load: load.ID, Partition: load.Partitions[0].Name}}, nil
 	}}
 	for _, s := range ok(w.Sources(w.ctx, load)) {
 		if !s.Fingerprint.Tombstone {
@@ -90,7 +91,7 @@ func (w drainedWorld) heal(load ledger.Load) {
 	ok(w.commit(begun, numbers))
 }
 
-func (w drainedWorld) step(loads []ledger.Load) {
+func (w drainedWorld) step(loads []tabledb.Load) {
 	place, action := siteDay{w.someSite(), fmt.Sprint("day=", w.IntN(2))}, w.IntN(12)
 	if action < 5 || len(loads) == 0 {
 		w.load(place)
@@ -107,14 +108,14 @@ func (w drainedWorld) step(loads []ledger.Load) {
 			w.want[old.siteDay] = old.before
 			delete(w.undo, id)
 		}
-	case errOf(w.DropAsOf(w.ctx, "t", ledger.Selection{Site: place.site, Partition: place.day}, 0)) == nil:
+	case errOf(w.DropAsOf(w.ctx, "t", tabledb.Selection{Site: place.site, Partition: place.day}, 0)) == nil:
 		delete(w.want, place)
 		ok(w.Tidy(w.ctx))
 	}
 }
 
 // miscounted gives how much too often each file counts, by its site and id.
-func (w drainedWorld) miscounted(table ledger.Table) map[string]int {
+func (w drainedWorld) miscounted(table tabledb.Table) map[string]int {
 	surplus := map[string]int{}
 	for _, load := range table.Loads {
 		for _, s := range ok(w.Sources(w.ctx, load)) {
@@ -137,8 +138,8 @@ func TestEachSitesFilesCountOnceThroughMovesHealsAndReverts(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := drainedWorld{setUp(t), rand.New(rand.NewPCG(seed, 0)), map[piece.ID]ledger.Source{}, map[siteDay][]ledger.Source{}, map[piece.Owner]replaced{}}
-			var table ledger.Table
+			w := drainedWorld{setUp(t), rand.New(rand.NewPCG(seed, 0)), map[piece.ID]tabledb.Source{}, map[siteDay][]tabledb.Source{}, map[piece.Owner]replaced{}}
+			var table tabledb.Table
 			for step := range 80 {
 				w.step(table.Loads)
 				table = ok(w.Table(w.ctx, "t"))

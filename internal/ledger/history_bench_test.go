@@ -7,8 +7,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
-	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 )
 
 // BenchmarkHundredLoadsANight gives, on some nights, the time of one load and of what a job reads after it.
@@ -30,7 +30,7 @@ func BenchmarkHundredLoadsANight(b *testing.B) {
 			for _, c := range columns {
 				split.Stats = append(split.Stats, piece.Stats{Column: c.Name, Min: fmt.Sprint(i), Max: fmt.Sprint(night * i * 1000), Sketch: piece.NewSketch([]byte(name))})
 			}
-			begun := ok(book.BeginLoad(ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name(name), Partition: day}}}))
+			begun := ok(book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(name), Partition: day}}}))
 			ok(book.CommitLoad(ctx, begun, columns, []piece.Split{split}))
 			if loading += time.Since(began); measured {
 				began = time.Now()

@@ -14,6 +14,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // cost gives the bytes of records that a step reads.
@@ -32,7 +34,7 @@ func TestWhatIsDoneEveryNightReadsNoMoreOnALaterOne(t *testing.T) {
 				begun := ok(f.begin("t", "a", file{fmt.Sprint(n, "-", i), day}))
 				ok(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{File: piece.File{Hash: hash(string(begun.ID)), Size: 1}, Rows: 1, Partition: day}}))
 			}
-			ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
+			ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: day}))
 		})
 		began := time.Now()
 		costs["run jobs"] = f.cost(func() {
@@ -65,7 +67,7 @@ func TestANodeThatFollowsATableSeesWhatANewOneDoes(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"first", "day=2027-02-01"})
 	random, followers := rand.New(rand.NewPCG(1, 2)), []*ledger.Ledger{f.at("a"), f.at("b")}
-	var open []ledger.Loading
+	var open []tabledb.Loading
 	for step := range 150 {
 		site, day := []piece.Site{"a", "b"}[random.IntN(2)], fmt.Sprintf("day=2027-01-%02d", 1+random.IntN(4))
 		switch random.IntN(7) { // refusals are steps too
@@ -81,9 +83,9 @@ func TestANodeThatFollowsATableSeesWhatANewOneDoes(t *testing.T) {
 				open = open[1:]
 			}
 		case 4:
-			_ = f.Seal(f.ctx, "t", ledger.Seal{Site: site, Partition: day})
+			_ = f.Seal(f.ctx, "t", tabledb.Seal{Site: site, Partition: day})
 		case 5:
-			_, _ = f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: day}, 0)
+			_, _ = f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: day}, 0)
 		case 6:
 			ok(f.Tidy(f.ctx))
 		}
@@ -160,12 +162,12 @@ func (f fixture) crowded(step func()) (writes int64) {
 func TestAFarSiteIsNotOvertakenForEver(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "b", file{"x", "day=2027-01-02"})
-	var begun ledger.Loading
+	var begun tabledb.Loading
 	f.same(f.crowded(func() { begun = ok(f.begin("t", "b", file{"y", "day=2027-01-03"})) }), 1)
 	f.same(f.crowded(func() { ok(f.commit(begun, numbers)) }), 1)
-	f.same(f.crowded(func() { ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: "day=2027-01-03"})) }), 1)
+	f.same(f.crowded(func() { ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "b", Partition: "day=2027-01-03"})) }), 1)
 	// A drop's first try takes a place in the queue, and its second may meet a write that was already on its way.
-	if writes := f.crowded(func() { ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=2027-01-02"}, 0)) }); writes > 3 {
+	if writes := f.crowded(func() { ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=2027-01-02"}, 0)) }); writes > 3 {
 		t.Errorf("the drop took %d writes", writes)
 	}
 }
@@ -179,21 +181,21 @@ func TestOfTwoCommitsThatCrossOnlyOneBringsAFile(t *testing.T) {
 				for _, shared := range []bool{true, false} {
 					table, near := fmt.Sprint("t", site, files, slowBeganFirst, shared), f.near()
 					f.load(table, "a", file{"first", "day=0"})
-					offer := func(who string) (offered []ledger.Source) {
+					offer := func(who string) (offered []tabledb.Source) {
 						for i := range files {
 							name := fmt.Sprint(who, i)
 							if shared && i == 0 {
 								name = "shared"
 							}
-							offered = append(offered, ledger.Source{ID: piece.Name(name), Partition: "day=1", Fingerprint: ledger.Fingerprint{Content: piece.Name(name)}})
+							offered = append(offered, tabledb.Source{ID: piece.Name(name), Partition: "day=1", Fingerprint: tabledb.Fingerprint{Content: piece.Name(name)}})
 						}
 						return offered
 					}
-					var slow, quick ledger.Loading
+					var slow, quick tabledb.Loading
 					begins := []func(){
-						func() { slow = ok(f.BeginLoad(f.ctx, table, "a/0", ledger.Offer{Sources: offer("slow")})) },
+						func() { slow = ok(f.BeginLoad(f.ctx, table, "a/0", tabledb.Offer{Sources: offer("slow")})) },
 						func() {
-							quick = ok(near.at(site).BeginLoad(f.ctx, table, piece.Node(site+"/0"), ledger.Offer{Sources: offer("quick")}))
+							quick = ok(near.at(site).BeginLoad(f.ctx, table, piece.Node(site+"/0"), tabledb.Offer{Sources: offer("quick")}))
 						},
 					}
 					if !slowBeganFirst {
@@ -204,7 +206,7 @@ func TestOfTwoCommitsThatCrossOnlyOneBringsAFile(t *testing.T) {
 					f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(near.commit(quick, numbers)) })))
 					_, err := f.commit(slow, numbers)
 					f.kv.overtake.Store(nil)
-					if errors.Is(err, ledger.ErrChanged) != shared || err != nil && !shared {
+					if errors.Is(err, core.ErrChanged) != shared || err != nil && !shared {
 						t.Errorf("table %s: the second commit gave %v", table, err)
 					}
 				}
@@ -226,10 +228,10 @@ func TestACommitThatCrossesASealOrAPinIsOrdered(t *testing.T) {
 	ok(f.commit(slow, numbers))
 	f.same([]int64{rowsOf(ok(f.Pinned(f.ctx, reader.Pin...))[0]), f.rows("t")}, "[2 3]")
 
-	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, near.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2027-01-03"})) })))
-	f.is(errOf(f.begin("t", "a", file{"w", "day=2027-01-03"})), ledger.ErrInvalid)
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, near.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=2027-01-03"})) })))
+	f.is(errOf(f.begin("t", "a", file{"w", "day=2027-01-03"})), core.ErrInvalid)
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(near.begin("t", "a", file{"v", "day=2027-01-04"})) })))
-	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2027-01-04"}), ledger.ErrLoading)
+	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=2027-01-04"}), core.ErrLoading)
 }
 
 func TestAWriterThatDiedInTheQueueDoesNotBlockIt(t *testing.T) {
@@ -252,7 +254,7 @@ func TestEachChangeOfFateIsTold(t *testing.T) {
 	load, retried, finished := f.load("t", "a", file{"x", "day=1"}), f.submit("1", "", "t"), f.submit("2", "")
 	following.Go(func() { f.FollowFates(ctx, func(owner piece.Owner) { told <- owner }, func() { ready <- true }) })
 	<-ready
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0))
 	f.same([]any{<-told, ok(f.Fate(f.ctx, load.ID)).Pinned}, []any{load.ID, true})
 	ok(f.Retry(f.ctx, retried.Attempt, "a"))
 	f.same(<-told, retried.Attempt)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestExpiredFilesBeginAnHeirsHistoryUnlessItOffersTheOldestInheritedDate(t *testing.T) {
@@ -48,7 +48,7 @@ func TestACorrectionMakesAnHeirOweNoInheritedDateBeforeItsOwnFirst(t *testing.T)
 			}
 			f.handOverAll("c", "b", 1)
 			f.same(ok(f.Table(f.ctx, "t")).BetweenCorrections("b"), "[]")
-			ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Site: "c", Partition: "day=2024-01-02"}, 0))
+			ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Site: "c", Partition: "day=2024-01-02"}, 0))
 			f.load("t", "b", file{"corrected", "day=2024-01-02"})
 			f.same(ok(f.Table(f.ctx, "t")).BetweenCorrections("b"), c.want)
 		})
@@ -78,14 +78,14 @@ func TestACorrectionExcusesNoHeirThatIsDeclaredOrReplacesItsOwnFirstDay(t *testi
 			f := setUp(t)
 			f.load("t", "c", file{"1", "day=2024-01-01"}, file{"2", "day=2024-01-02"})
 			if !declared {
-				f.add("b", ledger.Intent{Replace: []string{"day=2024-01-01"}}, at(1, "day=2024-01-01", "own"))
+				f.add("b", tabledb.Intent{Replace: []string{"day=2024-01-01"}}, at(1, "day=2024-01-01", "own"))
 			}
 			f.handOverAll("c", "b", 1)
-			ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Site: "c", Partition: "day=2024-01-01"}, 0))
+			ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Site: "c", Partition: "day=2024-01-01"}, 0))
 			if declared {
 				f.load("t", "b", file{"corrected", "day=2024-01-01"})
 			} else {
-				f.add("b", ledger.Intent{Replace: []string{"day=2024-01-01"}}, at(1, "day=2024-01-01", "own and corrected"))
+				f.add("b", tabledb.Intent{Replace: []string{"day=2024-01-01"}}, at(1, "day=2024-01-01", "own and corrected"))
 			}
 			table := f.table()
 			if declared {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 func TestASmallJobCostsTwoRounds(t *testing.T) {
@@ -42,25 +43,25 @@ func TestOnlyTheCurrentDriverPublishes(t *testing.T) {
 	first := f.submit("r", "out")
 	f.loseNextAnswer(func() {})
 	claimed := ok(f.Claim(f.ctx, first.ID, first.Epoch, "b"))
-	f.is(errOf(f.Claim(f.ctx, first.ID, first.Epoch, "c")), ledger.ErrFenced)
-	f.is(errOf(f.publish(first)), ledger.ErrFenced)
-	f.is(errOf(f.Fail(f.ctx, first.Attempt, first.Epoch, "late")), ledger.ErrFenced)
+	f.is(errOf(f.Claim(f.ctx, first.ID, first.Epoch, "c")), core.ErrFenced)
+	f.is(errOf(f.publish(first)), core.ErrFenced)
+	f.is(errOf(f.Fail(f.ctx, first.Attempt, first.Epoch, "late")), core.ErrFenced)
 
 	retried := ok(f.Retry(f.ctx, first.Attempt, "b"))
-	f.is(errOf(f.publish(claimed)), ledger.ErrFenced)
-	f.is(errOf(f.publish(retried)), ledger.ErrInvalid) // not pinned yet
-	f.is(errOf(f.Output(f.ctx, "out")), ledger.ErrNotFound)
+	f.is(errOf(f.publish(claimed)), core.ErrFenced)
+	f.is(errOf(f.publish(retried)), core.ErrInvalid) // not pinned yet
+	f.is(errOf(f.Output(f.ctx, "out")), core.ErrNotFound)
 	f.same([]ledger.Life{f.life(first.Attempt), f.life(retried.Attempt)}, []ledger.Life{ledger.Dead, ledger.Alive})
 
 	ok(f.Pin(f.ctx, retried.Attempt, retried.Epoch, nil))
 	oneCopy := manifest("part", 1)
 	oneCopy.Parts[0].Sites = oneCopy.Parts[0].Sites[:1]
-	f.is(errOf(f.Publish(f.ctx, retried.Attempt, retried.Epoch, oneCopy, nil)), ledger.ErrInvalid)
+	f.is(errOf(f.Publish(f.ctx, retried.Attempt, retried.Epoch, oneCopy, nil)), core.ErrInvalid)
 	f.loseNextAnswer(func() {})
 	finished := ok(f.publish(retried))
 
-	f.is(errOf(f.Cancel(f.ctx, first.Attempt, "")), ledger.ErrFinished)
-	f.is(errOf(f.Retry(f.ctx, first.Attempt, "a")), ledger.ErrFinished)
+	f.is(errOf(f.Cancel(f.ctx, first.Attempt, "")), core.ErrFinished)
+	f.is(errOf(f.Retry(f.ctx, first.Attempt, "a")), core.ErrFinished)
 	f.same(ok(f.Output(f.ctx, "out")), finished)
 }
 
@@ -89,8 +90,8 @@ func TestCancelOrPublishWinsButNotBoth(t *testing.T) {
 		both.Go(func() { _, errCancel = f.Cancel(f.ctx, j.Attempt, "") })
 		both.Wait()
 		_, errOutput := f.Output(f.ctx, name)
-		published := errPublish == nil && errors.Is(errCancel, ledger.ErrFinished) && errOutput == nil
-		cancelled := errors.Is(errPublish, ledger.ErrFenced) && errCancel == nil && errors.Is(errOutput, ledger.ErrNotFound)
+		published := errPublish == nil && errors.Is(errCancel, core.ErrFinished) && errOutput == nil
+		cancelled := errors.Is(errPublish, core.ErrFenced) && errCancel == nil && errors.Is(errOutput, core.ErrNotFound)
 		if !published && !cancelled {
 			t.Fatalf("publish: %v; cancel: %v; output: %v", errPublish, errCancel, errOutput)
 		}
@@ -131,8 +132,8 @@ func TestANameGoesToTheNewestJobThatPublished(t *testing.T) {
 	f.same(ok(f.Output(f.ctx, "out")).ID, newest.ID)
 
 	dropped := ok(f.DropOutput(f.ctx, newest.ID, "by ada"))
-	f.is(errOf(f.Output(f.ctx, "out")), ledger.ErrNotFound)
-	f.is(errOf(f.Manifest(f.ctx, dropped)), ledger.ErrNotFound)
+	f.is(errOf(f.Output(f.ctx, "out")), core.ErrNotFound)
+	f.is(errOf(f.Manifest(f.ctx, dropped)), core.ErrNotFound)
 	f.same(string(ok(f.FinalStatus(f.ctx, dropped, true))), "story")
 	f.same(f.life(newest.Attempt), ledger.Dead)
 	if !ok(f.Fate(f.ctx, oldest.Attempt)).Keeps(hash("part0")) {

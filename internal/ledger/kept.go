@@ -16,3 +16,9 @@ func (l *Ledger) KeptBy(ctx context.Context, j Job) ([]tabledb.Table, error) {
 	}
 	return tables, err
 }
+
+// Pinned reads the tables that a running job pinned. Their columns and loads are
+// the same on every node, until the attempt ends. For where the job reads them, see Input.
+func (l *Ledger) Pinned(ctx context.Context, pins ...tabledb.Pin) ([]tabledb.Table, error) {
+	return l.Input(ctx, Job{Pin: pins})
+}

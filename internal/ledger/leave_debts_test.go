@@ -4,7 +4,8 @@ import (
 	"sync"
 	"testing"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestASiteIsNotRemovedUntilItsFailedLoadIsForgone(t *testing.T) {
@@ -12,25 +13,25 @@ func TestASiteIsNotRemovedUntilItsFailedLoadIsForgone(t *testing.T) {
 	f.load("t", "b", file{"x", "day=1"})
 	ok(0, f.statusChanges().Put(f.ctx, "a", standing{1}))
 	other := f.near()
-	f.kv.overtake.Store(new(sync.OnceFunc(func() { other.command(1).tell(ledger.GaveUp, "day=1") })))
-	f.is(f.removeIfEmpty("a"), ledger.ErrChanged)
-	f.is(f.removeIfEmpty("a"), ledger.ErrInvalid)
-	ok(0, f.Forgo(f.ctx, "t", "b", ledger.Waiver{}))
-	f.is(f.removeIfEmpty("a"), ledger.ErrInvalid)
-	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{}))
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { other.command(1).tell(tabledb.GaveUp, "day=1") })))
+	f.is(f.removeIfEmpty("a"), core.ErrChanged)
+	f.is(f.removeIfEmpty("a"), core.ErrInvalid)
+	ok(0, f.Forgo(f.ctx, "t", "b", tabledb.Waiver{}))
+	f.is(f.removeIfEmpty("a"), core.ErrInvalid)
+	ok(0, f.Forgo(f.ctx, "t", "a", tabledb.Waiver{}))
 	f.is(f.removeIfEmpty("a"), nil)
 }
 
 func TestWhatASiteOwedOutlivesItsRemovalByForceUntilAnySiteForgoesIt(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "b", file{"x", "day=1"})
-	f.command(1).tell(ledger.GaveUp, "day=1")
-	f.command(2).tell(ledger.Found, "day=2")
+	f.command(1).tell(tabledb.GaveUp, "day=1")
+	f.command(2).tell(tabledb.Found, "day=2")
 	ok(0, f.statusChanges().Put(f.ctx, "a", standing{2}))
 	ok(0, f.ForgetSite(f.ctx, "a"))
 	f.same(f.owed("a"), "[day=1 day=2]")
-	ok(0, f.Forgo(f.ctx, "t", "b", ledger.Waiver{Partitions: []string{"day=1"}}))
+	ok(0, f.Forgo(f.ctx, "t", "b", tabledb.Waiver{Partitions: []string{"day=1"}}))
 	f.same(f.owed("a"), "[day=2]")
-	ok(0, f.Forgo(f.ctx, "t", "b", ledger.Waiver{}))
+	ok(0, f.Forgo(f.ctx, "t", "b", tabledb.Waiver{}))
 	f.same(f.owed("a"), "[]")
 }

@@ -4,18 +4,18 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAForcedRemovalKeepsADeclaredSitesFailedLoadOpen(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "b", file{"x", "day=1"})
-	f.is(f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a", "b"}}), nil)
-	f.command(1).tell(ledger.GaveUp, "day=1")
+	f.is(f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a", "b"}}), nil)
+	f.command(1).tell(tabledb.GaveUp, "day=1")
 	ok(0, f.statusChanges().Put(f.ctx, "a", standing{2}))
 	ok(0, f.ForgetSite(f.ctx, "a"))
 	f.same(len(f.table().Failures("a")), 1)
-	ok(0, f.Forgo(f.ctx, "t", "b", ledger.Waiver{}))
+	ok(0, f.Forgo(f.ctx, "t", "b", tabledb.Waiver{}))
 	f.same(len(f.table().Failures("a")), 0)
 }
 

@@ -12,7 +12,9 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestADropTakesMoreSealsThanAWriteCouldName(t *testing.T) {
@@ -22,7 +24,7 @@ func TestADropTakesMoreSealsThanAWriteCouldName(t *testing.T) {
 	for _, site := range []piece.Site{"a", "b", "c"} {
 		var puts []clientv3.Op
 		for i := range 1700 { // whose keys pass the test voter's limit of 1.5 MiB
-			seal := ledger.Seal{Site: site, Partition: fmt.Sprint("batch=", strings.Repeat("x", 1000), i)}
+			seal := tabledb.Seal{Site: site, Partition: fmt.Sprint("batch=", strings.Repeat("x", 1000), i)}
 			puts = append(puts, kv.Putting(fmt.Sprintf("seal/%s/%s/%s", path.Base(version), site, seal.Partition), seal))
 		}
 		for some := range slices.Chunk(puts, 500) {
@@ -36,9 +38,9 @@ func TestADropTakesMoreSealsThanAWriteCouldName(t *testing.T) {
 		}
 		return counts
 	}
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Site: "b"}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Site: "b"}, 0))
 	f.same(sealsBySite(), map[piece.Site]int{"a": 1700, "c": 1700})
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, 0))
 	f.load("t", "a", file{"g", "batch=first"})
 	f.same(sealsBySite(), map[piece.Site]int{})
 }
@@ -64,8 +66,8 @@ func TestAWriteThatIsTooLargeIsRefusedForGood(t *testing.T) {
 	for _, size := range []int{2 << 20, kv.MostBytes + 1} { // the test voter refuses the first, and the second is never sent
 		noise := make([]byte, size)
 		rand.Read(noise)
-		err := ledger.NewCollection[[]byte](f.Ledger, "noise").Put(f.ctx, "key", noise)
-		if f.is(err, ledger.ErrInvalid); !ledger.IsFinal(err) {
+		err := core.NewCollection[[]byte](&f.Ledger.Core, "noise").Put(f.ctx, "key", noise)
+		if f.is(err, core.ErrInvalid); !ledger.IsFinal(err) {
 			t.Errorf("%v is worth another try", err)
 		}
 	}

@@ -10,17 +10,19 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
-type sourceColumns = map[string][]ledger.SourceColumn
+type sourceColumns = map[string][]tabledb.SourceColumn
 
 // specOver describes a job that reads other jobs' outputs and loaded tables.
-func specOver(request, name string, inputs map[string]ledger.JobID, tables ...string) ledger.Spec {
+func specOver(request, name string, inputs map[string]tabledb.JobID, tables ...string) ledger.Spec {
 	return ledger.Spec{RequestID: request, User: "ada", Name: name, SQL: "SELECT 1", Now: time.Now(),
 		Tables: append(slices.Sorted(maps.Keys(inputs)), tables...), Inputs: inputs}
 }
 
-func (f fixture) submitTraced(spec ledger.Spec, columns sourceColumns, tables ...ledger.Table) ledger.Job {
+func (f fixture) submitTraced(spec ledger.Spec, columns sourceColumns, tables ...tabledb.Table) ledger.Job {
 	spec.Lineage = new(ok(ledger.LineagesOf(f.Local()).Trace(f.ctx, spec, tables, columns)))
 	return ok(f.Job(f.ctx, ok(f.Submit(f.ctx, spec, "a", nil, false)).ID))
 }
@@ -28,7 +30,7 @@ func (f fixture) submitTraced(spec ledger.Spec, columns sourceColumns, tables ..
 func TestLineageFollowsColumnsThroughOutputsUnderAnyName(t *testing.T) {
 	f := setUp(t)
 	first := f.submitTraced(specOver("1", "Staged", nil, "people", "scans"), sourceColumns{"Mail": {{Table: "people", Column: "EMail"}}, "n": nil})
-	second := f.submitTraced(specOver("2", "", map[string]ledger.JobID{"alias": first.ID}, "routes"), sourceColumns{
+	second := f.submitTraced(specOver("2", "", map[string]tabledb.JobID{"alias": first.ID}, "routes"), sourceColumns{
 		"both":  {{Table: "alias", Column: "mail"}, {Table: "routes", Column: "id"}},
 		"count": {{Table: "alias", Column: "n"}},
 		"later": {{Table: "alias", Column: "unrecorded"}},
@@ -46,7 +48,7 @@ func TestLineageDoesNotGrowWhenAJobReadsItsOwnLastOutput(t *testing.T) {
 	f := setUp(t)
 	last := f.submitTraced(specOver("first", "total", nil, "history"), nil)
 	for night := range 5 {
-		last = f.submitTraced(specOver(fmt.Sprint(night), "total", map[string]ledger.JobID{"total": last.ID}, "scans"), nil)
+		last = f.submitTraced(specOver(fmt.Sprint(night), "total", map[string]tabledb.JobID{"total": last.ID}, "scans"), nil)
 	}
 	f.same(last.Lineage.Tables, "[history scans]")
 	f.same(len(last.Lineage.Sources.All), 3)
@@ -56,16 +58,16 @@ func TestAJobWithoutARecordOfLineageIsReadToTheSafeSide(t *testing.T) {
 	f := setUp(t)
 	lineages := ledger.LineagesOf(f.Ledger)
 	first := ok(f.Submit(f.ctx, specOver("1", "staged", nil, "people"), "a", nil, false))
-	second := ok(f.Submit(f.ctx, specOver("2", "", map[string]ledger.JobID{"staged": first.ID}), "a", nil, false))
+	second := ok(f.Submit(f.ctx, specOver("2", "", map[string]tabledb.JobID{"staged": first.ID}), "a", nil, false))
 	lineage := ok(lineages.Of(f.ctx, second))
 	f.same(lineage.OfColumn("any"), "[{people }]")
 	f.same(lineage.Sources.Incomplete(), false)
 
-	expired := map[string]ledger.JobID{"staged": ledger.IDOf("ada", "expired")}
+	expired := map[string]tabledb.JobID{"staged": ledger.IDOf("ada", "expired")}
 	orphan := ok(f.Submit(f.ctx, specOver("3", "orphan", expired), "a", nil, false))
 	f.same(ok(lineages.Of(f.ctx, orphan)).Sources.Incomplete(), true)
-	f.same(f.submitTraced(specOver("4", "", map[string]ledger.JobID{"orphan": orphan.ID}), nil).Lineage.Sources.Incomplete(), true)
-	f.is(errOf(lineages.Trace(f.ctx, specOver("5", "", expired), nil, nil)), ledger.ErrNotFound)
+	f.same(f.submitTraced(specOver("4", "", map[string]tabledb.JobID{"orphan": orphan.ID}), nil).Lineage.Sources.Incomplete(), true)
+	f.is(errOf(lineages.Trace(f.ctx, specOver("5", "", expired), nil, nil)), core.ErrNotFound)
 }
 
 func TestAPinOfOtherColumnsThanWerePlannedForgetsTheColumnsLineage(t *testing.T) {
@@ -74,10 +76,10 @@ func TestAPinOfOtherColumnsThanWerePlannedForgetsTheColumnsLineage(t *testing.T)
 	table, columns := ok(f.Table(f.ctx, "people")), sourceColumns{"row": {{Table: "people", Column: "n"}}}
 	early := f.submitTraced(specOver("1", "", nil, "people"), columns, table)
 	late := f.submitTraced(specOver("2", "", nil, "people"), columns, table)
-	f.same(ok(f.Pin(f.ctx, early.Attempt, early.Epoch, []ledger.Table{table})).Lineage.OfColumn("row"), "[{people n}]")
+	f.same(ok(f.Pin(f.ctx, early.Attempt, early.Epoch, []tabledb.Table{table})).Lineage.OfColumn("row"), "[{people n}]")
 
 	ok(f.commit(ok(f.begin("people", "a", file{name: "two"})), []piece.Column{numbers[0], {Name: "email", Type: "VARCHAR"}}))
-	f.same(ok(f.Pin(f.ctx, late.Attempt, late.Epoch, []ledger.Table{ok(f.Table(f.ctx, "people"))})).Lineage.OfColumn("row"), "[{people }]")
+	f.same(ok(f.Pin(f.ctx, late.Attempt, late.Epoch, []tabledb.Table{ok(f.Table(f.ctx, "people"))})).Lineage.OfColumn("row"), "[{people }]")
 }
 
 func TestAPinForgetsTheColumnsLineageIfAnInputWasBoundAgainToOtherColumns(t *testing.T) {
@@ -91,7 +93,7 @@ func TestAPinForgetsTheColumnsLineageIfAnInputWasBoundAgainToOtherColumns(t *tes
 		f.submitTraced(bound, sourceColumns{"x": {{Table: "people", Column: column}}})
 	}
 	reader := func(request string) ledger.Job {
-		return f.submitTraced(specOver(request, "", map[string]ledger.JobID{"staged": input.ID}), sourceColumns{"y": {{Table: "staged", Column: "x"}}})
+		return f.submitTraced(specOver(request, "", map[string]tabledb.JobID{"staged": input.ID}), sourceColumns{"y": {{Table: "staged", Column: "x"}}})
 	}
 	bind("tier")
 	before := reader("2")
@@ -107,7 +109,7 @@ func TestAPinForgetsTheColumnsLineageIfAnInputsOwnPinHasChangedIt(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			d := createDaily(setUp(t), days{"day=1": 1})
 			input := d.submitTraced(d.readerSpec(nil), planned, d.toPin()...)
-			reader := d.submitTraced(specOver("2", "", map[string]ledger.JobID{"staged": input.ID}, "people"), sourceColumns{"y": {{Table: "staged", Column: "x"}}})
+			reader := d.submitTraced(specOver("2", "", map[string]tabledb.JobID{"staged": input.ID}, "people"), sourceColumns{"y": {{Table: "staged", Column: "x"}}})
 			d.same(reader.Lineage.OfColumn("y"), "[]")
 			d.insertFromPeople()
 			ok(d.Pin(d.ctx, input.Attempt, input.Epoch, d.toPin()))
@@ -120,7 +122,7 @@ func TestAPinKeepsTheColumnsLineageIfItsInputRanAsPlanned(t *testing.T) {
 	d := createDaily(setUp(t), days{"day=1": 1})
 	d.insertFromPeople()
 	input := d.submitTraced(d.readerSpec(nil), sourceColumns{"x": {{Table: "s.t", Column: "n"}}, "count": nil}, d.toPin()...)
-	reader := d.submitTraced(specOver("2", "", map[string]ledger.JobID{"staged": input.ID}), sourceColumns{"y": {{Table: "staged", Column: "count"}}})
+	reader := d.submitTraced(specOver("2", "", map[string]tabledb.JobID{"staged": input.ID}), sourceColumns{"y": {{Table: "staged", Column: "count"}}})
 	d.insertFromPeople()
 	ok(d.Pin(d.ctx, input.Attempt, input.Epoch, d.toPin()))
 	d.same(ok(d.Pin(d.ctx, reader.Attempt, reader.Epoch, nil)).Lineage.OfColumn("y"), "[]")
@@ -148,7 +150,7 @@ func TestAJobThatFailsBeforeItsPinGainsTheSourcesOfItsFinishedInputs(t *testing.
 
 func TestAPinWithANewPlanTracesItsColumns(t *testing.T) {
 	f := setUp(t)
-	lineages, people := ledger.LineagesOf(f.Ledger), func() []ledger.Table { return []ledger.Table{ok(f.Table(f.ctx, "people"))} }
+	lineages, people := ledger.LineagesOf(f.Ledger), func() []tabledb.Table { return []tabledb.Table{ok(f.Table(f.ctx, "people"))} }
 	f.is(f.restrict("people", "n"), nil)
 	f.load("people", "a", file{name: "one"})
 	j := f.submitTraced(specOver("1", "", nil, "people"), sourceColumns{"last": nil, "count": nil}, people()...)

@@ -14,8 +14,9 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/base/splitlist"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 )
 
 // between is a filter on one column of whole numbers.
@@ -62,7 +63,7 @@ func daySplits(day, count int) (splits []piece.Split) {
 }
 
 // filesOf makes sources whose fingerprints do not compress, as real ones do not.
-func filesOf(day, count int) (sources []ledger.Source) {
+func filesOf(day, count int) (sources []tabledb.Source) {
 	for i := range count {
 		sources = append(sources, at(uint64(day*1e6+i+1)*0x9e3779b97f4a7c15, fmt.Sprint("day=", day), fmt.Sprint(day, " ", i)))
 	}
@@ -72,11 +73,11 @@ func filesOf(day, count int) (sources []ledger.Source) {
 // manyFiles are too many for their list to be in the ledger.
 const manyFiles = 200
 
-func (f fixture) loadSplits(columns []piece.Column, sources []ledger.Source, splits []piece.Split) ledger.Load {
+func (f fixture) loadSplits(columns []piece.Column, sources []tabledb.Source, splits []piece.Split) tabledb.Load {
 	return ok(f.CommitLoad(f.ctx, ok(f.offer("a", plainly, sources...)), columns, splits))
 }
 
-func noRetry(context.Context, *ledger.ListError) bool { return false }
+func noRetry(context.Context, *tabledb.ListError) bool { return false }
 
 func (f fixture) scan(filter between) ([]piece.Split, error) {
 	return f.Lists().Scan(f.ctx, ok(f.Table(f.ctx, "t")).Loads, filter, noRetry)
@@ -157,7 +158,7 @@ func TestPruningByLoadsAndPagesKeepsJustWhatJudgingEachSplitWould(t *testing.T) 
 			all = append(all, s)
 		}
 	}
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=8"}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=8"}, 0))
 	all = slices.DeleteFunc(all, func(s piece.Split) bool { return s.Partition == "day=8" })
 	compare := func(filter between) {
 		var want []piece.Split
@@ -197,13 +198,13 @@ func TestALostListIsNeverAnEmptyOne(t *testing.T) {
 	page, index := ok(f.disks.At("a").Get(f.ctx, files[0], "a")), ok(f.disks.At("a").Get(f.ctx, files[1], "a"))
 
 	f.disks.Erase("a")
-	f.is(errOf(f.Splits(f.ctx, load)), ledger.ErrListLost)
-	f.is(errOf(f.scan(between{"day", 1, 1})), ledger.ErrListLost)
-	f.is(errOf(f.Fate(f.ctx, load.ID)), ledger.ErrListLost) // so nothing is deleted
+	f.is(errOf(f.Splits(f.ctx, load)), tabledb.ErrListLost)
+	f.is(errOf(f.scan(between{"day", 1, 1})), tabledb.ErrListLost)
+	f.is(errOf(f.Fate(f.ctx, load.ID)), tabledb.ErrListLost) // so nothing is deleted
 
 	// The files come back one by one, and the scan goes on from where it was.
 	back, before := map[piece.File][]byte{files[0]: page, files[1]: index}, f.disks.Reads()
-	splits := ok(f.Lists().Scan(f.ctx, []ledger.Load{load}, between{"at", 1e6 + 2, 2e6}, func(ctx context.Context, lost *ledger.ListError) bool {
+	splits := ok(f.Lists().Scan(f.ctx, []tabledb.Load{load}, between{"at", 1e6 + 2, 2e6}, func(ctx context.Context, lost *tabledb.ListError) bool {
 		return f.disks.At("a").Put(ctx, lost.Load, back[lost.File]) == nil
 	}))
 	f.same([]any{len(splits), f.disks.Reads() - before}, []any{splitlist.PageSplits, 4})
@@ -217,12 +218,12 @@ func TestALongListOfFilesOutlivesItsSite(t *testing.T) {
 	f.same([]any{isFile, f.blobs(), ok(f.at("b").Fate(f.ctx, old.ID)).Files}, []any{true, 0, map[piece.Hash]bool{list.Hash: true}})
 
 	f.disks.Erase("a")
-	f.is(errOf(f.offer("b", plainly, files[77])), ledger.ErrInvalid)
+	f.is(errOf(f.offer("b", plainly, files[77])), core.ErrInvalid)
 	restored := slices.Clone(files)
 	for i := range restored {
 		restored[i] = at(uint64(i+1), "day=1", fmt.Sprint(1, " ", i))
 	}
-	f.is(errOf(f.offerLost(restored[1:]...)), ledger.ErrInvalid)
+	f.is(errOf(f.offerLost(restored[1:]...)), core.ErrInvalid)
 	begun := ok(f.offerLost(restored...))
 	ok(f.commit(begun, numbers))
 	f.same([]any{begun.Heals, f.rows("t"), ok(f.offer("a", plainly, files...)).ID, ok(f.offer("a", plainly, restored...)).ID}, []any{true, manyFiles, "", ""})
@@ -230,17 +231,17 @@ func TestALongListOfFilesOutlivesItsSite(t *testing.T) {
 
 func TestNoFileIsTakenForNewWhileAListOfFilesCannotBeRead(t *testing.T) {
 	f := setUp(t)
-	files, appending := filesOf(1, manyFiles), ledger.Intent{Append: true}
+	files, appending := filesOf(1, manyFiles), tabledb.Intent{Append: true}
 	old := f.add("a", plainly, files...)
 	f.disks.Erase("a")
 	f.disks.Erase(ledgertest.MirrorSite)
-	f.is(errOf(f.offer("a", plainly, files...)), ledger.ErrListLost)
-	f.is(errOf(f.offer("a", appending, files...)), ledger.ErrListLost)
+	f.is(errOf(f.offer("a", plainly, files...)), tabledb.ErrListLost)
+	f.is(errOf(f.offer("a", appending, files...)), tabledb.ErrListLost)
 	// Another partition's files need only the loader's word, and the error names both remedies.
 	_, err := f.offer("a", plainly, filesOf(2, 1)...)
 	f.same([]bool{strings.Contains(err.Error(), "--append"), strings.Contains(err.Error(), "--load "+string(old.ID))}, []bool{true, true})
 	f.add("a", appending, filesOf(2, 1)...)
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Load: old.ID}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Load: old.ID}, 0))
 	f.add("a", plainly, files...)
 	f.same(f.rows("t"), manyFiles+1)
 }
@@ -254,6 +255,6 @@ func TestAListThatCannotBeDecodedCountsAsLost(t *testing.T) {
 	splits[0].Origin = &piece.Origin{Name: "file", InPlace: true, Table: &piece.TableFile{Schema: &piece.Schema{Fields: []piece.Field{deep}}}}
 	load := f.loadSplits(timed, filesOf(1, 1), splits)
 	_, _, err := f.Lists().Stored(f.ctx, load)
-	f.is(err, ledger.ErrListLost)
+	f.is(err, tabledb.ErrListLost)
 	f.is(errOf(f.scan(between{"day", 1, 1})), splitlist.ErrMalformed) // for which a job fails at once
 }

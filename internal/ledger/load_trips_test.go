@@ -7,11 +7,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // commitLast commits a load of one file as its command's last.
-func (c command) commitLast(begun ledger.Loading) error {
+func (c command) commitLast(begun tabledb.Loading) error {
 	s := begun.Sources[0]
 	split := piece.Split{File: piece.File{Hash: hash(s.ID.String()), Size: 100}, Rows: 1, Partition: s.Partition}
 	listed := ok(c.Lists().Write(c.ctx, begun.ID, numbers, nil, []piece.Split{split}))
@@ -19,8 +20,8 @@ func (c command) commitLast(begun ledger.Loading) error {
 	return errOf(c.CommitListed(c.ctx, begun, listed))
 }
 
-func (c command) announceAndBegin(partition string) ledger.Loading {
-	c.tell(ledger.Searching, partition)
+func (c command) announceAndBegin(partition string) tabledb.Loading {
+	c.tell(tabledb.Searching, partition)
 	return c.begin(partition)
 }
 
@@ -30,10 +31,10 @@ func TestACommandTakesFourRoundsOfConsensus(t *testing.T) {
 	c, before := f.command(1), f.kv.rounds.Load()
 	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
 	f.same(len(ok(f.Local().Table(f.ctx, "t")).Loading), 0)
-	f.same(c.tell(ledger.Loaded, "day=2"), ledger.Balance{})
+	f.same(c.tell(tabledb.Loaded, "day=2"), tabledb.Balance{})
 	f.same(f.kv.rounds.Load()-before, int64(4))
 
-	for _, late := range []ledger.Stage{ledger.Searching, ledger.Found, ledger.GaveUp} {
+	for _, late := range []tabledb.Stage{tabledb.Searching, tabledb.Found, tabledb.GaveUp} {
 		c.tell(late, "day=3")
 	}
 	f.same(len(f.table().Loading)+len(f.owed("a")), 0)
@@ -54,12 +55,12 @@ func TestACommitLeavesItsCommandOpenIfThatHasSomethingToPay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := setUp(t)
 			f.load("t", "a", file{"x", "day=1"})
-			if f.command(1).tell(ledger.Searching, "day=2"); expires {
+			if f.command(1).tell(tabledb.Searching, "day=2"); expires {
 				f.expire()
 			}
 			c := f.command(1)
 			f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
-			c.tell(ledger.Loaded, "day=2")
+			c.tell(tabledb.Loaded, "day=2")
 			f.same(len(f.table().Loading)+len(f.owed("a")), 0)
 		})
 	}
@@ -106,8 +107,8 @@ func (t laggingTxn) Commit() (*clientv3.TxnResponse, error) {
 func (f fixture) fallBehind() { f.kv.KV = &laggard{f.kv.KV, ok(f.Space(f.ctx)).Revision} }
 
 func TestAVoterThatIsBehindNeitherDoublesAFileNorPassesOverOne(t *testing.T) {
-	offer := func(c command) ledger.Loading {
-		return ok(c.BeginLoad(c.ctx, "t", "a/0", ledger.Offer{Run: c.notice.Run, Sources: []ledger.Source{c.source("day=2")}}))
+	offer := func(c command) tabledb.Loading {
+		return ok(c.BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Run: c.notice.Run, Sources: []tabledb.Source{c.source("day=2")}}))
 	}
 	for name, play := range map[string]func(late, other command){
 		"it lacks the announcement": func(late, other command) {
@@ -116,22 +117,22 @@ func TestAVoterThatIsBehindNeitherDoublesAFileNorPassesOverOne(t *testing.T) {
 			late.same(len(offer(late).Sources), 0)
 		},
 		"it lacks a load of the same file": func(late, other command) {
-			late.tell(ledger.Searching, "day=3")
+			late.tell(tabledb.Searching, "day=3")
 			late.fallBehind()
 			other.succeed("day=2")
-			late.is(late.commitLast(offer(late)), ledger.ErrChanged)
+			late.is(late.commitLast(offer(late)), core.ErrChanged)
 		},
 		"it lacks a rival's commit": func(late, other command) {
 			rival, begun := other.announceAndBegin("day=2"), late.announceAndBegin("day=2")
 			late.fallBehind()
 			other.is(other.commitLast(rival), nil)
-			late.is(late.commitLast(begun), ledger.ErrChanged)
+			late.is(late.commitLast(begun), core.ErrChanged)
 		},
 		"it lacks a drop of the file": func(late, other command) {
 			other.succeed("day=2")
-			late.tell(ledger.Searching, "day=2")
+			late.tell(tabledb.Searching, "day=2")
 			late.fallBehind()
-			ok(other.DropAsOf(other.ctx, "t", ledger.Selection{Partition: "day=2"}, other.table().Version))
+			ok(other.DropAsOf(other.ctx, "t", tabledb.Selection{Partition: "day=2"}, other.table().Version))
 			late.is(late.commitLast(offer(late)), nil)
 		},
 	} {

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestADropAtAllSitesOfAnythingButWholeDatesIsRemembered(t *testing.T) {
@@ -32,7 +33,7 @@ func TestADropAtAllSitesOfAnythingButWholeDatesIsRemembered(t *testing.T) {
 		t.Run(c.selector+" of "+c.partition, func(t *testing.T) {
 			f := setUp(t)
 			f.load("t", "b", file{"1", c.partition})
-			f.dropRows(ledger.Selection{Partition: c.selector})
+			f.dropRows(tabledb.Selection{Partition: c.selector})
 			f.same(len(f.dropped("b")) == 0, c.whole)
 		})
 	}
@@ -57,7 +58,7 @@ func TestAMistypedDateNeverBeginsASitesHistory(t *testing.T) {
 		"dropped": func(f fixture, files ...file) {
 			f.load("t", "b", files...)
 			for _, lost := range files {
-				f.dropRows(ledger.Selection{Partition: lost.partition})
+				f.dropRows(tabledb.Selection{Partition: lost.partition})
 			}
 		},
 	} {
@@ -87,13 +88,13 @@ func TestAnExpiredDateOfAYearlyTableIsNotTakenForMistyped(t *testing.T) {
 func TestARevertTakesTheSealOfADayOfWhichAPartDoesNotComeBack(t *testing.T) {
 	const eu, us = "day=2027-01-03/region=eu", "day=2027-01-03/region=us"
 	f := setUp(t)
-	f.add("a", ledger.Intent{}, at(1, eu, "old"))
-	replacement := f.add("a", ledger.Intent{Replace: []string{eu, us}}, at(1, eu, "new"), at(2, us, "added"))
+	f.add("a", tabledb.Intent{}, at(1, eu, "old"))
+	replacement := f.add("a", tabledb.Intent{Replace: []string{eu, us}}, at(1, eu, "new"), at(2, us, "added"))
 	f.seal("a", "day=2027-01-03")
 	ok(f.at("a").Revert(f.ctx, "t", replacement.ID, "a/0", true))
 	f.same(len(f.table().Seals), 0)
 	f.same(f.dropped("a"), []string{us})
-	f.add("a", ledger.Intent{}, at(3, us, "another"))
+	f.add("a", tabledb.Intent{}, at(3, us, "another"))
 	f.same(len(f.dropped("a")), 0)
 }
 
@@ -103,7 +104,7 @@ func TestAnHeirMakesGoodTheDropOfRowsThatItInherited(t *testing.T) {
 	f.handOver(f.load("t", "a", file{"3", days[0]}, file{"4", days[1]}, file{"5", days[2]}), "b")
 	f.load("t", "b", file{"own", days[0]})
 	f.seal("b", days[0])
-	f.dropRows(ledger.Selection{Site: piece.Site("a")})
+	f.dropRows(tabledb.Selection{Site: piece.Site("a")})
 	f.load("t", "c", file{"of another site", days[0]})
 	f.same(f.dropped("a"), days)
 	f.load("t", "b", file{"corrected", days[0]})
@@ -126,15 +127,15 @@ func TestASiteWhoseUndatedRowsAreDroppedIsKnownToLoadTheTableUntilThatIsDropped(
 	f := setUp(t)
 	f.load("t", "a", file{"a", "batch=1"})
 	f.load("t", "b", file{"b", "batch=1"})
-	f.dropRows(ledger.Selection{Site: "b"})
+	f.dropRows(tabledb.Selection{Site: "b"})
 	f.same(f.table().Losers, "[b]")
-	f.dropRows(ledger.Selection{})
+	f.dropRows(tabledb.Selection{})
 	f.load("t", "a", file{"a", "batch=1"})
 	f.same(f.table().Losers, "[]")
 }
 
 func TestNoTableGainsAColumnThatTheDropOfAnotherWouldTake(t *testing.T) {
-	if _, err := ledger.Agree([]piece.Column{{Name: "il", Type: "VARCHAR"}}, []piece.Column{{Name: "İl", Type: "VARCHAR"}}); !errors.Is(err, ledger.ErrInvalid) {
+	if _, err := tabledb.Agree([]piece.Column{{Name: "il", Type: "VARCHAR"}}, []piece.Column{{Name: "İl", Type: "VARCHAR"}}); !errors.Is(err, core.ErrInvalid) {
 		t.Errorf("the load gave %v", err)
 	}
 }

@@ -13,6 +13,8 @@ import (
 
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // lostRecords answers reads as a member would that has silently lost the keys with a prefix.
@@ -49,7 +51,7 @@ func (t lossyTxn) Commit() (*clientv3.TxnResponse, error) {
 }
 
 // survivesTheLossOf has a keeper drop an output by way of such a member. That can never apply, and tries until its context ends.
-func (f fixture) survivesTheLossOf(prefix string, j ledger.Job, drop func(*ledger.Ledger, context.Context, ledger.JobID, string) (ledger.Job, error)) {
+func (f fixture) survivesTheLossOf(prefix string, j ledger.Job, drop func(*ledger.Ledger, context.Context, tabledb.JobID, string) (ledger.Job, error)) {
 	f.t.Helper()
 	rotten := f.near()
 	rotten.kv.KV = lostRecords{rotten.kv.KV, prefix}
@@ -63,7 +65,7 @@ func TestAMemberThatHasLostANameCannotHaveItsOutputDeleted(t *testing.T) {
 	f := setUp(t)
 	old, newest := ok(f.publish(f.submit("old", "rollup"))), ok(f.publish(f.submit("new", "rollup")))
 	f.survivesTheLossOf("name/", newest, (*ledger.Ledger).DropSuperseded)
-	f.is(errOf(f.DropSuperseded(f.ctx, newest.ID, "")), ledger.ErrInvalid)
+	f.is(errOf(f.DropSuperseded(f.ctx, newest.ID, "")), core.ErrInvalid)
 	ok(f.DropSuperseded(f.ctx, old.ID, ""))
 	f.same(f.life(old.Attempt), ledger.Dead)
 }

@@ -12,6 +12,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
 )
 
@@ -43,11 +44,11 @@ func TestALargeManifestIsAFileAtTwoSites(t *testing.T) {
 	f.same([]any{ok(f.Manifest(f.ctx, j)), stories()}, []any{m, "short, long story"})
 	f.disks.Erase("z")
 	for _, err := range []error{errOf(f.Manifest(f.ctx, j)), errOf(f.OutputTable(f.ctx, "x", j, nil)), errOf(f.Fate(f.ctx, j.Attempt))} {
-		f.same([]bool{errors.Is(err, ledger.ErrManifestUnread), errors.Is(err, ledger.ErrNotFound)}, []bool{true, false})
+		f.same([]bool{errors.Is(err, ledger.ErrManifestUnread), errors.Is(err, core.ErrNotFound)}, []bool{true, false})
 	}
 	f.same(stories(), "short, short")
 	ok(f.DropOutput(f.ctx, j.ID, "by ada"))
-	f.is(errOf(f.Manifest(f.ctx, j)), ledger.ErrNotFound)
+	f.is(errOf(f.Manifest(f.ctx, j)), core.ErrNotFound)
 }
 
 // The counts of parts are those of the reference night's jobs, and the sizes of stories were measured (journal/manifests.md).

@@ -10,12 +10,14 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // expectAll opens a load at site b for each that site a has.
 func (f fixture) expectAll() (handovers []ledger.Handover) {
 	moves := ok(f.MovesFrom(f.ctx, "a"))
-	for i, to := range ok(ledger.BeginMoves(f.ctx, f.at("b"), "t", "b/0", len(moves))) {
+	for i, to := range ok(tabledb.BeginMoves(f.ctx, &f.at("b").TableDB, "t", "b/0", len(moves))) {
 		handovers = append(handovers, ledger.Handover{From: moves[i].Load, To: to})
 	}
 	return handovers
@@ -55,10 +57,10 @@ func TestAMoveThatIsRefusedLeavesTheRestOfItsBatchAlone(t *testing.T) {
 		f.load("t", "a", file{fmt.Sprint(i), fmt.Sprint("day=", i)})
 	}
 	handovers := append(f.expectAll(), f.expectAll()[0])
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0))
 	f.is(f.AbandonLoad(f.ctx, handovers[2].To), nil)
 
-	want := []error{nil, ledger.ErrFenced, ledger.ErrFenced, nil, ledger.ErrFenced} // dropped, given up, and moved twice
+	want := []error{nil, core.ErrFenced, core.ErrFenced, nil, core.ErrFenced} // dropped, given up, and moved twice
 	for i, err := range f.at("b").CommitMoves(f.ctx, handovers) {
 		f.is(err, want[i])
 	}
@@ -72,8 +74,8 @@ func TestBatchesOfMovesKeepRowsAndPinsThroughDropsReplacementsAndReverts(t *test
 	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := drainedWorld{setUp(t), rand.New(rand.NewPCG(seed, 2)), map[piece.ID]ledger.Source{}, map[siteDay][]ledger.Source{}, map[piece.Owner]replaced{}}
-			var table ledger.Table
+			w := drainedWorld{setUp(t), rand.New(rand.NewPCG(seed, 2)), map[piece.ID]tabledb.Source{}, map[siteDay][]tabledb.Source{}, map[piece.Owner]replaced{}}
+			var table tabledb.Table
 			steps := func() {
 				for range 5 {
 					w.step(table.Loads)

@@ -9,6 +9,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // handOverAll does a drain's moves, or the first few of them.
@@ -44,10 +46,10 @@ func TestAJobReadsItsPinnedRowsOnceThroughMovesDropsAndReplacements(t *testing.T
 	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := drainedWorld{setUp(t), rand.New(rand.NewPCG(seed, 1)), map[piece.ID]ledger.Source{}, map[siteDay][]ledger.Source{}, map[piece.Owner]replaced{}}
-			var table ledger.Table
+			w := drainedWorld{setUp(t), rand.New(rand.NewPCG(seed, 1)), map[piece.ID]tabledb.Source{}, map[siteDay][]tabledb.Source{}, map[piece.Owner]replaced{}}
+			var table tabledb.Table
 			var jobs []ledger.Job
-			pinned := map[ledger.JobID][]string{}
+			pinned := map[tabledb.JobID][]string{}
 			for step := range 60 {
 				w.step(table.Loads)
 				from, heir := w.someSite(), w.someSite()
@@ -89,14 +91,14 @@ func TestRowsThatOnlyAPinHasHoldASiteUntilTheyHaveMovedAndGoWithTheJob(t *testin
 	f.add("a", plainly, at(1, "day=1", "x"))
 	j := f.submit("long", "", "t")
 	want, _ := f.splitsRead(j)
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
-	f.same(ok(f.StakeOf(f.ctx, "a")).Readers, []ledger.JobID{j.ID})
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, 0))
+	f.same(ok(f.StakeOf(f.ctx, "a")).Readers, []tabledb.JobID{j.ID})
 
 	old := ok(f.MovesFrom(f.ctx, "a"))[0].Load
 	copied := f.handOver(old, "b")
 	f.same(ok(f.StakeOf(f.ctx, "a")), ledger.Stake{})
-	f.is(errOf(f.LeftToMove(f.ctx, old.ID)), ledger.ErrFenced)
-	f.is(errOf(f.Table(f.ctx, "t")), ledger.ErrNotFound)
+	f.is(errOf(f.LeftToMove(f.ctx, old.ID)), core.ErrFenced)
+	f.is(errOf(f.Table(f.ctx, "t")), core.ErrNotFound)
 	f.is(f.ForgetSite(f.ctx, "a"), nil)
 	ok(f.Tidy(f.ctx))
 
@@ -113,7 +115,7 @@ func TestASiteThatAJobLeftOutIsNeitherReadAtItsHeirNorHidesWhatItInherits(t *tes
 	f.add("a", plainly, at(1, "day=1", "of a"))
 	f.add("b", plainly, at(2, "day=1", "of b"))
 	waiting := ok(f.Submit(f.ctx, ledger.Spec{RequestID: "partial", Tables: []string{"t"}}, "a", nil, false))
-	j := ok(f.Pin(f.ctx, waiting.Attempt, waiting.Epoch, []ledger.Table{ok(f.Table(f.ctx, "t"))}, ledger.Shortfall{Table: "t", Site: "b", LeftOut: true}))
+	j := ok(f.Pin(f.ctx, waiting.Attempt, waiting.Epoch, []tabledb.Table{ok(f.Table(f.ctx, "t"))}, tabledb.Shortfall{Table: "t", Site: "b", LeftOut: true}))
 	f.handOverAll("b", "c", 1)
 	f.handOverAll("a", "b", 1)
 	loads := ok(f.Input(f.ctx, f.followMoves(j)))[0].Loads
@@ -126,7 +128,7 @@ func TestASiteThatAJobLeftOutIsNeitherReadAtItsHeirNorHidesWhatItInherits(t *tes
 func TestAHealGivesADroppedColumnTheTypeThatItHad(t *testing.T) {
 	f := setUp(t)
 	file, both := at(1, "day=1", "x"), append(slices.Clone(numbers), piece.Column{Name: "note", Type: "VARCHAR"})
-	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{file}})), both))
+	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{file}})), both))
 	f.is(f.DropColumn(f.ctx, "t", "note", 0), nil)
 
 	heal := ok(f.offerLost(file))

@@ -8,6 +8,8 @@ import (
 
 	"braid/internal/base/ddl"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func (f fixture) isOnRecord(j ledger.Job) bool { return errOf(f.Job(f.ctx, j.ID)) == nil }
@@ -64,9 +66,9 @@ func TestAnOutputHasItsNameInEveryCase(t *testing.T) {
 	ok(f.publish(newer))
 	ok(f.publish(older))
 	f.same(ok(f.Output(f.ctx, "roll")).ID, newer.ID)
-	f.is(errOf(f.DropSuperseded(f.ctx, newer.ID, "")), ledger.ErrInvalid)
+	f.is(errOf(f.DropSuperseded(f.ctx, newer.ID, "")), core.ErrInvalid)
 	ok(f.DropOutput(f.ctx, newer.ID, ""))
-	f.is(errOf(f.Output(f.ctx, "roll")), ledger.ErrNotFound)
+	f.is(errOf(f.Output(f.ctx, "roll")), core.ErrNotFound)
 }
 
 // Disk formats up to 9 have a record for each spelling.
@@ -77,7 +79,7 @@ func TestNamesThatWereStoredByTheirSpellingAreOne(t *testing.T) {
 		f.forge("name/"+j.Name, fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))
 	}
 	f.same(ok(f.Output(f.ctx, "ROLL")).ID, jobs[1].ID)
-	f.is(errOf(f.DropSuperseded(f.ctx, jobs[1].ID, "")), ledger.ErrInvalid)
+	f.is(errOf(f.DropSuperseded(f.ctx, jobs[1].ID, "")), core.ErrInvalid)
 	ok(f.DropSuperseded(f.ctx, jobs[0].ID, ""))
 
 	newest := ok(f.publish(f.submit("3", "Roll")))
@@ -100,7 +102,7 @@ func TestASlowCreateTakesNoNameThatHasBeenTakenMeanwhile(t *testing.T) {
 		"cancelled": {func() { ok(f.Cancel(f.ctx, f.submit("3", "cancelled").Attempt, "")) }, ledger.Finished},
 		"dropped": {func() {
 			f.load("dropped", "a", file{"x", "day=1"})
-			ok(f.DropAsOf(f.ctx, "dropped", ledger.Selection{}, 0))
+			ok(f.DropAsOf(f.ctx, "dropped", tabledb.Selection{}, 0))
 		}, ledger.Finished},
 	} {
 		uses := f.uses(ddl.KeyOf(ddl.Table, ddl.Public, name), ddl.Key{Schema: ddl.Public})
@@ -110,7 +112,7 @@ func TestASlowCreateTakesNoNameThatHasBeenTakenMeanwhile(t *testing.T) {
 		if got := ok(f.publish(create)).State; got != test.want {
 			t.Errorf("%s: the statement is %s", name, got)
 		} else if got == ledger.Failed {
-			f.is(errOf(f.Retry(f.ctx, create.Attempt, "a")), ledger.ErrInvalid)
+			f.is(errOf(f.Retry(f.ctx, create.Attempt, "a")), core.ErrInvalid)
 		}
 	}
 }

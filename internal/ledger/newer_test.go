@@ -9,7 +9,9 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // grow gives the oldest record under a prefix one more field, as a newer release would. The path leads to the struct that gains it.
@@ -48,7 +50,7 @@ func TestATableWithAnUnknownFieldIsReadAndNotWrittenBack(t *testing.T) {
 			requireKept := f.grow(prefix, path...)
 			fresh := f.near()
 			f.same(fresh.rows("t"), 2) // so the change has the record from a mirror
-			f.isRefusedAsNewer(errOf(fresh.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0)))
+			f.isRefusedAsNewer(errOf(fresh.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0)))
 			requireKept()
 			f.same(fresh.rows("t"), 2)
 			fresh.load("other", "a", file{"z", ""})
@@ -83,17 +85,17 @@ func TestAViewWithAnUnknownFieldCanBeDroppedAndNotRenamed(t *testing.T) {
 
 func TestAShelvedRecordWithAnUnknownFieldIsNotReplaced(t *testing.T) {
 	f := setUp(t)
-	seals := ledger.NewCollection[ledger.Seal](f.Ledger, "note")
-	f.is(seals.Put(f.ctx, "k", ledger.Seal{Site: "a"}), nil)
+	seals := core.NewCollection[tabledb.Seal](&f.Ledger.Core, "note")
+	f.is(seals.Put(f.ctx, "k", tabledb.Seal{Site: "a"}), nil)
 	requireKept := f.grow("shelf/note/")
 	f.same(ok(seals.Get(f.ctx, "k")).Site, "a")
-	f.isRefusedAsNewer(seals.Put(f.ctx, "k", ledger.Seal{Site: "b"}))
+	f.isRefusedAsNewer(seals.Put(f.ctx, "k", tabledb.Seal{Site: "b"}))
 	requireKept()
 }
 
 func TestAListOfSourcesWithAnUnknownFieldIsReadAndNotCopied(t *testing.T) {
 	value := kv.Encode([]any{[]any{piece.Name("x"), "day=1", map[string]string{"Residency": "hamburg"}}})
-	var sources []ledger.Source
+	var sources []tabledb.Source
 	f := fixture{t: t}
 	f.is(kv.Decode(value, &sources), nil)
 	f.same(sources[0].Partition, "day=1")
@@ -115,15 +117,15 @@ func TestNothingIsDeletedThatAnUndecodableJobMayRead(t *testing.T) {
 	load := f.load("t", "a", file{"x", ""})
 	output := ok(f.publish(f.submit("1", "x")))
 	readers := []ledger.Job{f.submit("2", "", "t"), f.reader("3", output)}
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, 0))
 	for _, j := range readers {
 		f.forge("job/open/"+string(j.ID), []byte{1, 0xff})
 	}
-	f.is(errOf(f.DropOutput(f.ctx, output.ID, "by its user")), ledger.ErrUndecodable)
-	f.is(f.Copies().CheckUnread(f.ctx, output.ID), ledger.ErrUndecodable)
-	f.is(errOf(f.Fate(f.ctx, load.ID)), ledger.ErrUndecodable)
-	f.is(errOf(f.StakeOf(f.ctx, "a")), ledger.ErrUndecodable)
-	f.is(errOf(f.MovesFrom(f.ctx, "a")), ledger.ErrUndecodable)
+	f.is(errOf(f.DropOutput(f.ctx, output.ID, "by its user")), core.ErrUndecodable)
+	f.is(f.Copies().CheckUnread(f.ctx, output.ID), core.ErrUndecodable)
+	f.is(errOf(f.Fate(f.ctx, load.ID)), core.ErrUndecodable)
+	f.is(errOf(f.StakeOf(f.ctx, "a")), core.ErrUndecodable)
+	f.is(errOf(f.MovesFrom(f.ctx, "a")), core.ErrUndecodable)
 	f.same(ok(f.Tidy(f.ctx)), 0)
 
 	for _, j := range readers { // the remedy that the error names
@@ -138,12 +140,12 @@ func TestARemovalCannotMissAnUndecodableOutput(t *testing.T) {
 	output := ok(f.publish(f.submit("1", "x")))
 	f.same(len(ok(f.Copies().AllKept(f.ctx))), 1)
 	f.forge("job/kept/"+string(output.ID), []byte{1, 0xff})
-	f.is(errOf(f.Copies().AllKept(f.ctx)), ledger.ErrUndecodable)
+	f.is(errOf(f.Copies().AllKept(f.ctx)), core.ErrUndecodable)
 }
 
 func TestAnUndecodableInterruptedLoadDoesNotExpire(t *testing.T) {
 	f := setUp(t)
-	load := ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{at(1, "day=1", "x")}, Resumable: true}))
+	load := ok(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{at(1, "day=1", "x")}, Resumable: true}))
 	ok(0, f.InterruptLoad(f.ctx, load.ID))
 	key := string(f.oldest("interrupted/").Key)
 	f.forge(key, []byte{1, 0xff})

@@ -7,7 +7,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/await"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A nightly table keeps 3 days. Each night of site a has rows up to 1 day ahead, and each of site b up to 5.
@@ -26,7 +26,7 @@ func startNightly(t *testing.T, layout string) *nightly {
 	n := &nightly{fixture: setUp(t), layout: layout}
 	n.pass(1, "a", "b")
 	ok(0, n.Retain(n.ctx, "t", 3, false))
-	ok(0, n.Declare(n.ctx, "t", ledger.Declaration{Date: "made"}))
+	ok(0, n.Declare(n.ctx, "t", tabledb.Declaration{Date: "made"}))
 	return n
 }
 
@@ -55,7 +55,7 @@ func (n *nightly) pass(nights int, sites ...piece.Site) {
 // late is what a job without a filter waits for.
 func (n *nightly) late() string {
 	table := ok(n.Table(n.ctx, "t"))
-	dates, _ := await.NewDates(ledger.HistoriesOf(table), n.now(), "made")
+	dates, _ := await.NewDates(tabledb.HistoriesOf(table), n.now(), "made")
 	all, _ := dates.Candidates()
 	return fmt.Sprint(dates.Judge(await.Filters{Read: [][]string{all}}, table.Retention.HasExpired).Late)
 }
@@ -75,7 +75,7 @@ func TestASkippedNightIsOwedAfterRetentionIfASecondDateMayKeepIt(t *testing.T) {
 					n.pass(1, "a", "b")
 					n.same(n.late(), fmt.Sprintf("map[%s:[%s]]", skipper, skipped))
 				}
-				ok(0, n.Seal(n.ctx, "t", ledger.Seal{Site: skipper, Partition: skipped}))
+				ok(0, n.Seal(n.ctx, "t", tabledb.Seal{Site: skipper, Partition: skipped}))
 				n.same(n.late(), "map[]")
 				n.pass(2, "a", "b")
 				n.same([]any{n.late(), len(ok(n.Table(n.ctx, "t")).Retention.Skipped)}, []any{"map[]", 0})

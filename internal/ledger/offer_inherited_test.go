@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // offerFolder offers all the files of a folder that its writer overwrites whole. Each has its path for its bytes.
-func (f fixture) offerFolder(site piece.Site, intent ledger.Intent, folder uint64, paths ...uint64) (ledger.Loading, error) {
-	offer := ledger.Offer{Intent: intent, Present: paths}
+func (f fixture) offerFolder(site piece.Site, intent tabledb.Intent, folder uint64, paths ...uint64) (tabledb.Loading, error) {
+	offer := tabledb.Offer{Intent: intent, Present: paths}
 	for _, path := range paths {
 		s := at(path, "day=1", string(rune(path)))
 		s.Fingerprint.Folder = folder
@@ -19,12 +20,12 @@ func (f fixture) offerFolder(site piece.Site, intent ledger.Intent, folder uint6
 	return f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), offer)
 }
 
-func (f fixture) addFolder(site piece.Site, intent ledger.Intent, folder uint64, paths ...uint64) ledger.Load {
+func (f fixture) addFolder(site piece.Site, intent tabledb.Intent, folder uint64, paths ...uint64) tabledb.Load {
 	return ok(f.commit(ok(f.offerFolder(site, intent, folder, paths...)), numbers))
 }
 
-func (f fixture) advisesADrop(_ ledger.Loading, err error) {
-	f.is(err, ledger.ErrInvalid)
+func (f fixture) advisesADrop(_ tabledb.Loading, err error) {
+	f.is(err, core.ErrInvalid)
 	f.same(err != nil && strings.Contains(err.Error(), "braid drop"), true)
 }
 
@@ -54,7 +55,7 @@ func TestAnHeirReplacesItsOwnFolderThoughAnInheritedOneHadTheSamePath(t *testing
 
 func TestAnInheritedFileIsKnownByItsPathThoughTheHeirHasOneOfItsName(t *testing.T) {
 	f := setUp(t)
-	named := func(path uint64, content string) ledger.Source {
+	named := func(path uint64, content string) tabledb.Source {
 		s := at(path, "day=1", content)
 		s.Fingerprint.Name = 100
 		return s
@@ -68,7 +69,7 @@ func TestALateFileDoesNotMakeAnInheritedFolderTheHeirsOwn(t *testing.T) {
 	f := setUp(t)
 	theirs, late := f.addFolder("a", plainly, 100, 1), at(2, "day=1", "late")
 	late.Fingerprint.Folder = 100
-	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "b/0", ledger.Offer{Sources: []ledger.Source{late}, Present: []uint64{1, 2}})), numbers))
+	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "b/0", tabledb.Offer{Sources: []tabledb.Source{late}, Present: []uint64{1, 2}})), numbers))
 	f.handOver(theirs, "b")
 	f.advisesADrop(f.offerFolder("b", replacing, 100, 3))
 }

@@ -8,7 +8,8 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 var spelledColumns = []piece.Column{
@@ -35,21 +36,21 @@ func spellAnyhow(r *rand.Rand, values ...int) string {
 }
 
 // loadInto loads one new file of one row into each partition.
-func (f fixture) loadInto(site piece.Site, intent ledger.Intent, partitions ...string) (ledger.Load, error) {
-	var sources []ledger.Source
+func (f fixture) loadInto(site piece.Site, intent tabledb.Intent, partitions ...string) (tabledb.Load, error) {
+	var sources []tabledb.Source
 	for _, name := range partitions {
 		path := rand.Uint64()
 		sources = append(sources, at(path, name, fmt.Sprint(path)))
 	}
 	begun, err := f.offer(site, intent, sources...)
 	if err != nil {
-		return ledger.Load{}, err
+		return tabledb.Load{}, err
 	}
 	return f.commit(begun, spelledColumns)
 }
 
-func replacingAll(partition string) ledger.Intent {
-	return ledger.Intent{Replace: []string{partition}, DropUnmatched: true, Administrator: true}
+func replacingAll(partition string) tabledb.Intent {
+	return tabledb.Intent{Replace: []string{partition}, DropUnmatched: true, Administrator: true}
 }
 
 func TestCommandsActOnValuesHoweverTheyAreSpelled(t *testing.T) {
@@ -64,7 +65,7 @@ func playSpellings(t *testing.T, seed uint64) {
 		values [3]int
 	}
 	f, r, sites := setUp(t), rand.New(rand.NewPCG(seed, 3)), []piece.Site{"a", "b"}
-	f.is(f.Declare(f.ctx, "t", ledger.Declaration{Sites: sites, SealBy: []string{"day"}}), nil)
+	f.is(f.Declare(f.ctx, "t", tabledb.Declaration{Sites: sites, SealBy: []string{"day"}}), nil)
 	rows, sealed, valuesOf := map[place]int64{}, map[place]bool{}, map[string][3]int{}
 	dayOf := func(p place) place { return place{p.site, [3]int{p.values[0]}} }
 	for step := range 80 {
@@ -73,8 +74,8 @@ func playSpellings(t *testing.T, seed uint64) {
 		valuesOf[name] = p.values
 		switch action := r.IntN(10); {
 		case action < 5 || step == 0:
-			if _, err := f.loadInto(p.site, ledger.Intent{Append: true}, name); sealed[dayOf(p)] {
-				f.is(err, ledger.ErrInvalid)
+			if _, err := f.loadInto(p.site, tabledb.Intent{Append: true}, name); sealed[dayOf(p)] {
+				f.is(err, core.ErrInvalid)
 			} else {
 				f.is(err, nil)
 				rows[p]++
@@ -89,7 +90,7 @@ func playSpellings(t *testing.T, seed uint64) {
 			}
 		case action < 9 && rows[p] > 0:
 			named := 1 + r.IntN(3)
-			f.dropRows(ledger.Selection{Partition: spellAnyhow(r, p.values[:named]...)})
+			f.dropRows(tabledb.Selection{Partition: spellAnyhow(r, p.values[:named]...)})
 			for other := range rows {
 				if fmt.Sprint(other.values[:named]) == fmt.Sprint(p.values[:named]) {
 					delete(rows, other)
@@ -98,12 +99,12 @@ func playSpellings(t *testing.T, seed uint64) {
 			}
 			maps.DeleteFunc(sealed, func(day place, _ bool) bool { return named == 1 && day.values[0] == p.values[0] })
 		case action == 9:
-			f.is(f.SealDespiteFailure(f.ctx, "t", ledger.Seal{Site: p.site, Partition: spellAnyhow(r, p.values[0])}), nil)
+			f.is(f.SealDespiteFailure(f.ctx, "t", tabledb.Seal{Site: p.site, Partition: spellAnyhow(r, p.values[0])}), nil)
 			sealed[dayOf(p)] = true
 		}
 		table, got := f.table(), map[place]int64{}
 		for _, load := range table.Loads {
-			for _, part := range load.Only(func(p ledger.Partition) bool { return p.Rows > 0 }).Partitions {
+			for _, part := range load.Only(func(p tabledb.Partition) bool { return p.Rows > 0 }).Partitions {
 				got[place{load.Site, valuesOf[part.Name]}] += part.Rows
 			}
 		}
@@ -118,15 +119,15 @@ func TestAPartitionThatTheSiteMayHaveUnderAnotherNameIsRefused(t *testing.T) {
 		has, comes        string
 		plainly, replaces error
 	}{
-		{"day=2027-01-04", "day=2027-01-04 00:00:00", ledger.ErrInvalid, nil},
-		{"ts=2027-01-04 05%3A00%3A00", "ts=2027-01-04%2005%3A00%3A00.000000", ledger.ErrInvalid, ledger.ErrInvalid},
-		{"day=2027-01-04", "port=eu/day=2027-01-04", ledger.ErrInvalid, ledger.ErrInvalid},
-		{"port=eu/day=2027-01-04", "day=2027-01-04", ledger.ErrInvalid, ledger.ErrInvalid},
-		{"day=2027-01-04/hour=5", "port=eu/day=2027-01-04", ledger.ErrInvalid, ledger.ErrInvalid},
-		{"month=01/shop=1", "month=1/shop=2", ledger.ErrInvalid, ledger.ErrInvalid},
-		{"month=01", "month=2", ledger.ErrInvalid, ledger.ErrInvalid},
-		{"shop=7", "shop=007", ledger.ErrInvalid, ledger.ErrInvalid},
-		{"port=7", "port=007", ledger.ErrInvalid, ledger.ErrInvalid},
+		{"day=2027-01-04", "day=2027-01-04 00:00:00", core.ErrInvalid, nil},
+		{"ts=2027-01-04 05%3A00%3A00", "ts=2027-01-04%2005%3A00%3A00.000000", core.ErrInvalid, core.ErrInvalid},
+		{"day=2027-01-04", "port=eu/day=2027-01-04", core.ErrInvalid, core.ErrInvalid},
+		{"port=eu/day=2027-01-04", "day=2027-01-04", core.ErrInvalid, core.ErrInvalid},
+		{"day=2027-01-04/hour=5", "port=eu/day=2027-01-04", core.ErrInvalid, core.ErrInvalid},
+		{"month=01/shop=1", "month=1/shop=2", core.ErrInvalid, core.ErrInvalid},
+		{"month=01", "month=2", core.ErrInvalid, core.ErrInvalid},
+		{"shop=7", "shop=007", core.ErrInvalid, core.ErrInvalid},
+		{"port=7", "port=007", core.ErrInvalid, core.ErrInvalid},
 		{"month=09", "month=10", nil, nil},
 		{"hour=05/shop=1", "hour=5/shop=2", nil, nil},
 		{"port=NULL", "port=__HIVE_DEFAULT_PARTITION__", nil, nil},
@@ -144,7 +145,7 @@ func TestAReplacementInANewLayoutDoesNotLeaveTheOldRowsBesideIt(t *testing.T) {
 	f := setUp(t)
 	ok(f.loadInto("a", plainly, "day=2027-01-04"))
 	ok(f.loadInto("a", plainly, "port=eu/day=2027-01-05"))
-	f.is(errOf(f.loadInto("a", replacingAll("port=eu/day=2027-01-04"), "port=eu/day=2027-01-04")), ledger.ErrInvalid)
+	f.is(errOf(f.loadInto("a", replacingAll("port=eu/day=2027-01-04"), "port=eu/day=2027-01-04")), core.ErrInvalid)
 }
 
 func TestNoRowsAreDeletedByADoubtfulName(t *testing.T) {
@@ -156,10 +157,10 @@ func TestNoRowsAreDeletedByADoubtfulName(t *testing.T) {
 			f, intent := setUp(t), replacingAll(named)
 			load := ok(f.loadInto("a", plainly, partitions...))
 			intent.Append = true
-			f.is(errOf(f.loadInto("a", intent, named)), ledger.ErrInvalid)
-			f.is(errOf(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: named}, f.table().Version)), ledger.ErrInvalid)
+			f.is(errOf(f.loadInto("a", intent, named)), core.ErrInvalid)
+			f.is(errOf(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: named}, f.table().Version)), core.ErrInvalid)
 			f.same(f.rows("t"), 2)
-			f.dropRows(ledger.Selection{Load: load.ID, Partition: partitions[0]})
+			f.dropRows(tabledb.Selection{Load: load.ID, Partition: partitions[0]})
 			f.same(f.rows("t"), 1)
 		})
 	}

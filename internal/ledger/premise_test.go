@@ -4,37 +4,39 @@ import (
 	"testing"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
-func (f fixture) submitOn(request string, premises ...ledger.Premise) error {
+func (f fixture) submitOn(request string, premises ...core.Premise) error {
 	return errOf(f.Submit(f.ctx, ledger.Spec{RequestID: request, Premises: premises}, "a", nil, true))
 }
 
 func TestOnlyOneOfTwoSubmissionsAddsARecord(t *testing.T) {
 	f := setUp(t)
-	collection := ledger.NewCollection[string](f.Ledger, "claim")
+	collection := core.NewCollection[string](&f.Ledger.Core, "claim")
 	f.loseNextAnswer(func() {})
 	f.is(f.submitOn("1", collection.Adding("n", "ann")), nil)
-	f.is(f.submitOn("2", collection.Adding("n", "bob")), ledger.ErrChanged)
-	statement := ledger.Spec{RequestID: "3", Premises: []ledger.Premise{collection.Adding("n", "bob")}}
-	f.is(errOf(f.Definitions().Apply(f.ctx, statement, "a", ledger.Change{Put: &schema})), ledger.ErrChanged)
+	f.is(f.submitOn("2", collection.Adding("n", "bob")), core.ErrChanged)
+	statement := ledger.Spec{RequestID: "3", Premises: []core.Premise{collection.Adding("n", "bob")}}
+	f.is(errOf(f.Definitions().Apply(f.ctx, statement, "a", ledger.Change{Put: &schema})), core.ErrChanged)
 	f.same(ok(collection.Get(f.ctx, "n")), "ann")
 	f.same(len(ok(f.Jobs(f.ctx))), 1)
 
-	statement.Premises = []ledger.Premise{collection.Adding("s", "bob")}
+	statement.Premises = []core.Premise{collection.Adding("s", "bob")}
 	ok(f.Definitions().Apply(f.ctx, statement, "a", ledger.Change{Put: &schema}))
 	f.same(ok(collection.Get(f.ctx, "s")), "bob")
 }
 
 func TestASubmissionFailsIfARecordThatItReadHasChanged(t *testing.T) {
 	f := setUp(t)
-	collection := ledger.NewCollection[int](f.Ledger, "cap")
+	collection := core.NewCollection[int](&f.Ledger.Core, "cap")
 	for i := range 2 {
 		_, read, err := collection.Peek(f.ctx, "ann")
 		f.is(err, nil)
 		f.is(f.submitOn(string(rune('a'+i)), read), nil)
 		f.is(collection.Put(f.ctx, "ann", i), nil)
-		f.is(f.submitOn("late", read), ledger.ErrChanged)
+		f.is(f.submitOn("late", read), core.ErrChanged)
 	}
 }
 
@@ -43,13 +45,13 @@ func TestASubmissionFailsIfANameHasBeenUsedSinceItLooked(t *testing.T) {
 	for name, use := range map[string]func(){
 		"job": func() { ok(f.Submit(f.ctx, ledger.Spec{RequestID: "named", Name: "Job"}, "a", nil, true)) },
 		"table": func() {
-			ok(f.BeginLoad(f.ctx, "Table", "a/0", ledger.Offer{Sources: []ledger.Source{{}}}))
+			ok(f.BeginLoad(f.ctx, "Table", "a/0", tabledb.Offer{Sources: []tabledb.Source{{}}}))
 		},
 	} {
 		unused := ok(f.Definitions().NeverUsed(f.ctx, name))
 		f.is(f.submitOn("before "+name, unused...), nil)
 		use()
-		f.is(f.submitOn("after "+name, unused...), ledger.ErrChanged)
+		f.is(f.submitOn("after "+name, unused...), core.ErrChanged)
 		f.same(len(ok(f.Definitions().NeverUsed(f.ctx, name))), 0)
 	}
 }

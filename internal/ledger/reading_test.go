@@ -6,11 +6,13 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // reader submits a job that reads another's output as the table x.
 func (f fixture) reader(request string, output ledger.Job) ledger.Job {
-	spec := ledger.Spec{RequestID: request, SQL: "FROM x", Tables: []string{"x"}, Inputs: map[string]ledger.JobID{"x": output.ID}}
+	spec := ledger.Spec{RequestID: request, SQL: "FROM x", Tables: []string{"x"}, Inputs: map[string]tabledb.JobID{"x": output.ID}}
 	return ok(f.Submit(f.ctx, spec, "a", nil, true))
 }
 
@@ -23,18 +25,18 @@ func TestAPinnedOutputIsReadOnceWhateverIsRepairedLater(t *testing.T) {
 	reader := f.reader("2", first)
 	f.same(reader.State, ledger.Waiting)
 	table := ok(f.OutputTable(f.ctx, "x", first, []piece.Site{"a", "c"}))
-	ok(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{table}))
+	ok(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []tabledb.Table{table}))
 	f.is(f.Copies().Add(f.ctx, first.ID, []ledger.Copy{{File: 2, Site: "b"}}), nil)
 
 	readAt := map[piece.Site][]piece.Hash{}
-	for _, load := range ok(f.PinnedBy(f.ctx, reader.Attempt, ledger.Pin{Table: "x", Version: table.Version})).Loads {
+	for _, load := range ok(f.PinnedBy(f.ctx, reader.Attempt, tabledb.Pin{Table: "x", Version: table.Version})).Loads {
 		for _, split := range ok(f.Splits(f.ctx, load)) {
 			readAt[load.Site] = append(readAt[load.Site], split.Hash)
 		}
 	}
 	f.same(readAt, map[piece.Site][]piece.Hash{"a": {hash("part2")}, "b": {hash("part0"), hash("part1")}})
 
-	f.is(errOf(f.DropOutput(f.ctx, first.ID, "by ada")), ledger.ErrInvalid)
+	f.is(errOf(f.DropOutput(f.ctx, first.ID, "by ada")), core.ErrInvalid)
 	ok(f.Cancel(f.ctx, reader.Attempt, "by ada"))
 	ok(f.DropOutput(f.ctx, first.ID, "by ada"))
 }
@@ -45,7 +47,7 @@ func TestAnOutputThatWasDroppedMeanwhileCannotBePinned(t *testing.T) {
 	table := ok(f.OutputTable(f.ctx, "x", first, nil))
 	ok(f.DropOutput(f.ctx, first.ID, "by ada"))
 	reader := f.reader("2", first)
-	f.is(errOf(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{table})), ledger.ErrChanged)
+	f.is(errOf(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []tabledb.Table{table})), core.ErrChanged)
 }
 
 func TestAJobThatReadsAnOutputElsewhereKeepsItsOtherPins(t *testing.T) {
@@ -54,31 +56,31 @@ func TestAJobThatReadsAnOutputElsewhereKeepsItsOtherPins(t *testing.T) {
 	m := manifest("part", 2)
 	m.Parts[0].Sites, m.Parts[1].Sites = []piece.Site{"a", "b"}, []piece.Site{"a", "b"}
 	first = ok(f.Publish(f.ctx, first.Attempt, first.Epoch, m, nil))
-	spec := ledger.Spec{RequestID: "2", SQL: "FROM x, y", Tables: []string{"x", "y"}, Inputs: map[string]ledger.JobID{"x": first.ID, "y": first.ID}}
+	spec := ledger.Spec{RequestID: "2", SQL: "FROM x, y", Tables: []string{"x", "y"}, Inputs: map[string]tabledb.JobID{"x": first.ID, "y": first.ID}}
 	reader := ok(f.Submit(f.ctx, spec, "a", nil, true))
-	atA := []ledger.Table{ok(f.OutputTable(f.ctx, "x", first, nil)), ok(f.OutputTable(f.ctx, "y", first, nil))}
-	reader = ok(f.Pin(f.ctx, reader.Attempt, reader.Epoch, atA, ledger.Shortfall{Table: "t", Site: "c"}))
+	atA := []tabledb.Table{ok(f.OutputTable(f.ctx, "x", first, nil)), ok(f.OutputTable(f.ctx, "y", first, nil))}
+	reader = ok(f.Pin(f.ctx, reader.Attempt, reader.Epoch, atA, tabledb.Shortfall{Table: "t", Site: "c"}))
 
 	// Both sites are short of a part, and a is the worse.
-	mixed := ok(f.OutputTable(f.ctx, "x", first, []piece.Site{"b", "a"}, ledger.PartAt{Part: hash("part1"), Site: "a"}))
-	again := ok(f.Reread(f.ctx, reader, []ledger.Table{mixed}, "it started again"))
+	mixed := ok(f.OutputTable(f.ctx, "x", first, []piece.Site{"b", "a"}, tabledb.PartAt{Part: hash("part1"), Site: "a"}))
+	again := ok(f.Reread(f.ctx, reader, []tabledb.Table{mixed}, "it started again"))
 	f.same([]any{again.State, again.Try(), *again.Pin[1].Reading, again.Partial}, []any{ledger.Running, 2, *reader.Pin[1].Reading, reader.Partial})
 	readAt := map[piece.Site]piece.Hash{}
-	for _, load := range ok(f.PinnedBy(f.ctx, again.Attempt, ledger.Pin{Table: "x", Version: mixed.Version})).Loads {
+	for _, load := range ok(f.PinnedBy(f.ctx, again.Attempt, tabledb.Pin{Table: "x", Version: mixed.Version})).Loads {
 		readAt[load.Site] = ok(f.Splits(f.ctx, load))[0].Hash
 	}
 	f.same(readAt, map[piece.Site]piece.Hash{"b": hash("part0"), "a": hash("part1")})
 
-	f.is(errOf(f.Reread(f.ctx, reader, atA, "")), ledger.ErrFenced)
+	f.is(errOf(f.Reread(f.ctx, reader, atA, "")), core.ErrFenced)
 	ok(f.Cancel(f.ctx, again.Attempt, "by ada"))
-	f.is(errOf(f.Reread(f.ctx, again, atA, "")), ledger.ErrFenced)
+	f.is(errOf(f.Reread(f.ctx, again, atA, "")), core.ErrFenced)
 }
 
 func TestAnOutputWithoutANameStaysForAJobThatWaitsToReadIt(t *testing.T) {
 	f := setUp(t)
 	first := ok(f.publish(f.submit("1", "")))
 	reader := f.reader("2", first)
-	f.is(errOf(f.DropOutput(f.ctx, first.ID, "it has expired")), ledger.ErrInvalid)
+	f.is(errOf(f.DropOutput(f.ctx, first.ID, "it has expired")), core.ErrInvalid)
 	ok(f.Cancel(f.ctx, reader.Attempt, "by ada"))
 	ok(f.DropOutput(f.ctx, first.ID, "it has expired"))
 }
@@ -94,7 +96,7 @@ func TestAnOutputThatHasHadAReaderStaysForOneThatOvertakesItsDrop(t *testing.T) 
 	} {
 		reader := sync.OnceValue(open)
 		f.kv.overtake.Store(new(func() { reader() }))
-		f.is(errOf(f.DropOutput(f.ctx, first.ID, "it has expired")), ledger.ErrInvalid)
+		f.is(errOf(f.DropOutput(f.ctx, first.ID, "it has expired")), core.ErrInvalid)
 		f.kv.overtake.Store(nil)
 		ok(other.Cancel(f.ctx, reader().Attempt, "by ada"))
 	}

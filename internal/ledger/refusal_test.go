@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"testing"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // offerCommonFile runs a command whose file site b has loaded, as far as its refusal.
 func (c command) offerCommonFile(partition string) {
-	c.tell(ledger.Found, partition)
-	_, err := c.BeginLoad(c.ctx, "t", c.notice.Loader, ledger.Offer{Run: c.notice.Run, Sources: []ledger.Source{c.source(partition)}, Covered: c.notice.Covered})
-	c.is(err, ledger.ErrInvalid)
+	c.tell(tabledb.Found, partition)
+	_, err := c.BeginLoad(c.ctx, "t", c.notice.Loader, tabledb.Offer{Run: c.notice.Run, Sources: []tabledb.Source{c.source(partition)}, Covered: c.notice.Covered})
+	c.is(err, core.ErrInvalid)
 }
 
 func TestARefusedRepeatPaysForAFileThatAnotherSiteLoadedFirst(t *testing.T) {
@@ -26,21 +27,21 @@ func TestARefusedRepeatPaysForAFileThatAnotherSiteLoadedFirst(t *testing.T) {
 		try   func(first command, day string)
 		stays bool
 	}{
-		{"killed while it searched", func(c command, day string) { c.tell(ledger.Searching, day) }, false},
-		{"given up while it searched", func(c command, day string) { c.tell(ledger.Searching, day); f.expire() }, false},
-		{"failed before its offer", func(c command, day string) { c.tell(ledger.GaveUp, day) }, false},
+		{"killed while it searched", func(c command, day string) { c.tell(tabledb.Searching, day) }, false},
+		{"given up while it searched", func(c command, day string) { c.tell(tabledb.Searching, day); f.expire() }, false},
+		{"failed before its offer", func(c command, day string) { c.tell(tabledb.GaveUp, day) }, false},
 		{"killed after its offer", func(c command, day string) { c.begin(day) }, false},
 		{"given up after its offer", func(c command, day string) { c.begin(day); f.expire() }, false},
-		{"it had --append", func(c command, day string) { c.notice.Appends = true; c.tell(ledger.GaveUp, day) }, true},
-		{"it had --replace", func(c command, day string) { c.notice.Replaces = true; c.tell(ledger.GaveUp, day) }, true},
-		{"it found other bytes at the path", func(c command, day string) { c.bytes = "own"; c.tell(ledger.GaveUp, day) }, true},
+		{"it had --append", func(c command, day string) { c.notice.Appends = true; c.tell(tabledb.GaveUp, day) }, true},
+		{"it had --replace", func(c command, day string) { c.notice.Replaces = true; c.tell(tabledb.GaveUp, day) }, true},
+		{"it found other bytes at the path", func(c command, day string) { c.bytes = "own"; c.tell(tabledb.GaveUp, day) }, true},
 	} {
 		day := fmt.Sprint("day=2027-01-0", i+1)
 		fault.try(withCommonFile(), day)
-		ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "b/0", ledger.Offer{Sources: []ledger.Source{withCommonFile().source(day)}})), numbers))
+		ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "b/0", tabledb.Offer{Sources: []tabledb.Source{withCommonFile().source(day)}})), numbers))
 		withCommonFile().offerCommonFile(day)
 		f.expire()
-		if err := f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}); (err != nil) != fault.stays {
+		if err := f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: day}); (err != nil) != fault.stays {
 			t.Errorf("%s: the seal gave %v", fault.what, err)
 		}
 	}

@@ -15,28 +15,30 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 )
 
 // at is a file with some content, at a path.
-func at(path uint64, partition, content string) ledger.Source {
-	return ledger.Source{ID: piece.Name(path, content), Partition: partition, Fingerprint: ledger.Fingerprint{Content: piece.Name(content), Paths: []uint64{path}}}
+func at(path uint64, partition, content string) tabledb.Source {
+	return tabledb.Source{ID: piece.Name(path, content), Partition: partition, Fingerprint: tabledb.Fingerprint{Content: piece.Name(content), Paths: []uint64{path}}}
 }
 
-func (f fixture) offer(site piece.Site, intent ledger.Intent, sources ...ledger.Source) (ledger.Loading, error) {
-	return f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), ledger.Offer{Sources: sources, Intent: intent})
+func (f fixture) offer(site piece.Site, intent tabledb.Intent, sources ...tabledb.Source) (tabledb.Loading, error) {
+	return f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), tabledb.Offer{Sources: sources, Intent: intent})
 }
 
-func (f fixture) add(site piece.Site, intent ledger.Intent, sources ...ledger.Source) ledger.Load {
+func (f fixture) add(site piece.Site, intent tabledb.Intent, sources ...tabledb.Source) tabledb.Load {
 	return ok(f.commit(ok(f.offer(site, intent, sources...)), numbers))
 }
 
 // offerLost offers files at a site whose nodes have nothing, as far as its lead can see.
-func (f fixture) offerLost(sources ...ledger.Source) (ledger.Loading, error) {
-	return f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: sources, Lost: func(_ context.Context, loads []ledger.Load) (lost []ledger.LoadPartition, _ error) {
+func (f fixture) offerLost(sources ...tabledb.Source) (tabledb.Loading, error) {
+	return f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: sources, Lost: func(_ context.Context, loads []tabledb.Load) (lost []tabledb.LoadPartition, _ error) {
 		for _, load := range loads {
 			for _, p := range load.Partitions {
-				lost = append(lost, ledger.LoadPartition{Load: load.ID, Partition: p.Name})
+				lost = append(lost, tabledb.LoadPartition{Load: load.ID, Partition: p.Name})
 			}
 		}
 		return lost, nil
@@ -44,22 +46,22 @@ func (f fixture) offerLost(sources ...ledger.Source) (ledger.Loading, error) {
 }
 
 var (
-	plainly   = ledger.Intent{}
-	replacing = ledger.Intent{Replace: []string{"day=1"}, DropUnmatched: true}
+	plainly   = tabledb.Intent{}
+	replacing = tabledb.Intent{Replace: []string{"day=1"}, DropUnmatched: true}
 )
 
 func TestOfTwoLoadsThatRaceWithLikeFilesOnlyOneIsCommitted(t *testing.T) {
 	f := setUp(t)
 	first := ok(f.offer("a", plainly, at(1, "day=1", "x")))
-	rivals := []ledger.Loading{
+	rivals := []tabledb.Loading{
 		ok(f.offer("a", plainly, at(2, "day=1", "x"))), ok(f.offer("a", plainly, at(1, "day=1", "grown"))),
 		ok(f.offer("a", plainly, at(2, "day=2", "x"))), ok(f.offer("b", plainly, at(1, "day=1", "x"))),
-		ok(f.offer("a", ledger.Intent{Append: true}, at(1, "day=1", "x"))), ok(f.offer("a", replacing, at(1, "day=1", "x"))),
+		ok(f.offer("a", tabledb.Intent{Append: true}, at(1, "day=1", "x"))), ok(f.offer("a", replacing, at(1, "day=1", "x"))),
 	}
 	stranger := ok(f.offer("b", plainly, at(1, "day=1", "y")))
 	ok(f.commit(first, numbers))
 	for _, rival := range rivals {
-		f.is(errOf(f.commit(rival, numbers)), ledger.ErrChanged)
+		f.is(errOf(f.commit(rival, numbers)), core.ErrChanged)
 	}
 	ok(f.commit(stranger, numbers))
 	f.same(f.rows("t"), 2)
@@ -69,13 +71,13 @@ func TestALoadBeginsAgainIfFilesThatItPassedOverAreDropped(t *testing.T) {
 	f := setUp(t)
 	retired, old, fresh := at(1, "day=0", "retired"), at(2, "day=1/hour=1", "old"), at(3, "day=1/hour=2", "fresh")
 	for _, c := range []struct {
-		drop  ledger.Selection
-		fresh ledger.Source
+		drop  tabledb.Selection
+		fresh tabledb.Source
 		want  error
 	}{
-		{ledger.Selection{Partition: "day=1"}, fresh, ledger.ErrChanged},
-		{ledger.Selection{}, at(4, "day=2", "next"), ledger.ErrChanged},
-		{ledger.Selection{Partition: "day=0"}, fresh, nil},
+		{tabledb.Selection{Partition: "day=1"}, fresh, core.ErrChanged},
+		{tabledb.Selection{}, at(4, "day=2", "next"), core.ErrChanged},
+		{tabledb.Selection{Partition: "day=0"}, fresh, nil},
 	} {
 		f.add("a", plainly, retired, old)
 		begun := ok(f.offer("a", plainly, retired, old, c.fresh))
@@ -87,28 +89,28 @@ func TestALoadBeginsAgainIfFilesThatItPassedOverAreDropped(t *testing.T) {
 
 func TestOnlyARerunWithAllItsPathsSupersedesAKilledLoad(t *testing.T) {
 	f := setUp(t)
-	ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"day"}}))
+	ok(0, f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"day"}}))
 	f.command(1).begin("day=1/n=1", "day=1/n=2")
 	f.command(1).succeed("day=1/n=1", "day=1/n=2", "day=1/n=3")
-	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=1"}), nil)
+	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=1"}), nil)
 
 	f.command(1).begin("day=2/n=1", "day=2/n=2")
 	f.command(1).succeed("day=2/n=1")
-	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2"}), ledger.ErrLoading)
+	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=2"}), core.ErrLoading)
 }
 
 func TestASiteThatMayOnlyHealOpensNoOtherLoad(t *testing.T) {
 	f := setUp(t)
 	f.add("a", plainly, at(1, "day=1", "x"))
 	leaving := errors.New("the site is leaving")
-	f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{at(2, "day=2", "y")}, OnlyHeal: leaving})), leaving)
+	f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{at(2, "day=2", "y")}, OnlyHeal: leaving})), leaving)
 	table := ok(f.Table(f.ctx, "t"))
 	f.same([]int{len(table.Loads), len(table.Loading)}, []int{1, 0})
 	f.same(f.owed("a"), []string{"day=2"})
 
 	f.add("b", plainly, at(2, "day=2", "y"))
 	f.same(f.owed("a"), []string{"day=2"})
-	ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{}))
+	ok(0, f.Forgo(f.ctx, "t", "a", tabledb.Waiver{}))
 	f.same(f.owed("a"), []string{})
 }
 
@@ -117,7 +119,7 @@ func TestAReplacementSparesALoadThatEndedWhileItRan(t *testing.T) {
 	f.add("a", plainly, at(1, "day=1", "x"))
 	begun := ok(f.offer("a", replacing, at(1, "day=1", "fixed")))
 	f.add("a", plainly, at(2, "day=1", "hourly"))
-	f.is(errOf(f.commit(begun, numbers)), ledger.ErrFenced)
+	f.is(errOf(f.commit(begun, numbers)), core.ErrFenced)
 	f.add("a", replacing, at(1, "day=1", "fixed"), at(2, "day=1", "hourly"))
 	f.same(f.rows("t"), 2)
 }
@@ -133,7 +135,7 @@ func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
 	f.loseNextAnswer(func() {})
 	f.same(ok(f.Revert(f.ctx, "t", fix.ID, "a/0", false)).Rows, 2)
 	f.same([]any{rowsOf(ok(f.Pinned(f.ctx, before.Pin...))[0]), rowsOf(ok(f.Pinned(f.ctx, during.Pin...))[0]), f.rows("t")}, []any{3, 2, 3})
-	f.is(errOf(f.Revert(f.ctx, "t", "", "a/0", false)), ledger.ErrNotFound)
+	f.is(errOf(f.Revert(f.ctx, "t", "", "a/0", false)), core.ErrNotFound)
 	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
 	f.same(f.life(fix.ID), ledger.Kept)
 	ok(f.publish(before))
@@ -142,12 +144,12 @@ func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
 
 	fix = f.add("a", replacing, at(1, "day=1", "fixed"))
 	keeps := func() bool { return ok(f.Fate(f.ctx, old.ID)).Keeps(hash(at(1, "", "x").ID.String())) }
-	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(-ledger.RevertFor)), nil)
+	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(-tabledb.RevertFor)), nil)
 	ok(f.Tidy(f.ctx))
 	f.same(keeps(), true)
 	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
 	f.same(keeps(), false)
-	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), ledger.ErrNotFound)
+	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), core.ErrNotFound)
 	f.same(f.rows("t"), 2)
 }
 
@@ -158,7 +160,7 @@ func TestAReplacementIsRememberedOnceItsOldRowsAreLetGo(t *testing.T) {
 	first := version()
 	f.add("a", replacing, at(1, "day=1", "fixed"))
 	second := version()
-	mistake := f.add("a", ledger.Intent{Replace: []string{"day=2"}}, at(3, "day=2", "wrong"))
+	mistake := f.add("a", tabledb.Intent{Replace: []string{"day=2"}}, at(3, "day=2", "wrong"))
 	third := version()
 	ok(f.Revert(f.ctx, "t", mistake.ID, "a/0", false))
 	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
@@ -167,7 +169,7 @@ func TestAReplacementIsRememberedOnceItsOldRowsAreLetGo(t *testing.T) {
 		f.same([]any{removed, all}, []any{want, false})
 	}
 
-	f.add("a", ledger.Intent{Replace: []string{"day=2"}}, at(3, "day=2", "right")) // of the rows that the revert brought back
+	f.add("a", tabledb.Intent{Replace: []string{"day=2"}}, at(3, "day=2", "right")) // of the rows that the revert brought back
 	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
 	removed, _ := ok(f.Table(f.ctx, "t")).RemovedSince(second).Partitions()
 	f.same(removed, []string{"day=2"})
@@ -177,24 +179,24 @@ func TestHealingWhatWasOnlyOutOfReachDoublesNothing(t *testing.T) {
 	f := setUp(t)
 	old := f.add("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "x"), at(3, "day=2", "y"))
 	running := f.submit("r", "", "t")
-	restored := []ledger.Source{at(11, "day=1", "x"), at(12, "day=1", "x"), at(14, "day=3", "new")}
+	restored := []tabledb.Source{at(11, "day=1", "x"), at(12, "day=1", "x"), at(14, "day=3", "new")}
 	begun, rival := ok(f.offerLost(restored...)), ok(f.offerLost(restored...))
 	f.same([]any{begun.Heals, len(begun.Sources), len(begun.Later)}, []any{true, 2, 1})
 
 	other := begun
 	other.SourcesHash[0]++
-	f.is(errOf(f.commit(other, numbers)), ledger.ErrInvalid)
-	f.is(errOf(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{Partition: "day=1", Rows: 3}})), ledger.ErrInvalid)
+	f.is(errOf(f.commit(other, numbers)), core.ErrInvalid)
+	f.is(errOf(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{Partition: "day=1", Rows: 3}})), core.ErrInvalid)
 
 	seen := ok(f.Table(f.ctx, "t")).Version
 	f.loseNextAnswer(func() {})
 	ok(f.commit(begun, numbers))
-	f.is(errOf(f.commit(rival, numbers)), ledger.ErrChanged)
+	f.is(errOf(f.commit(rival, numbers)), core.ErrChanged)
 	pinned := ok(f.Pinned(f.ctx, running.Pin...))[0]
 	f.same([]any{f.rows("t"), rowsOf(pinned), pinned.Loads[0].ID}, []any{3, 3, old.ID})
 
 	// A drop that was sent before the healing means these rows too.
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, seen))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, seen))
 	f.same(f.rows("t"), 1)
 }
 
@@ -223,10 +225,10 @@ func TestRowsThatMovedToAnHeirAreKnownThereAndKeepTheirColumnDropped(t *testing.
 
 	f.same(ok(f.Splits(f.ctx, ok(f.Table(f.ctx, "t")).Loads[0]))[0].Hidden, "[note]")
 	f.same(ok(f.offer("b", plainly, at(1, "day=1", "fixed"))).ID, "")
-	f.is(errOf(f.offer("b", plainly, at(2, "day=1", "fixed"))), ledger.ErrInvalid)
+	f.is(errOf(f.offer("b", plainly, at(2, "day=1", "fixed"))), core.ErrInvalid)
 	f.same(ok(f.offer("a", plainly, at(1, "day=1", "fixed"))).ID, "")
-	f.is(errOf(f.offer("a", plainly, at(2, "day=1", "fixed"))), ledger.ErrInvalid)
-	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), ledger.ErrNotFound)
+	f.is(errOf(f.offer("a", plainly, at(2, "day=1", "fixed"))), core.ErrInvalid)
+	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), core.ErrNotFound)
 }
 
 func TestALateCopyOfAColumnsDropSparesItsNamesake(t *testing.T) {
@@ -241,7 +243,7 @@ func TestALateCopyOfAColumnsDropSparesItsNamesake(t *testing.T) {
 }
 
 // night is one partition's files. They are too many for the load's marks to name them all.
-func night(n int) (sources []ledger.Source) {
+func night(n int) (sources []tabledb.Source) {
 	for i := range 40 {
 		sources = append(sources, at(uint64(n*100+i)*0x9e3779b97f4a7c15, fmt.Sprint("day=", n), fmt.Sprint(n, " ", i)))
 	}
@@ -255,7 +257,7 @@ func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
 		f.add("a", plainly, night(n)...)
 	}
 	cold, before := f.at("a"), f.kv.calls.Load()+int64(f.disks.Reads())
-	ok(cold.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: night(nights)}))
+	ok(cold.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: night(nights)}))
 	if calls := f.kv.calls.Load() + int64(f.disks.Reads()) - before; calls >= nights-10 {
 		t.Errorf("a load made %d calls to the ledger or reads of lists after %d nights", calls, nights)
 	}
@@ -264,9 +266,9 @@ func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
 	for i := range renamed {
 		renamed[i].Partition = "day=999"
 	}
-	f.is(errOf(f.offer("a", plainly, renamed...)), ledger.ErrInvalid)
+	f.is(errOf(f.offer("a", plainly, renamed...)), core.ErrInvalid)
 	for _, s := range night(nights - 50) {
-		f.is(errOf(f.offer("b", plainly, s)), ledger.ErrInvalid)
+		f.is(errOf(f.offer("b", plainly, s)), core.ErrInvalid)
 	}
 }
 
@@ -275,11 +277,11 @@ func BenchmarkNinetiethNight(b *testing.B) {
 	const files, rowsPerFile = 20_000, 1_000_000
 	member, self := ledgertest.Client(b), ok(ok(pki.NewAuthority()).Issue("a/0"))
 	random, disks := rand.New(rand.NewPCG(1, 1)), new(ledgertest.Disks)
-	offer := func(night int) (o ledger.Offer) {
+	offer := func(night int) (o tabledb.Offer) {
 		for i := range files {
 			s := at(random.Uint64(), fmt.Sprint("day=", night), fmt.Sprint(night, " ", i))
 			s.Fingerprint.Name, s.Fingerprint.FirstRow = random.Uint64(), random.Uint64()
-			for row, hash := 0, uint64(0); row < ledger.SampleRows; row++ {
+			for row, hash := 0, uint64(0); row < tabledb.SampleRows; row++ {
 				hash += random.Uint64N(math.MaxUint64 / rowsPerFile)
 				s.Fingerprint.Sample = append(s.Fingerprint.Sample, hash)
 			}
@@ -299,34 +301,34 @@ func BenchmarkNinetiethNight(b *testing.B) {
 
 func TestAReplacementSparesThePartitionsFilesInAFolderThatItWasNotGiven(t *testing.T) {
 	f := setUp(t)
-	in := func(folder, name, content string) ledger.Source {
+	in := func(folder, name, content string) tabledb.Source {
 		path := "/data/" + folder + "/day=1/" + name
 		s := at(xxh3.HashString(path), "day=1", content)
 		s.Path, s.Fingerprint.Name = path, xxh3.HashString(name)
 		return s
 	}
-	north, south, replace := in("north", "0.csv", "n"), in("south", "0.csv", "s"), ledger.Intent{Replace: []string{"day=1"}}
+	north, south, replace := in("north", "0.csv", "n"), in("south", "0.csv", "s"), tabledb.Intent{Replace: []string{"day=1"}}
 	f.add("a", plainly, north, south)
-	for _, alone := range []ledger.Source{north, in("north", "0.csv", "fixed"), in("north", "1.csv", "written again")} {
-		f.is(errOf(f.offer("a", replace, alone)), ledger.ErrInvalid)
+	for _, alone := range []tabledb.Source{north, in("north", "0.csv", "fixed"), in("north", "1.csv", "written again")} {
+		f.is(errOf(f.offer("a", replace, alone)), core.ErrInvalid)
 		ok(f.offer("a", replacing, alone))
 	}
 	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), south))
 	ok(f.offer("a", replace, in("north", "0.csv", "fixed"), in("north", "moved.csv", "s")))
-	f.is(errOf(f.offer("a", replace, in("corrected", "all.csv", "both"))), ledger.ErrInvalid)
+	f.is(errOf(f.offer("a", replace, in("corrected", "all.csv", "both"))), core.ErrInvalid)
 	ok(f.offer("a", replacing, in("corrected", "all.csv", "both")))
 }
 
 func TestHealingManyLoadsOffersEachFileOnlyTwice(t *testing.T) {
 	f := setUp(t)
-	var all []ledger.Source
+	var all []tabledb.Source
 	for day := range 6 {
 		f.add("a", plainly, filesOf(day, 2)...)
 		all = append(all, filesOf(day, 2)...)
 	}
-	twins := []ledger.Source{at(1, "day=9", "equal"), at(2, "day=9", "equal")}
+	twins := []tabledb.Source{at(1, "day=9", "equal"), at(2, "day=9", "equal")}
 	f.add("a", plainly, twins[0])
-	f.add("a", ledger.Intent{Append: true}, twins[1])
+	f.add("a", tabledb.Intent{Append: true}, twins[1])
 	f.add("a", plainly, filesOf(10, 1)...)
 	first := ok(f.offerLost(slices.Concat(all, twins, filesOf(10, 1), filesOf(11, 1))...))
 	ok(f.commit(first, numbers))

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAFolderStandsOnlyForOneThatItWritesAgain(t *testing.T) {
@@ -41,8 +42,8 @@ func TestAFolderStandsOnlyForOneThatItWritesAgain(t *testing.T) {
 		"an export that has an empty file":  {"l/a1:0-100 l/b1:100-200 l/c1:0-0", "l/a2:500-700 l/c2:1-1", false, passes},
 		"part files and others in a folder": {"l/part-a:0-100 l/b:100-200", "l/part-c:500-700", false, passes},
 	} {
-		offer := func(files string, intent ledger.Intent) (ledger.Loading, error) {
-			offer := ledger.Offer{Sources: exported(files), Intent: intent}
+		offer := func(files string, intent tabledb.Intent) (tabledb.Loading, error) {
+			offer := tabledb.Offer{Sources: exported(files), Intent: intent}
 			for i, s := range offer.Sources {
 				offer.Sources[i].Path = behindLink.ReplaceAllString(s.Path, "latest")
 				if c.spool {
@@ -52,10 +53,10 @@ func TestAFolderStandsOnlyForOneThatItWritesAgain(t *testing.T) {
 			return f.BeginLoad(f.ctx, name, "a/0", offer)
 		}
 		for files := range strings.SplitSeq(c.loads, ",") {
-			ok(f.commit(ok(offer(files, ledger.Intent{Append: c.spool})), numbers))
+			ok(f.commit(ok(offer(files, tabledb.Intent{Append: c.spool})), numbers))
 		}
-		intent := ledger.Intent{Replace: []string{exported(c.offer)[0].Partition}}
-		if _, err := offer(c.offer, intent); c.refused != errors.Is(err, ledger.ErrInvalid) || !c.refused && err != nil {
+		intent := tabledb.Intent{Replace: []string{exported(c.offer)[0].Partition}}
+		if _, err := offer(c.offer, intent); c.refused != errors.Is(err, core.ErrInvalid) || !c.refused && err != nil {
 			t.Errorf("%s: got %v, want a refusal: %v", name, err, c.refused)
 		}
 		intent.DropUnmatched = true
@@ -67,26 +68,26 @@ func TestAFolderStandsOnlyForOneThatItWritesAgain(t *testing.T) {
 
 func TestAReplacementTellsTextFilesBehindALinkApart(t *testing.T) {
 	f := setUp(t)
-	in := func(folder uint32, file string) ledger.Source {
+	in := func(folder uint32, file string) tabledb.Source {
 		s := exported("latest/day=1/" + file)[0]
 		s.Fingerprint.RealFolder = folder
 		return s
 	}
-	replace := ledger.Intent{Replace: []string{"day=1"}}
+	replace := tabledb.Intent{Replace: []string{"day=1"}}
 	f.add("a", plainly, in(1, "a:0-100"))
 	f.add("a", replace, in(2, "b:100-200"))
 	f.add("a", plainly, in(3, "c:200-300"))
-	f.is(errOf(f.offer("a", replace, in(3, "d:300-400"))), ledger.ErrInvalid)
+	f.is(errOf(f.offer("a", replace, in(3, "d:300-400"))), core.ErrInvalid)
 }
 
 func TestAReplacementThatIsAnnouncedLateSparesOnlyNewerRows(t *testing.T) {
 	f := setUp(t)
 	command := f.command(1)
 	other := f.add("a", plainly, at(2, "day=1", "other"))
-	command.tell(ledger.Searching, "day=1")
-	for after, want := range map[time.Duration]error{-time.Second: ledger.ErrFenced, time.Second: nil} {
+	command.tell(tabledb.Searching, "day=1")
+	for after, want := range map[time.Duration]error{-time.Second: core.ErrFenced, time.Second: nil} {
 		run := command.notice.Run
 		run.Started = other.Committed.Add(after)
-		f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Run: run, Intent: replacing, Sources: []ledger.Source{at(1, "day=1", "slow")}})), want)
+		f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Run: run, Intent: replacing, Sources: []tabledb.Source{at(1, "day=1", "slow")}})), want)
 	}
 }

@@ -11,11 +11,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // exported describes files as a loader would. "logs/day=1/a.csv:0-100" has the rows from 0 to 99.
-func exported(files string) (sources []ledger.Source) {
+func exported(files string) (sources []tabledb.Source) {
 	for word := range strings.FieldsSeq(files) {
 		name, rows, _ := strings.Cut(word, ":")
 		var from, to int
@@ -28,7 +29,7 @@ func exported(files string) (sources []ledger.Source) {
 		}
 		s.Path, s.Fingerprint.Name, s.Fingerprint.Empty = "/"+name, xxh3.HashString(path.Base(name)), from == to
 		if from < to {
-			s.Fingerprint.FirstRow, s.Fingerprint.Sample = hashes[0], slices.Sorted(slices.Values(hashes))[:min(len(hashes), ledger.SampleRows)]
+			s.Fingerprint.FirstRow, s.Fingerprint.Sample = hashes[0], slices.Sorted(slices.Values(hashes))[:min(len(hashes), tabledb.SampleRows)]
 		}
 		if strings.HasPrefix(path.Base(name), "part-") {
 			s.Fingerprint.Folder = xxh3.HashString(path.Dir(name))
@@ -76,21 +77,21 @@ func TestAReplacementTakesOutOnlyWhatItMatchesOneToOne(t *testing.T) {
 		"a Spark rerun with fewer files":  {"l/day=1/part-a:0-100 l/day=1/part-b:100-200 l/day=1/part-c:200-300", "l/day=1/part-d:0-0 l/day=1/part-e:0-110", passes},
 		"a Spark rerun in another folder": {"l/day=1/part-a:0-100 l/day=1/part-b:100-200", "rerun/day=1/part-c:500-700", passes},
 	} {
-		offer := func(files string, intent ledger.Intent) (ledger.Loading, error) {
-			offer := ledger.Offer{Sources: exported(files), Intent: intent}
+		offer := func(files string, intent tabledb.Intent) (tabledb.Loading, error) {
+			offer := tabledb.Offer{Sources: exported(files), Intent: intent}
 			for _, s := range offer.Sources {
 				offer.Present = append(offer.Present, s.Fingerprint.Paths...)
 			}
 			return f.BeginLoad(f.ctx, name, "a/0", offer)
 		}
 		for files := range strings.SplitSeq(c.loads, ",") {
-			ok(f.commit(ok(offer(files, ledger.Intent{Append: true})), numbers))
+			ok(f.commit(ok(offer(files, tabledb.Intent{Append: true})), numbers))
 		}
-		intent := ledger.Intent{Replace: []string{""}}
+		intent := tabledb.Intent{Replace: []string{""}}
 		if strings.Contains(c.offer, "day=1") {
 			intent.Replace = []string{"day=1"}
 		}
-		if _, err := offer(c.offer, intent); c.refused != errors.Is(err, ledger.ErrInvalid) || !c.refused && err != nil {
+		if _, err := offer(c.offer, intent); c.refused != errors.Is(err, core.ErrInvalid) || !c.refused && err != nil {
 			t.Errorf("%s: got %v, want a refusal: %v", name, err, c.refused)
 		}
 		intent.DropUnmatched = true
@@ -103,20 +104,20 @@ func TestAReplacementTakesOutOnlyWhatItMatchesOneToOne(t *testing.T) {
 func TestAnHourThatTurnsOutEmptyReplacesNothing(t *testing.T) {
 	f := setUp(t)
 	f.add("a", plainly, exported("l/day=1/hour=0/s:0-100 l/day=1/hour=1/s:100-200")...)
-	begun := ok(f.offer("a", ledger.Intent{Replace: []string{"day=1"}}, exported("l/day=1/hour=0/s:1-101 l/day=1/hour=1/s:500-501")...))
-	f.is(errOf(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{File: piece.File{Size: 1}, Rows: 1, Partition: "day=1/hour=0"}})), ledger.ErrInvalid)
+	begun := ok(f.offer("a", tabledb.Intent{Replace: []string{"day=1"}}, exported("l/day=1/hour=0/s:1-101 l/day=1/hour=1/s:500-501")...))
+	f.is(errOf(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{File: piece.File{Size: 1}, Rows: 1, Partition: "day=1/hour=0"}})), core.ErrInvalid)
 	f.same(f.rows("t"), 2)
 }
 
 func TestAReplacementSparesRowsThatCameAfterItsCommandBegan(t *testing.T) {
 	slow := at(1, "day=1", "slow")
 	for name, c := range map[string]struct {
-		intent ledger.Intent
-		rival  ledger.Source
+		intent tabledb.Intent
+		rival  tabledb.Source
 		want   error
 	}{
-		"a load":                  {plainly, at(2, "day=1", "late"), ledger.ErrFenced},
-		"a newer replacement":     {replacing, at(1, "day=1", "newer"), ledger.ErrFenced},
+		"a load":                  {plainly, at(2, "day=1", "late"), core.ErrFenced},
+		"a newer replacement":     {replacing, at(1, "day=1", "newer"), core.ErrFenced},
 		"the same replacement":    {replacing, slow, nil},
 		"a load of its very file": {plainly, slow, nil},
 	} {
@@ -124,9 +125,9 @@ func TestAReplacementSparesRowsThatCameAfterItsCommandBegan(t *testing.T) {
 			f := setUp(t)
 			command := f.command(1) // its id is older than the first load, as from a voter that is behind
 			f.add("a", plainly, at(3, "day=1", "first"))
-			command.tell(ledger.Searching, "day=1")
+			command.tell(tabledb.Searching, "day=1")
 			begin := func() error {
-				return errOf(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Run: command.notice.Run, Intent: replacing, Sources: []ledger.Source{slow}}))
+				return errOf(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Run: command.notice.Run, Intent: replacing, Sources: []tabledb.Source{slow}}))
 			}
 			f.is(begin(), nil)
 			f.add("a", c.intent, c.rival)
@@ -139,9 +140,9 @@ func TestAReplacementIsMatchedAgainAfterARevert(t *testing.T) {
 	f := setUp(t)
 	f.add("a", plainly, exported("l/day=1/a:0-100 l/day=1/b:100-200")...)
 	mistake := f.add("a", replacing, exported("l/day=1/a:1-101")...)
-	guarded := ledger.Intent{Replace: []string{"day=1"}}
+	guarded := tabledb.Intent{Replace: []string{"day=1"}}
 	begun := ok(f.offer("a", guarded, exported("l/day=1/a:2-102")...))
 	ok(f.Revert(f.ctx, "t", mistake.ID, "a/0", false))
-	f.is(errOf(f.commit(begun, numbers)), ledger.ErrChanged)
-	f.is(errOf(f.offer("a", guarded, exported("l/day=1/a:2-102")...)), ledger.ErrInvalid)
+	f.is(errOf(f.commit(begun, numbers)), core.ErrChanged)
+	f.is(errOf(f.offer("a", guarded, exported("l/day=1/a:2-102")...)), core.ErrInvalid)
 }

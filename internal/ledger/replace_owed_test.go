@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestARevertLeavesASignOfAnOwedFileThatItTakesAway(t *testing.T) {
@@ -13,8 +14,8 @@ func TestARevertLeavesASignOfAnOwedFileThatItTakesAway(t *testing.T) {
 	for _, c := range []struct{ fails, adds bool }{{true, true}, {true, false}, {false, true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			f := setUp(t)
-			f.add("a", ledger.Intent{}, at(1, day, "morning"))
-			files := []ledger.Source{at(1, day, "corrected")}
+			f.add("a", tabledb.Intent{}, at(1, day, "morning"))
+			files := []tabledb.Source{at(1, day, "corrected")}
 			if c.adds {
 				files = append(files, at(2, day, "evening"))
 			}
@@ -22,7 +23,7 @@ func TestARevertLeavesASignOfAnOwedFileThatItTakesAway(t *testing.T) {
 				ok(0, f.AbandonLoad(f.ctx, ok(f.offer("a", replacingAll(day), files...)).ID))
 			}
 			replacement := f.add("a", replacingAll(day), files...)
-			ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
+			ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: day}))
 			ok(f.Revert(f.ctx, "t", replacement.ID, "a/0", true))
 			table, lacks := ok(f.Table(f.ctx, "t")), c.fails && c.adds
 			f.same([]any{c, len(table.OpenFailedLoads()) > 0, len(table.Seals) == 0}, []any{c, lacks, lacks})
@@ -32,11 +33,11 @@ func TestARevertLeavesASignOfAnOwedFileThatItTakesAway(t *testing.T) {
 
 func TestASealWaitsForAReplacementOfTheSameFiles(t *testing.T) {
 	const day = "day=2024-01-01"
-	f, anew, seal := setUp(t), replacingAll(day), ledger.Seal{Site: "a", Partition: day}
+	f, anew, seal := setUp(t), replacingAll(day), tabledb.Seal{Site: "a", Partition: day}
 	anew.Options = "--null NA"
-	f.add("a", ledger.Intent{}, at(1, day, "rows"))
+	f.add("a", tabledb.Intent{}, at(1, day, "rows"))
 	ok(f.offer("a", anew, at(1, day, "rows")))
-	f.is(f.Seal(f.ctx, "t", seal), ledger.ErrLoading)
+	f.is(f.Seal(f.ctx, "t", seal), core.ErrLoading)
 	f.add("a", anew, at(1, day, "rows")) // a second try, while the first is still open
 	f.is(f.Seal(f.ctx, "t", seal), nil)
 }
@@ -67,9 +68,9 @@ func TestADayThatWasOnlyOwedIsRecordedAsExpired(t *testing.T) {
 func TestAReplacementLeavesADayThatIsAboutToExpireToTheSweep(t *testing.T) {
 	const old, kept = "day=2024-01-01", "day=2024-01-09"
 	f := setUp(t)
-	f.add("a", ledger.Intent{}, at(1, old, "old"), at(2, kept, "kept"))
+	f.add("a", tabledb.Intent{}, at(1, old, "old"), at(2, kept, "kept"))
 	ok(0, f.Retain(f.ctx, "t", 2, true))
-	begun, err := f.offer("a", ledger.Intent{Replace: []string{old, kept}}, at(1, old, "old"), at(2, kept, "corrected"))
+	begun, err := f.offer("a", tabledb.Intent{Replace: []string{old, kept}}, at(1, old, "old"), at(2, kept, "corrected"))
 	if err != nil {
 		t.Fatal(err)
 	}

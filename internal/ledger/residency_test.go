@@ -10,13 +10,15 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func (f fixture) residency() ledger.Residency { return ledger.ResidencyOf(f.Ledger) }
 
 // restrict keeps columns of a table at sites a and b.
 func (f fixture) restrict(table string, columns ...string) error {
-	return errOf(f.residency().Restrict(f.ctx, table, ledger.Rule{Sites: []piece.Site{"b", "a"}, Columns: columns}))
+	return errOf(f.residency().Restrict(f.ctx, table, tabledb.Rule{Sites: []piece.Site{"b", "a"}, Columns: columns}))
 }
 
 func (f fixture) regionsOf(j ledger.Job) piece.Regions {
@@ -29,10 +31,10 @@ func (f fixture) stores(text string) bool {
 }
 
 // loadPeople loads a row of table t whose email is "secret". As text, its bounds would be cut short even without a rule.
-func (f fixture) loadPeople(name, partition, typeOfN string) (ledger.Load, error) {
+func (f fixture) loadPeople(name, partition, typeOfN string) (tabledb.Load, error) {
 	begun, err := f.begin("t", "a", file{name, partition})
 	if err != nil {
-		return ledger.Load{}, err
+		return tabledb.Load{}, err
 	}
 	split := piece.Split{File: piece.File{Hash: hash(name), Size: 100}, Rows: 1, Partition: partition, Stats: []piece.Stats{
 		{Column: "n", Min: "1", Max: "1"}, {Column: "EMail", Min: "secret", Max: "secret", Distinct: 1, Sketch: piece.NewSketch([]byte{1})},
@@ -42,14 +44,14 @@ func (f fixture) loadPeople(name, partition, typeOfN string) (ledger.Load, error
 
 func TestARuleOnlyGainsColumnsAndOutlivesItsTable(t *testing.T) {
 	f := setUp(t)
-	rule := func() ledger.Rule { return ok(f.residency().Rules(f.ctx)).ByTable["t"] }
-	f.is(errOf(f.residency().Restrict(f.ctx, "t", ledger.Rule{Sites: []piece.Site{"a", "a"}})), ledger.ErrInvalid)
+	rule := func() tabledb.Rule { return ok(f.residency().Rules(f.ctx)).ByTable["t"] }
+	f.is(errOf(f.residency().Restrict(f.ctx, "t", tabledb.Rule{Sites: []piece.Site{"a", "a"}})), core.ErrInvalid)
 	f.is(f.restrict("T", "Email"), nil)
 	ok(f.loadPeople("one", "", "BIGINT"))
-	f.is(f.restrict("t", "emial"), ledger.ErrInvalid)
+	f.is(f.restrict("t", "emial"), core.ErrInvalid)
 	f.is(f.restrict("t", "n"), nil)
-	f.is(f.Declare(f.ctx, "t", ledger.Declaration{}), nil)
-	f.dropRows(ledger.Selection{})
+	f.is(f.Declare(f.ctx, "t", tabledb.Declaration{}), nil)
+	f.dropRows(tabledb.Selection{})
 	f.same(rule(), "{[a b] [email n]}")
 	f.is(f.restrict("t"), nil)
 	f.is(f.restrict("t", "n"), nil)
@@ -61,7 +63,7 @@ func TestARuleOnlyGainsColumnsAndOutlivesItsTable(t *testing.T) {
 func TestAFirstLoadMustHaveTheColumnsOfItsRule(t *testing.T) {
 	f := setUp(t)
 	f.is(f.restrict("t", "emial"), nil)
-	f.is(errOf(f.loadPeople("one", "", "BIGINT")), ledger.ErrInvalid)
+	f.is(errOf(f.loadPeople("one", "", "BIGINT")), core.ErrInvalid)
 	f.same(f.stores("secret"), false)
 }
 
@@ -72,7 +74,7 @@ func TestRestrictedBoundsAreOnlyInTheListsOfTheRegion(t *testing.T) {
 	f.same(f.stores("secret"), false)
 	f.same(load.Stats, []piece.Stats{{Column: "n", Min: "1", Max: "1"}, {Column: "EMail", Distinct: 1, Inexact: true, Withheld: true}})
 	f.same(strings.Contains(fmt.Sprint(ok(f.at("b").Lists().WithStats(f.ctx, load))), "secret"), true)
-	f.is(errOf(f.at("c").Splits(f.ctx, load)), ledger.ErrInvalid)
+	f.is(errOf(f.at("c").Splits(f.ctx, load)), core.ErrInvalid)
 }
 
 func TestAColumnWithoutBoundsDoesNotWidenToATypeThatMayRoundIt(t *testing.T) {
@@ -80,26 +82,26 @@ func TestAColumnWithoutBoundsDoesNotWidenToATypeThatMayRoundIt(t *testing.T) {
 	f.is(f.restrict("t"), nil)
 	ok(f.loadPeople("one", "", "INTEGER"))
 	ok(f.loadPeople("two", "", "BIGINT"))
-	f.is(errOf(f.loadPeople("three", "", "DOUBLE")), ledger.ErrInvalid)
+	f.is(errOf(f.loadPeople("three", "", "DOUBLE")), core.ErrInvalid)
 }
 
 func TestARestrictedColumnCannotNameAPartition(t *testing.T) {
 	f := setUp(t)
 	f.load("early", "a", file{"one", "n=1"})
-	f.is(f.restrict("early", "n"), ledger.ErrInvalid)
-	f.is(f.restrict("early"), ledger.ErrInvalid)
+	f.is(f.restrict("early", "n"), core.ErrInvalid)
+	f.is(f.restrict("early"), core.ErrInvalid)
 	f.is(f.restrict("lake", "born", "home", "a/b"), nil)
 	for _, partition := range []string{"born_day=1980-02-03", "home.street=x", "home.since_year=2020", "a%2Fb=1"} {
-		f.is(errOf(f.begin("lake", "a", file{"one", partition})), ledger.ErrInvalid)
+		f.is(errOf(f.begin("lake", "a", file{"one", partition})), core.ErrInvalid)
 	}
 
 	f.is(f.restrict("t", "email"), nil)
 	const partition = "day=1/EMAIL=secret"
-	found := ledger.Finding{Partition: partition, Folder: "/in/" + partition, Listed: []ledger.FoundFile{{Path: 1, Name: "/in/" + partition + "/0.csv"}}}
-	run := ledger.Run{Announcement: f.NewRun(f.ctx, "t")}
-	for _, stage := range []ledger.Stage{ledger.Searching, ledger.Found, ledger.GaveUp} {
-		ok(f.Announce(f.ctx, ledger.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []ledger.Finding{found}}))
-		f.is(errOf(f.loadPeople("one", partition, "BIGINT")), ledger.ErrInvalid)
+	found := tabledb.Finding{Partition: partition, Folder: "/in/" + partition, Listed: []tabledb.FoundFile{{Path: 1, Name: "/in/" + partition + "/0.csv"}}}
+	run := tabledb.Run{Announcement: f.NewRun(f.ctx, "t")}
+	for _, stage := range []tabledb.Stage{tabledb.Searching, tabledb.Found, tabledb.GaveUp} {
+		ok(f.Announce(f.ctx, tabledb.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []tabledb.Finding{found}}))
+		f.is(errOf(f.loadPeople("one", partition, "BIGINT")), core.ErrInvalid)
 		f.same(f.stores("secret"), false)
 		f.same(f.stores("day=1"), true) // so the failure still holds jobs
 	}
@@ -107,13 +109,13 @@ func TestARestrictedColumnCannotNameAPartition(t *testing.T) {
 
 func TestARuleFollowsAColumnThatIsRenamedInALake(t *testing.T) {
 	f := setUp(t)
-	var at ledger.Attachment
+	var at tabledb.Attachment
 	list := func(ids map[string]int, names ...string) []string {
-		at.Site, at.Location, at.Format, at.Snapshot = "a", "/lake", "Iceberg", &ledger.Snapshot{FieldIDs: ids}
+		at.Site, at.Location, at.Format, at.Snapshot = "a", "/lake", "Iceberg", &tabledb.Snapshot{FieldIDs: ids}
 		for _, name := range names {
 			at.Snapshot.Columns = append(at.Snapshot.Columns, piece.Column{Name: name, Type: "VARCHAR"})
 		}
-		at = ok(f.CommitListing(f.ctx, ledger.Listing{Attachment: at, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: at.Snapshot.Columns}))
+		at = ok(f.CommitListing(f.ctx, tabledb.Listing{Attachment: at, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: at.Snapshot.Columns}))
 		return ok(f.residency().Rules(f.ctx)).ByTable["t"].Columns
 	}
 	f.is(f.restrict("t", "email"), nil)
@@ -149,10 +151,10 @@ func TestAJobCannotGoOnUnderAWeakerRule(t *testing.T) {
 	f.is(start.Check(f.ctx, f.Ledger), nil)
 
 	f.is(f.restrict("t", "email"), nil)
-	f.is(start.Check(f.ctx, f.Ledger), ledger.ErrChanged)
+	f.is(start.Check(f.ctx, f.Ledger), core.ErrChanged)
 	f.same(ok(f.publish(publishing)).State, ledger.Failed)
-	f.same(ok(f.residency().Enforce(f.ctx, "t")), ledger.Enforcement{Bounds: true, Restarted: []ledger.JobID{running.ID}, Histories: 1})
-	f.is(errOf(f.publish(running)), ledger.ErrFenced)
+	f.same(ok(f.residency().Enforce(f.ctx, "t")), ledger.Enforcement{Bounds: true, Restarted: []tabledb.JobID{running.ID}, Histories: 1})
+	f.is(errOf(f.publish(running)), core.ErrFenced)
 	again := ok(f.Job(f.ctx, running.ID))
 	f.same(again.Pin, running.Pin)
 	f.same(again.Regions["t"].Of("email").Sites, "[a b]")
@@ -164,14 +166,14 @@ func TestAnOutputInheritsARuleUntilItIsReleased(t *testing.T) {
 	first := f.submitTraced(specOver("1", "first", nil, "t"), sourceColumns{"mail": {{Table: "t", Column: "email"}}, "n": nil})
 	first = ok(f.publish(ok(f.Pin(f.ctx, first.Attempt, first.Epoch, nil))))
 	copyOf := func(request string) ledger.Job {
-		return f.submitTraced(specOver(request, "", map[string]ledger.JobID{"first": first.ID}), nil)
+		return f.submitTraced(specOver(request, "", map[string]tabledb.JobID{"first": first.ID}), nil)
 	}
 	earlier := copyOf("2")
 	f.is(f.restrict("t", "email"), nil)
 	f.same(f.regionsOf(first).Of("mail").Sites, "[a b]")
 	f.same(f.regionsOf(first).Of("n").Restricts(), false)
 
-	f.is(f.residency().Release(f.ctx, earlier.ID), ledger.ErrInvalid)
+	f.is(f.residency().Release(f.ctx, earlier.ID), core.ErrInvalid)
 	f.is(f.residency().Release(f.ctx, first.ID), nil)
 	f.same(f.regionsOf(first).Whole().Restricts(), false)
 	f.same(f.regionsOf(copyOf("3")).Whole().Restricts(), false)
@@ -180,8 +182,8 @@ func TestAnOutputInheritsARuleUntilItIsReleased(t *testing.T) {
 
 func TestARuleReachesJobsThatWereStoredWithoutALineage(t *testing.T) {
 	f := setUp(t)
-	copyOf := func(id ledger.JobID) ledger.Job {
-		return ok(f.Submit(f.ctx, specOver("copy of "+string(id), "", map[string]ledger.JobID{"input": id}), "a", nil, false))
+	copyOf := func(id tabledb.JobID) ledger.Job {
+		return ok(f.Submit(f.ctx, specOver("copy of "+string(id), "", map[string]tabledb.JobID{"input": id}), "a", nil, false))
 	}
 	restricted := copyOf(ok(f.Submit(f.ctx, specOver("1", "", nil, "t"), "a", nil, false)).ID)
 	free := copyOf(ok(f.Submit(f.ctx, specOver("2", "", nil, "other"), "a", nil, false)).ID)

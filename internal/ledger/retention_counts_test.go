@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -44,13 +45,13 @@ func TestAnExpiredDayIsPartlyBackUntilItHasAllItsRowsOrIsSealed(t *testing.T) {
 	ok(0, f.Retain(f.ctx, "t", 2, true))
 	ok(f.Expire(f.ctx, time.Now()))
 	ok(0, f.Retain(f.ctx, "t", 0, false))
-	f.same(ledger.PartlyBack(f.table()), "map[]")
+	f.same(tabledb.PartlyBack(f.table()), "map[]")
 	f.load("t", "a", eu)
-	f.same(ledger.PartlyBack(f.table()), "map[a:["+day+"] b:["+day+"] c:[]]")
-	ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
-	f.same(ledger.PartlyBack(f.table()), "map[a:[] b:["+day+"] c:[]]")
+	f.same(tabledb.PartlyBack(f.table()), "map[a:["+day+"] b:["+day+"] c:[]]")
+	ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: day}))
+	f.same(tabledb.PartlyBack(f.table()), "map[a:[] b:["+day+"] c:[]]")
 	f.load("t", "b", us)
-	f.same(ledger.PartlyBack(f.table()), "map[a:[] b:[] c:[]]")
+	f.same(tabledb.PartlyBack(f.table()), "map[a:[] b:[] c:[]]")
 }
 
 func TestADayThatExpiresAgainIsCountedOnce(t *testing.T) {
@@ -67,11 +68,11 @@ func TestADayThatExpiresAgainIsCountedOnce(t *testing.T) {
 	for range 3 {
 		f.load("t", "a", eu, newest)
 		f.load("t", "b", us)
-		f.same(slices.Concat(slices.Collect(maps.Values(ledger.PartlyBack(f.table())))...), "[]")
+		f.same(slices.Concat(slices.Collect(maps.Values(tabledb.PartlyBack(f.table())))...), "[]")
 		expire()
 	}
 	f.load("t", "a", eu)
-	f.same(ledger.PartlyBack(f.table()), "map[a:["+day+"] b:["+day+"]]")
+	f.same(tabledb.PartlyBack(f.table()), "map[a:["+day+"] b:["+day+"]]")
 }
 
 func TestAQuietSiteMayRepeatItsFolderOnceAllOfItHasExpired(t *testing.T) {
@@ -82,10 +83,10 @@ func TestAQuietSiteMayRepeatItsFolderOnceAllOfItHasExpired(t *testing.T) {
 	for range 2 { // before the rows have gone, and after
 		repeat := ok(f.begin("t", "b", older, last))
 		f.same([]any{repeat.ID == "", repeat.Expired, len(repeat.Notes)}, []any{true, 2, 1})
-		f.is(errOf(f.begin("t", "b", older)), ledger.ErrInvalid)
+		f.is(errOf(f.begin("t", "b", older)), core.ErrInvalid)
 		ok(f.Expire(f.ctx, time.Now()))
 	}
-	f.is(errOf(f.begin("t", "b", older, last, file{"late", "day=2024-01-03"})), ledger.ErrInvalid)
+	f.is(errOf(f.begin("t", "b", older, last, file{"late", "day=2024-01-03"})), core.ErrInvalid)
 }
 
 func TestADayThatJobsWaitForCountsAsSkippedOnceItHasExpired(t *testing.T) {
@@ -96,11 +97,11 @@ func TestADayThatJobsWaitForCountsAsSkippedOnceItHasExpired(t *testing.T) {
 	}{
 		"owed":     {func(fixture) {}, "[" + day + "]"},
 		"loaded":   {func(f fixture) { f.load("t", "b", file{"late", day}) }, "[]"},
-		"sealed":   {func(f fixture) { ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: day})) }, "[]"},
-		"left out": {func(f fixture) { ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}})) }, "[]"},
+		"sealed":   {func(f fixture) { ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "b", Partition: day})) }, "[]"},
+		"left out": {func(f fixture) { ok(0, f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a"}})) }, "[]"},
 		"removed": {func(f fixture) {
-			removal := ledger.StatusChange{StatusChange: mesh.StatusChange{Name: "b", Standing: mesh.Removed}}
-			ok(0, ledger.NewCollection[ledger.StatusChange](f.Ledger, ledger.StatusChangeCollection).Put(f.ctx, "b", removal))
+			removal := core.StatusChange{StatusChange: mesh.StatusChange{Name: "b", Standing: mesh.Removed}}
+			ok(0, core.NewCollection[core.StatusChange](&f.Ledger.Core, core.StatusChangeCollection).Put(f.ctx, "b", removal))
 		}, "[]"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,13 +9,15 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestExpiryLeavesNothingThatGrows(t *testing.T) {
 	f := setUp(t)
 	first := time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
-	var oldest ledger.Load
-	var givenUp ledger.Loading
+	var oldest tabledb.Load
+	var givenUp tabledb.Loading
 	night := func(n int) (keys int64) {
 		day := "day=" + first.AddDate(0, 0, n).Format(time.DateOnly)
 		abandoned := ok(f.begin("t", "a", file{fmt.Sprint("failed", n), day}))
@@ -24,7 +26,7 @@ func TestExpiryLeavesNothingThatGrows(t *testing.T) {
 			oldest, givenUp = load, abandoned
 			ok(0, f.Retain(f.ctx, "t", 3, false))
 		}
-		ok(0, f.SealDespiteFailure(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
+		ok(0, f.SealDespiteFailure(f.ctx, "t", tabledb.Seal{Site: "a", Partition: day}))
 		ok(f.Expire(f.ctx, first.AddDate(0, 0, n+1).Add(time.Hour)))
 		ok(f.Tidy(f.ctx))
 		return ok(f.kv.Get(f.ctx, "", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
@@ -37,7 +39,7 @@ func TestExpiryLeavesNothingThatGrows(t *testing.T) {
 	f.same(ok(f.Table(f.ctx, "t")).PartitionsAt("a"), "[day=2024-02-07 day=2024-02-08 day=2024-02-09]")
 	// A node that comes back after all that still learns that their files may go.
 	f.same([]any{f.life(oldest.ID), f.life(givenUp.ID)}, []any{ledger.Dead, ledger.Dead})
-	f.is(errOf(f.commit(givenUp, numbers)), ledger.ErrFenced)
+	f.is(errOf(f.commit(givenUp, numbers)), core.ErrFenced)
 }
 
 func TestExpirySparesWhatIsPinnedUndatedOrNewest(t *testing.T) {
@@ -47,7 +49,7 @@ func TestExpirySparesWhatIsPinnedUndatedOrNewest(t *testing.T) {
 	f.load("t", "a", file{"y", "day=2024-01-02"}, file{"z", "day=2024-01-03"}, file{"stray", "day=2124-01-03"})
 	f.load("t", "c", file{"u", "day=unknown"})
 	reader := f.submit("r", "", "t")
-	f.is(f.Retain(f.ctx, "t", 1, false), ledger.ErrInvalid)
+	f.is(f.Retain(f.ctx, "t", 1, false), core.ErrInvalid)
 	ok(0, f.Retain(f.ctx, "t", 1, true))
 	f.same(ok(f.Expire(f.ctx, time.Now().AddDate(20, 0, 0)))["t"].Rows, 2) // a clock that is far ahead
 	ok(f.Tidy(f.ctx))
@@ -58,7 +60,7 @@ func TestExpirySparesWhatIsPinnedUndatedOrNewest(t *testing.T) {
 
 	again := ok(f.begin("t", "a", file{"x", "day=2024-01-01"}, file{"new", "day=2024-01-04"}))
 	f.same([]any{len(again.Sources), again.Sources[0].ID, len(again.Notes)}, []any{1, piece.Name("new"), 1})
-	f.is(errOf(f.begin("t", "a", file{"x", "day=2024-01-01"})), ledger.ErrInvalid)
+	f.is(errOf(f.begin("t", "a", file{"x", "day=2024-01-01"})), core.ErrInvalid)
 }
 
 func TestAPartitionExpiresOnlyIfAllItsDatesAreOld(t *testing.T) {
@@ -80,7 +82,7 @@ func TestAPartitionExpiresOnlyIfAllItsDatesAreOld(t *testing.T) {
 func TestNumbersThatLookLikeDatesDoNotExpire(t *testing.T) {
 	f := setUp(t)
 	f.load("stores", "a", file{"x", "store=20100315"}, file{"y", "store=20240101"}, file{"z", "store=55500001"})
-	f.is(f.Retain(f.ctx, "stores", 30, true), ledger.ErrInvalid)
+	f.is(f.Retain(f.ctx, "stores", 30, true), core.ErrInvalid)
 
 	f.load("t", "a", file{"x", "day=2024-03-10"})
 	ok(0, f.Retain(f.ctx, "t", 30, false))
@@ -91,7 +93,7 @@ func TestNumbersThatLookLikeDatesDoNotExpire(t *testing.T) {
 func TestASealCoversItsDayWhateverElseThePartitionNames(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=2027-01-01/run=2027010202"})
-	ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2027-01-01"}))
+	ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=2027-01-01"}))
 	sealed := ok(f.Table(f.ctx, "t")).SealedAt("a")
 	f.same([]bool{sealed("day=2027-01-01/run=2027010203"), sealed("day=2026-12-31/run=2027010102")}, []bool{true, false})
 }
@@ -112,8 +114,8 @@ func TestASlowClockDoesNotLetAPolicyDropRowsUnasked(t *testing.T) {
 	f := setUp(t)
 	now := time.Now().AddDate(0, 0, 40)
 	f.load("t", "a", file{"old", now.AddDate(0, 0, -30).Format("day=2006-01-02")}, file{"new", now.Format("day=2006-01-02")})
-	f.is(f.SetClock(f.ctx, ledger.Clock{At: now}), nil)
-	f.is(f.Retain(f.ctx, "t", 9, false), ledger.ErrInvalid)
+	f.is(f.SetClock(f.ctx, core.Clock{At: now}), nil)
+	f.is(f.Retain(f.ctx, "t", 9, false), core.ErrInvalid)
 }
 
 func TestAPartitionWithoutItsDateDoesNotExpireByAnother(t *testing.T) {

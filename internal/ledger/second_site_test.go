@@ -10,6 +10,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
 )
 
@@ -48,7 +49,7 @@ func TestAJobIsReportedFinishedOnlyOnceASecondSiteHasItsRecord(t *testing.T) {
 	f.same(ok(f.Job(f.ctx, j.ID)).Reported().State, ledger.Running)
 	brief, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
 	defer cancel()
-	f.is(errOf(f.WaitJob(brief, j.ID)), ledger.ErrUnavailable)
+	f.is(errOf(f.WaitJob(brief, j.ID)), core.ErrUnavailable)
 
 	close(voters.caughtUp)
 	f.same(ok(f.WaitJob(f.ctx, j.ID)).Reported().State, ledger.Finished)

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // partially runs a statement without site b.
 func (d daily) partially(w *ledger.Write, why string, written ledger.Written) {
 	j := ok(d.Submit(d.ctx, ledger.Spec{RequestID: rand.Text(), Writes: w, AllowPartial: true}, "a", nil, false))
-	j = ok(d.Pin(d.ctx, j.Attempt, j.Epoch, nil, ledger.Shortfall{Table: "scans", Site: "b", Why: why}))
+	j = ok(d.Pin(d.ctx, j.Attempt, j.Epoch, nil, tabledb.Shortfall{Table: "scans", Site: "b", Why: why}))
 	d.same(d.finish(j, written).State, ledger.Finished)
 }
 

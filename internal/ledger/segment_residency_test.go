@@ -7,12 +7,14 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/access"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // insertFromPeople writes rows whose day comes from people.born, and whose n from people.pay.
 func (d daily) insertFromPeople() {
 	lineage := &ledger.Lineage{Sources: access.Table("people"), Tables: []string{"people"},
-		Columns: map[string][]ledger.SourceColumn{"day": {{Table: "people", Column: "born"}}, "n": {{Table: "people", Column: "pay"}}}}
+		Columns: map[string][]tabledb.SourceColumn{"day": {{Table: "people", Column: "born"}}, "n": {{Table: "people", Column: "pay"}}}}
 	w := adding(days{"day=2": 1})
 	w.Adds[0].Bounds = []piece.Stats{{Column: "day", Min: "2", Max: "2"}, {Column: "n", Min: "7", Max: "9"}}
 	d.finish(ok(d.Submit(d.ctx, ledger.Spec{RequestID: rand.Text(), Writes: d.Write(ledger.Append), Lineage: lineage}, "a", nil, true)), w)
@@ -21,12 +23,12 @@ func (d daily) insertFromPeople() {
 func TestRulesAndSourcesReachTheRowsThatATableGainsLater(t *testing.T) {
 	d := createDaily(setUp(t), days{"day=1": 1})
 	residency, spec := ledger.ResidencyOf(d.Ledger), d.readerSpec(nil)
-	spec.Lineage = new(ok(ledger.LineagesOf(d.Ledger).Trace(d.ctx, spec, d.toPin(), map[string][]ledger.SourceColumn{"x": {{Table: "s.t", Column: "n"}}})))
+	spec.Lineage = new(ok(ledger.LineagesOf(d.Ledger).Trace(d.ctx, spec, d.toPin(), map[string][]tabledb.SourceColumn{"x": {{Table: "s.t", Column: "n"}}})))
 	j := ok(d.Submit(d.ctx, spec, "a", nil, false))
 	d.insertFromPeople()
 
-	d.is(errOf(residency.Restrict(d.ctx, "people", ledger.Rule{Sites: []piece.Site{"a", "b"}, Columns: []string{"born"}})), ledger.ErrInvalid)
-	ok(residency.Restrict(d.ctx, "people", ledger.Rule{Sites: []piece.Site{"a", "b"}, Columns: []string{"pay"}}))
+	d.is(errOf(residency.Restrict(d.ctx, "people", tabledb.Rule{Sites: []piece.Site{"a", "b"}, Columns: []string{"born"}})), core.ErrInvalid)
+	ok(residency.Restrict(d.ctx, "people", tabledb.Rule{Sites: []piece.Site{"a", "b"}, Columns: []string{"pay"}}))
 	d.same(ok(residency.Enforce(d.ctx, "people")).Bounds, true)
 	d.same(d.latest().Segments[1].Bounds, []piece.Stats{{Column: "day", Min: "2", Max: "2"}})
 

@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // run carries out a statement that has SQL, without some input if any is given.
-func (d daily) run(sql string, w *ledger.Write, written ledger.Written, without ...ledger.Shortfall) ledger.Job {
+func (d daily) run(sql string, w *ledger.Write, written ledger.Written, without ...tabledb.Shortfall) ledger.Job {
 	j := ok(d.Submit(d.ctx, ledger.Spec{RequestID: rand.Text(), SQL: sql, Writes: w, AllowPartial: without != nil}, "a", nil, false))
 	m := dailyManifest()
 	if w.Mode == ledger.Rewrite { // which has two more columns
@@ -27,7 +28,7 @@ func (d daily) deleteDay(day string) {
 	d.run("DELETE FROM s.t WHERE "+day, w, adding(nil, day))
 }
 
-var lateSite = ledger.Shortfall{Table: "scans", Site: "b", Why: "late"}
+var lateSite = tabledb.Shortfall{Table: "scans", Site: "b", Why: "late"}
 
 func TestOnlyItsOwnQueryMakesAPartialInsertGood(t *testing.T) {
 	d := createDaily(setUp(t), days{"day=1": 1})
@@ -65,7 +66,7 @@ func TestAStatementsWorkStandsUntilItIsOverwrittenOrDoneAgain(t *testing.T) {
 		d.run("INSERT INTO s.t FROM scans WHERE day = current_date", d.Write(ledger.Append), adding(nil)),
 	}
 	standing := func() (places []int) {
-		found := ok(d.segments().Standing(d.ctx, []ledger.JobID{d.Definition.Job}, func(sql string) bool { return strings.Contains(sql, "current_date") }))
+		found := ok(d.segments().Standing(d.ctx, []tabledb.JobID{d.Definition.Job}, func(sql string) bool { return strings.Contains(sql, "current_date") }))
 		for i, j := range jobs {
 			if slices.ContainsFunc(found, func(other ledger.Job) bool { return other.ID == j.ID }) {
 				places = append(places, i)

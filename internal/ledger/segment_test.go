@@ -17,6 +17,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 var dailyColumns = []piece.Column{{Name: "day", Type: "VARCHAR"}, {Name: "n", Type: "INTEGER"}}
@@ -57,13 +59,13 @@ func (d daily) latest() *ledger.TableSnapshot {
 	return ok(d.segments().Latest(d.ctx, d.Definition.Job))
 }
 
-func (d daily) toPin(filters ...ledger.Filter) []ledger.Table {
+func (d daily) toPin(filters ...tabledb.Filter) []tabledb.Table {
 	s := d.latest()
-	return []ledger.Table{ok(d.segments().Locate(d.ctx, s, ok(s.Passing(d.ctx, filters...)))).AsTable("s.t", nil)}
+	return []tabledb.Table{ok(d.segments().Locate(d.ctx, s, ok(s.Passing(d.ctx, filters...)))).AsTable("s.t", nil)}
 }
 
 func (d daily) readerSpec(w *ledger.Write) ledger.Spec {
-	return ledger.Spec{RequestID: rand.Text(), Writes: w, Tables: []string{"s.t"}, Inputs: map[string]ledger.JobID{"s.t": d.Definition.Job}}
+	return ledger.Spec{RequestID: rand.Text(), Writes: w, Tables: []string{"s.t"}, Inputs: map[string]tabledb.JobID{"s.t": d.Definition.Job}}
 }
 
 // blind submits a statement that does not read the table, and reading one that does.
@@ -71,13 +73,13 @@ func (d daily) blind(w *ledger.Write) ledger.Job {
 	return ok(d.Submit(d.ctx, ledger.Spec{RequestID: rand.Text(), Writes: w}, "a", nil, true))
 }
 
-func (d daily) reading(w *ledger.Write, filters ...ledger.Filter) ledger.Job {
+func (d daily) reading(w *ledger.Write, filters ...tabledb.Filter) ledger.Job {
 	return ok(d.Submit(d.ctx, d.readerSpec(w), "a", d.toPin(filters...), true))
 }
 
 // adding describes one file with some rows.
 func adding(rows days, replaces ...string) ledger.Written {
-	w := ledger.Written{Edit: ledger.Edit{Replaces: replaces}, Filters: func(context.Context) ([]ledger.Filter, error) { return nil, nil }}
+	w := ledger.Written{Edit: ledger.Edit{Replaces: replaces}, Filters: func(context.Context) ([]tabledb.Filter, error) { return nil, nil }}
 	s := ledger.Segment{File: piece.File{Hash: hash("part0"), Size: 10}}
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
 		s.FileRows, s.Partitions = s.FileRows+rows[name], append(s.Partitions, ledger.PartitionRows{Name: name, Rows: rows[name]})
@@ -89,7 +91,7 @@ func adding(rows days, replaces ...string) ledger.Written {
 }
 
 func havingRead(day onlyDay, w ledger.Written) ledger.Written {
-	w.Filters = func(context.Context) ([]ledger.Filter, error) { return []ledger.Filter{day}, nil }
+	w.Filters = func(context.Context) ([]tabledb.Filter, error) { return []tabledb.Filter{day}, nil }
 	return w
 }
 
@@ -150,7 +152,7 @@ func (d daily) pinnedBy(j ledger.Job) days {
 func (d daily) collect() {
 	for _, j := range ok(d.KeptJobs(d.ctx)) {
 		if _, err := d.DropOutput(d.ctx, j.ID, ""); err != nil {
-			d.is(err, ledger.ErrInvalid)
+			d.is(err, core.ErrInvalid)
 		}
 	}
 	d.is(d.segments().Tidy(d.ctx), nil)
@@ -236,7 +238,7 @@ func TestACompactionGivesWayToAnOverwriteAndNotToAnInsert(t *testing.T) {
 
 	overwritten := d.insert(days{"day=4": 1})
 	d.overwrite(days{"day=4": 1}, "day=4")
-	d.same(ok(d.segments().Released(d.ctx, ok(d.KeptJobs(d.ctx)))), map[ledger.JobID]bool{d.Definition.Job: true, third.ID: true, overwritten.ID: false})
+	d.same(ok(d.segments().Released(d.ctx, ok(d.KeptJobs(d.ctx)))), map[tabledb.JobID]bool{d.Definition.Job: true, third.ID: true, overwritten.ID: false})
 }
 
 func TestAnOverwriteMayNameSomeOfThePartitionsColumns(t *testing.T) {
@@ -252,7 +254,7 @@ func TestATableThatIsOneOutputGainsItsLogWithItsFirstWrite(t *testing.T) {
 	creator = ok(d.Publish(d.ctx, creator.Attempt, creator.Epoch, dailyManifest(), nil))
 	d.Definition = ok(d.Definitions().Find(d.ctx, tableKey))[0]
 	d.same(d.latest() == nil, true)
-	asOutput := []ledger.Table{ok(d.OutputTable(d.ctx, "s.t", creator, nil))}
+	asOutput := []tabledb.Table{ok(d.OutputTable(d.ctx, "s.t", creator, nil))}
 	reader := ok(d.Submit(d.ctx, d.readerSpec(nil), "a", asOutput, true))
 	copier := ok(d.Submit(d.ctx, d.readerSpec(d.Write(ledger.Append)), "a", asOutput, true))
 	d.insert(days{"": 5})
@@ -261,7 +263,7 @@ func TestATableThatIsOneOutputGainsItsLogWithItsFirstWrite(t *testing.T) {
 
 	late := ok(d.Submit(d.ctx, d.readerSpec(nil), "a", asOutput, true)) // it must not miss the insert
 	d.same(late.State, ledger.Waiting)
-	d.is(errOf(d.Pin(d.ctx, late.Attempt, late.Epoch, asOutput)), ledger.ErrChanged)
+	d.is(errOf(d.Pin(d.ctx, late.Attempt, late.Epoch, asOutput)), core.ErrChanged)
 	d.overwrite(days{"": 2}, "")
 	d.collect()
 	d.same(d.life(creator.Attempt), ledger.Kept)
@@ -276,17 +278,17 @@ func TestAPinMissesNoWriteAndNamesNothingThatWasDropped(t *testing.T) {
 	other, stale := daily{d.near(), d.Definition}, d.toPin()
 	d.insert(days{"day=2": 2})
 	j := ok(d.Submit(d.ctx, d.readerSpec(nil), "a", stale, true))
-	d.is(errOf(d.Pin(d.ctx, j.Attempt, j.Epoch, stale)), ledger.ErrChanged)
+	d.is(errOf(d.Pin(d.ctx, j.Attempt, j.Epoch, stale)), core.ErrChanged)
 
 	since := d.toPin()
 	second := d.overwrite(days{"day=1": 3}, "day=1")
 	ok(d.DropOutput(d.ctx, d.Definition.Job, ""))
-	d.is(errOf(d.Pin(d.ctx, j.Attempt, j.Epoch, since)), ledger.ErrChanged)
+	d.is(errOf(d.Pin(d.ctx, j.Attempt, j.Epoch, since)), core.ErrChanged)
 
 	since = d.toPin()
 	d.overwrite(days{"day=1": 4}, "day=1")
 	d.kv.overtake.Store(new(func() { j = ok(other.Pin(d.ctx, j.Attempt, j.Epoch, since)) }))
-	d.is(errOf(d.DropOutput(d.ctx, second.ID, "")), ledger.ErrInvalid)
+	d.is(errOf(d.DropOutput(d.ctx, second.ID, "")), core.ErrInvalid)
 	d.same(d.pinnedBy(j), days{"day=1": 3, "day=2": 2})
 	d.is(d.segments().CheckUnread(d.ctx, second), ledger.ErrRead)
 }

@@ -7,7 +7,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestASignedLoadCannotBeCopied(t *testing.T) {
@@ -28,10 +29,10 @@ func TestASignedLoadCannotBeCopied(t *testing.T) {
 func TestAForgedLoadIsNotLaundered(t *testing.T) {
 	f := setUp(t)
 	forged := ok(f.CommitLoad(f.ctx, ok(f.begin("t", "b", file{"x", ""})), numbers, nil)) // by a node of a
-	f.is(f.at("c").CommitMove(f.ctx, forged, ok(f.BeginEmpty(f.ctx, "t", "c/0"))), ledger.ErrForged)
+	f.is(f.at("c").CommitMove(f.ctx, forged, ok(f.BeginEmpty(f.ctx, "t", "c/0"))), core.ErrForged)
 	// Nor is b told that it has a file already.
 	_, err := f.begin("t", "b", file{"x", ""})
-	f.is(err, ledger.ErrForged)
+	f.is(err, core.ErrForged)
 	f.same(strings.Contains(err.Error(), string(forged.ID)), true)
 }
 
@@ -54,7 +55,7 @@ func TestAForgedLoadStopsNoOtherSiteAndCanBeDroppedAlone(t *testing.T) {
 	f.add("a", plainly, at(2, "day=1", "y"))
 	_, err := f.offer("b", plainly, at(3, "day=1", "z"))
 	f.same(strings.Contains(err.Error(), "--load "+string(forged.ID)), true)
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Load: forged.ID}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Load: forged.ID}, 0))
 	f.add("b", plainly, at(3, "day=1", "z"))
 	f.same(f.rows("t"), 3)
 }

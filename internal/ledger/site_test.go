@@ -14,6 +14,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
@@ -21,10 +23,10 @@ func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
 	old := f.load("t", "a", file{"x", "day=1"}, file{"y", "day=2"}, file{"z", "day=2"})
 	before := f.submit("r", "", "t")
 	first, second := ok(f.BeginEmpty(f.ctx, "t", "b/0")), ok(f.BeginEmpty(f.ctx, "t", "b/0"))
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0))
 	f.loseNextAnswer(func() {})
 	f.is(f.at("b").CommitMove(f.ctx, old, first), nil)
-	f.is(f.at("b").CommitMove(f.ctx, old, second), ledger.ErrFenced)
+	f.is(f.at("b").CommitMove(f.ctx, old, second), core.ErrFenced)
 
 	now := ok(f.Table(f.ctx, "t"))
 	f.same([]any{rowsOf(now), len(now.Loads), now.Loads[0].Site, len(ok(f.Splits(f.ctx, now.Loads[0])))}, []any{2, 1, "b", 2})
@@ -38,19 +40,19 @@ func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
 
 func TestAForgottenSiteHoldsNoRowsAndOwesNoSeals(t *testing.T) {
 	f := setUp(t)
-	f.is(f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a", "b"}, SealBy: []string{"day"}}), nil)
+	f.is(f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a", "b"}, SealBy: []string{"day"}}), nil)
 	f.load("t", "a", file{"x", "day=1"})
 	f.load("t", "b", file{"y", "day=1"})
 	open := ok(f.begin("t", "b", file{"z", "day=1"}))
 	f.is(f.ForgetSite(f.ctx, "b"), nil)
-	f.is(errOf(f.commit(open, numbers)), ledger.ErrFenced)
+	f.is(errOf(f.commit(open, numbers)), core.ErrFenced)
 	f.same([]any{f.rows("t"), ok(f.Table(f.ctx, "t")).Sites}, []any{1, "[a]"})
 }
 
 type standing struct{ Standing uint8 }
 
-func (f fixture) statusChanges() ledger.Collection[standing] {
-	return ledger.NewCollection[standing](f.Ledger, ledger.StatusChangeCollection)
+func (f fixture) statusChanges() core.Collection[standing] {
+	return core.NewCollection[standing](&f.Ledger.Core, core.StatusChangeCollection)
 }
 
 func (f fixture) removeIfEmpty(site piece.Site) error {
@@ -67,10 +69,10 @@ func TestASitesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {
 	f.is(f.statusChanges().Put(f.ctx, "b", standing{1}), nil)
 	checked := ok(f.LastGain(f.ctx, "b"))
 	ok(f.publish(first))
-	f.is(f.removeAfter("b", checked), ledger.ErrChanged)
+	f.is(f.removeAfter("b", checked), core.ErrChanged)
 
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.removeIfEmpty("b"), nil) })))
-	f.is(errOf(f.publish(second)), ledger.ErrChanged)
+	f.is(errOf(f.publish(second)), core.ErrChanged)
 	elsewhere := manifest("part", 1)
 	elsewhere.Parts[0].Sites = []piece.Site{"a", "b", "c"}
 	ok(f.Publish(f.ctx, second.Attempt, second.Epoch, elsewhere, nil))
@@ -89,15 +91,15 @@ func TestANodesRemovalAndAnOutputThatCountsOnItNeverBothSucceed(t *testing.T) {
 	}
 	f.is(f.statusChanges().Put(f.ctx, "a/1", standing{1}), nil)
 	f.is(publish("before the removal", 1, "a/1"), nil)
-	f.is(remove("a/1", 0), ledger.ErrChanged)
+	f.is(remove("a/1", 0), core.ErrChanged)
 
 	checked := ok(f.LastGain(f.ctx, "a/1"))
 	f.is(publish("on another's word", 1, "a/2"), nil)
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(remove("a/1", checked), nil) })))
-	f.is(publish("overtaken by the removal", 1, "a/1"), ledger.ErrChanged)
+	f.is(publish("overtaken by the removal", 1, "a/1"), core.ErrChanged)
 
 	f.is(remove("a/0", 0), nil) // which takes the file of a large manifest
-	f.is(publish("large", 500, "a/2"), ledger.ErrChanged)
+	f.is(publish("large", 500, "a/2"), core.ErrChanged)
 }
 
 func TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain(t *testing.T) {
@@ -105,7 +107,7 @@ func TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain(t *testing.T) {
 	begun, other := ok(f.begin("t", "a", file{"x", ""})), f.near()
 	listed := ok(f.Lists().Write(f.ctx, begun.ID, numbers, nil, []piece.Split{{File: piece.File{Hash: splitOf("x"), Size: 1}, Rows: 1}}))
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { f.is(other.statusChanges().Put(f.ctx, "a/1", standing{1}), nil) })))
-	f.is(errOf(f.CommitListed(f.ctx, begun, listed)), ledger.ErrLeaving)
+	f.is(errOf(f.CommitListed(f.ctx, begun, listed)), tabledb.ErrLeaving)
 	listed.Discounted = ok(f.LeavingNodes(f.ctx, "a"))
 	ok(f.CommitListed(f.ctx, begun, listed))
 	f.same([]any{listed.Discounted, f.rows("t")}, "[[a/1] 1]")
@@ -114,16 +116,16 @@ func TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain(t *testing.T) {
 func TestASitesRemovalAndItsFirstLoadNeverBothSucceed(t *testing.T) {
 	f := setUp(t)
 	other, once := f.near(), sync.Once{}
-	var begun ledger.Loading
+	var begun tabledb.Loading
 	f.kv.overtake.Store(new(func() { once.Do(func() { begun = ok(other.begin("new", "b", file{"x", ""})) }) }))
-	f.is(f.removeIfEmpty("b"), ledger.ErrInvalid)
+	f.is(f.removeIfEmpty("b"), core.ErrInvalid)
 	f.same(ok(f.StakeOf(f.ctx, "b")), ledger.Stake{Loading: []string{"new"}})
 	ok(other.commit(begun, numbers))
-	f.is(f.removeIfEmpty("b"), ledger.ErrInvalid)
+	f.is(f.removeIfEmpty("b"), core.ErrInvalid)
 
 	once = sync.Once{}
 	f.kv.overtake.Store(new(func() { once.Do(func() { f.is(other.removeIfEmpty("c"), nil) }) }))
-	f.is(errOf(f.begin("newer", "c", file{"y", ""})), ledger.ErrInvalid)
+	f.is(errOf(f.begin("newer", "c", file{"y", ""})), core.ErrInvalid)
 }
 
 // The delay is that of a node which reads the ledger over a link. One table after another would take four minutes at least.
@@ -135,7 +137,7 @@ func TestAThousandTablesAreListedAndForgetASiteOverALongLink(t *testing.T) {
 	declaring.SetLimit(64)
 	for n := range tables {
 		declaring.Go(func() error {
-			return f.Declare(f.ctx, fmt.Sprint("t", n), ledger.Declaration{Sites: []piece.Site{"a", []piece.Site{"b", "c"}[min(1, n%10)]}})
+			return f.Declare(f.ctx, fmt.Sprint("t", n), tabledb.Declaration{Sites: []piece.Site{"a", []piece.Site{"b", "c"}[min(1, n%10)]}})
 		})
 	}
 	f.is(declaring.Wait(), nil)
@@ -153,7 +155,7 @@ func TestAThousandTablesAreListedAndForgetASiteOverALongLink(t *testing.T) {
 	}
 	before := far.kv.calls.Load()
 	all := ok(far.Tables(f.ctx))
-	f.same([]any{len(all), slices.ContainsFunc(all, func(t ledger.Table) bool { return slices.Contains(t.Sites, "b") })}, []any{tables, false})
+	f.same([]any{len(all), slices.ContainsFunc(all, func(t tabledb.Table) bool { return slices.Contains(t.Sites, "b") })}, []any{tables, false})
 	if calls := far.kv.calls.Load() - before; calls > tables/2 {
 		t.Errorf("a tenth of the tables had changed, and listing them took %d requests", calls)
 	}

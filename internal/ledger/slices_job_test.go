@@ -10,6 +10,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func (f fixture) publishSlice(units ...piece.Unit) ledger.Job {
@@ -34,13 +36,13 @@ func TestNoListingHasASlicesJob(t *testing.T) {
 func TestASliceIsOutdatedByEveryLossOfAUnit(t *testing.T) {
 	for name, lose := range map[string]func(fixture){
 		"replaced": func(f fixture) {
-			f.add("a", ledger.Intent{Replace: []string{"day=2020-01-01"}}, at(1, "day=2020-01-01", "fixed"))
+			f.add("a", tabledb.Intent{Replace: []string{"day=2020-01-01"}}, at(1, "day=2020-01-01", "fixed"))
 		},
-		"dropped":        func(f fixture) { f.dropRows(ledger.Selection{Partition: "day=2020-01-01"}) },
+		"dropped":        func(f fixture) { f.dropRows(tabledb.Selection{Partition: "day=2020-01-01"}) },
 		"moved":          func(f fixture) { f.handOverAll("a", "b", 9) },
 		"site forgotten": func(f fixture) { f.is(f.ForgetSite(f.ctx, "a"), nil) },
 		"expired":        func(f fixture) { f.is(f.Retain(f.ctx, "t", 5, true), nil); ok(f.Expire(f.ctx, time.Now())) },
-		"table dropped":  func(f fixture) { f.dropRows(ledger.Selection{}) },
+		"table dropped":  func(f fixture) { f.dropRows(tabledb.Selection{}) },
 		"column dropped": func(f fixture) { f.is(f.DropColumn(f.ctx, "t", "secret", 0), nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +65,7 @@ func TestASliceIsOutdatedByEveryLossOfAUnit(t *testing.T) {
 			f.same(ok(f.publish(running.Job)).State, ledger.Cancelled)
 			outdated, _, err = f.slices().Outdated(f.ctx, revision)
 			f.same([]any{outdated, err}, []any{want, nil})
-			f.is(errOf(f.slices().Begin(f.ctx, other, []piece.Unit{lost}, "a")), ledger.ErrChanged)
+			f.is(errOf(f.slices().Begin(f.ctx, other, []piece.Unit{lost}, "a")), core.ErrChanged)
 		})
 	}
 }
@@ -73,7 +75,7 @@ func TestARunningSliceHoldsNoRows(t *testing.T) {
 	f.register(rollup)
 	unit := f.unit("b", "one", "day=1")
 	ok(f.beginSlice(unit))
-	f.dropRows(ledger.Selection{Partition: "day=1"})
+	f.dropRows(tabledb.Selection{Partition: "day=1"})
 	f.same(f.life(unit.Load), ledger.Dead)
 	f.same(len(ok(f.MovesFrom(f.ctx, "b"))), 0)
 	f.is(f.removeIfEmpty("b"), nil)
@@ -85,12 +87,12 @@ func TestABeginningThatIsOvertakenIsRefused(t *testing.T) {
 	one, two, near := f.unit("a", "one", "day=1"), f.unit("a", "two", "day=2"), f.near()
 	meanwhile := func(step func()) { f.kv.overtake.Store(new(sync.OnceFunc(step))) }
 	meanwhile(func() { ok(near.beginSlice(one)) })
-	f.is(errOf(f.beginSlice(one, two)), ledger.ErrChanged)
-	meanwhile(func() { near.dropRows(ledger.Selection{Partition: "day=2"}) })
-	f.is(errOf(f.beginSlice(two)), ledger.ErrChanged)
+	f.is(errOf(f.beginSlice(one, two)), core.ErrChanged)
+	meanwhile(func() { near.dropRows(tabledb.Selection{Partition: "day=2"}) })
+	f.is(errOf(f.beginSlice(two)), core.ErrChanged)
 	three := f.unit("a", "three", "day=3")
 	meanwhile(func() { f.is(near.slices().Remove(f.ctx, rollup), nil) })
-	f.is(errOf(f.beginSlice(three)), ledger.ErrNotFound)
+	f.is(errOf(f.beginSlice(three)), core.ErrNotFound)
 	f.same(len(ok(f.slices().All(f.ctx))), 0)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 var rollup = piece.Name("rollup")
@@ -27,12 +28,12 @@ func (f fixture) beginSlice(units ...piece.Unit) (ledger.Slice, error) {
 func TestASliceIsVisibleFromItsPublishingUntilItsDrop(t *testing.T) {
 	f := setUp(t)
 	one, two := f.unit("a", "one", "day=1"), f.unit("b", "two", "day=1")
-	f.is(errOf(f.beginSlice(one)), ledger.ErrNotFound)
+	f.is(errOf(f.beginSlice(one)), core.ErrNotFound)
 	f.register(rollup)
 	f.loseNextAnswer(func() {})
 	begun := ok(f.beginSlice(two, one))
 	f.same(ok(f.beginSlice(one, two)).Attempt, begun.Attempt)
-	f.is(errOf(f.beginSlice(one)), ledger.ErrChanged)
+	f.is(errOf(f.beginSlice(one)), core.ErrChanged)
 	f.same(rowsOf(ok(f.Input(f.ctx, begun.Job))[0]), 2)
 	f.same(len(ok(f.slices().Of(f.ctx, rollup))), 1)
 	f.same(len(ok(f.slices().Published(f.ctx, rollup))), 0)
@@ -50,9 +51,9 @@ func TestASliceIsVisibleFromItsPublishingUntilItsDrop(t *testing.T) {
 	f.is(f.slices().Drop(f.ctx, begun.Attempt), nil)
 	f.same(len(ok(f.slices().All(f.ctx))), 0)
 	_, _, err = f.slices().Read(f.ctx, begun.Attempt)
-	f.is(err, ledger.ErrNotFound)
+	f.is(err, core.ErrNotFound)
 	f.same(f.life(begun.Attempt), ledger.Dead)
-	f.is(errOf(f.publish(begun.Job)), ledger.ErrFenced)
+	f.is(errOf(f.publish(begun.Job)), core.ErrFenced)
 	f.same(f.life(ok(f.beginSlice(one, two)).Attempt), ledger.Alive)
 }
 
@@ -60,7 +61,7 @@ func TestASeriesGetsItsPlanOnce(t *testing.T) {
 	f := setUp(t)
 	unit := f.unit("a", "one", "")
 	ok(f.slices().Register(f.ctx, ledger.Series{Recipe: rollup, Table: "t"}))
-	f.is(errOf(f.beginSlice(unit)), ledger.ErrInvalid)
+	f.is(errOf(f.beginSlice(unit)), core.ErrInvalid)
 	for _, plan := range []string{"first", "second"} {
 		ok(f.slices().Update(f.ctx, rollup, func(s *ledger.Series) { s.Plan, s.Notes = []byte(plan), []byte(plan) }))
 	}
@@ -71,5 +72,5 @@ func TestASeriesGetsItsPlanOnce(t *testing.T) {
 	ok(f.Publish(f.ctx, ok(f.beginSlice(unit)).Attempt, 1, m, nil))
 	f.same(ok(f.slices().All(f.ctx))[0].Job.Output.Sent, 77)
 	ok(f.slices().Update(f.ctx, rollup, func(s *ledger.Series) { s.Stopped = "it does not pay" }))
-	f.is(errOf(f.beginSlice(f.unit("a", "two", ""))), ledger.ErrInvalid)
+	f.is(errOf(f.beginSlice(f.unit("a", "two", ""))), core.ErrInvalid)
 }

@@ -6,13 +6,14 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestLoadsAreDividedOnlyByUnitsThatTheyHaveOnce(t *testing.T) {
-	loads := []ledger.Load{{ID: "1", Partitions: []ledger.Partition{{Name: "day=1"}, {Name: "day=2"}}}}
+	loads := []tabledb.Load{{ID: "1", Partitions: []tabledb.Partition{{Name: "day=1"}, {Name: "day=2"}}}}
 	first := ledger.UnitOf(loads[0], "day=1")
 	within, without, err := ledger.DivideLoads(loads, []piece.Unit{first})
-	only := func(loads []ledger.Load, name string) bool {
+	only := func(loads []tabledb.Load, name string) bool {
 		return len(loads) == 1 && len(loads[0].Partitions) == 1 && loads[0].Partitions[0].Name == name
 	}
 	if err != nil || !only(within, "day=1") || !only(without, "day=2") {

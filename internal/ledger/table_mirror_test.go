@@ -16,14 +16,16 @@ import (
 	"braid/internal/base/pki"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 )
 
 // A randomHistory makes every kind of change to table t. Refusals are steps too.
 type randomHistory struct {
 	fixture
 	*rand.Rand
-	open    []ledger.Loading
+	open    []tabledb.Loading
 	member  *clientv3.Client
 	restore func() *clientv3.Client
 }
@@ -31,11 +33,11 @@ type randomHistory struct {
 func (h *randomHistory) site() piece.Site { return []piece.Site{"a", "b"}[h.IntN(2)] }
 
 // offer draws its hashes from few values, so that some files resemble loaded ones.
-func (h *randomHistory) offer() (offer ledger.Offer) {
+func (h *randomHistory) offer() (offer tabledb.Offer) {
 	day := january(1 + h.IntN(9))
 	for range []int{1, 1, 1, 1, 2, 20}[h.IntN(6)] {
-		print := ledger.Fingerprint{Content: piece.Name(h.IntN(300)), Paths: []uint64{2 + h.Uint64N(300)}, Sample: []uint64{1000 + h.Uint64N(300)}}
-		offer.Sources = append(offer.Sources, ledger.Source{ID: piece.Name(h.Int()), Partition: day, Fingerprint: print})
+		print := tabledb.Fingerprint{Content: piece.Name(h.IntN(300)), Paths: []uint64{2 + h.Uint64N(300)}, Sample: []uint64{1000 + h.Uint64N(300)}}
+		offer.Sources = append(offer.Sources, tabledb.Source{ID: piece.Name(h.Int()), Partition: day, Fingerprint: print})
 	}
 	if offer.Append = h.IntN(4) > 0; h.IntN(10) == 0 {
 		offer.Replace = []string{day, january(1 + h.IntN(9))}
@@ -45,7 +47,7 @@ func (h *randomHistory) offer() (offer ledger.Offer) {
 
 func (h *randomHistory) step() {
 	site, day := h.site(), january(1+h.IntN(9))
-	var some ledger.Load
+	var some tabledb.Load
 	if loads := ok(h.Table(h.ctx, "t")).Loads; len(loads) > 0 {
 		some = loads[len(loads)-1-h.IntN(min(3, len(loads)))]
 	}
@@ -61,9 +63,9 @@ func (h *randomHistory) step() {
 		}
 		h.open = h.open[1:]
 	case kind == 28:
-		_ = h.SealDespiteFailure(h.ctx, "t", ledger.Seal{Site: site, Partition: day})
+		_ = h.SealDespiteFailure(h.ctx, "t", tabledb.Seal{Site: site, Partition: day})
 	case kind == 29:
-		_, _ = h.DropAsOf(h.ctx, "t", ledger.Selection{Partition: day}, 0)
+		_, _ = h.DropAsOf(h.ctx, "t", tabledb.Selection{Partition: day}, 0)
 	case kind == 30:
 		ok(0, ledger.DropByAmendment(h.ctx, h.Ledger, "t", day))
 	case kind == 31:
@@ -75,12 +77,12 @@ func (h *randomHistory) step() {
 	case kind < 35 && some.Site == "a":
 		_ = h.at("b").CommitMove(h.ctx, some, ok(h.BeginEmpty(h.ctx, "t", "b/0")))
 	case kind < 38:
-		n := ledger.Notice{Run: ledger.Run{Announcement: h.NewRun(h.ctx, "t")}, Table: "t", Loader: piece.Node(site + "/0"), Found: []ledger.Finding{{Partition: day}}}
+		n := tabledb.Notice{Run: tabledb.Run{Announcement: h.NewRun(h.ctx, "t")}, Table: "t", Loader: piece.Node(site + "/0"), Found: []tabledb.Finding{{Partition: day}}}
 		ok(h.Announce(h.ctx, n))
-		n.Stage = ledger.Stage(1 + h.IntN(3))
+		n.Stage = tabledb.Stage(1 + h.IntN(3))
 		ok(h.Announce(h.ctx, n))
 	default:
-		ok(0, h.SetClock(h.ctx, ledger.Clock{At: time.Now()})) // a revision that is not the table's
+		ok(0, h.SetClock(h.ctx, core.Clock{At: time.Now()})) // a revision that is not the table's
 	}
 }
 
@@ -105,7 +107,7 @@ func TestAMirrorThatFollowsChangesEqualsATableMadeFromScratch(t *testing.T) {
 			for _, l := range followers {
 				ledger.TreatAsLarge(l, "t")
 			}
-			var kept [][2]ledger.Table // as they were read, to see that no later version has changed them
+			var kept [][2]tabledb.Table // as they were read, to see that no later version has changed them
 			for step := range 200 {
 				if step%40 == 39 {
 					h.backUpOrRestore()
@@ -119,9 +121,9 @@ func TestAMirrorThatFollowsChangesEqualsATableMadeFromScratch(t *testing.T) {
 					}
 					now := ok(l.Table(f.ctx, "t"))
 					f.same(now.Version, ok(f.kv.Get(f.ctx, "version/"+idOfT())).Kvs[0].ModRevision)
-					for _, got := range []ledger.Table{now, ok(l.Pinned(f.ctx, ledger.Pin{Table: "t", Version: now.Version - back}))[0]} {
+					for _, got := range []tabledb.Table{now, ok(l.Pinned(f.ctx, tabledb.Pin{Table: "t", Version: now.Version - back}))[0]} {
 						want := ok(ledger.FromScratch(f.ctx, l, "t", got.Version))
-						if kept = append(kept, [2]ledger.Table{got, want}); ledger.Difference(f.ctx, l, got, want, site, offer, now.Version-back) != "" {
+						if kept = append(kept, [2]tabledb.Table{got, want}); ledger.Difference(f.ctx, l, got, want, site, offer, now.Version-back) != "" {
 							t.Fatalf("step %d: %s", step, ledger.Difference(f.ctx, l, got, want, site, offer, now.Version-back))
 						}
 					}
@@ -141,7 +143,7 @@ type batcher struct {
 	count        int
 }
 
-func (b *batcher) load(day string) ledger.Load {
+func (b *batcher) load(day string) tabledb.Load {
 	b.count++
 	name, n := fmt.Sprint("batch", b.count), uint64(b.count)<<8
 	split := piece.Split{File: piece.File{Hash: hash(name), Size: 1}, Rows: 1, Partition: day}
@@ -150,21 +152,21 @@ func (b *batcher) load(day string) ledger.Load {
 		columns = append(columns, piece.Column{Name: fmt.Sprint("c", i), Type: "BIGINT"})
 		split.Stats = append(split.Stats, piece.Stats{Column: columns[i].Name, Min: "1", Max: fmt.Sprint(n), Sketch: piece.NewSketch([]byte(name))})
 	}
-	source := ledger.Source{ID: piece.Name(name), Partition: day, Fingerprint: ledger.Fingerprint{Content: piece.Name(name), Paths: []uint64{n}, Sample: []uint64{n + 1}}}
-	notice := ledger.Notice{Run: ledger.Run{Announcement: b.loader.NewRun(b.ctx, "t")}, Table: "t", Loader: "a/0"}
-	notice.Found = []ledger.Finding{{Partition: day, Listed: []ledger.FoundFile{{Path: n}}}}
-	tell := func(stage ledger.Stage) {
+	source := tabledb.Source{ID: piece.Name(name), Partition: day, Fingerprint: tabledb.Fingerprint{Content: piece.Name(name), Paths: []uint64{n}, Sample: []uint64{n + 1}}}
+	notice := tabledb.Notice{Run: tabledb.Run{Announcement: b.loader.NewRun(b.ctx, "t")}, Table: "t", Loader: "a/0"}
+	notice.Found = []tabledb.Finding{{Partition: day, Listed: []tabledb.FoundFile{{Path: n}}}}
+	tell := func(stage tabledb.Stage) {
 		notice.Stage = stage
 		ok(b.loader.Announce(b.ctx, notice))
 		ok(b.lead.Fate(b.ctx, notice.Announcement))
 	}
-	tell(ledger.Searching)
-	tell(ledger.Found)
-	begun := ok(b.loader.BeginLoad(b.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{source}, Run: notice.Run}))
+	tell(tabledb.Searching)
+	tell(tabledb.Found)
+	begun := ok(b.loader.BeginLoad(b.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{source}, Run: notice.Run}))
 	ok(b.lead.Fate(b.ctx, begun.ID))
 	load := ok(b.loader.CommitLoad(b.ctx, begun, columns, []piece.Split{split}))
 	ok(b.lead.Fate(b.ctx, begun.ID))
-	tell(ledger.Loaded)
+	tell(tabledb.Loaded)
 	return load
 }
 

@@ -8,15 +8,17 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestALoadIsAllOrNothing(t *testing.T) {
 	f := setUp(t)
 	begun := ok(f.begin("t", "a", file{name: "x"}, file{name: "y"}))
-	f.is(errOf(f.Table(f.ctx, "t")), ledger.ErrNotFound)
+	f.is(errOf(f.Table(f.ctx, "t")), core.ErrNotFound)
 	f.same(f.life(begun.ID), ledger.Alive)
 	f.is(f.AbandonLoad(f.ctx, begun.ID), nil)
-	f.is(errOf(f.commit(begun, numbers)), ledger.ErrFenced)
+	f.is(errOf(f.commit(begun, numbers)), core.ErrFenced)
 	f.same(f.life(begun.ID), ledger.Dead)
 
 	f.loseNextAnswer(func() {})
@@ -37,7 +39,7 @@ func TestOverlappingLoadsAddNothingTwice(t *testing.T) {
 				if begun.ID == "" {
 					return
 				}
-				if _, err := f.commit(begun, numbers); !errors.Is(err, ledger.ErrChanged) {
+				if _, err := f.commit(begun, numbers); !errors.Is(err, core.ErrChanged) {
 					ok(0, err)
 					return
 				}
@@ -60,7 +62,7 @@ func TestAPinKeepsItsInputAsItWas(t *testing.T) {
 
 	ok(f.commit(ok(f.begin("t", "b", file{"z", "day=2"})), []piece.Column{{Name: "N", Type: "BIGINT"}}))
 	f.loseNextAnswer(func() { f.load("t", "b", file{"late", "day=1"}) })
-	f.same(ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0)).Rows, 1)
+	f.same(ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0)).Rows, 1)
 	f.same(f.rows("t"), 3)
 	after := ok(f.Pinned(f.ctx, j.Pin...))[0]
 	f.same([]any{after.Columns, after.Loads}, []any{before.Columns, before.Loads})
@@ -75,10 +77,10 @@ func TestAPinKeepsItsInputAsItWas(t *testing.T) {
 	f.same(keeps(), []bool{false, true})
 	f.same(len(ok(f.begin("t", "a", file{"x", "day=1"}, file{"y", "day=2"})).Sources), 1)
 
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, 0))
 	f.same(f.life(load.ID), ledger.Dead)
-	f.is(errOf(f.Table(f.ctx, "t")), ledger.ErrNotFound)
-	f.is(errOf(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0)), ledger.ErrNotFound)
+	f.is(errOf(f.Table(f.ctx, "t")), core.ErrNotFound)
+	f.is(errOf(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, 0)), core.ErrNotFound)
 }
 
 func TestAListIsReadOnlyIfTheSiteHasAnotherNumberOfFiles(t *testing.T) {
@@ -88,7 +90,7 @@ func TestAListIsReadOnlyIfTheSiteHasAnotherNumberOfFiles(t *testing.T) {
 	tallied := func(owner piece.Owner, stock int) bool { return ok(f.at("a").FateOfStock(f.ctx, owner, stock)).Tallied }
 	f.same([]bool{tallied(load.ID, 3), tallied(load.ID, 4), tallied(j.Attempt, 1), tallied(j.Attempt, 2)}, []bool{true, false, true, false})
 
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0))
 	fate := ok(f.at("a").FateOfStock(f.ctx, load.ID, 3)) // the index and both splits
 	f.same([]bool{fate.Keeps(splitOf("x")), fate.Keeps(splitOf("y")), tallied(load.ID, 2)}, []bool{false, true, true})
 }
@@ -96,37 +98,37 @@ func TestAListIsReadOnlyIfTheSiteHasAnotherNumberOfFiles(t *testing.T) {
 func TestAStaleReadIsNeverPinned(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{name: "x"})
-	stale := []ledger.Table{ok(f.Table(f.ctx, "t"))}
+	stale := []tabledb.Table{ok(f.Table(f.ctx, "t"))}
 	f.load("t", "b", file{name: "y"})
 	j := ok(f.Submit(f.ctx, ledger.Spec{RequestID: "r"}, "a", stale, true))
 	f.same(j.State, ledger.Waiting)
-	f.is(errOf(f.Pin(f.ctx, j.Attempt, j.Epoch, stale)), ledger.ErrChanged)
-	j = ok(f.Pin(f.ctx, j.Attempt, j.Epoch, []ledger.Table{ok(f.Table(f.ctx, "t"))}))
+	f.is(errOf(f.Pin(f.ctx, j.Attempt, j.Epoch, stale)), core.ErrChanged)
+	j = ok(f.Pin(f.ctx, j.Attempt, j.Epoch, []tabledb.Table{ok(f.Table(f.ctx, "t"))}))
 
 	f.load("t", "b", file{name: "z"})
-	j = ok(f.Pin(f.ctx, j.Attempt, j.Epoch, []ledger.Table{ok(f.Table(f.ctx, "t"))}))
+	j = ok(f.Pin(f.ctx, j.Attempt, j.Epoch, []tabledb.Table{ok(f.Table(f.ctx, "t"))}))
 	f.same(rowsOf(ok(f.Pinned(f.ctx, j.Pin...))[0]), 2)
 }
 
 func TestSeals(t *testing.T) {
 	f := setUp(t)
-	f.is(f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a", "b"}, SealBy: []string{"day"}}), nil)
+	f.is(f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a", "b"}, SealBy: []string{"day"}}), nil)
 	f.load("t", "a", file{"x", "region=eu/day=1"})
 	late := ok(f.begin("t", "b", file{"y", "day=2"}))
-	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=1"}), nil)
+	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=1"}), nil)
 	table := ok(f.Table(f.ctx, "t"))
 	f.same(table.Unsealed(table.Begun()), "[{b day=1} {a day=2} {b day=2}]")
 
-	f.is(errOf(f.begin("t", "a", file{"more", "region=us/day=1"})), ledger.ErrInvalid)
-	f.is(errOf(f.begin("t", "a", file{name: "without a day"})), ledger.ErrInvalid)
-	f.is(errOf(f.begin("t", "c", file{"undeclared", "day=1"})), ledger.ErrInvalid)
-	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2/region=eu"}), ledger.ErrInvalid)
-	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: "day=2"}), ledger.ErrLoading)
+	f.is(errOf(f.begin("t", "a", file{"more", "region=us/day=1"})), core.ErrInvalid)
+	f.is(errOf(f.begin("t", "a", file{name: "without a day"})), core.ErrInvalid)
+	f.is(errOf(f.begin("t", "c", file{"undeclared", "day=1"})), core.ErrInvalid)
+	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=2/region=eu"}), core.ErrInvalid)
+	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "b", Partition: "day=2"}), core.ErrLoading)
 	f.load("t", "b", file{"y", "day=2"}) // its loader's second try
-	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: "day=2"}), nil)
-	f.is(errOf(f.commit(late, numbers)), ledger.ErrInvalid)
+	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "b", Partition: "day=2"}), nil)
+	f.is(errOf(f.commit(late, numbers)), core.ErrInvalid)
 
-	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
+	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0))
 	f.load("t", "a", file{"more", "region=us/day=1"})
 }
 
@@ -134,7 +136,7 @@ func TestAClashingLoadChangesNothing(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{name: "x"})
 	clash := []piece.Column{{Name: "extra", Type: "DATE"}, {Name: "n", Type: "VARCHAR"}}
-	f.is(errOf(f.commit(ok(f.begin("t", "b", file{name: "y"})), clash)), ledger.ErrInvalid)
+	f.is(errOf(f.commit(ok(f.begin("t", "b", file{name: "y"})), clash)), core.ErrInvalid)
 	f.same(ok(f.Table(f.ctx, "t")).Columns, numbers)
 }
 
@@ -155,7 +157,7 @@ func TestTypesWidenTheSameInEitherOrder(t *testing.T) {
 	} {
 		for i := range 2 {
 			got := ""
-			if agreed, err := ledger.Agree([]piece.Column{{Name: "n", Type: c[i]}}, []piece.Column{{Name: "n", Type: c[1-i]}}); err == nil {
+			if agreed, err := tabledb.Agree([]piece.Column{{Name: "n", Type: c[i]}}, []piece.Column{{Name: "n", Type: c[1-i]}}); err == nil {
 				got = agreed[0].Type
 			}
 			if got != c[2] {

@@ -10,10 +10,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
-func queueOf(load ledger.Load) string { return "turn/" + string(load.ID[len("load-"):][:16]) + "/" }
+func queueOf(load tabledb.Load) string { return "turn/" + string(load.ID[len("load-"):][:16]) + "/" }
 
 func TestAWriterThatRunsOutOfTimeLeavesTheQueue(t *testing.T) {
 	f := setUp(t)
@@ -22,7 +23,7 @@ func TestAWriterThatRunsOutOfTimeLeavesTheQueue(t *testing.T) {
 	defer cancel()
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { other.load("t", "b", file{"y", "day=2"}) })))
 	f.kv.lose.Store(new(func() { cancel() })) // just as its write has lost the race, and so taken a place
-	f.is(errOf(f.DropAsOf(ctx, "t", ledger.Selection{Partition: "day=1"}, 0)), ledger.ErrUnavailable)
+	f.is(errOf(f.DropAsOf(ctx, "t", tabledb.Selection{Partition: "day=1"}, 0)), core.ErrUnavailable)
 	for ok(f.kv.Get(f.ctx, queue, clientv3.WithPrefix(), clientv3.WithCountOnly())).Count > 0 {
 		time.Sleep(10 * time.Millisecond) // until the fixture's context ends
 	}
@@ -37,5 +38,5 @@ func TestAllTheWritersOfADeadNodeLoseTheirPlacesAtOnce(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, time.Minute) // and one at a time they would take five
 	defer cancel()
-	ok(f.DropAsOf(ctx, "t", ledger.Selection{}, 0))
+	ok(f.DropAsOf(ctx, "t", tabledb.Selection{}, 0))
 }

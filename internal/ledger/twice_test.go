@@ -8,7 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestACopyOfAnyFileOfAnyLoadIsRefused(t *testing.T) {
@@ -24,14 +25,14 @@ func TestACopyOfAnyFileOfAnyLoadIsRefused(t *testing.T) {
 	}
 	for i, s := range append(small[:6:6], large[:6]...) {
 		s.Partition, s.Fingerprint.Paths = "day=999", []uint64{7}
-		f.is(errOf(f.offer([]piece.Site{"a", "b"}[i%2], plainly, s)), ledger.ErrInvalid)
+		f.is(errOf(f.offer([]piece.Site{"a", "b"}[i%2], plainly, s)), core.ErrInvalid)
 	}
 }
 
 // withRows gives each file many rows of its own.
-func withRows(sources []ledger.Source) []ledger.Source {
+func withRows(sources []tabledb.Source) []tabledb.Source {
 	for i, s := range sources {
-		for row := range ledger.SampleRows {
+		for row := range tabledb.SampleRows {
 			sources[i].Fingerprint.Sample = append(sources[i].Fingerprint.Sample, xxh3.HashString(fmt.Sprint(s.ID, row))>>8)
 		}
 		slices.Sort(sources[i].Fingerprint.Sample)
@@ -41,7 +42,7 @@ func withRows(sources []ledger.Source) []ledger.Source {
 
 func TestAChangedCopyOfAFileOfAnyLoadIsRefused(t *testing.T) {
 	f := setUp(t)
-	old := [][]ledger.Source{withRows(filesOf(1, 3)), withRows(filesOf(2, 40)), withRows(filesOf(3, manyFiles))}
+	old := [][]tabledb.Source{withRows(filesOf(1, 3)), withRows(filesOf(2, 40)), withRows(filesOf(3, manyFiles))}
 	for _, sources := range old {
 		f.add("a", plainly, sources...)
 	}
@@ -51,9 +52,9 @@ func TestAChangedCopyOfAFileOfAnyLoadIsRefused(t *testing.T) {
 	for _, sources := range old {
 		changed := at(7777, "day=999", "changed")
 		changed.Fingerprint.Sample = sources[1].Fingerprint.Sample
-		f.is(errOf(f.offer("a", ledger.Intent{Replace: []string{"day=999"}}, changed)), ledger.ErrInvalid) // under the wrong day
+		f.is(errOf(f.offer("a", tabledb.Intent{Replace: []string{"day=999"}}, changed)), core.ErrInvalid) // under the wrong day
 		changed.Partition = sources[1].Partition
-		f.is(errOf(f.offer("b", plainly, changed)), ledger.ErrInvalid) // at the wrong site
+		f.is(errOf(f.offer("b", plainly, changed)), core.ErrInvalid) // at the wrong site
 	}
 }
 
@@ -64,20 +65,20 @@ func TestARevertDoesNotBringBackAFileThatIsNowElsewhere(t *testing.T) {
 	f.add("b", plainly, at(3, "day=1", "another site's"))
 	for site, partition := range map[piece.Site]string{"a": "day=2", "b": "day=1"} {
 		moved := f.add(site, plainly, at(4, partition, "stray"))
-		f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), ledger.ErrInvalid)
-		ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Load: moved.ID}, 0))
+		f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), core.ErrInvalid)
+		ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Load: moved.ID}, 0))
 	}
 	f.same(ok(f.Revert(f.ctx, "t", fix.ID, "a/0", false)).Rows, 2)
 }
 
 func TestALoadBeginsAgainIfItsFilesWereAttachedWhileItRan(t *testing.T) {
 	f := setUp(t)
-	source := ledger.Source{ID: piece.Name("x")}
-	here := ok(f.offer("a", ledger.Intent{Append: true}, source))
+	source := tabledb.Source{ID: piece.Name("x")}
+	here := ok(f.offer("a", tabledb.Intent{Append: true}, source))
 	elsewhere, stranger := ok(f.offer("b", plainly, source)), ok(f.offer("b", plainly, at(1, "", "y")))
-	ok(f.list(ledger.Attachment{}, "x"))
-	f.is(errOf(f.commit(here, numbers)), ledger.ErrChanged)
-	f.is(errOf(f.commit(elsewhere, numbers)), ledger.ErrChanged)
+	ok(f.list(tabledb.Attachment{}, "x"))
+	f.is(errOf(f.commit(here, numbers)), core.ErrChanged)
+	f.is(errOf(f.commit(elsewhere, numbers)), core.ErrChanged)
 	ok(f.commit(stranger, numbers))
 	f.same(f.rows("t"), 2)
 }

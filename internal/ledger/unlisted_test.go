@@ -8,8 +8,9 @@ import (
 
 	"braid/internal/base/codec"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // These tests write records as 571efa79 did, which kept no debts.
@@ -49,8 +50,8 @@ func TestAFailureWithoutADebtHoldsItsPartitionsUntilTheyAreForgoneOrSealed(t *te
 			id := f.NewRun(f.ctx, "t")
 			partitions := []map[string]any{{"Name": days[0]}, {"Name": days[1], "Repeated": true}}
 			f.patch("load/"+idOfT()+"/"+string(id), with(map[string]any{"ID": id, "Announcement": id, "Loader": "a/0", "Announces": true, "Searched": true, "Partitions": partitions}))
-			f.command(1).tell(ledger.Loaded, days...)
-			f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: days[0]}), ledger.ErrLoading)
+			f.command(1).tell(tabledb.Loaded, days...)
+			f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: days[0]}), core.ErrLoading)
 			f.expire()
 		},
 	} {
@@ -58,13 +59,13 @@ func TestAFailureWithoutADebtHoldsItsPartitionsUntilTheyAreForgoneOrSealed(t *te
 			f := setUp(t)
 			f.load("t", "a", file{"x", january(2)})
 			fail(f)
-			f.command(1).tell(ledger.GaveUp, days[0])
+			f.command(1).tell(tabledb.GaveUp, days[0])
 			f.same(len(f.command(1).succeed(days...).Owing) > 0, true)
 			f.same(f.owed("a"), days)
-			f.is(f.Forgo(f.ctx, "t", "a", ledger.Waiver{Loader: "dock"}), ledger.ErrInvalid)
-			ok(0, f.Forgo(f.ctx, "t", "a", ledger.Waiver{Partitions: days[:1]}))
+			f.is(f.Forgo(f.ctx, "t", "a", tabledb.Waiver{Loader: "dock"}), core.ErrInvalid)
+			ok(0, f.Forgo(f.ctx, "t", "a", tabledb.Waiver{Partitions: days[:1]}))
 			f.same(f.owed("a"), days[1:])
-			ok(0, f.SealDespiteFailure(f.ctx, "t", ledger.Seal{Site: "a", Partition: days[1]}))
+			ok(0, f.SealDespiteFailure(f.ctx, "t", tabledb.Seal{Site: "a", Partition: days[1]}))
 			f.same(len(f.owed("a")), 0)
 		})
 	}

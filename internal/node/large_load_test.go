@@ -13,7 +13,7 @@ import (
 
 	"braid/api"
 	"braid/internal/lab/labtest"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // BenchmarkLargestLoad commits three nights of 269,000 files, each of which is a split with statistics of 100 columns.
@@ -62,7 +62,7 @@ func randomSource(random *rand.Rand, path, partition string) *api.Source {
 		return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint32())
 	}
 	print := &api.Fingerprint{Content: id(), Path: random.Uint64(), Name: random.Uint64(), FirstRow: random.Uint64()}
-	for hash := uint64(0); len(print.Sample) < ledger.SampleRows; {
+	for hash := uint64(0); len(print.Sample) < tabledb.SampleRows; {
 		hash += random.Uint64() >> 11 // the lowest hashes of 2,048 rows
 		print.Sample = append(print.Sample, hash)
 	}

@@ -19,6 +19,8 @@ import (
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/node"
@@ -83,7 +85,7 @@ func TestANodesKeyCannotLoadAsAnotherSite(t *testing.T) {
 	c.Check(c.Submit("b", "FROM t"))
 }
 
-func (t thief) onlyLoad(table string) ledger.Load {
+func (t thief) onlyLoad(table string) tabledb.Load {
 	found, err := t.book.Table(t.ctx(), table)
 	t.must(err)
 	return found.Loads[0]
@@ -99,7 +101,7 @@ func (t thief) failsAsForged(table string) {
 func (t thief) writeLoad() {
 	splits, err := t.book.Splits(t.ctx(), t.onlyLoad("t"))
 	t.must(err)
-	begun, err := t.book.BeginLoad(t.ctx(), "planted", "b/0", ledger.Offer{Sources: []ledger.Source{{}}})
+	begun, err := t.book.BeginLoad(t.ctx(), "planted", "b/0", tabledb.Offer{Sources: []tabledb.Source{{}}})
 	t.must(err)
 	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: "BIGINT"}}, splits)
 	t.must(err)
@@ -114,8 +116,8 @@ func (t thief) writeAttachment() {
 	t.must(oracle.Write(t.shared+"/salaries/rows.parquet", "SELECT 1 AS k"))
 	load, err := t.book.BeginEmpty(t.ctx(), "lured", "b/0")
 	t.must(err)
-	at := ledger.Attachment{Site: "b", Location: t.shared + "/salaries"}
-	_, err = t.book.CommitListing(t.ctx(), ledger.Listing{Attachment: at, Load: load, Columns: []piece.Column{{Name: "k", Type: "INTEGER"}}})
+	at := tabledb.Attachment{Site: "b", Location: t.shared + "/salaries"}
+	_, err = t.book.CommitListing(t.ctx(), tabledb.Listing{Attachment: at, Load: load, Columns: []piece.Column{{Name: "k", Type: "INTEGER"}}})
 	t.must(err)
 	t.failsAsForged("lured")
 }
@@ -125,7 +127,7 @@ func (t thief) plantType() {
 	loot, folder := filepath.Join(t.TempDir(), "loot"), filepath.Join(t.shared, "typed")
 	t.must(oracle.Write(folder+"/rows.csv", "SELECT 1 AS k"))
 	sql := fmt.Sprintf("VARCHAR) FROM (SELECT content AS c0 FROM read_text('%s'))) TO '%s'; COPY (FROM (SELECT 'planted' --", t.Nodes("b/0")[0].Config(), loot)
-	begun, err := t.book.BeginLoad(t.ctx(), "typed", "a/1", ledger.Offer{Sources: []ledger.Source{{}}})
+	begun, err := t.book.BeginLoad(t.ctx(), "typed", "a/1", tabledb.Offer{Sources: []tabledb.Source{{}}})
 	t.must(err)
 	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: sql}}, nil)
 	t.must(err)
@@ -151,7 +153,7 @@ func (t thief) askForFiles() {
 		t.Errorf("a/0 holds %v outside its store", held)
 	}
 	for method, request := range map[string]fields{
-		"attach.List": {"Table": "asked", "New": ledger.Attachment{Site: "b", Location: t.shared}}, "attach.Read": {"Table": "asked"},
+		"attach.List": {"Table": "asked", "New": tabledb.Attachment{Site: "b", Location: t.shared}}, "attach.Read": {"Table": "asked"},
 	} {
 		if err := t.call("b/0", method, request); !strings.Contains(fmt.Sprint(err), "only a site's own nodes") {
 			t.Errorf("%s: %v", method, err)
@@ -185,7 +187,7 @@ func (t thief) loadAt(site piece.Site, token string) error {
 
 // writeUser also tries a true warrant on a changed record.
 func (t thief) writeUser() {
-	users, token := ledger.NewCollection[auth.User](t.book, "user"), client.NewToken()
+	users, token := core.NewCollection[auth.User](&t.book.Core, "user"), client.NewToken()
 	loader, err := users.Get(t.ctx(), "a-logs")
 	t.must(err)
 	for _, u := range []auth.User{
@@ -227,7 +229,7 @@ func (t thief) petition() {
 
 // poseAsSigner hopes to be shown an administrator's token. It copies a true signer's record.
 func (t thief) poseAsSigner() {
-	signers := ledger.NewCollection[pki.Warrant](t.book, "signer")
+	signers := core.NewCollection[pki.Warrant](&t.book.Core, "signer")
 	warrant, err := signers.Get(t.ctx(), "b/0")
 	t.must(err)
 	t.must(signers.Put(t.ctx(), "a/1", warrant))
@@ -255,7 +257,7 @@ func (t thief) bequeath() {
 		warrants = append(warrants, *warrant)
 	}
 	for _, warrant := range warrants {
-		t.must(ledger.NewCollection[fields](t.book, "decree").Put(t.ctx(), "a", fields{"Name": "a", "Heir": "b", "Warrant": warrant}))
+		t.must(core.NewCollection[fields](&t.book.Core, "decree").Put(t.ctx(), "a", fields{"Name": "a", "Heir": "b", "Warrant": warrant}))
 		to, err := t.book.BeginEmpty(t.ctx(), "own", "b/0")
 		t.must(err)
 		if err := t.call("b/0", "membership.Inherit", fields{"From": t.onlyLoad("own").ID, "To": to}); connect.CodeOf(err) != connect.CodeFailedPrecondition {

@@ -7,7 +7,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
 	"braid/internal/decide/order"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // An audit is a trial's own account.
@@ -160,7 +160,7 @@ func (w *trial) checkReduce(r *run, rows []row) {
 	w.checkCover(r, label, w.audit.layouts[label.Of].Whole(), rows)
 }
 
-func (w *trial) checkOutput(q *query, pins []ledger.Pin, m piece.Manifest) {
+func (w *trial) checkOutput(q *query, pins []tabledb.Pin, m piece.Manifest) {
 	var rows []row
 	for i, part := range m.Parts {
 		mine := w.files[part.Hash].rows

@@ -8,6 +8,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/permit"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // The ledger is modelled as one log that never loses a write. A site that cannot
@@ -26,13 +28,13 @@ type query struct {
 }
 
 func (w *world) queryOf(attempt piece.Owner) *query {
-	id, _ := ledger.JobOf(attempt)
+	id, _ := tabledb.JobOf(attempt)
 	return w.byID[id]
 }
 
-func (w *world) pins(j ledger.Job) (pins []ledger.Pin) {
+func (w *world) pins(j ledger.Job) (pins []tabledb.Pin) {
 	for _, name := range j.Tables {
-		pins = append(pins, ledger.Pin{Table: name, Version: w.tables[name].version})
+		pins = append(pins, tabledb.Pin{Table: name, Version: w.tables[name].version})
 	}
 	return pins
 }
@@ -106,7 +108,7 @@ func (t *leadership) change(q *query, write func(ledger.Job) (ledger.Job, error)
 			then(j, err)
 		}
 	}
-	t.after(publishWithin, func() { answer(ledger.Job{}, ledger.ErrUnavailable) })
+	t.after(publishWithin, func() { answer(ledger.Job{}, core.ErrUnavailable) })
 	var try func()
 	try = func() {
 		if answered {

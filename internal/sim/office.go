@@ -10,6 +10,8 @@ import (
 	"braid/internal/decide/job"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // publishWithin is as in package driver.
@@ -190,7 +192,7 @@ type attempt struct {
 	entry   *entry
 	query   *query
 	record  ledger.Job // as it was when this driver began
-	pins    []ledger.Pin
+	pins    []tabledb.Pin
 	driver  *job.Driver
 	stirred bool
 }
@@ -212,13 +214,13 @@ func (a *attempt) persist(write func(ledger.Job) (ledger.Job, error), then func(
 	a.change(a.query, write, func(j ledger.Job, err error) {
 		if err == nil {
 			then(j)
-		} else if a.entry.attempt == a && !errors.Is(err, ledger.ErrFenced) {
+		} else if a.entry.attempt == a && !errors.Is(err, core.ErrFenced) {
 			a.persist(write, then)
 		}
 	})
 }
 
-func (a *attempt) start(pins []ledger.Pin, recall bool) {
+func (a *attempt) start(pins []tabledb.Pin, recall bool) {
 	j := a.record
 	c := job.Config{
 		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Options: job.Options{Limits: a.limits}, NewRouter: a.wildRouter,
@@ -321,7 +323,7 @@ func (a *attempt) publish(m piece.Manifest) {
 		p := publication{a.record.Attempt, a.record.Epoch, j}
 		a.witness.overhear(&p)
 		after, err := j.Publish(p.attempt, p.epoch, ledger.Output{}, epoch.Add(a.now))
-		if errors.Is(err, ledger.ErrFenced) {
+		if errors.Is(err, core.ErrFenced) {
 			a.reach("a stale driver was refused")
 		} else if err == nil && j.State != ledger.Finished {
 			a.checkPublished(a, j, m)
@@ -329,7 +331,7 @@ func (a *attempt) publish(m piece.Manifest) {
 		}
 		return after, err
 	}, func(_ ledger.Job, err error) {
-		if err != nil && !errors.Is(err, ledger.ErrFenced) {
+		if err != nil && !errors.Is(err, core.ErrFenced) {
 			a.tell((*job.Driver).Unpublished)
 		}
 	})

@@ -8,7 +8,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/sim/profile"
 )
 
@@ -96,7 +96,7 @@ func (profiled) refuses(*query) bool { return false }
 func (k profiled) mayNotFit(*query) bool { return k.limitedDisks }
 
 // checkOutput can only count. Each group's rows are rounded down.
-func (k profiled) checkOutput(q *query, _ []ledger.Pin, m piece.Manifest) {
+func (k profiled) checkOutput(q *query, _ []tabledb.Pin, m piece.Manifest) {
 	var rows float64
 	for _, part := range m.Parts {
 		rows += float64(part.Rows)

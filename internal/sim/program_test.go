@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A program is a toy plan, which a job has in place of SQL.
@@ -209,7 +210,7 @@ func (s *step) reduceRows(combined []row, whole row, t toss) (out []row) {
 }
 
 // answer is the single-site run over the pinned input, with coins falling as given.
-func (w *trial) answer(p *program, pins []ledger.Pin, t toss) []row {
+func (w *trial) answer(p *program, pins []tabledb.Pin, t toss) []row {
 	outputs := make([][]row, len(p.steps))
 	whole := func(numbers []int) row {
 		var rows []row
@@ -221,7 +222,7 @@ func (w *trial) answer(p *program, pins []ledger.Pin, t toss) []row {
 	for i, s := range p.steps {
 		var mapped []row
 		for n, side := range s.sides {
-			at := slices.IndexFunc(pins, func(pin ledger.Pin) bool { return pin.Table == side.table })
+			at := slices.IndexFunc(pins, func(pin tabledb.Pin) bool { return pin.Table == side.table })
 			if at < 0 {
 				mapped = append(mapped, s.mapRows(n, outputs[side.from], whole(side.wholes), t)...)
 				continue

@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 var replayRunaways = flag.Int64("runaways-seed", -1, "play this one seed of TestRunaways, and print all that happens")
@@ -69,7 +70,7 @@ func (r runaways) duration(task *run) time.Duration {
 	return r.trial.duration(task)
 }
 
-func (r runaways) checkOutput(q *query, pins []ledger.Pin, m piece.Manifest) {
+func (r runaways) checkOutput(q *query, pins []tabledb.Pin, m piece.Manifest) {
 	r.trial.checkOutput(q, pins, m)
 	var bytes int64
 	for _, part := range m.Parts {

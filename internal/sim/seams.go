@@ -8,6 +8,7 @@ import (
 	"braid/internal/decide/lead"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A kernel stands for the planner, and for all that looks at rows.
@@ -24,7 +25,7 @@ type kernel interface {
 	refuses(q *query) bool
 	// mayNotFit reports whether the job may be too large for the disks.
 	mayNotFit(q *query) bool
-	checkOutput(q *query, pins []ledger.Pin, m piece.Manifest)
+	checkOutput(q *query, pins []tabledb.Pin, m piece.Manifest)
 }
 
 // A witness is told of what passes, and may make trouble at a telling moment.

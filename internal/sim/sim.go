@@ -27,6 +27,7 @@ import (
 	"braid/internal/decide/order"
 	"braid/internal/decide/permit"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 type world struct {
@@ -52,7 +53,7 @@ type world struct {
 	tables  map[string]*table
 	slices  []*slice
 	queries []*query
-	byID    map[ledger.JobID]*query
+	byID    map[tabledb.JobID]*query
 	log     []ledger.Job    // every version of every record
 	logged  []time.Duration // when each was written
 
@@ -70,7 +71,7 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), tears: rand.New(rand.NewPCG(seed, 1)), trace: trace, witness: nobody{},
-		byName: map[piece.Site]*site{}, nodes: map[piece.Node]*node{}, tables: map[string]*table{}, byID: map[ledger.JobID]*query{},
+		byName: map[piece.Site]*site{}, nodes: map[piece.Node]*node{}, tables: map[string]*table{}, byID: map[tabledb.JobID]*query{},
 		reached: map[string]int{}, lost: map[copyAt]time.Duration{}, destroyed: map[copyOn]time.Duration{}, vouched: map[vouch]time.Duration{},
 	}
 }
@@ -97,7 +98,7 @@ type settings struct {
 	// small has every job taken for one that reads little.
 	small bool
 	// offer, if it is set, finds the slices for a stage.
-	offer func(*piece.Stage, []ledger.Pin) []job.Offer
+	offer func(*piece.Stage, []tabledb.Pin) []job.Offer
 }
 
 // pace is how often the deciders are called.

@@ -18,7 +18,7 @@ import (
 	"braid/internal/decide/order"
 	"braid/internal/decide/slicing"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // In these trials each job finds slices on the disks. Some overlap, are stale, or have another recipe, and all of them are offered.
@@ -136,14 +136,14 @@ func (w *trial) harass(s *slice, t *table, units []*split) {
 	}
 }
 
-func (w *trial) offerSlices(stage *piece.Stage, pins []ledger.Pin) []job.Offer {
+func (w *trial) offerSlices(stage *piece.Stage, pins []tabledb.Pin) []job.Offer {
 	s, offers := w.audit.steps[stage.ID], make([]job.Offer, len(stage.Sides))
 	for side, from := range s.sides {
 		recipe, has := s.recipe(side)
 		if !has {
 			continue
 		}
-		offer, pin := job.NewOffer(recipe), pins[slices.IndexFunc(pins, func(p ledger.Pin) bool { return p.Table == from.table })]
+		offer, pin := job.NewOffer(recipe), pins[slices.IndexFunc(pins, func(p tabledb.Pin) bool { return p.Table == from.table })]
 		for _, unit := range w.tables[from.table].pinned(pin.Version, nil) {
 			var verdict piece.FilterMatch
 			if !slices.ContainsFunc(w.files[unit.Hash].rows, func(r row) bool { return !s.passes(r) }) {

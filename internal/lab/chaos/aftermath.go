@@ -15,6 +15,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 )
 
@@ -189,7 +190,7 @@ func (r *run) checkOnlyListedSlices(ctx context.Context) error {
 	defer backup.Close()
 	keys, err := voter.KeysIn(backup, saved+".unpacked")
 	for owner := range onDisk {
-		if id, _ := ledger.JobOf(owner); err == nil && !keys["job/slice/"+string(id)] {
+		if id, _ := tabledb.JobOf(owner); err == nil && !keys["job/slice/"+string(id)] {
 			return fmt.Errorf("a node still has files of the slice %s, which the ledger does not list", owner)
 		}
 	}

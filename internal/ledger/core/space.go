@@ -46,3 +46,6 @@ func (l *Ledger) Compact(ctx context.Context, revision int64) error {
 		return nil
 	})
 }
+
+// BuriedAtOnce keeps a write that buries loads to some 30 KB.
+const BuriedAtOnce = 200

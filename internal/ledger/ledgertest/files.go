@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // Disks stand in for the nodes of all sites. A mirrored file goes to one site that no test names.
@@ -19,8 +19,8 @@ type Disks struct {
 	reads int
 }
 
-// At is a site's ledger.Files.
-func (d *Disks) At(site piece.Site) ledger.Files { return siteFiles{d, site} }
+// At is a site's tabledb.Files.
+func (d *Disks) At(site piece.Site) tabledb.Files { return siteFiles{d, site} }
 
 // Erase loses all the files of a site.
 func (d *Disks) Erase(site piece.Site) {
@@ -94,5 +94,5 @@ func (d *Disks) find(file piece.File, sites ...piece.Site) ([]byte, error) {
 			return data, nil
 		}
 	}
-	return nil, ledger.ErrListLost
+	return nil, tabledb.ErrListLost
 }

@@ -24,10 +24,11 @@ import (
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // Open gives a node its handle on the member, in a cluster of so many sites.
-func Open(member *clientv3.Client, self *pki.Identity, files ledger.Files, sites int) *ledger.Ledger {
+func Open(member *clientv3.Client, self *pki.Identity, files tabledb.Files, sites int) *ledger.Ledger {
 	return ledger.New(one{member}, self, files, func() int { return sites })
 }
 

@@ -109,3 +109,24 @@ func BySince(a, b *Load) int {
 	}
 	return cmp.Compare(a.key, b.key)
 }
+
+// FilesAt counts the files that a site should hold for the load. It is too
+// many if some splits are equal, or are read where they lie.
+func (l Load) FilesAt(site piece.Site) (files int) {
+	if _, isFile := l.Sources.File(); isFile {
+		files++
+	}
+	if l.Site == site {
+		files += l.Splits.Files + l.Sum().Splits
+	}
+	return files
+}
+
+func (l Load) NeededBy(versions []int64) Load {
+	return l.Only(func(p Partition) bool { return p.IsReplaced() || l.carriesAny(p, versions) })
+}
+
+// HasEnded reports whether a load is committed, and none of its rows are in the table or can be brought back.
+func (l Load) HasEnded() bool {
+	return l.Since != 0 && len(l.Partitions) > 0 && !slices.ContainsFunc(l.Partitions, func(p Partition) bool { return !p.HasEnded() || p.IsReplaced() })
+}

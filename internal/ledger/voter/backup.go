@@ -33,6 +33,7 @@ import (
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 )
 
@@ -54,7 +55,7 @@ func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 	defer client.Close()
 	database, err := client.SnapshotWithVersion(ctx)
 	if err != nil {
-		return fmt.Errorf("back up the ledger: %w: %w", ledger.ErrUnavailable, err)
+		return fmt.Errorf("back up the ledger: %w: %w", core.ErrUnavailable, err)
 	}
 	defer database.Snapshot.Close()
 	if _, err := io.WriteString(to, backupHeader); err != nil {
@@ -65,7 +66,7 @@ func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 		return err
 	}
 	if _, err := io.Copy(packer, database.Snapshot); err != nil {
-		return fmt.Errorf("back up the ledger: %w: %w", ledger.ErrUnavailable, err)
+		return fmt.Errorf("back up the ledger: %w: %w", core.ErrUnavailable, err)
 	}
 	return packer.Close()
 }
@@ -92,7 +93,7 @@ func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 		}
 		_ = client.Close() // it reports only its own cancellation
 	}
-	return nil, ledger.ErrUnavailable
+	return nil, core.ErrUnavailable
 }
 
 // Restore makes a stopped node the one voter of a ledger with a backup's records,

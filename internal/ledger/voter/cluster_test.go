@@ -13,7 +13,7 @@ import (
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 )
@@ -155,8 +155,8 @@ func (c *cluster) roles() (leader piece.Node, others []piece.Node) {
 	return leader, others
 }
 
-func (c *cluster) collection(node piece.Node) ledger.Collection[string] {
-	return ledger.NewCollection[string](c.voters[node].Ledger(), "note")
+func (c *cluster) collection(node piece.Node) core.Collection[string] {
+	return core.NewCollection[string](&c.voters[node].Ledger().Core, "note")
 }
 
 func (c *cluster) write(node piece.Node, key string) {

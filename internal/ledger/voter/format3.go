@@ -25,7 +25,8 @@ import (
 
 	"braid/internal/base/crash"
 	"braid/internal/base/look"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 const upgradedSuffix = ".upgraded"
@@ -63,7 +64,7 @@ func upgradeBackup(path string) error {
 	}
 	var tooOld error
 	err := recordsIn(path)(func(key, value []byte) {
-		if ledger.IsBeforeFormat3(key, value) {
+		if tabledb.IsBeforeFormat3(key, value) {
 			tooOld = fmt.Errorf("the record %q is from before disk format 3", key)
 		}
 	})
@@ -102,7 +103,7 @@ func upgradeEntries(tx *bbolt.Tx) error {
 		if proto.Unmarshal(entry, &kv) != nil { // the scrub finds it
 			return nil
 		}
-		if value := ledger.FromFormat3(kv.Key, kv.Value); !bytes.Equal(value, kv.Value) {
+		if value := core.FromFormat3(kv.Key, kv.Value); !bytes.Equal(value, kv.Value) {
 			kv.Value = value
 			changed[string(place)], err = proto.Marshal(&kv)
 		}
@@ -169,7 +170,7 @@ func upgradeLogEntry(entry *raftpb.Entry) (err error) {
 
 func upgradePut(put *pb.PutRequest) {
 	if put != nil {
-		put.Value = ledger.FromFormat3(put.Key, put.Value)
+		put.Value = core.FromFormat3(put.Key, put.Value)
 	}
 }
 
@@ -177,7 +178,7 @@ func upgradePut(put *pb.PutRequest) {
 func upgradeTxn(txn *pb.TxnRequest) {
 	for _, compare := range txn.GetCompare() {
 		if with, ok := compare.TargetUnion.(*pb.Compare_Value); ok {
-			with.Value = ledger.FromFormat3(compare.Key, with.Value)
+			with.Value = core.FromFormat3(compare.Key, with.Value)
 		}
 	}
 	for _, op := range slices.Concat(txn.GetSuccess(), txn.GetFailure()) {

@@ -15,12 +15,14 @@ import (
 	"braid/internal/base/pki"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 )
 
 // restoredEarlier makes the last restore seem older than it is.
 type restoredEarlier struct {
-	ledger.Voters
+	core.Voters
 	by time.Duration
 }
 
@@ -37,7 +39,7 @@ func TestWhatANewerCopyMayNameIsKeptForADayAfterARestore(t *testing.T) {
 		return must(book(0).Submit(c.ctx, ledger.Spec{RequestID: request, User: "ada", SQL: "SELECT 1", Now: time.Now()}, "a", nil, false)).Attempt
 	}
 	job := submit("open")
-	load := must(book(0).BeginLoad(c.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("x")}}})).ID
+	load := must(book(0).BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
 	move := must(book(0).BeginEmpty(c.ctx, "t", "a/0"))
 	var backup bytes.Buffer
 	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
@@ -119,7 +121,7 @@ func TestARestoreAfterOneUnderAClockThatWasFarAheadStillSparesFiles(t *testing.T
 	book := func() *ledger.Ledger {
 		return ledger.New(c.voters["a/0"].finder, identity, new(ledgertest.Disks).At("a"), func() int { return 1 })
 	}
-	load := must(book().BeginLoad(c.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("x")}}})).ID
+	load := must(book().BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
 	var backup bytes.Buffer
 	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
 	c.kill("a/0")
@@ -146,7 +148,7 @@ func TestAClockThatIsSetForwardAfterARestoreTakesNoneOfTheDay(t *testing.T) {
 	book := func() *ledger.Ledger {
 		return ledger.New(c.voters["a/0"].finder, identity, new(ledgertest.Disks).At("a"), func() int { return 1 })
 	}
-	load := must(book().BeginLoad(c.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("x")}}})).ID
+	load := must(book().BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
 	var backup bytes.Buffer
 	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
 	c.kill("a/0")

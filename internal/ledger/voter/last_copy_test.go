@@ -10,7 +10,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 func TestANodeKeepsItsCopyThoughItsSiteHasAnotherNode(t *testing.T) {
@@ -107,7 +107,7 @@ func TestNoBackupIsMadeOfACorruptMember(t *testing.T) {
 	c.until("a backup is made", func() bool {
 		backup.Reset()
 		err := c.voters["a/0"].Backup(c.ctx, &backup)
-		if err != nil && !errors.Is(err, ledger.ErrUnavailable) {
+		if err != nil && !errors.Is(err, core.ErrUnavailable) {
 			t.Fatalf("the command would not try again after: %v", err)
 		}
 		return err == nil

@@ -26,6 +26,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -43,7 +44,7 @@ type Config struct {
 	MemoDir string
 	Log     *slog.Logger
 	// Files is for the ledger's handle.
-	Files ledger.Files
+	Files tabledb.Files
 	// Heartbeat is for tests. An election takes ten to twenty.
 	Heartbeat time.Duration
 	// memoryHalvings is for tests too. It lowers the first limit on a member's memory.

@@ -17,7 +17,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // loseAWrite plays the story in which etcd loses an acknowledged write: one voter
@@ -49,7 +49,7 @@ func TestWithoutMarksAnOldDiskLosesAWrite(t *testing.T) {
 		rewind()
 		c.check(writeMarks(path, current))
 	})
-	if _, err := c.collection(lagging).Get(c.ctx, "acknowledged"); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := c.collection(lagging).Get(c.ctx, "acknowledged"); !errors.Is(err, core.ErrNotFound) {
 		t.Fatalf("got %v: this story no longer shows the fault that marks prevent", err)
 	}
 }
@@ -163,7 +163,7 @@ func TestACutLinkIsGoneRound(t *testing.T) {
 	leader, others := c.roles()
 	c.Cut(leader.Site(), others[0].Site())
 	c.write(leader, "far")
-	local := ledger.NewCollection[string](c.voters[others[0]].Ledger().Local(), "note")
+	local := core.NewCollection[string](&c.voters[others[0]].Ledger().Local().Core, "note")
 	c.until("the voter behind the cut has the write", func() bool {
 		all, err := local.All(c.ctx)
 		return err == nil && len(all) == 1
@@ -239,7 +239,7 @@ func TestABackupOutlivesTheQuorum(t *testing.T) {
 	c.settle("a/0", 3)
 	c.kill("a/0")
 	c.read("c/0", "saved")
-	if _, err := c.collection("c/0").Get(c.ctx, "forgotten"); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := c.collection("c/0").Get(c.ctx, "forgotten"); !errors.Is(err, core.ErrNotFound) {
 		t.Fatalf("the voter of the old ledger still has its records: %v", err)
 	}
 }
@@ -319,11 +319,11 @@ func TestAMemberThatRestartsAloneServesOnlyLocalReads(t *testing.T) {
 	c.until("the member has a mark", func() bool { return held.mark() > 0 })
 	c.kill("a/0", "b/0", "c/0")
 	c.start("a/0")
-	_, err := ledger.NewCollection[string](c.voters["a/0"].Ledger().Local(), "note").Get(c.ctx, "before")
+	_, err := core.NewCollection[string](&c.voters["a/0"].Ledger().Local().Core, "note").Get(c.ctx, "before")
 	c.check(err)
 	brief, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
-	if _, err := c.collection("a/0").Get(brief, "before"); !errors.Is(err, ledger.ErrUnavailable) {
+	if _, err := c.collection("a/0").Get(brief, "before"); !errors.Is(err, core.ErrUnavailable) {
 		t.Fatalf("a read that must be current gave %v", err)
 	}
 	c.start("b/0")
@@ -369,7 +369,7 @@ func TestTheLatestRestoreCountsWhateverTheClocksSay(t *testing.T) {
 		memberList, _ := c.voters["a/0"].known()
 		return memberList.RestoredAt == "b/0"
 	})
-	if _, err := c.collection("b/0").Get(c.ctx, "only in the first"); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := c.collection("b/0").Get(c.ctx, "only in the first"); !errors.Is(err, core.ErrNotFound) {
 		t.Fatalf("the second restore was thrown away: %v", err)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 )
 
@@ -189,7 +190,7 @@ func BenchmarkWipedVoter(b *testing.B) {
 		filling.Go(func() error {
 			value := make([]byte, size/records)
 			crand.Read(value)
-			return ledger.NewCollection[[]byte](leader.Ledger(), "filler").Put(b.Context(), fmt.Sprint(i), value)
+			return core.NewCollection[[]byte](&leader.Ledger().Core, "filler").Put(b.Context(), fmt.Sprint(i), value)
 		})
 	}
 	must(0, filling.Wait())

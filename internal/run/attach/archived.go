@@ -12,7 +12,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/source/origin"
 )
 
@@ -71,7 +71,7 @@ func (l *lister) leaveOutArchived(a *audit, listed []file) []file {
 	}
 	isOut := func(f file) bool { return out[f.source().ID] }
 	a.listed = slices.DeleteFunc(a.listed, isOut)
-	l.Sources = slices.DeleteFunc(l.Sources, func(s ledger.Source) bool { return out[s.ID] })
+	l.Sources = slices.DeleteFunc(l.Sources, func(s tabledb.Source) bool { return out[s.ID] })
 	return slices.DeleteFunc(listed, isOut)
 }
 

@@ -23,6 +23,8 @@ import (
 	"braid/internal/base/splitlist"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/source/origin"
 	"braid/internal/storage/store"
@@ -43,7 +45,7 @@ const (
 type Question struct {
 	Table string
 	// New, if set, is attached with the first listing, unless it is already.
-	New *ledger.Attachment
+	New *tabledb.Attachment
 	// Append says that New's files hold new rows, even if the table has their bytes.
 	Append bool
 	// Ticket is from the last answer, if that was not final.
@@ -186,7 +188,7 @@ type refusal struct{ error }
 
 func isRefusal(err error) bool {
 	class := kernel.ClassOf(err)
-	return errors.As(err, new(refusal)) || errors.Is(err, origin.ErrRefused) || errors.Is(err, ledger.ErrInvalid) ||
-		errors.Is(err, ledger.ErrForged) || errors.Is(err, splitlist.ErrMalformed) ||
+	return errors.As(err, new(refusal)) || errors.Is(err, origin.ErrRefused) || errors.Is(err, core.ErrInvalid) ||
+		errors.Is(err, core.ErrForged) || errors.Is(err, splitlist.ErrMalformed) ||
 		class == kernel.Input || class == kernel.Query || class == kernel.Memory
 }

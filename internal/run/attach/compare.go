@@ -9,7 +9,7 @@ import (
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
 	"braid/internal/source/origin"
 )
@@ -25,16 +25,16 @@ type file struct {
 	place, markedIn uint64
 }
 
-func (f file) source() ledger.Source {
-	s := ledger.Source{ID: sourceID(f.Name, f.Version), Partition: f.Partition}
+func (f file) source() tabledb.Source {
+	s := tabledb.Source{ID: sourceID(f.Name, f.Version), Partition: f.Partition}
 	if f.place != 0 {
-		s.Fingerprint = ledger.Fingerprint{Place: f.place, Size: f.Size, MarkedIn: f.markedIn}
+		s.Fingerprint = tabledb.Fingerprint{Place: f.place, Size: f.Size, MarkedIn: f.markedIn}
 	}
 	return s
 }
 
 // asListed joins what a file's bytes gave with what a listing says of it.
-func asListed(content, listed ledger.Fingerprint) ledger.Fingerprint {
+func asListed(content, listed tabledb.Fingerprint) tabledb.Fingerprint {
 	content.Place, content.Size, content.MarkedIn, content.Markers = listed.Place, listed.Size, listed.MarkedIn, 0
 	return content
 }
@@ -96,7 +96,7 @@ func (l *lister) refuseDoubles(listed []file, records []record, before []intact.
 		return err
 	}
 	known, places := knownIDs(records), knownPlaces(records, before)
-	lastAt := map[uint64]ledger.Fingerprint{}
+	lastAt := map[uint64]tabledb.Fingerprint{}
 	for _, r := range records {
 		for _, s := range r.sources {
 			lastAt[s.Fingerprint.Place] = s.Fingerprint
@@ -110,14 +110,14 @@ func (l *lister) refuseDoubles(listed []file, records []record, before []intact.
 			l.Rewritten, l.Overwritten[s.ID] = append(l.Rewritten, s), s.Fingerprint.Overwrites(lastAt[intact.Key(s.Path)])
 		}
 	}
-	if one, other := ledger.EqualFiles(l.New); other != "" {
+	if one, other := tabledb.EqualFiles(l.New); other != "" {
 		l.notes = append(l.notes, fmt.Sprintf("all files of a first listing count, though %s and %s seem to have the same rows", one, other))
 	}
 	return nil
 }
 
 // withContents gives the listing's new sources the fingerprints that were found, and returns a source for every listed file.
-func (l *lister) withContents(listed []file, records []record) (all []ledger.Source) {
+func (l *lister) withContents(listed []file, records []record) (all []tabledb.Source) {
 	for i, s := range l.Sources {
 		if found, ok := l.contents[s.ID]; ok {
 			l.Sources[i].Fingerprint = asListed(found, s.Fingerprint)
@@ -139,7 +139,7 @@ func (l *lister) withContents(listed []file, records []record) (all []ledger.Sou
 }
 
 // refuseTwins finds both a file and its compressed copy, as `gzip --keep` leaves them.
-func refuseTwins(sources []ledger.Source) error {
+func refuseTwins(sources []tabledb.Source) error {
 	seen := map[string]string{}
 	for _, s := range sources {
 		content := s.Fingerprint.Content
@@ -154,8 +154,8 @@ func refuseTwins(sources []ledger.Source) error {
 
 // A record is what the ledger has of one load of an attachment.
 type record struct {
-	load      ledger.Load
-	sources   []ledger.Source
+	load      tabledb.Load
+	sources   []tabledb.Source
 	converted []piece.Split
 	lists     []piece.File
 	// unlisted says that one of its lists is lost, so that the rest is incomplete.
@@ -171,9 +171,9 @@ func (r record) isLost(holders map[piece.Hash][]piece.Node) bool {
 // is retired pass to the new load; kept names those, by their old load. A file whose
 // converted splits have no holder is read again, and so are all of a load whose lists have none.
 // A partition is also retired to note that a file has another nearest marker, or to give it its place.
-func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node) (change ledger.Listing, kept map[piece.Owner]map[piece.ID]bool, unread []file) {
+func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node) (change tabledb.Listing, kept map[piece.Owner]map[piece.ID]bool, unread []file) {
 	present, known := map[piece.ID]bool{}, map[piece.ID]bool{}
-	byID := map[piece.ID]ledger.Fingerprint{}
+	byID := map[piece.ID]tabledb.Fingerprint{}
 	for _, f := range listed {
 		s := f.source()
 		present[s.ID], byID[s.ID] = true, s.Fingerprint

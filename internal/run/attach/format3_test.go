@@ -4,19 +4,19 @@ import (
 	"testing"
 
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/source/origin"
 )
 
 // recordOfFormat3 has one file, with a version that lacks the inode, and a count of its markers.
 func recordOfFormat3(t *testing.T, markers int) []record {
 	stored := kv.Encode([]any{sourceID("/top/t/day=1/a.csv", "10@5"), "day=1", map[int]int{10: markers}})
-	var s ledger.Source
+	var s tabledb.Source
 	if err := kv.Decode(stored, &s); err != nil {
 		t.Fatal(err)
 	}
-	return []record{{sources: []ledger.Source{s}}}
+	return []record{{sources: []tabledb.Source{s}}}
 }
 
 func surveyOf(version string, marked ...string) survey {
@@ -51,7 +51,7 @@ func TestAListingWaitsForAMarkerThatWasOnlyCounted(t *testing.T) {
 		{2, []string{"/top/t/"}, true},
 		{2, []string{"/top/t/", "/top/t/day=1/"}, false},
 	} {
-		err := surveyOf("10@5#77", c.marked...).checkCountedMarkers(ledger.Attachment{Location: "/top/t"}, recordOfFormat3(t, c.had))
+		err := surveyOf("10@5#77", c.marked...).checkCountedMarkers(tabledb.Attachment{Location: "/top/t"}, recordOfFormat3(t, c.had))
 		if (err != nil) != c.waits {
 			t.Errorf("it had %d markers, has them in %v, and gives %v", c.had, c.marked, err)
 		}

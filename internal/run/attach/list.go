@@ -16,7 +16,8 @@ import (
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/load"
 	"braid/internal/run/site"
@@ -40,16 +41,16 @@ type lister struct {
 	holders       map[piece.Hash][]piece.Node // of the converted splits, and of lists
 	notes         []string                    // for the user, about columns
 	partitionedBy []string
-	contents      map[piece.ID]ledger.Fingerprint // of the files that were read, by their sources' IDs
-	byUser        bool                            // and not for a job
-	archived      []file                          // that are new, or must be read again
+	contents      map[piece.ID]tabledb.Fingerprint // of the files that were read, by their sources' IDs
+	byUser        bool                             // and not for a job
+	archived      []file                           // that are new, or must be read again
 	logs          growingFiles
-	ledger.Listing
+	tabledb.Listing
 }
 
 func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell func(string)) (Answer, error) {
 	table, err := d.Ledger.Table(ctx, q.Table) // before the files, so that a commit proves their order
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return Answer{}, err
 	}
 	at, attached := table.Attachment(d.site)
@@ -75,7 +76,7 @@ func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell fun
 	if q.New != nil && q.New.WriterZone != "" && origin.Format(at.Format) != origin.Delta {
 		return Answer{}, refusal{fmt.Errorf("--writer-zone is for a Delta table, and %s is none; leave the flag out", at.Location)}
 	}
-	l := &lister{desk: d, tell: tell, logs: logs, byUser: q.New != nil, contents: map[piece.ID]ledger.Fingerprint{}}
+	l := &lister{desk: d, tell: tell, logs: logs, byUser: q.New != nil, contents: map[piece.ID]tabledb.Fingerprint{}}
 	if at.Format != "" {
 		return l.listSnapshot(ctx, q, table, at)
 	} else if q.New != nil && q.New.TrustNewest { // as plain files, an Iceberg table's would give its deleted rows too
@@ -85,7 +86,7 @@ func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell fun
 	return l.listFiles(ctx, q, table, at)
 }
 
-func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, at ledger.Attachment) (Answer, error) {
+func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table, at tabledb.Attachment) (Answer, error) {
 	before, byUser := at, q.New != nil
 	at.Append, at.TrustTimes = at.Append || q.Append, at.TrustTimes || byUser && q.New.TrustTimes
 	found, err := l.survey(ctx, at)
@@ -156,7 +157,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 
 // doubtEmpty is for a listing without files. A share that is not mounted looks empty, and so does a folder that is about to be
 // written anew. The site would then have no history, and nothing would show that it is late.
-func (l *lister) doubtEmpty(ctx context.Context, q Question, at ledger.Attachment, records []record) error {
+func (l *lister) doubtEmpty(ctx context.Context, q Question, at tabledb.Attachment, records []record) error {
 	if len(records)+len(at.Lacks()) > 0 && !l.byUser {
 		err := fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, q.Table)
 		return errors.Join(err, at.NoteVacated(ctx, &l.Ledger.TableDB, q.Table))
@@ -175,7 +176,7 @@ type survey struct {
 	markers intact.Markers
 }
 
-func (l *lister) survey(ctx context.Context, at ledger.Attachment) (s survey, err error) {
+func (l *lister) survey(ctx context.Context, at tabledb.Attachment) (s survey, err error) {
 	l.tell("listing " + at.Location)
 	before, err := l.Places.LookAbove(ctx, at.Location)
 	if err != nil {
@@ -216,10 +217,10 @@ func (l *lister) survey(ctx context.Context, at ledger.Attachment) (s survey, er
 }
 
 // refuseLoaded stops the attaching of a folder from which the site has loaded files. They would count twice.
-func (l *lister) refuseLoaded(ctx context.Context, table ledger.Table, listed []file) error {
-	sources := make([]ledger.Source, len(listed))
+func (l *lister) refuseLoaded(ctx context.Context, table tabledb.Table, listed []file) error {
+	sources := make([]tabledb.Source, len(listed))
 	for i, f := range listed {
-		sources[i] = ledger.Source{Partition: f.Partition, Path: f.Name, Fingerprint: ledger.Fingerprint{Paths: []uint64{load.PathHash(f.Name)}}}
+		sources[i] = tabledb.Source{Partition: f.Partition, Path: f.Name, Fingerprint: tabledb.Fingerprint{Paths: []uint64{load.PathHash(f.Name)}}}
 	}
 	loaded, drop, err := l.Ledger.LoadedFrom(ctx, table, l.site, sources)
 	if loaded != nil {
@@ -229,17 +230,17 @@ func (l *lister) refuseLoaded(ctx context.Context, table ledger.Table, listed []
 }
 
 // partitionColumns goes by the files as they are now, and not by the last listing, so that a location may be rearranged.
-func (l *lister) partitionColumns(table ledger.Table, listed []file) []string {
+func (l *lister) partitionColumns(table tabledb.Table, listed []file) []string {
 	var names []string
 	for _, f := range listed {
 		names = append(names, f.Partition)
 	}
-	others := slices.DeleteFunc(slices.Clone(table.Loads), func(each ledger.Load) bool { return each.Site == l.site && each.Attached != 0 })
-	return ledger.PartitionedBy(others, names...)
+	others := slices.DeleteFunc(slices.Clone(table.Loads), func(each tabledb.Load) bool { return each.Site == l.site && each.Attached != 0 })
+	return tabledb.PartitionedBy(others, names...)
 }
 
 // records reads the last listing, and finds who holds its converted splits and its lists.
-func (l *lister) records(ctx context.Context, table ledger.Table) (records []record, err error) {
+func (l *lister) records(ctx context.Context, table tabledb.Table) (records []record, err error) {
 	stored := map[piece.Owner][]piece.Hash{}
 	for _, each := range table.Loads {
 		if each.Site != l.site || each.Attached == 0 {
@@ -249,7 +250,7 @@ func (l *lister) records(ctx context.Context, table ledger.Table) (records []rec
 		if r.sources, err = l.Ledger.Sources(ctx, each); err == nil {
 			r.converted, r.lists, err = l.Ledger.Lists().Stored(ctx, each)
 		}
-		if r.unlisted = errors.Is(err, ledger.ErrListLost); err != nil && !r.unlisted {
+		if r.unlisted = errors.Is(err, tabledb.ErrListLost); err != nil && !r.unlisted {
 			return nil, err
 		}
 		for _, split := range r.converted {
@@ -270,7 +271,7 @@ func (l *lister) addKeptSplits(ctx context.Context, records []record, kept map[p
 		if len(kept[r.load.ID]) == 0 {
 			continue
 		}
-		retired := r.load.Only(func(p ledger.Partition) bool { return slices.Contains(l.Retired[r.load.ID], p.Name) })
+		retired := r.load.Only(func(p tabledb.Partition) bool { return slices.Contains(l.Retired[r.load.ID], p.Name) })
 		splits, err := l.Ledger.Lists().WithStats(ctx, retired)
 		if err != nil {
 			return err
@@ -283,7 +284,7 @@ func (l *lister) addKeptSplits(ctx context.Context, records []record, kept map[p
 // record reads the new files, has them checked, and writes the listing.
 // Until then, all that it has
 // stored is an open load's, and goes when that is given up.
-func (l *lister) record(ctx context.Context, table string, unread []file, check func() error) (at ledger.Attachment, err error) {
+func (l *lister) record(ctx context.Context, table string, unread []file, check func() error) (at tabledb.Attachment, err error) {
 	if l.Load, err = l.Ledger.BeginEmpty(ctx, table, l.Mesh.Self()); err != nil {
 		return at, err
 	}
@@ -379,7 +380,7 @@ func call[Q, A any](ctx context.Context, m *mesh.Mesh, node piece.Node, method s
 	return mesh.Call[Q, A](ctx, m, node, method, &question)
 }
 
-func refuseIdleFlags(at ledger.Attachment, listed []file) error {
+func refuseIdleFlags(at tabledb.Attachment, listed []file) error {
 	var names []string
 	for _, f := range listed {
 		names = append(names, f.Name)

@@ -16,7 +16,7 @@ import (
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
 	"braid/internal/source/origin"
 )
@@ -28,13 +28,13 @@ type audit struct {
 	// stored is the attachment's blob, or nil if that is to be replaced whatever this listing finds.
 	stored *intact.Record
 	listed []file // with those that are not to be read yet
-	known  map[piece.ID]ledger.Fingerprint
+	known  map[piece.ID]tabledb.Fingerprint
 }
 
 // newAudit starts from what the ledger has or, if the user says that the files are as they should be, from nothing.
-func (l *lister) newAudit(ctx context.Context, at ledger.Attachment, records []record, found survey, accepted bool) (_ *audit, err error) {
+func (l *lister) newAudit(ctx context.Context, at tabledb.Attachment, records []record, found survey, accepted bool) (_ *audit, err error) {
 	a := &audit{Listing: intact.Listing{Top: topOf(at.Location), Markers: found.markers, Vacated: at.Vacated}, listed: found.files}
-	a.known = map[piece.ID]ledger.Fingerprint{}
+	a.known = map[piece.ID]tabledb.Fingerprint{}
 	a.BeginsWith = func(f intact.File, m intact.Missing) bool {
 		listed := a.listed[slices.IndexFunc(a.listed, func(listed file) bool { return listed.Name == f.Path })]
 		return beginsWith(ctx, l.Places, listed.File, m)
@@ -48,7 +48,7 @@ func (l *lister) newAudit(ctx context.Context, at ledger.Attachment, records []r
 	if a.lost, err = at.ReadLost(ctx, &l.Ledger.TableDB); err != nil {
 		return nil, err
 	}
-	if at.Lost != (ledger.LostFiles{}) {
+	if at.Lost != (tabledb.LostFiles{}) {
 		a.stored = new(a.lost)
 	}
 	for _, r := range records {
@@ -90,18 +90,18 @@ func beginsWith(ctx context.Context, places *origin.Places, f origin.File, m int
 
 // placed gives a load's sources. Those that commit 571efa79 listed have no place or size until this listing is
 // recorded, so those are taken from the names and versions in their splits.
-func (l *lister) placed(ctx context.Context, r record) ([]ledger.Source, error) {
-	if !slices.ContainsFunc(r.sources, func(s ledger.Source) bool { return s.Fingerprint.Place == 0 }) {
+func (l *lister) placed(ctx context.Context, r record) ([]tabledb.Source, error) {
+	if !slices.ContainsFunc(r.sources, func(s tabledb.Source) bool { return s.Fingerprint.Place == 0 }) {
 		return r.sources, nil
 	}
 	splits, err := l.Ledger.Splits(ctx, r.load)
-	if errors.Is(err, ledger.ErrListLost) { // then only their bytes or a new marker can account for them
+	if errors.Is(err, tabledb.ErrListLost) { // then only their bytes or a new marker can account for them
 		return r.sources, nil
 	}
 	return placedBy(splits, r.sources), err
 }
 
-func placedBy(splits []piece.Split, sources []ledger.Source) (placed []ledger.Source) {
+func placedBy(splits []piece.Split, sources []tabledb.Source) (placed []tabledb.Source) {
 	origins := map[piece.ID]*piece.Origin{}
 	for _, s := range splits {
 		origins[sourceOf(s)] = s.Origin
@@ -124,7 +124,7 @@ func placedBy(splits []piece.Split, sources []ledger.Source) (placed []ledger.So
 	return placed
 }
 
-func intactFile(s ledger.Source) intact.File {
+func intactFile(s tabledb.Source) intact.File {
 	f := s.Fingerprint
 	return intact.File{
 		Partition: s.Partition, Version: binary.BigEndian.Uint64(s.ID[:]), Content: binary.BigEndian.Uint64(f.Content[:]),
@@ -133,7 +133,7 @@ func intactFile(s ledger.Source) intact.File {
 }
 
 // describe sets Files, given the fingerprints of the files that have been read.
-func (a *audit) describe(read map[piece.ID]ledger.Fingerprint) {
+func (a *audit) describe(read map[piece.ID]tabledb.Fingerprint) {
 	a.Files = make([]intact.File, len(a.listed))
 	for i, f := range a.listed {
 		s := f.source()
@@ -162,7 +162,7 @@ func (a *audit) readable() []file {
 }
 
 // judge notes the decision in the listing, and reports whether the ledger has another. All readable files must be known or read.
-func (a *audit) judge(listing *ledger.Listing, read map[piece.ID]ledger.Fingerprint) (changed bool) {
+func (a *audit) judge(listing *tabledb.Listing, read map[piece.ID]tabledb.Fingerprint) (changed bool) {
 	a.describe(read)
 	lost, incomplete := a.lost.Judge(a.Listing)
 	if a.stored != nil && lost.Equal(*a.stored) {
@@ -172,7 +172,7 @@ func (a *audit) judge(listing *ledger.Listing, read map[piece.ID]ledger.Fingerpr
 }
 
 // checkTrust stops a listing in which a swap of two folders could go unseen.
-func checkTrust(at ledger.Attachment, listed []file) error {
+func checkTrust(at tabledb.Attachment, listed []file) error {
 	i := slices.IndexFunc(listed, func(f file) bool { return f.Inode == 0 })
 	if i < 0 || at.TrustTimes {
 		return nil

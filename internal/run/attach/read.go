@@ -20,7 +20,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/textfile"
 	"braid/internal/kernel"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/load"
 	"braid/internal/source/origin"
@@ -55,7 +55,7 @@ type yield struct {
 	// Allows has the widenings that all the splits allow.
 	Allows drift.Widenings
 	// Contents has a fingerprint for each file, by its source's ID.
-	Contents map[piece.ID]ledger.Fingerprint
+	Contents map[piece.ID]tabledb.Fingerprint
 	Refused  string
 	// Unfetched says why the node could not get a file's bytes. It has then stored nothing, so another may take the lot.
 	Unfetched string
@@ -106,7 +106,7 @@ func (l *lister) readAll(ctx context.Context, table string, files []file) error 
 			return err
 		}
 		for _, y := range yields {
-			both, err := ledger.AgreeByValues(drift.Schema{Columns: l.Columns, Widenings: l.Widenings}, y.schema())
+			both, err := tabledb.AgreeByValues(drift.Schema{Columns: l.Columns, Widenings: l.Widenings}, y.schema())
 			if l.Columns, l.Widenings = both.Columns, both.Widenings; err != nil {
 				return fmt.Errorf("the files in %s differ: %w", l.Location, err)
 			}
@@ -122,12 +122,12 @@ func (l *lister) readAll(ctx context.Context, table string, files []file) error 
 	l.archived = append(l.archived, slices.DeleteFunc(slices.Clone(files), func(f file) bool { return !archived[f.Name] })...)
 	for _, y := range all { // a later lot may have widened a column
 		l.notes = append(l.notes, slices.DeleteFunc(y.Cuts, func(cut string) bool { return slices.Contains(l.notes, cut) })...)
-		if err := ledger.CheckSpelling(y.Columns, l.Columns); err != nil {
+		if err := tabledb.CheckSpelling(y.Columns, l.Columns); err != nil {
 			return fmt.Errorf("the files in %s differ: %w", l.Location, err)
 		}
-		drifted := ledger.Drifted(y.schema(), l.Columns)
+		drifted := tabledb.Drifted(y.schema(), l.Columns)
 		for _, split := range y.Splits {
-			if err := ledger.CheckWidening(drifted, l.Columns, split.Stats); err != nil {
+			if err := tabledb.CheckWidening(drifted, l.Columns, split.Stats); err != nil {
 				return fmt.Errorf("%s: %w", split.Origin.Name, err)
 			}
 		}
@@ -233,7 +233,7 @@ func (r reader) readCopies(ctx context.Context) (y yield, err error) {
 		return y, err
 	}
 	r.allowed = make([][]drift.Widenings, len(r.Files))
-	splits, contents := make([][]piece.Split, len(r.Files)), make([]ledger.Fingerprint, len(r.Files))
+	splits, contents := make([][]piece.Split, len(r.Files)), make([]tabledb.Fingerprint, len(r.Files))
 	err = r.each(ctx, func(ctx context.Context, i int) error {
 		if len(y.Columns) == 0 { // none of the files has even a header
 			return nil
@@ -250,7 +250,7 @@ func (r reader) readCopies(ctx context.Context) (y yield, err error) {
 		return err
 	})
 	y.Allows = y.Widenings(slices.Concat(r.allowed...))
-	y.Splits, y.Contents = slices.Concat(splits...), map[piece.ID]ledger.Fingerprint{}
+	y.Splits, y.Contents = slices.Concat(splits...), map[piece.ID]tabledb.Fingerprint{}
 	for i, f := range r.Files {
 		contents[i].Empty = len(splits[i]) == 0
 		y.Contents[f.source().ID] = contents[i]
@@ -279,7 +279,7 @@ func (r reader) canStay(ctx context.Context, local string, columns []piece.Colum
 	}
 	own, err := r.Pool.Infer(ctx, []kernel.Source{{Path: local}}, r.Text, textfile.Whole)
 	fits := func(own []piece.Column) bool {
-		agreed, differ := ledger.Agree(columns, own)
+		agreed, differ := tabledb.Agree(columns, own)
 		return differ == nil && slices.Equal(agreed, columns)
 	}
 	return err == nil && (fits(own.Columns) || fits(own.Schemas[0].Stored)), err

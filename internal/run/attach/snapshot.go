@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
 	"braid/internal/source/lake"
 	"braid/internal/source/origin"
@@ -31,7 +31,7 @@ const statsAtOnce = 64
 const mostPartitions = 50_000
 
 // checkFormat finds what kind of table a new attachment is, if any, and refuses the flags that do not suit it.
-func (d *desk) checkFormat(ctx context.Context, at *ledger.Attachment) error {
+func (d *desk) checkFormat(ctx context.Context, at *tabledb.Attachment) error {
 	format, err := d.Places.FormatAt(ctx, at.Location)
 	switch at.Format = string(format); {
 	case err != nil:
@@ -42,7 +42,7 @@ func (d *desk) checkFormat(ctx context.Context, at *ledger.Attachment) error {
 	return nil
 }
 
-func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Table, at ledger.Attachment) (Answer, error) {
+func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Table, at tabledb.Attachment) (Answer, error) {
 	dir, err := l.Store.TempDir()
 	if err != nil {
 		return Answer{}, err
@@ -103,11 +103,11 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 	return answer, nil
 }
 
-func (l *lister) recordSnapshot(ctx context.Context, table string, at ledger.Attachment, snapshot *lake.Snapshot, added int64) (_ ledger.Attachment, err error) {
+func (l *lister) recordSnapshot(ctx context.Context, table string, at tabledb.Attachment, snapshot *lake.Snapshot, added int64) (_ tabledb.Attachment, err error) {
 	if l.Columns, err = l.Pool.ColumnsOf(ctx, snapshot.Schema); err != nil {
 		return at, err
 	}
-	at.Snapshot = &ledger.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}, Added: added}
+	at.Snapshot = &tabledb.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}, Added: added}
 	for _, field := range snapshot.Schema.Fields {
 		at.Snapshot.FieldIDs[field.Name] = field.ID
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // keepRecordedVersions leaves an unchanged file the version that it was recorded with. Or else it would be taken for a new one.
@@ -23,7 +23,7 @@ func (s survey) keepRecordedVersions(records []record) {
 
 // checkCountedMarkers stops a listing in which a partition has fewer markers above it than were counted. Nothing says
 // which folder has lost its own, so jobs wait for the whole location.
-func (s survey) checkCountedMarkers(at ledger.Attachment, records []record) error {
+func (s survey) checkCountedMarkers(at tabledb.Attachment, records []record) error {
 	awaited := map[string]int{}
 	for _, r := range records {
 		for _, source := range r.sources {

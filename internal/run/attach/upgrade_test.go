@@ -7,17 +7,17 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/intact"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/source/origin"
 )
 
 func TestFilesThatWereListedWithoutAPlaceGetOneFromTheirSplits(t *testing.T) {
 	var splits []piece.Split
-	var sources []ledger.Source
+	var sources []tabledb.Source
 	for _, from := range []piece.Origin{{Name: "/t/a.csv", Version: "10@5#77"}, {Name: "/t/_a=1.csv", Version: "10@5#78"}, {Name: "s3://t/b.csv", Version: "10"}} {
-		splits, sources = append(splits, piece.Split{Origin: &from}), append(sources, ledger.Source{ID: sourceID(from.Name, from.Version)})
+		splits, sources = append(splits, piece.Split{Origin: &from}), append(sources, tabledb.Source{ID: sourceID(from.Name, from.Version)})
 	}
-	placed := placedBy(splits, append(sources, ledger.Source{ID: sourceID("/t/nothing.csv", "0@5#79")}))
+	placed := placedBy(splits, append(sources, tabledb.Source{ID: sourceID("/t/nothing.csv", "0@5#79")}))
 	if len(placed) != 3 {
 		t.Fatalf("jobs would wait for a hidden file, which no listing can show: %+v", placed)
 	}
@@ -34,10 +34,10 @@ func TestFilesThatWereListedWithoutAPlaceGetOneFromTheirSplits(t *testing.T) {
 
 func TestAMountWithoutInodesIsListedOnlyIfItsTimesAreTrusted(t *testing.T) {
 	listed := []file{{File: origin.File{Name: "/t/a.csv", Inode: 7}}, {File: origin.File{Name: "/t/mounted/b.csv"}}}
-	if err := checkTrust(ledger.Attachment{}, listed); err == nil || !strings.Contains(err.Error(), "/t/mounted/b.csv is on a FUSE") {
+	if err := checkTrust(tabledb.Attachment{}, listed); err == nil || !strings.Contains(err.Error(), "/t/mounted/b.csv is on a FUSE") {
 		t.Errorf("got %v, want a refusal", err)
 	}
-	if checkTrust(ledger.Attachment{}, listed[:1]) != nil || checkTrust(ledger.Attachment{TrustTimes: true}, listed) != nil {
+	if checkTrust(tabledb.Attachment{}, listed[:1]) != nil || checkTrust(tabledb.Attachment{TrustTimes: true}, listed) != nil {
 		t.Error("a listing with inodes, or with the flag, is refused")
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/driver"
 	"braid/internal/storage/keep"
 )
@@ -54,13 +56,13 @@ type progress struct {
 	dueVersion           int64
 	dueSince, restsSince time.Time
 	// job is the last compaction, until it is seen to have ended.
-	job         ledger.JobID
+	job         tabledb.JobID
 	failedLoads int
 }
 
 // Run does a lead's duty until the context ends.
 func (c Compactor) Run(ctx context.Context) {
-	tables := map[ledger.JobID]*progress{}
+	tables := map[tabledb.JobID]*progress{}
 	for ctxtime.Sleep(ctx, lookEvery) {
 		if !c.inCharge() {
 			continue
@@ -73,7 +75,7 @@ func (c Compactor) Run(ctx context.Context) {
 	}
 }
 
-func (c Compactor) round(ctx context.Context, tables map[ledger.JobID]*progress, now time.Time) error {
+func (c Compactor) round(ctx context.Context, tables map[tabledb.JobID]*progress, now time.Time) error {
 	from := c.book.Local()
 	logged, err := ledger.SegmentsOf(from).Tables(ctx)
 	if err != nil || len(logged) == 0 {
@@ -83,7 +85,7 @@ func (c Compactor) round(ctx context.Context, tables map[ledger.JobID]*progress,
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(tables, func(id ledger.JobID, _ *progress) bool { _, isDefined := defined.Tables[id]; return !isDefined })
+	maps.DeleteFunc(tables, func(id tabledb.JobID, _ *progress) bool { _, isDefined := defined.Tables[id]; return !isDefined })
 	for _, d := range defined.All {
 		if _, hasLog := slices.BinarySearch(logged, d.Job); hasLog {
 			tables[d.Job] = cmp.Or(tables[d.Job], new(progress))
@@ -133,7 +135,7 @@ func (p *progress) follow(ctx context.Context, from *ledger.Ledger) (busy bool, 
 		return false, nil
 	}
 	j, err := from.Job(ctx, p.job)
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) || !j.State.Ended() {
+	if err != nil && !errors.Is(err, core.ErrNotFound) || !j.State.Ended() {
 		return true, err
 	}
 	if *p = (progress{failedLoads: p.failedLoads + 1}); j.State == ledger.Finished {
@@ -157,7 +159,7 @@ func outputsOf(ctx context.Context, from *ledger.Ledger, table *ledger.TableSnap
 }
 
 // begin submits a compaction, unless the table has one already that an earlier lead began.
-func (c Compactor) begin(ctx context.Context, spec ledger.Spec) (ledger.JobID, error) {
+func (c Compactor) begin(ctx context.Context, spec ledger.Spec) (tabledb.JobID, error) {
 	open, err := c.book.OpenJobs(ctx)
 	if err != nil {
 		return "", err

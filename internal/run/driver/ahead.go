@@ -12,6 +12,8 @@ import (
 	"braid/internal/base/codec"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -32,7 +34,7 @@ type headStart struct {
 
 // BeginAhead tells the lead of this site of a pinned job that is about to be recorded. If that fails, the job begins once it is recorded.
 func BeginAhead(ctx context.Context, m *mesh.Mesh, j ledger.Job) {
-	if j.Driver != m.Self().Site() || j.Program != (ledger.Blob{}) {
+	if j.Driver != m.Self().Site() || j.Program != (core.Blob{}) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
@@ -107,7 +109,7 @@ func (t *term) adopt(e *entry) {
 }
 
 // abandon stops a job's attempt that has no record, if there is one. The sites learn from the ledger what has become of it.
-func (t *term) abandon(id ledger.JobID) {
+func (t *term) abandon(id tabledb.JobID) {
 	t.stop(&entry{attempt: t.unrecorded[id]})
 	delete(t.unrecorded, id)
 }

@@ -16,6 +16,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/plan"
 )
@@ -124,7 +126,7 @@ func (a *attempt) prepare(recall bool) {
 	}
 	a.awaitBacklog()
 	defer gate.turnToPlan()()
-	tables, ok = persist(a, "find its input", func(ctx context.Context) ([]ledger.Table, error) { return gate.located(ctx, tables) })
+	tables, ok = persist(a, "find its input", func(ctx context.Context) ([]tabledb.Table, error) { return gate.located(ctx, tables) })
 	if !ok {
 		return
 	}
@@ -149,7 +151,7 @@ func (a *attempt) prepare(recall bool) {
 		return
 	}
 	rereading := rereadingOf(tables)
-	tables, ok = persist(a, "skip the loads that it does not read", func(ctx context.Context) ([]ledger.Table, error) {
+	tables, ok = persist(a, "skip the loads that it does not read", func(ctx context.Context) ([]tabledb.Table, error) {
 		return Narrow(ctx, a.term.Pool, first.Stages, tables)
 	})
 	if !ok || !a.term.policy.await(a.ctx) {
@@ -171,7 +173,7 @@ func (a *attempt) prepare(recall bool) {
 }
 
 // askSites begins the inquiry. A job that has failed on a provisional pin waits for the answers. It reports false if the attempt ends first.
-func (a *attempt) askSites(running ledger.Job, tables []ledger.Table) bool {
+func (a *attempt) askSites(running ledger.Job, tables []tabledb.Table) bool {
 	inquiry := a.inquire(running, tables)
 	a.term.with(func() {
 		a.inquiry, a.attached = inquiry, attachedTables(tables)
@@ -182,7 +184,7 @@ func (a *attempt) askSites(running ledger.Job, tables []ledger.Table) bool {
 	return running.FailedAhead == "" || inquiry.await(a.ctx)
 }
 
-func (a *attempt) configure(pin string, tables []ledger.Table, recall bool) (*job.Config, error) {
+func (a *attempt) configure(pin string, tables []tabledb.Table, recall bool) (*job.Config, error) {
 	j := a.record
 	c := &job.Config{
 		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall, SolvesApartAbove: fewSites,
@@ -198,7 +200,7 @@ func (a *attempt) configure(pin string, tables []ledger.Table, recall bool) (*jo
 	return c, c.Place(j.Placement)
 }
 
-func holdersOf(tables []ledger.Table) map[string][]piece.Site {
+func holdersOf(tables []tabledb.Table) map[string][]piece.Site {
 	holders := map[string][]piece.Site{}
 	for _, table := range tables {
 		for _, h := range table.Holdings() {
@@ -209,7 +211,7 @@ func holdersOf(tables []ledger.Table) map[string][]piece.Site {
 }
 
 // Query is what a job is planned from.
-func Query(spec ledger.Spec, tables []ledger.Table) plan.Query {
+func Query(spec ledger.Spec, tables []tabledb.Table) plan.Query {
 	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil}
 	for _, t := range tables {
 		table := plan.Table{Name: t.Name, Columns: t.Columns}
@@ -385,7 +387,7 @@ func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status, pu
 	if err == nil || a.ctx.Err() != nil { // news of the write may end the attempt before its answer comes
 		published()
 	}
-	if !errors.Is(err, ledger.ErrFenced) && a.shouldTryAgain("publish its output", err) {
+	if !errors.Is(err, core.ErrFenced) && a.shouldTryAgain("publish its output", err) {
 		a.tell(func(d *job.Driver) {
 			a.slowToPublish = a.slowToPublish || ctx.Err() != nil
 			d.Unpublished()

@@ -23,6 +23,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // This file keeps a job that crashes its driver from crashing every site's in turn.
@@ -124,7 +125,7 @@ func (a *attempt) handOver(how string, to piece.Site) {
 		if err == nil {
 			j, err = a.term.Ledger.Claim(ctx, j.ID, a.record.Epoch, to)
 		}
-		if errors.Is(err, ledger.ErrFenced) { // it has failed, or has another driver already
+		if errors.Is(err, core.ErrFenced) { // it has failed, or has another driver already
 			return j, nil
 		}
 		return j, err
@@ -177,7 +178,7 @@ func (dir CrashLog) Report(ctx context.Context, book *ledger.Ledger, self piece.
 		for attempt != "" {
 			slog.Error("this node crashed while it drove a job", "attempt", attempt, "how", how)
 			_, err := book.Crashed(ctx, attempt, epoch, fmt.Sprintf("%s, which stopped node %s", how, self))
-			if err == nil || errors.Is(err, ledger.ErrNotFound) || errors.Is(err, ledger.ErrInvalid) {
+			if err == nil || errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrInvalid) {
 				break
 			}
 			if ctxtime.Sleep(ctx, time.Second); ctx.Err() != nil {

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // bindInTurn ends this driving of the job. The office then begins it afresh, from the bound record.
@@ -52,7 +54,7 @@ func (g *gate) awaitEarlierJobs(ctx context.Context) error {
 }
 
 // sleepWhileOpen does not leave the waking to the watcher's next round, since those would add up along a chain of statements.
-func (g *gate) sleepWhileOpen(ctx context.Context, id ledger.JobID) {
+func (g *gate) sleepWhileOpen(ctx context.Context, id tabledb.JobID) {
 	ctx, wake := context.WithCancel(ctx)
 	defer wake()
 	g.term.with(func() {
@@ -64,7 +66,7 @@ func (g *gate) sleepWhileOpen(ctx context.Context, id ledger.JobID) {
 }
 
 // lastBefore gives the newest open job that another comes after. That is likely to end last, so the other is seldom woken.
-func (t *term) lastBefore(j ledger.Job) (_ ledger.JobID, found bool) {
+func (t *term) lastBefore(j ledger.Job) (_ tabledb.JobID, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last, needs := new(entry), j.Deferral.Needs()
@@ -76,14 +78,14 @@ func (t *term) lastBefore(j ledger.Job) (_ ledger.JobID, found bool) {
 	return last.record.ID, last.record.ID != ""
 }
 
-func (g *gate) lastBeforeByLeader(ctx context.Context) (_ ledger.JobID, found bool, err error) {
+func (g *gate) lastBeforeByLeader(ctx context.Context) (_ tabledb.JobID, found bool, err error) {
 	book, err := ledger.CaughtUp(ctx, g.term.Ledger)
 	if err != nil {
 		return "", false, err
 	}
 	for _, id := range g.record.Deferral.Needs() {
 		switch j, err := book.Job(ctx, id); {
-		case errors.Is(err, ledger.ErrNotFound):
+		case errors.Is(err, core.ErrNotFound):
 			return "", false, refusal{fmt.Errorf("it comes after job %s, which is not in the history; run its SQL with `braid sql`", id)}
 		case err != nil || !j.State.Ended():
 			return id, true, err

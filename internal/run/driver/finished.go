@@ -13,6 +13,8 @@ import (
 	"braid/internal/decide/waves"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
@@ -93,9 +95,9 @@ func (f *SliceFinder) hasAnySeries(stages []piece.Stage) bool {
 }
 
 // PlanAhead gives what a job would be planned from if it pinned these tables. The finder is nil if the job reads no slices.
-func PlanAhead(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, rules permit.Rules, spec ledger.Spec, tables []ledger.Table) (*SliceFinder, plan.Query, error) {
+func PlanAhead(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, rules permit.Rules, spec ledger.Spec, tables []tabledb.Table) (*SliceFinder, plan.Query, error) {
 	config, query := job.Config{Holders: holdersOf(tables)}, Query(spec, tables)
-	if err := config.Place(spec.Placement); err != nil || config.Unsliced || spec.Program != (ledger.Blob{}) {
+	if err := config.Place(spec.Placement); err != nil || config.Unsliced || spec.Program != (core.Blob{}) {
 		return nil, query, err
 	}
 	regions, err := ledger.ResidencyOf(book.Local()).OfInputs(ctx, tables)

@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -186,7 +187,7 @@ func (v MissingInput) causes() (causes []piece.Cause) {
 }
 
 // waitForJob is the wait for another job to finish.
-func waitForJob(id ledger.JobID, why string) wait {
+func waitForJob(id tabledb.JobID, why string) wait {
 	return wait{why: why, inTurn: true, causes: []piece.Cause{{Kind: piece.ForJob, Job: string(id)}}}
 }
 

@@ -9,7 +9,7 @@ import (
 	"braid/internal/base/codec"
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestWaitsOverlapAndLeaveOutInterruptions(t *testing.T) {
@@ -86,10 +86,10 @@ func TestOnlyADriverThatWasNotTakenOverRecordsACancelledJobsHistory(t *testing.T
 
 func TestATableNamesTheSiteThatLacksItsNewestDate(t *testing.T) {
 	n := newNight(t, "b/0")
-	table := ledger.Table{Name: "scans"}
+	table := tabledb.Table{Name: "scans"}
 	for site, newest := range map[piece.Site]int{"a": 1, "b": 2} {
 		for back := newest; back < 5; back++ {
-			table.Loads = append(table.Loads, ledger.Load{Site: site, Since: 1, Partitions: []ledger.Partition{{Name: "day=" + daysAgo(back), Rows: 1}}})
+			table.Loads = append(table.Loads, tabledb.Load{Site: site, Since: 1, Partitions: []tabledb.Partition{{Name: "day=" + daysAgo(back), Rows: 1}}})
 		}
 	}
 	if late := LateSites(n.Mesh, table, time.Now()); len(late) != 1 || !strings.HasPrefix(late["b"], "site b has not loaded day=") {

@@ -18,6 +18,8 @@ import (
 	"braid/internal/base/period"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
@@ -36,9 +38,9 @@ func doubtOf(table string, doubts []string) string {
 const mostBetween = 64
 
 // inheritedWarnings gives those of a job's inputs, as they hold for the job itself once it has pinned the given tables.
-func inheritedWarnings(ctx context.Context, pool *kernel.Pool, from *ledger.Ledger, j ledger.Job, tables []ledger.Table) (warnings []string, _ error) {
+func inheritedWarnings(ctx context.Context, pool *kernel.Pool, from *ledger.Ledger, j ledger.Job, tables []tabledb.Table) (warnings []string, _ error) {
 	for name, id := range j.Inputs {
-		if slices.ContainsFunc(tables, func(t ledger.Table) bool { return t.Name == name && ledger.SnapshotOf(t) != nil }) {
+		if slices.ContainsFunc(tables, func(t tabledb.Table) bool { return t.Name == name && ledger.SnapshotOf(t) != nil }) {
 			continue // see ChooseSegments
 		}
 		input, err := from.Job(ctx, id)
@@ -75,7 +77,7 @@ func lastRunOf(ctx context.Context, from *ledger.Ledger, j ledger.Job) (last led
 		input, err := from.Job(ctx, ids[i])
 		sameTable := j.Creates != nil && input.Creates != nil && j.Creates.Found.Key == input.Creates.Found.Key
 		switch {
-		case errors.Is(err, ledger.ErrNotFound):
+		case errors.Is(err, core.ErrNotFound):
 		case err != nil:
 			return last, nil, err
 		case sameTable || j.Name != "" && j.IsNamed(input.Name):
@@ -97,7 +99,7 @@ func lastRunOf(ctx context.Context, from *ledger.Ledger, j ledger.Job) (last led
 // A run is a job with its input.
 type run struct {
 	spec   ledger.Spec
-	tables []ledger.Table
+	tables []tabledb.Table
 }
 
 // An update is the jobs that lead from an output to its next version.

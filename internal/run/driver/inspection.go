@@ -15,6 +15,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/plan"
 )
@@ -38,7 +39,7 @@ type Inspection struct {
 
 // Judge finds the sites that are behind, and counts every open load as one to
 // wait for. All the tables must have columns.
-func (in Inspection) Judge(ctx context.Context, tables []ledger.Table) (MissingInput, error) {
+func (in Inspection) Judge(ctx context.Context, tables []tabledb.Table) (MissingInput, error) {
 	var j judgement
 	v, err := j.renew(ctx, in, tables)
 	return v.withLoads(v.open, tables, j.sites.standing), err
@@ -79,7 +80,7 @@ func (v siteView) holdsIn(later siteView) bool {
 // A judgement is one job's last verdict, without the open loads, and what that was made from.
 type judgement struct {
 	verdict  MissingInput
-	outlines []*ledger.Outline
+	outlines []*tabledb.Outline
 	sites    siteView
 	// answers are the planner's, by a hash of the question and of the tables' columns.
 	answers map[piece.Hash]plan.PartitionAnswer
@@ -91,16 +92,16 @@ type judgement struct {
 const mostAnswers = 64
 
 // renew gives the verdict on the tables as they are. The inspection must always be the same.
-func (j *judgement) renew(ctx context.Context, in Inspection, tables []ledger.Table) (MissingInput, error) {
-	var outlines []*ledger.Outline
+func (j *judgement) renew(ctx context.Context, in Inspection, tables []tabledb.Table) (MissingInput, error) {
+	var outlines []*tabledb.Outline
 	// Statistics choose between plans, but cannot change which rows matter. With them every load would need new answers.
 	query := Query(in.Spec, nil)
 	for _, table := range tables {
-		outlines, query.Tables = append(outlines, ledger.OutlineOf(table)), append(query.Tables, plan.Table{Name: table.Name, Columns: table.Columns})
+		outlines, query.Tables = append(outlines, tabledb.OutlineOf(table)), append(query.Tables, plan.Table{Name: table.Name, Columns: table.Columns})
 	}
 	var q questionnaire
 	v := j.verdict
-	if in.sites = j.sites; j.made == 0 || !slices.EqualFunc(outlines, j.outlines, (*ledger.Outline).Equal) || !j.sites.holdsIn(viewOf(in.Mesh)) {
+	if in.sites = j.sites; j.made == 0 || !slices.EqualFunc(outlines, j.outlines, (*tabledb.Outline).Equal) || !j.sites.holdsIn(viewOf(in.Mesh)) {
 		v, in.sites = noMissingInput(), viewOf(in.Mesh)
 		for _, outline := range outlines {
 			in.askAbout(&q, &v, outline)
@@ -130,7 +131,7 @@ func (j *judgement) renew(ctx context.Context, in Inspection, tables []ledger.Ta
 }
 
 func noMissingInput() MissingInput {
-	return MissingInput{advice: map[ledger.Shortfall]string{}, retirement: map[ledger.Shortfall]string{}}
+	return MissingInput{advice: map[tabledb.Shortfall]string{}, retirement: map[tabledb.Shortfall]string{}}
 }
 
 // answer asks the planner only what it has not answered before. The caller may change the answers.

@@ -17,6 +17,7 @@ import (
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -36,12 +37,12 @@ type diary struct {
 	books map[piece.Site]*ledger.Ledger // which sign their sites' loads
 }
 
-func (d *diary) begin(site piece.Site, partition string) (ledger.Loading, error) {
+func (d *diary) begin(site piece.Site, partition string) (tabledb.Loading, error) {
 	d.files++
-	return d.Ledger.BeginLoad(d.Context(), "logs", piece.Node(site+"/0"), ledger.Offer{Sources: []ledger.Source{{ID: piece.Name(d.files), Partition: partition}}})
+	return d.Ledger.BeginLoad(d.Context(), "logs", piece.Node(site+"/0"), tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(d.files), Partition: partition}}})
 }
 
-func (d *diary) commit(begun ledger.Loading, rows int64) error {
+func (d *diary) commit(begun tabledb.Loading, rows int64) error {
 	split := piece.Split{File: piece.File{Hash: sha256.Sum256([]byte(begun.ID)), Size: 1}, Rows: rows, Partition: begun.Sources[0].Partition}
 	columns := []piece.Column{{Name: "day", Type: "DATE"}, {Name: "hour", Type: "INTEGER"}, {Name: "v", Type: "INTEGER"}}
 	_, err := d.books[begun.Site].CommitLoad(d.Context(), begun, columns, []piece.Split{split}[:rows])
@@ -66,11 +67,11 @@ func newDiary(t *testing.T) *diary {
 	return d
 }
 
-func (d *diary) table() ledger.Table { return sure(d.Ledger.Table(d.Context(), "logs")) }
+func (d *diary) table() tabledb.Table { return sure(d.Ledger.Table(d.Context(), "logs")) }
 
 // unshared copies a table without its index, and so has every load judged, and no outline used again.
-func unshared(t ledger.Table) ledger.Table {
-	return ledger.Table{
+func unshared(t tabledb.Table) tabledb.Table {
+	return tabledb.Table{
 		Name: t.Name, Columns: t.Columns, Declaration: t.Declaration, Loads: slices.Clone(t.Loads), Loading: t.Loading, Seals: t.Seals,
 		LastDropped: t.LastDropped, Losers: t.Losers, Replaced: t.Replaced, Attachments: t.Attachments, Retention: t.Retention, FailedLoads: t.FailedLoads,
 	}
@@ -81,7 +82,7 @@ type randomDiary struct {
 	*diary
 	*rand.Rand
 	sites   someSites
-	open    []ledger.Loading
+	open    []tabledb.Loading
 	restore func() *clientv3.Client
 }
 
@@ -98,13 +99,13 @@ func (d *randomDiary) step() {
 		}
 		d.open = d.open[1:]
 	case kind == 22:
-		_ = d.Ledger.SealDespiteFailure(ctx, "logs", ledger.Seal{Site: site, Partition: day})
+		_ = d.Ledger.SealDespiteFailure(ctx, "logs", tabledb.Seal{Site: site, Partition: day})
 	case kind == 23:
-		_, _ = d.Ledger.DropAsOf(ctx, "logs", ledger.Selection{Partition: day, Site: site}, 0)
+		_, _ = d.Ledger.DropAsOf(ctx, "logs", tabledb.Selection{Partition: day, Site: site}, 0)
 	case kind == 24:
-		_ = d.Ledger.Forgo(ctx, "logs", site, ledger.Waiver{Partitions: []string{day}})
+		_ = d.Ledger.Forgo(ctx, "logs", site, tabledb.Waiver{Partitions: []string{day}})
 	case kind == 25:
-		_ = d.Ledger.Declare(ctx, "logs", ledger.Declaration{Sites: d.sites.Sites()[d.IntN(2):], SealBy: []string{"day"}[:d.IntN(2)]})
+		_ = d.Ledger.Declare(ctx, "logs", tabledb.Declaration{Sites: d.sites.Sites()[d.IntN(2):], SealBy: []string{"day"}[:d.IntN(2)]})
 	case kind == 26:
 		_ = d.Ledger.Retain(ctx, "logs", 2*d.IntN(3), true)
 		sure(d.Ledger.Expire(ctx, time.Now()))
@@ -143,10 +144,10 @@ func TestAKeptVerdictAndASleepingJobAgreeWithAFreshJudgement(t *testing.T) {
 					if g.sight != nil && len(outdated(t.Context(), d.term, viewOf(d.sites), []*sight{g.sight})) == 0 {
 						slept++
 					} else {
-						last[i] = spelled(sure(g.judge(t.Context(), []ledger.Table{table})))
-						g.see([]ledger.Table{table})
+						last[i] = spelled(sure(g.judge(t.Context(), []tabledb.Table{table})))
+						g.see([]tabledb.Table{table})
 					}
-					whole := []ledger.Table{unshared(table)}
+					whole := []tabledb.Table{unshared(table)}
 					fresh := sure(new(judgement).renew(t.Context(), g.inspection, whole)).withLoads(g.awaited, whole, d.sites.SiteStanding)
 					if last[i] != spelled(fresh) {
 						t.Fatalf("step %d, %s: the job goes by\n%s\nand should by\n%s", step, filter, last[i], spelled(fresh))
@@ -165,7 +166,7 @@ func spelled(v MissingInput) string { return fmt.Sprint(v.delays, v.Warnings, v.
 // gate submits a job that has yet to be pinned.
 func (d *diary) gate(number int, sql string) *gate {
 	spec := ledger.Spec{RequestID: fmt.Sprint(number, sql), SQL: sql, Tables: []string{"logs"}, Now: time.Now()}
-	j := sure(d.Ledger.Submit(d.Context(), spec, "a", []ledger.Table{d.table()}, false))
+	j := sure(d.Ledger.Submit(d.Context(), spec, "a", []tabledb.Table{d.table()}, false))
 	return &gate{attempt: &attempt{term: d.term, ctx: d.Context(), record: j}, listed: listings{}}
 }
 
@@ -202,12 +203,12 @@ func TestLoadsIntoTodayCostAJobThatWaitsForYesterdayNothing(t *testing.T) {
 func TestASleepingJobWakesForItsInputItsDeadlineAndTheEndOfAnother(t *testing.T) {
 	t.Parallel()
 	d := newDiary(t)
-	d.cases = map[ledger.JobID]*entry{"other": {}}
+	d.cases = map[tabledb.JobID]*entry{"other": {}}
 	for _, c := range []struct {
 		sight  *sight
 		change func()
 	}{
-		{sightOf([]ledger.Table{d.table()}, false), func() { d.add("c", 1, 0) }},
+		{sightOf([]tabledb.Table{d.table()}, false), func() { d.add("c", 1, 0) }},
 		{&sight{until: time.Now().Add(lookEvery)}, func() {}},
 		{&sight{unfinished: "other"}, func() { d.mu.Lock(); defer d.mu.Unlock(); clear(d.cases) }},
 	} {
@@ -240,6 +241,6 @@ func TestJobsThatShareATableWaitThroughItsLoadsAndAreReleasedByASeal(t *testing.
 		time.Sleep(lookEvery / 10)
 	}
 	sealing.Store(true)
-	sure(0, d.Ledger.Seal(t.Context(), "logs", ledger.Seal{Site: "c", Partition: "day=" + daysAgo(1)}))
+	sure(0, d.Ledger.Seal(t.Context(), "logs", tabledb.Seal{Site: "c", Partition: "day=" + daysAgo(1)}))
 	jobs.Wait()
 }

@@ -9,12 +9,14 @@ import (
 	"strings"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
 // keeping gives the tables to judge and to pin. One that has been dropped, or has lost rows which the job may read, stays as it was pinned.
 // The job fails if that version is outdated too. So does one that may be partial, since nothing records what the version lacked.
-func (g *gate) keeping(ctx context.Context, latest []ledger.Table) ([]ledger.Table, error) {
+func (g *gate) keeping(ctx context.Context, latest []tabledb.Table) ([]tabledb.Table, error) {
 	if len(g.record.Kept) == 0 {
 		return latest, nil
 	}
@@ -24,7 +26,7 @@ func (g *gate) keeping(ctx context.Context, latest []ledger.Table) ([]ledger.Tab
 	}
 	first, tables := slices.Clone(latest), slices.Clone(latest)
 	for i, table := range latest {
-		if k := slices.IndexFunc(kept, func(old ledger.Table) bool { return strings.EqualFold(old.Name, table.Name) }); k >= 0 && !table.IsOutput() {
+		if k := slices.IndexFunc(kept, func(old tabledb.Table) bool { return strings.EqualFold(old.Name, table.Name) }); k >= 0 && !table.IsOutput() {
 			first[i] = kept[k]
 		}
 	}
@@ -33,7 +35,7 @@ func (g *gate) keeping(ctx context.Context, latest []ledger.Table) ([]ledger.Tab
 			continue
 		}
 		if table.Version != 0 && ledger.OlderThan(table, g.record) {
-			return nil, ledger.ErrChanged // it might lack rows only because it is older than the pin
+			return nil, core.ErrChanged // it might lack rows only because it is older than the pin
 		}
 		if lacks, err := g.readsAny(ctx, first, first[i].Name, table.Lost(first[i])); err != nil {
 			return nil, err
@@ -49,7 +51,7 @@ func (g *gate) keeping(ctx context.Context, latest []ledger.Table) ([]ledger.Tab
 }
 
 // readsAny reports whether the job may read any of a table's partitions. They are listed by column, or under "" for any column.
-func (g *gate) readsAny(ctx context.Context, tables []ledger.Table, table string, partitions map[string][]string) (bool, error) {
+func (g *gate) readsAny(ctx context.Context, tables []tabledb.Table, table string, partitions map[string][]string) (bool, error) {
 	var asked []plan.PartitionQuestion
 	for column, names := range partitions {
 		if len(names) > 0 {
@@ -64,7 +66,7 @@ func (g *gate) readsAny(ctx context.Context, tables []ledger.Table, table string
 }
 
 // attachedTables names those of a job's tables that a new listing may change.
-func attachedTables(tables []ledger.Table) (names []string) {
+func attachedTables(tables []tabledb.Table) (names []string) {
 	for _, table := range tables {
 		if len(table.Attachments) > 0 {
 			names = append(names, table.Name)

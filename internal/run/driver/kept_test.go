@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAJobThatStartsAgainAfterItsPinWasFinalKeepsWhatItHadPinnedOrFails(t *testing.T) {
 	dropFrom := func(table string) func(context.Context, *ledger.Ledger) error {
 		return func(ctx context.Context, book *ledger.Ledger) error {
-			_, err := book.DropAsOf(ctx, table, ledger.Selection{Partition: "p=1"}, 0)
+			_, err := book.DropAsOf(ctx, table, tabledb.Selection{Partition: "p=1"}, 0)
 			return err
 		}
 	}
@@ -26,7 +27,7 @@ func TestAJobThatStartsAgainAfterItsPinWasFinalKeepsWhatItHadPinnedOrFails(t *te
 		"rows that it does not read":                 {"FROM t, u WHERE t.p > 1", dropFrom("t"), "2 and 2 loads"},
 		"rows of another table":                      {"FROM t, u", dropFrom("u"), "3 and 2 loads"},
 		"another table, whole": {"FROM t, u", func(ctx context.Context, book *ledger.Ledger) error {
-			_, err := book.DropAsOf(ctx, "u", ledger.Selection{}, 0)
+			_, err := book.DropAsOf(ctx, "u", tabledb.Selection{}, 0)
 			return err
 		}, "3 and 2 loads"},
 		"a column":                       {"FROM t, u", dropColumn, "refused"},

@@ -9,6 +9,7 @@ import (
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/source/origin"
 )
@@ -90,9 +91,9 @@ type MissingInput struct {
 	// open are the loads under way that add to partitions which the job may read.
 	open []ledger.AwaitedLoad
 	// advice has a further remedy for some tables and sites that have not loaded.
-	advice map[ledger.Shortfall]string
+	advice map[tabledb.Shortfall]string
 	// retirement says how to stop waiting for some of those for good.
-	retirement map[ledger.Shortfall]string
+	retirement map[tabledb.Shortfall]string
 }
 
 // Why says which sites are behind. It is empty if none is.
@@ -108,14 +109,14 @@ func (v MissingInput) Why() string {
 }
 
 // Remedy says what would let the job go on, with what gives up no rows first. Some site must be behind.
-func (v MissingInput) Remedy(id ledger.JobID) string {
+func (v MissingInput) Remedy(id tabledb.JobID) string {
 	d := v.delays[0]
 	atSite := ""
 	switch d.lack {
 	case expired:
 		atSite = "raise the filter's lower bound; "
 	case unloaded, partly:
-		key := ledger.Shortfall{Table: d.table, Site: d.site}
+		key := tabledb.Shortfall{Table: d.table, Site: d.site}
 		nothing, seals := "nothing", d.partitions
 		if d.lack == partly {
 			nothing = "nothing more"
@@ -158,7 +159,7 @@ func shellWords(partitions []string) string {
 }
 
 // askAbout adds one table's questions. Their answers go into the verdict.
-func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *ledger.Outline) {
+func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *tabledb.Outline) {
 	table := outline.Table
 	if len(table.SealBy) > 0 {
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: outline.Begun(), Naming: table.SealBy}, func(passed plan.PartitionAnswer) {
@@ -185,7 +186,7 @@ func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *ledger
 }
 
 // askAboutColumns warns a job that reads a column in rows which have lost their values of it, or never had any.
-func (v *MissingInput) askAboutColumns(q *questionnaire, table ledger.Table) {
+func (v *MissingInput) askAboutColumns(q *questionnaire, table tabledb.Table) {
 	for _, gap := range table.ColumnGaps() {
 		v.Warnings = append(v.Warnings, fmt.Sprintf("table %s: %s", table.Name, gap))
 	}
@@ -207,7 +208,7 @@ func (v MissingInput) isHopeless() bool {
 
 // add keeps one reason for each site and table: one that no seal would get past, or else the first.
 // Nobody is late with what has expired, unless a load of it has failed since. Package await has seen to that for unloaded dates.
-func (v *MissingInput) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
+func (v *MissingInput) add(table tabledb.Table, lack lack, bySite map[piece.Site][]string) {
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
 		d := delay{table: table.Name, site: site, lack: lack, partitions: bySite[site]}
 		if lack != abandoned && lack != unloaded {
@@ -229,7 +230,7 @@ func (v *MissingInput) add(table ledger.Table, lack lack, bySite map[piece.Site]
 	}
 }
 
-func (v *MissingInput) doubt(table ledger.Table, doubts []string) {
+func (v *MissingInput) doubt(table tabledb.Table, doubts []string) {
 	if len(doubts) > 0 {
 		v.Warnings = append(v.Warnings, doubtOf(table.Name, doubts[:min(len(doubts), namedAtMost)]))
 	}
@@ -237,7 +238,7 @@ func (v *MissingInput) doubt(table ledger.Table, doubts []string) {
 
 // loadedAt is the site where a load was made. The heir of a retired site holds its
 // rows, but has not taken on its habit of loading.
-func loadedAt(load ledger.Load) piece.Site {
+func loadedAt(load tabledb.Load) piece.Site {
 	if load.Loader == "" {
 		return load.Site
 	}
@@ -248,7 +249,7 @@ func passedByAny(passed plan.PartitionAnswer) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(passed...))))
 }
 
-func missingSeals(table ledger.Table, passed plan.PartitionAnswer) map[piece.Site][]string {
+func missingSeals(table tabledb.Table, passed plan.PartitionAnswer) map[piece.Site][]string {
 	missing := map[piece.Site][]string{}
 	for _, seal := range table.Unsealed(passedByAny(passed)) {
 		missing[seal.Site] = append(missing[seal.Site], seal.Partition)
@@ -256,7 +257,7 @@ func missingSeals(table ledger.Table, passed plan.PartitionAnswer) map[piece.Sit
 	return missing
 }
 
-func partitionsOf(loads ...ledger.Load) (partitions []string) {
+func partitionsOf(loads ...tabledb.Load) (partitions []string) {
 	for _, load := range loads {
 		for _, p := range load.Partitions {
 			partitions = append(partitions, p.Name)
@@ -267,12 +268,12 @@ func partitionsOf(loads ...ledger.Load) (partitions []string) {
 
 // shortfalls gives what a job goes without if it runs now. A site that is behind
 // and dark is left out altogether, or the job would wait for its older rows.
-func (v MissingInput) shortfalls(reachable func(piece.Site) bool) (all []ledger.Shortfall) {
+func (v MissingInput) shortfalls(reachable func(piece.Site) bool) (all []tabledb.Shortfall) {
 	for _, d := range v.delays {
-		if slices.ContainsFunc(all, func(s ledger.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
+		if slices.ContainsFunc(all, func(s tabledb.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
 			continue
 		}
-		s := ledger.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: d.lack != expired && !reachable(d.site)}
+		s := tabledb.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: d.lack != expired && !reachable(d.site)}
 		if s.LeftOut {
 			s.Why += ", and was out of reach, so none of its rows were read"
 		}

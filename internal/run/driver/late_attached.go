@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
 // This file finds the attached files whose loss holds a job.
 
 // askAboutAttached finds the attached partitions that the job may read and that are not whole.
-func (v *MissingInput) askAboutAttached(q *questionnaire, table ledger.Table) {
+func (v *MissingInput) askAboutAttached(q *questionnaire, table tabledb.Table) {
 	for _, at := range table.Attachments {
 		if lacks := at.Lacks(); len(lacks) > 0 {
 			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: lacks}, func(passed plan.PartitionAnswer) {
@@ -23,7 +23,7 @@ func (v *MissingInput) askAboutAttached(q *questionnaire, table ledger.Table) {
 }
 
 // nameArchived adds what only the sites know: for which archived objects their incomplete partitions wait.
-func (all listings) nameArchived(delays []delay, tables []ledger.Table) []delay {
+func (all listings) nameArchived(delays []delay, tables []tabledb.Table) []delay {
 	delays = slices.Clone(delays)
 	for _, table := range tables {
 		for i, d := range delays {
@@ -33,7 +33,7 @@ func (all listings) nameArchived(delays []delay, tables []ledger.Table) []delay 
 				continue
 			}
 			for _, partition := range slices.Sorted(maps.Keys(l.archived)) {
-				if slices.ContainsFunc(d.partitions, func(lacked string) bool { return ledger.Overlap(lacked, partition) }) {
+				if slices.ContainsFunc(d.partitions, func(lacked string) bool { return tabledb.Overlap(lacked, partition) }) {
 					delays[i].archived = l.archived[partition]
 				}
 			}

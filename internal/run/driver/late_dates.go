@@ -11,7 +11,7 @@ import (
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 	"braid/internal/decide/await"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/plan"
 )
@@ -49,7 +49,7 @@ func (b lowerBounds) askWhichAreNamed(q *questionnaire, table string, partitions
 }
 
 // askAboutDates finds the dates that sites owe. That holds under seals too, which alone know nothing of a date that no site has begun.
-func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *ledger.Outline, bounded *lowerBounds) {
+func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *tabledb.Outline, bounded *lowerBounds) {
 	calendar := in.calendarOf(outline)
 	if !calendar.Dated {
 		return
@@ -77,7 +77,7 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 			if columns := dates.Undeclared(); columns != nil {
 				advice = askForDate(table.Name, columns) + "; " + advice
 			}
-			key := ledger.Shortfall{Table: table.Name, Site: site}
+			key := tabledb.Shortfall{Table: table.Name, Site: site}
 			v.advice[key], v.retirement[key] = advice, howToRetire(table, sites, site, partitions, in.Now)
 		}
 		if v.add(table, unloaded, found.Late); len(found.LateLabels) > 0 && sealsDates(table) {
@@ -92,12 +92,12 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *l
 }
 
 // sealsDates reports whether a seal of the table can name a date.
-func sealsDates(table ledger.Table) bool {
+func sealsDates(table tabledb.Table) bool {
 	return len(table.SealBy) == 0 || slices.ContainsFunc(table.Begun(), func(seal string) bool { _, dated := period.Parse(seal); return dated })
 }
 
 // doubtUnsealable only warns of a date that all sites have passed over, if the table's seals have no date. Nothing could end that wait.
-func doubtUnsealable(table ledger.Table, dates await.Dates, found *await.Judgement) {
+func doubtUnsealable(table tabledb.Table, dates await.Dates, found *await.Judgement) {
 	if len(found.Late) == 0 || sealsDates(table) {
 		return
 	}
@@ -112,7 +112,7 @@ func doubtUnsealable(table ledger.Table, dates await.Dates, found *await.Judgeme
 }
 
 // explain adds to a table's delays what their partitions alone do not tell.
-func (v *MissingInput) explain(table ledger.Table, dates await.Dates, found await.Judgement) {
+func (v *MissingInput) explain(table tabledb.Table, dates await.Dates, found await.Judgement) {
 	for i, d := range v.delays {
 		switch {
 		case d.table != table.Name:
@@ -151,7 +151,7 @@ func sealsFor(begun, periods []string) (seals []string) {
 }
 
 // adviceOn gives the remedy for a site's lack where a seal is not the likely one.
-func adviceOn(table ledger.Table, partitions []string, now time.Time) string {
+func adviceOn(table tabledb.Table, partitions []string, now time.Time) string {
 	last, _ := period.Parse(partitions[len(partitions)-1])
 	switch source := hiddenSource(table, last.Name); {
 	case source != "" && last.End.After(now):
@@ -167,7 +167,7 @@ func adviceOn(table ledger.Table, partitions []string, now time.Time) string {
 const seemsStopped = 5 * 24 * time.Hour
 
 // howToRetire gives the remedy for a site that may no longer load a table.
-func howToRetire(table ledger.Table, sites []await.Site, site piece.Site, partitions []string, now time.Time) string {
+func howToRetire(table tabledb.Table, sites []await.Site, site piece.Site, partitions []string, now time.Time) string {
 	var others []string
 	emptied := false // as after a load into the wrong table
 	for _, other := range sites {
@@ -186,7 +186,7 @@ func howToRetire(table ledger.Table, sites []await.Site, site piece.Site, partit
 }
 
 // hiddenSource gives ts for a partition such as Iceberg's ts_day=2027-01-04, which is a range of that column's values.
-func hiddenSource(table ledger.Table, partition string) string {
+func hiddenSource(table tabledb.Table, partition string) string {
 	has := func(name string) bool {
 		return slices.ContainsFunc(table.Columns, func(c piece.Column) bool { return strings.EqualFold(c.Name, name) })
 	}
@@ -203,7 +203,7 @@ func askForDate(table string, columns []string) string {
 }
 
 // UndeclaredDate is a sentence that asks for a declaration, if the table has several dates and jobs wait by each.
-func UndeclaredDate(table ledger.Table, now time.Time) string {
+func UndeclaredDate(table tabledb.Table, now time.Time) string {
 	if table.Irregular {
 		return ""
 	}
@@ -214,7 +214,7 @@ func UndeclaredDate(table ledger.Table, now time.Time) string {
 }
 
 // CheckDate fails if the table has partitions, and its declared date is in none of their dates.
-func CheckDate(table ledger.Table, now time.Time) error {
+func CheckDate(table tabledb.Table, now time.Time) error {
 	if table.Date == "" || len(table.Loads) == 0 || loadedDates(table, now).GoesBy(table.Date) {
 		return nil
 	}
@@ -222,7 +222,7 @@ func CheckDate(table ledger.Table, now time.Time) error {
 	return fmt.Errorf("table %s has partitions such as %q, in which no column %q holds a date", table.Name, example, table.Date)
 }
 
-func loadedDates(table ledger.Table, now time.Time) await.Dates {
+func loadedDates(table tabledb.Table, now time.Time) await.Dates {
 	bySite := map[piece.Site][]string{}
 	for _, load := range table.Loads {
 		bySite[loadedAt(load)] = append(bySite[loadedAt(load)], partitionsOf(load)...)
@@ -237,7 +237,7 @@ func loadedDates(table ledger.Table, now time.Time) await.Dates {
 
 // noteExpired warns a job whose filters do not rule out all that has expired. A scan without a lower bound asks for
 // the table as it stands. One with a bound among the expired dates asks for rows that are gone, so the job lacks input.
-func (v *MissingInput) noteExpired(q *questionnaire, table ledger.Table, passed plan.PartitionAnswer, bounded lowerBounds) {
+func (v *MissingInput) noteExpired(q *questionnaire, table tabledb.Table, passed plan.PartitionAnswer, bounded lowerBounds) {
 	if len(passedByAny(passed)) == 0 {
 		return
 	}
@@ -257,7 +257,7 @@ func (v *MissingInput) noteExpired(q *questionnaire, table ledger.Table, passed 
 }
 
 // askAboutReloaded warns a job that may read a date which had expired, and of which only some rows have been loaded again.
-func (in Inspection) askAboutReloaded(q *questionnaire, v *MissingInput, outline *ledger.Outline) {
+func (in Inspection) askAboutReloaded(q *questionnaire, v *MissingInput, outline *tabledb.Outline) {
 	table, bySite := outline.Table, outline.PartlyBack
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
 		// A site that cannot seal could never end the warning.
@@ -273,7 +273,7 @@ func (in Inspection) askAboutReloaded(q *questionnaire, v *MissingInput, outline
 }
 
 // noteUnreached only warns a job that may be partial, which would otherwise go without all the rows that those sites have.
-func (v *MissingInput) noteUnreached(table ledger.Table, bySite map[piece.Site][]string, allowPartial bool) {
+func (v *MissingInput) noteUnreached(table tabledb.Table, bySite map[piece.Site][]string, allowPartial bool) {
 	if !allowPartial {
 		v.add(table, unreached, bySite)
 		return
@@ -286,7 +286,7 @@ func (v *MissingInput) noteUnreached(table ledger.Table, bySite map[piece.Site][
 }
 
 // calendarOf adds what the mesh knows to the sites' histories.
-func (in Inspection) calendarOf(outline *ledger.Outline) ledger.Calendar {
+func (in Inspection) calendarOf(outline *tabledb.Outline) tabledb.Calendar {
 	var gone, dark []piece.Site
 	for _, site := range outline.Partitions().Sites {
 		state := in.sites.state(site.Name)

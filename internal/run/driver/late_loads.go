@@ -9,6 +9,7 @@ import (
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/plan"
 )
@@ -16,7 +17,7 @@ import (
 // This file finds the open and the failed loads that hold a job.
 
 // askAboutFailedLoads finds the failed loads into partitions that the job may read.
-func (in Inspection) askAboutFailedLoads(q *questionnaire, v *MissingInput, table ledger.Table) {
+func (in Inspection) askAboutFailedLoads(q *questionnaire, v *MissingInput, table tabledb.Table) {
 	if failedLoads := table.OpenFailedLoads(); len(failedLoads) > 0 {
 		var partitions []string
 		for _, s := range failedLoads {
@@ -47,9 +48,9 @@ func datesAmong(partitions, sorted []string) (dates []string) {
 
 // noteFailedLoads holds the job for each failed load into a partition that it may read. That is a fact and no habit, so
 // only the site's removal by force makes it a warning. A drop may be meant, and only warns, for as long as there is a site that could end the warning.
-func (v *MissingInput) noteFailedLoads(table ledger.Table, failedLoads []ledger.FailedLoad, read []string, standing func(piece.Site) mesh.Standing) {
+func (v *MissingInput) noteFailedLoads(table tabledb.Table, failedLoads []tabledb.FailedLoad, read []string, standing func(piece.Site) mesh.Standing) {
 	var doubts []string
-	failed, owing := map[piece.Site][]string{}, map[piece.Site][]ledger.Owing{}
+	failed, owing := map[piece.Site][]string{}, map[piece.Site][]tabledb.Owing{}
 	for _, s := range failedLoads {
 		dates := datesAmong(s.Partitions, read)
 		i := slices.IndexFunc(dates, func(name string) bool { _, dated := period.Parse(name); return dated })
@@ -59,7 +60,7 @@ func (v *MissingInput) noteFailedLoads(table ledger.Table, failedLoads []ledger.
 			owing[s.Site] = append(owing[s.Site], s.OwingIn(among(s.Partitions, read))...)
 		case !s.Dropped && len(dates) > 0:
 			doubts = append(doubts, fmt.Sprintf("site %s was removed before it had loaded its files of %s; once they are loaded elsewhere, or to do without them, run `%s`",
-				s.Site, cmp.Or(dates[0], "partitions that are not known"), ledger.ForgoCommand(table.Name, "", dates[0])))
+				s.Site, cmp.Or(dates[0], "partitions that are not known"), tabledb.ForgoCommand(table.Name, "", dates[0])))
 		case i >= 0 && s.Heir != "" && standing(s.Heir) != mesh.Removed:
 			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and its heir %s has neither loaded nor sealed that since", s.Site, dates[i], s.Heir))
 		case i >= 0 && stays:
@@ -69,22 +70,22 @@ func (v *MissingInput) noteFailedLoads(table ledger.Table, failedLoads []ledger.
 	v.add(table, abandoned, failed)
 	for site, owed := range owing {
 		if v.advice == nil {
-			v.advice = map[ledger.Shortfall]string{}
+			v.advice = map[tabledb.Shortfall]string{}
 		}
 		v.advice[repaymentKey(table.Name, site)] = repayment(table.Name, site, owed, failed[site])
 	}
 	v.doubt(table, slices.Compact(slices.Sorted(slices.Values(doubts))))
 }
 
-func repaymentKey(table string, site piece.Site) ledger.Shortfall {
-	return ledger.Shortfall{Table: table, Site: site, Why: string(abandoned)}
+func repaymentKey(table string, site piece.Site) tabledb.Shortfall {
+	return tabledb.Shortfall{Table: table, Site: site, Why: string(abandoned)}
 }
 
 // repayment says what would end the wait for a site's failed loads into some dates. It tells of one loader's, and of the next once those are settled.
-func repayment(table string, site piece.Site, owing []ledger.Owing, dates []string) string {
+func repayment(table string, site piece.Site, owing []tabledb.Owing, dates []string) string {
 	if len(owing) == 0 || owing[0].Loader == "" {
 		return fmt.Sprintf("at site %s, repeat that `braid load` until it succeeds; if the job still waits, or to do without its files, run `%s`; ",
-			site, ledger.ForgoCommand(table, "", dates[:min(len(dates), remediedAtOnce)]...))
+			site, tabledb.ForgoCommand(table, "", dates[:min(len(dates), remediedAtOnce)]...))
 	}
 	var partitions []string
 	for _, o := range owing {
@@ -93,10 +94,10 @@ func repayment(table string, site piece.Site, owing []ledger.Owing, dates []stri
 		}
 	}
 	return fmt.Sprintf("at site %s, %s; repeat that `braid load` until it succeeds, as that loader (see $BRAID_LOADER); "+
-		"if the job still waits, or to do without its files, run `%s` there; ", site, owing[0], ledger.ForgoCommand(table, owing[0].Loader, partitions...))
+		"if the job still waits, or to do without its files, run `%s` there; ", site, owing[0], tabledb.ForgoCommand(table, owing[0].Loader, partitions...))
 }
 
-func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.AwaitedLoad) {
+func openLoads(table tabledb.Table, passed plan.PartitionAnswer) (open []ledger.AwaitedLoad) {
 	reached := passedByAny(passed)
 	for _, load := range table.Loading {
 		awaited := ledger.AwaitedLoad{Table: table.Name, Site: load.Site, ID: load.ID, Files: load.Files}
@@ -111,15 +112,15 @@ func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.A
 }
 
 // brings reports whether a load is an awaited one, or another try at it.
-func brings(l ledger.Load, awaited ledger.AwaitedLoad) bool {
+func brings(l tabledb.Load, awaited ledger.AwaitedLoad) bool {
 	return l.ID == awaited.ID || l.Repeats(awaited.ID, awaited.Files) && loadedAt(l) == awaited.Site
 }
 
 // onlyAwaited leaves out the open loads that withLoads would pass over, so that the planner is not asked about them.
-func onlyAwaited(tables []ledger.Table, awaited []ledger.AwaitedLoad) []ledger.Table {
+func onlyAwaited(tables []tabledb.Table, awaited []ledger.AwaitedLoad) []tabledb.Table {
 	tables = slices.Clone(tables)
 	for i, table := range tables {
-		tables[i].Loading = slices.DeleteFunc(slices.Clone(table.Loading), func(l ledger.Load) bool {
+		tables[i].Loading = slices.DeleteFunc(slices.Clone(table.Loading), func(l tabledb.Load) bool {
 			return !slices.ContainsFunc(awaited, func(load ledger.AwaitedLoad) bool { return brings(l, load) || l.Announcement == load.ID })
 		})
 	}
@@ -131,18 +132,18 @@ func onlyAwaited(tables []ledger.Table, awaited []ledger.AwaitedLoad) []ledger.T
 // has sealed its partitions. Other files, however much later, prove nothing.
 // One that has ended without arriving left a failure in the same write, which the verdict has already.
 // The load of a site that has been removed can never arrive, and nobody is left to give it up.
-func (v MissingInput) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, standing func(piece.Site) mesh.Standing) MissingInput {
+func (v MissingInput) withLoads(awaited []ledger.AwaitedLoad, tables []tabledb.Table, standing func(piece.Site) mesh.Standing) MissingInput {
 	v.delays = slices.Clone(v.delays)
 	for _, load := range awaited {
-		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
-		same := func(l ledger.Load) bool { return brings(l, load) }
+		table := tables[slices.IndexFunc(tables, func(t tabledb.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
+		same := func(l tabledb.Load) bool { return brings(l, load) }
 		// A job that first looked during the search knows only the announcement, which leaves no failure once its real load has begun.
-		began := func(l ledger.Load) bool {
-			return l.Announcement == load.ID && !slices.ContainsFunc(table.Loads, func(rerun ledger.Load) bool { return rerun.Repeats(l.ID, l.Files) && loadedAt(rerun) == load.Site })
+		began := func(l tabledb.Load) bool {
+			return l.Announcement == load.ID && !slices.ContainsFunc(table.Loads, func(rerun tabledb.Load) bool { return rerun.Repeats(l.ID, l.Files) && loadedAt(rerun) == load.Site })
 		}
 		var owed []string // a search may since have shown that it has nothing which the job reads, or it may have been forgone
 		for _, now := range v.open {
-			if slices.ContainsFunc(table.Loading, func(l ledger.Load) bool { return l.ID == now.ID && (same(l) || began(l)) }) {
+			if slices.ContainsFunc(table.Loading, func(l tabledb.Load) bool { return l.ID == now.ID && (same(l) || began(l)) }) {
 				owed = append(owed, now.Partitions...)
 			}
 		}

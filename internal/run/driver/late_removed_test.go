@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
 func TestAJobIsWarnedOfAFailedLoadAtASiteThatWasGivenUp(t *testing.T) {
-	table := ledger.Table{Name: "t", FailedLoads: []ledger.FailedLoad{{Site: "d", Partitions: []string{"day=2027-01-04"}}}}
+	table := tabledb.Table{Name: "t", FailedLoads: []tabledb.FailedLoad{{Site: "d", Partitions: []string{"day=2027-01-04"}}}}
 	for read, warns := range map[string]bool{"day=2027-01-04": true, "day=2027-01-05": false} {
 		var v MissingInput
 		v.noteFailedLoads(table, table.OpenFailedLoads(), []string{read}, func(piece.Site) mesh.Standing { return mesh.Removed })

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
 // LateSites says what each site lacks, for which a job that read the whole table would wait. A load that is under way is not late.
-func LateSites(members Members, table ledger.Table, now time.Time) map[piece.Site]string {
+func LateSites(members Members, table tabledb.Table, now time.Time) map[piece.Site]string {
 	in, v := Inspection{Mesh: members, Now: now, sites: viewOf(members)}, noMissingInput()
 	var q questionnaire
-	in.askAbout(&q, &v, ledger.OutlineOf(table))
+	in.askAbout(&q, &v, tabledb.OutlineOf(table))
 	for i := 0; i < len(q.asked); i++ { // such a job has no filter, so every partition passes, and no planner is needed
 		q.judges[i](plan.PartitionAnswer{slices.Clone(q.asked[i].Partitions)})
 	}

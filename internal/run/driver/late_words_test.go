@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"braid/internal/decide/await"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // lateWith is the verdict on a table of which site c lacks some numbered partitions.
@@ -16,12 +16,12 @@ func lateWith(format string, first, last int) MissingInput {
 	for n := first; n <= last; n++ {
 		partitions = append(partitions, fmt.Sprintf(format, n))
 	}
-	var table ledger.Table
+	var table tabledb.Table
 	table.Name = "scans"
 	retire := howToRetire(table, []await.Site{{Name: "a"}, {Name: "c"}}, "c", partitions, time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC))
 	return MissingInput{
 		delays:     []delay{{table: "scans", site: "c", lack: unloaded, partitions: partitions}},
-		retirement: map[ledger.Shortfall]string{{Table: "scans", Site: "c"}: retire},
+		retirement: map[tabledb.Shortfall]string{{Table: "scans", Site: "c"}: retire},
 	}
 }
 

@@ -5,16 +5,18 @@ import (
 
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
 // SourcesOf gives, for each column of a plan's result, the columns of its tables that it is computed from.
-func SourcesOf(p *plan.Plan) map[string][]ledger.SourceColumn {
-	columns := map[string][]ledger.SourceColumn{}
+func SourcesOf(p *plan.Plan) map[string][]tabledb.SourceColumn {
+	columns := map[string][]tabledb.SourceColumn{}
 	for i, c := range p.Columns {
 		sources := columns[c.Name]
 		for _, origin := range p.Lineage[i] {
-			sources = append(sources, ledger.SourceColumn(origin))
+			sources = append(sources, tabledb.SourceColumn(origin))
 		}
 		columns[c.Name] = sources
 	}
@@ -22,8 +24,8 @@ func SourcesOf(p *plan.Plan) map[string][]ledger.SourceColumn {
 }
 
 // traceAgain plans a job whose restricted input has changed while it waited, so that its unrestricted columns stay free. It gives nil for any other job.
-func traceAgain(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool, j ledger.Job, tables []ledger.Table) (map[string][]ledger.SourceColumn, error) {
-	if j.Program != (ledger.Blob{}) || j.Does(ledger.Compact) {
+func traceAgain(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool, j ledger.Job, tables []tabledb.Table) (map[string][]tabledb.SourceColumn, error) {
+	if j.Program != (core.Blob{}) || j.Does(ledger.Compact) {
 		return nil, nil
 	}
 	if needed, err := ledger.LineagesOf(from).NeedsPlan(ctx, j, tables); !needed || err != nil {

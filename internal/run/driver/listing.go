@@ -11,7 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/attach"
 )
@@ -27,7 +28,7 @@ type listingKey struct {
 type listing struct {
 	// seals are those that the site had made when it was first asked. A listing
 	// from before a seal may lack files that the seal vouches for.
-	seals  []ledger.Seal
+	seals  []tabledb.Seal
 	ticket int64
 	// first and last are the counts of listings in the site's answers.
 	first, last int64
@@ -41,13 +42,13 @@ type listing struct {
 // vouches reports whether the files were as the ledger has them at some time since
 // the job first asked. The listing after an answer may have begun before it, at a
 // lead that was since replaced; the one after that cannot have.
-func (l *listing) vouches(at ledger.Attachment) bool {
+func (l *listing) vouches(at tabledb.Attachment) bool {
 	return l.first > 0 && (at.Listings == l.last || at.Listings >= l.first+2)
 }
 
 // unlisted has each attaching site list its files, and says which have not yet.
 // It gives ErrChanged if the tables must be read again to show what they listed.
-func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []ledger.Table) (string, error) {
+func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []tabledb.Table) (string, error) {
 	var asking errgroup.Group
 	var asked []*listing
 	for _, table := range tables {
@@ -83,7 +84,7 @@ func (all listings) remedy() string {
 }
 
 // Relist has the sites that are in reach list a table's files, and returns when each has done so or has failed to.
-func Relist(ctx context.Context, m *mesh.Mesh, table ledger.Table) {
+func Relist(ctx context.Context, m *mesh.Mesh, table tabledb.Table) {
 	var all sync.WaitGroup
 	for _, at := range table.Attachments {
 		all.Go(func() {
@@ -98,11 +99,11 @@ func Relist(ctx context.Context, m *mesh.Mesh, table ledger.Table) {
 	all.Wait()
 }
 
-func sealsOf(table ledger.Table, site piece.Site) []ledger.Seal {
-	return slices.DeleteFunc(slices.Clone(table.Seals), func(s ledger.Seal) bool { return s.Site != site })
+func sealsOf(table tabledb.Table, site piece.Site) []tabledb.Seal {
+	return slices.DeleteFunc(slices.Clone(table.Seals), func(s tabledb.Seal) bool { return s.Site != site })
 }
 
-func (l *listing) ask(ctx context.Context, m *mesh.Mesh, table string, at ledger.Attachment) error {
+func (l *listing) ask(ctx context.Context, m *mesh.Mesh, table string, at tabledb.Attachment) error {
 	answer, err := attach.Ask(ctx, m, at.Site, attach.Question{Table: table, Ticket: l.ticket})
 	if err != nil {
 		l.trouble, l.failed = fmt.Sprintf("site %s cannot be asked to list table %s: %v", at.Site, table, err), true
@@ -119,13 +120,13 @@ func (l *listing) ask(ctx context.Context, m *mesh.Mesh, table string, at ledger
 	case answer.Why != "":
 		l.trouble = fmt.Sprintf("site %s cannot list table %s: %s", at.Site, table, answer.Why)
 	case answer.Since != at.Since:
-		return ledger.ErrChanged
+		return core.ErrChanged
 	default:
 		if l.last, l.archived = answer.Listings, answer.Archived; l.first == 0 {
 			l.first = l.last
 		}
 		if !l.vouches(at) {
-			return ledger.ErrChanged
+			return core.ErrChanged
 		}
 	}
 	return nil

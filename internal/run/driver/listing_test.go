@@ -3,7 +3,7 @@ package driver
 import (
 	"testing"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAJobPinsOnlyAListingThatBeganAfterItAsked(t *testing.T) {
@@ -20,7 +20,7 @@ func TestAJobPinsOnlyAListingThatBeganAfterItAsked(t *testing.T) {
 		{"the site has vouched for that one too", listing{first: 7, last: 8}, 8, true},
 		{"other jobs keep listing", listing{first: 7, last: 8}, 9, true},
 	} {
-		if got := c.told.vouches(ledger.Attachment{Listings: c.recorded}); got != c.want {
+		if got := c.told.vouches(tabledb.Attachment{Listings: c.recorded}); got != c.want {
 			t.Errorf("%s: pinned = %v", c.story, got)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
@@ -16,7 +17,7 @@ import (
 //
 // This is for estimates only. Each site prunes its own loads, and a site that has none left is still asked.
 // A load stays whole if any of its partitions does, because its statistics are of them all.
-func Narrow(ctx context.Context, pool *kernel.Pool, stages []piece.Stage, tables []ledger.Table) ([]ledger.Table, error) {
+func Narrow(ctx context.Context, pool *kernel.Pool, stages []piece.Stage, tables []tabledb.Table) ([]tabledb.Table, error) {
 	tables = slices.Clone(tables)
 	for i, table := range tables {
 		if ledger.SnapshotOf(table) != nil { // its pin has only what the job reads
@@ -28,7 +29,7 @@ func Narrow(ctx context.Context, pool *kernel.Pool, stages []piece.Stage, tables
 				if side.Scan == nil || !strings.EqualFold(side.Scan.Table, table.Name) {
 					continue
 				}
-				kept, err := ledger.Skip(ctx, table.Loads, plan.NewPruner(pool, side.Scan))
+				kept, err := tabledb.Skip(ctx, table.Loads, plan.NewPruner(pool, side.Scan))
 				if err != nil {
 					return nil, err
 				}
@@ -38,7 +39,7 @@ func Narrow(ctx context.Context, pool *kernel.Pool, stages []piece.Stage, tables
 			}
 		}
 		if len(read) > 0 {
-			tables[i].Loads = slices.DeleteFunc(slices.Clone(table.Loads), func(load ledger.Load) bool { return !read[load.ID] })
+			tables[i].Loads = slices.DeleteFunc(slices.Clone(table.Loads), func(load tabledb.Load) bool { return !read[load.ID] })
 		}
 	}
 	return tables, nil

@@ -8,6 +8,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
@@ -19,12 +20,12 @@ func TestMain(m *testing.M) {
 func TestAJobIsPlannedFromTheLoadsThatItReads(t *testing.T) {
 	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
 	defer pool.Close()
-	table := ledger.Table{Name: "Scans", Columns: []piece.Column{{Name: "day", Type: "INTEGER"}}}
+	table := tabledb.Table{Name: "Scans", Columns: []piece.Column{{Name: "day", Type: "INTEGER"}}}
 	for night := range 90 {
 		day := fmt.Sprint(night)
-		table.Loads = append(table.Loads, ledger.Load{
-			ID: piece.Owner(day), Site: "a", Partitions: []ledger.Partition{{Name: "day=" + day, Rows: 100}},
-			Splits: ledger.SplitList{Rows: 100}, Stats: []piece.Stats{{Column: "day", Min: day, Max: day}},
+		table.Loads = append(table.Loads, tabledb.Load{
+			ID: piece.Owner(day), Site: "a", Partitions: []tabledb.Partition{{Name: "day=" + day, Rows: 100}},
+			Splits: tabledb.SplitList{Rows: 100}, Stats: []piece.Stats{{Column: "day", Min: day, Max: day}},
 		})
 	}
 	for sql, nights := range map[string]int{
@@ -34,11 +35,11 @@ func TestAJobIsPlannedFromTheLoadsThatItReads(t *testing.T) {
 		"FROM scans WHERE day = 89 UNION ALL FROM scans":                               90,
 	} {
 		spec := ledger.Spec{SQL: sql}
-		p, err := plan.Make(t.Context(), pool, Query(spec, []ledger.Table{table}))
+		p, err := plan.Make(t.Context(), pool, Query(spec, []tabledb.Table{table}))
 		if err != nil {
 			t.Fatal(err)
 		}
-		tables, err := Narrow(t.Context(), pool, p.Stages, []ledger.Table{table})
+		tables, err := Narrow(t.Context(), pool, p.Stages, []tabledb.Table{table})
 		if err != nil {
 			t.Fatal(err)
 		}

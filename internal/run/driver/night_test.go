@@ -14,6 +14,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh/meshtest"
 )
 
@@ -48,28 +49,28 @@ func newNight(t *testing.T, others ...piece.Node) night {
 	return n
 }
 
-func (n night) load(table, partition string) { n.loadRows(table, partition, 1, ledger.Intent{}) }
+func (n night) load(table, partition string) { n.loadRows(table, partition, 1, tabledb.Intent{}) }
 
 // bring loads a new file into a partition of t. Its count of rows tells it apart.
-func (n night) bring(partition string, rows int64, intent ledger.Intent) {
+func (n night) bring(partition string, rows int64, intent tabledb.Intent) {
 	n.loadRows("t", partition, rows, intent)
 }
 
-func (n night) loadRows(table, partition string, rows int64, intent ledger.Intent) {
+func (n night) loadRows(table, partition string, rows int64, intent tabledb.Intent) {
 	id := piece.Name(partition, rows)
-	offer := ledger.Offer{Intent: intent, Sources: []ledger.Source{{ID: id, Partition: partition}}}
+	offer := tabledb.Offer{Intent: intent, Sources: []tabledb.Source{{ID: id, Partition: partition}}}
 	begun := sure(n.Ledger.BeginLoad(n.Context(), table, "a/0", offer))
 	split := piece.Split{File: piece.File{Hash: sha256.Sum256(id[:]), Size: 1}, Rows: rows, Partition: partition}
 	sure(n.Ledger.CommitLoad(n.Context(), begun, []piece.Column{{Name: "p", Type: "INTEGER"}, {Name: "v", Type: "INTEGER"}}, []piece.Split{split}))
 }
 
 func (n night) drop(table, partition string) {
-	sure(n.Ledger.DropAsOf(n.Context(), table, ledger.Selection{Partition: partition}, 0))
+	sure(n.Ledger.DropAsOf(n.Context(), table, tabledb.Selection{Partition: partition}, 0))
 }
 
 // run pins a job on both tables.
-func (n night) run(sql string) (ledger.Job, []ledger.Table) {
-	tables := []ledger.Table{sure(n.Ledger.Table(n.Context(), "t")), sure(n.Ledger.Table(n.Context(), "u"))}
+func (n night) run(sql string) (ledger.Job, []tabledb.Table) {
+	tables := []tabledb.Table{sure(n.Ledger.Table(n.Context(), "t")), sure(n.Ledger.Table(n.Context(), "u"))}
 	return sure(n.Ledger.Submit(n.Context(), ledger.Spec{RequestID: sql, SQL: sql, Tables: []string{"t", "u"}, Now: time.Now()}, "a", tables, true)), tables
 }
 

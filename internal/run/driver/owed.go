@@ -23,6 +23,8 @@ import (
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/storage/outbox"
 )
@@ -72,10 +74,10 @@ const (
 
 // concernOf is what one table makes of a site. One that is being drained and has handed its rows over is not waited for while it
 // is dark, since its machines may have been switched off.
-func concernOf(site piece.Site, standing mesh.Standing, table ledger.Table, j ledger.Job) concern {
-	hasRows := slices.ContainsFunc(table.Loads, func(l ledger.Load) bool { return l.Site == site })
+func concernOf(site piece.Site, standing mesh.Standing, table tabledb.Table, j ledger.Job) concern {
+	hasRows := slices.ContainsFunc(table.Loads, func(l tabledb.Load) bool { return l.Site == site })
 	declared := slices.Contains(table.Sites, site)
-	sealed := slices.ContainsFunc(table.Seals, func(s ledger.Seal) bool { return s.Site == site })
+	sealed := slices.ContainsFunc(table.Seals, func(s tabledb.Seal) bool { return s.Site == site })
 	expected := declared || len(table.Sites) == 0 && (sealed || hasLoaded(site, table))
 	owes := hasRows || expected && !j.AllowPartial && (standing == mesh.Serving || declared && !sealed)
 	switch {
@@ -88,14 +90,14 @@ func concernOf(site piece.Site, standing mesh.Standing, table ledger.Table, j le
 }
 
 // hasLoaded also finds a load that is still open, and rows that lie at an heir, or have been dropped or have expired.
-func hasLoaded(site piece.Site, table ledger.Table) bool {
-	isOwn := func(l ledger.Load) bool { return l.Origin() == site }
+func hasLoaded(site piece.Site, table tabledb.Table) bool {
+	isOwn := func(l tabledb.Load) bool { return l.Origin() == site }
 	return table.LastDropped[site] != "" || table.Retention.Began[site] != "" || slices.Contains(table.Losers, site) ||
 		slices.ContainsFunc(table.Loads, isOwn) || slices.ContainsFunc(table.Loading, isOwn)
 }
 
 // newInquiry leaves out the sites that have been removed, and those whose answers the job's record has.
-func newInquiry(m *mesh.Mesh, j ledger.Job, pinned []ledger.Table) *inquiry {
+func newInquiry(m *mesh.Mesh, j ledger.Job, pinned []tabledb.Table) *inquiry {
 	q := &inquiry{mesh: m, began: time.Now(), unheard: map[piece.Site]concern{}, heard: make(chan struct{}), final: !j.Provisional}
 	for _, table := range pinned {
 		if table.IsOutput() {
@@ -113,7 +115,7 @@ func newInquiry(m *mesh.Mesh, j ledger.Job, pinned []ledger.Table) *inquiry {
 }
 
 // inquire begins to ask.
-func (a *attempt) inquire(j ledger.Job, pinned []ledger.Table) *inquiry {
+func (a *attempt) inquire(j ledger.Job, pinned []tabledb.Table) *inquiry {
 	q := newInquiry(a.term.Mesh, j, pinned)
 	answered := make(chan piece.Site, len(q.sites))
 	for _, site := range q.sites {
@@ -176,7 +178,7 @@ func (a *attempt) ask(q *inquiry, site piece.Site, answered chan<- piece.Site) {
 }
 
 // followUp looks for delayed notices and failed loads after each answer, or once for several, and only then counts those sites as heard.
-func (a *attempt) followUp(q *inquiry, pin []ledger.Pin, answered chan piece.Site) {
+func (a *attempt) followUp(q *inquiry, pin []tabledb.Pin, answered chan piece.Site) {
 	record, ok := a.awaitRecord(a.ctx)
 	if !ok {
 		return
@@ -279,7 +281,7 @@ func (q *inquiry) whenFinal(ctx context.Context, write func(undelayed []string) 
 		return errUnanswered
 	}
 	if q.look().awaited != "" {
-		if err := write(q.tables); !errors.Is(err, ledger.ErrChanged) {
+		if err := write(q.tables); !errors.Is(err, core.ErrChanged) {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin(t *testing.T) {
@@ -13,9 +14,9 @@ func TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin(t *testing.T) {
 	n.expect("a", "b")
 	j, _ := n.run("FROM t, u")
 	n.awaitAnswer(n.drive(j), "a")
-	sure(n.Ledger.Announce(ctx, ledger.Notice{
-		Run: ledger.Run{Announcement: n.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "a/0", Stage: ledger.GaveUp,
-		Found: []ledger.Finding{{Unsearched: []ledger.Unsearched{{}}}},
+	sure(n.Ledger.Announce(ctx, tabledb.Notice{
+		Run: tabledb.Run{Announcement: n.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "a/0", Stage: tabledb.GaveUp,
+		Found: []tabledb.Finding{{Unsearched: []tabledb.Unsearched{{}}}},
 	}))
 	n.answer("b/0")
 	j = n.until(j, "its pin is dropped or final", func(j ledger.Job) bool { return !j.Provisional })
@@ -27,7 +28,7 @@ func TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin(t *testing.T) {
 func TestAJobThatHasDroppedItsPinAsksItsSitesAgain(t *testing.T) {
 	n := newNight(t)
 	j, _ := n.run("FROM t, u")
-	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), ledger.Loaded)
+	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
 	first := n.drive(j)
 	j = n.until(j, "it starts again", func(j ledger.Job) bool { return j.Try() == 2 })
 	first.cancel()

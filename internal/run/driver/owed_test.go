@@ -11,6 +11,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/storage/outbox"
@@ -40,8 +41,8 @@ func TestAJobIsReportedAsWaitingUntilItsSitesHaveAnswered(t *testing.T) {
 
 func TestAJobDropsAProvisionalPinWholeForADelayedNotice(t *testing.T) {
 	t.Parallel()
-	add := func(n night, partition string) { n.bring(partition, 10, ledger.Intent{Append: true}) }
-	replace := func(n night) { n.bring("p=1", 100, ledger.Intent{Replace: []string{"p=1"}, DropUnmatched: true}) }
+	add := func(n night, partition string) { n.bring(partition, 10, tabledb.Intent{Append: true}) }
+	replace := func(n night) { n.bring("p=1", 100, tabledb.Intent{Replace: []string{"p=1"}, DropUnmatched: true}) }
 	for name, c := range map[string]struct {
 		meanwhile func(night)
 		want      string
@@ -56,7 +57,7 @@ func TestAJobDropsAProvisionalPinWholeForADelayedNotice(t *testing.T) {
 			n := newNight(t)
 			j, _ := n.run("FROM t, u")
 			c.meanwhile(n)
-			n.tellLate(n.Ledger.NewRun(t.Context(), "t"), ledger.Loaded)
+			n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
 			j, rows := n.finalInput(n.startedAgain(j))
 			if rows != c.want || j.Try() != 2 || len(j.Warnings) > 0 {
 				t.Errorf("attempt %d reads %s rows, and warns of %q; want %s", j.Try(), rows, j.Warnings, c.want)
@@ -78,7 +79,7 @@ func TestAJobWithdrawsADoubtThatItsLastPinDoesNotBearOut(t *testing.T) {
 
 func TestANoticeFromBeforeTheSubmissionDropsNoPin(t *testing.T) {
 	n := newNight(t)
-	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), ledger.Loaded)
+	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
 	j, _ := n.run("FROM t, u")
 	n.drive(j)
 	if j, _ = n.finalInput(j); j.Try() != 1 {
@@ -91,8 +92,8 @@ func TestAJobWaitsForALoadWhoseNoticeComesBetweenItsFirstLookAndItsPin(t *testin
 	n, ctx := newNight(t), t.Context()
 	j := sure(n.Ledger.Submit(ctx, ledger.Spec{RequestID: "r", SQL: "FROM t", Tables: []string{"t"}, Now: time.Now()}, "a", nil, false))
 	run := n.Ledger.NewRun(ctx, "t")
-	n.tellLate(run, ledger.Searching)
-	j = n.startedAgain(sure(n.Ledger.Pin(ctx, j.Attempt, j.Epoch, []ledger.Table{sure(n.Ledger.Table(ctx, "t"))})))
+	n.tellLate(run, tabledb.Searching)
+	j = n.startedAgain(sure(n.Ledger.Pin(ctx, j.Attempt, j.Epoch, []tabledb.Table{sure(n.Ledger.Table(ctx, "t"))})))
 	g := &gate{attempt: &attempt{term: n.term, record: j}, listed: listings{}}
 	if _, _, w, err := g.input(ctx, n.Ledger); err != nil || !strings.Contains(w.why, "still loading") {
 		t.Errorf("the job waits for %q: %v", w.why, err)
@@ -109,7 +110,7 @@ func TestAPinStaysProvisionalWhileASiteKeepsANoticeOfItsTable(t *testing.T) {
 		t.Fatal(err)
 	}
 	box.Serve(nil)
-	notice := ledger.Notice{Run: ledger.Run{Announcement: n.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "b/0", Stage: ledger.Searching}
+	notice := tabledb.Notice{Run: tabledb.Run{Announcement: n.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "b/0", Stage: tabledb.Searching}
 	sure(0, box.Keep(ctx, outbox.PendingNotice{Notice: notice}))
 	j, _ := n.run("FROM t, u")
 	a := n.drive(j)
@@ -125,8 +126,8 @@ func TestASiteThatAnswersAfterThePinIsFinalStartsTheJobAgainWithWhatItHadPinned(
 	j, _ := n.run("FROM t, u")
 	sure(0, n.Ledger.Hear(t.Context(), j.Attempt, j.Epoch, nil, true))
 	n.drop("u", "p=1")
-	n.bring("p=3", 10, ledger.Intent{})
-	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), ledger.Loaded)
+	n.bring("p=3", 10, tabledb.Intent{})
+	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
 	j, rows := n.finalInput(n.startedAgain(sure(n.Ledger.Job(t.Context(), j.ID))))
 	if rows != "12 and 2" || len(j.Warnings) != 1 {
 		t.Errorf("it reads %s rows, and warns of %q", rows, j.Warnings)
@@ -161,7 +162,7 @@ func TestAProvisionalJobFailsAtItsDeadlineIfASiteStaysSilent(t *testing.T) {
 	n := newNight(t, "b/0")
 	n.expect("a", "b")
 	spec := ledger.Spec{RequestID: "r", SQL: "FROM t", Tables: []string{"t"}, Now: time.Now(), Deadline: time.Now()}
-	j := sure(n.Ledger.Submit(t.Context(), spec, "a", []ledger.Table{sure(n.Ledger.Table(t.Context(), "t"))}, true))
+	j := sure(n.Ledger.Submit(t.Context(), spec, "a", []tabledb.Table{sure(n.Ledger.Table(t.Context(), "t"))}, true))
 	n.drive(j)
 	j = n.until(j, "it has ended", func(j ledger.Job) bool { return j.State.Ended() })
 	if j.Reported().State != ledger.Failed || !strings.HasPrefix(j.Reason, "the deadline passed while site b has yet to say") {
@@ -183,7 +184,7 @@ func TestAJobThatWasOpenAtTheUpgradeReadsOneWholeVersionOfEachTable(t *testing.T
 			}
 			j, want := sure(n.Ledger.Job(t.Context(), ledger.IDOf("", "FROM t, u"))), "12 and 3"
 			n.load("u", "p=3")
-			n.bring("p=3", 10, ledger.Intent{})
+			n.bring("p=3", 10, tabledb.Intent{})
 			if len(j.Outdated) == 0 {
 				n.drop("t", "p=1")
 				(&attempt{term: n.term, ctx: t.Context(), record: j}).prepare(false)
@@ -202,7 +203,7 @@ func TestAJobThatWasOpenAtTheUpgradeReadsOneWholeVersionOfEachTable(t *testing.T
 
 // expect declares which sites load table t.
 func (n night) expect(sites ...piece.Site) {
-	sure(0, n.Ledger.Declare(n.Context(), "t", ledger.Declaration{Sites: sites}))
+	sure(0, n.Ledger.Declare(n.Context(), "t", tabledb.Declaration{Sites: sites}))
 }
 
 // answer lets a node say that its site keeps no notice.
@@ -223,10 +224,10 @@ func (n night) awaitAnswer(a *attempt, site piece.Site) {
 }
 
 // tellLate records a notice that site a had kept.
-func (n night) tellLate(run piece.Owner, stage ledger.Stage) {
-	notice := ledger.Notice{Run: ledger.Run{Announcement: run}, Table: "t", Loader: "a/0", Delayed: true, Stage: stage}
-	if stage == ledger.Searching {
-		notice.Found = []ledger.Finding{{Unsearched: []ledger.Unsearched{{}}}}
+func (n night) tellLate(run piece.Owner, stage tabledb.Stage) {
+	notice := tabledb.Notice{Run: tabledb.Run{Announcement: run}, Table: "t", Loader: "a/0", Delayed: true, Stage: stage}
+	if stage == tabledb.Searching {
+		notice.Found = []tabledb.Finding{{Unsearched: []tabledb.Unsearched{{}}}}
 	}
 	sure(n.Ledger.Announce(n.Context(), notice))
 }
@@ -259,10 +260,10 @@ func (n night) finalInput(j ledger.Job) (ledger.Job, string) {
 }
 
 func TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows(t *testing.T) {
-	for name, table := range map[string]ledger.Table{
-		"it is declared, and has sealed an empty partition": {Declaration: ledger.Declaration{Sites: []piece.Site{"b"}}, Seals: []ledger.Seal{{Site: "b"}}},
-		"its rows lie at an heir":                           {Loads: []ledger.Load{{Site: "a", Loader: "b/0"}}},
-		"its first load is open":                            {Loading: []ledger.Load{{Site: "b"}}},
+	for name, table := range map[string]tabledb.Table{
+		"it is declared, and has sealed an empty partition": {Declaration: tabledb.Declaration{Sites: []piece.Site{"b"}}, Seals: []tabledb.Seal{{Site: "b"}}},
+		"its rows lie at an heir":                           {Loads: []tabledb.Load{{Site: "a", Loader: "b/0"}}},
+		"its first load is open":                            {Loading: []tabledb.Load{{Site: "b"}}},
 		"its rows were dropped":                             {Losers: []piece.Site{"b"}},
 		"its rows have expired":                             {LastDropped: map[piece.Site]string{"b": "day=2027-01-04"}},
 	} {

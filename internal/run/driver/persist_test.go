@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // driven gives the attempt of a job that has been pinned.
 func (n night) driven(j ledger.Job) *attempt {
 	a := &attempt{term: n.term, ctx: n.Context(), record: j}
-	n.cases = map[ledger.JobID]*entry{j.ID: {record: j, attempt: a}}
+	n.cases = map[tabledb.JobID]*entry{j.ID: {record: j, attempt: a}}
 	n.Supervisor.term.Store(n.term)
 	return a
 }
@@ -30,7 +32,7 @@ func TestAStepThatKeepsFailingIsShownAndEndsAsAnyWait(t *testing.T) {
 		"late":               {passing, -time.Second, time.Minute, "the deadline passed while " + why},
 		"no deadline":        {err: passing, failingFor: 5 * time.Hour},
 		"all night":          {passing, 0, 7 * time.Hour, "it has waited 6h0m0s, the most without a --deadline, and still " + why},
-		"final":              {ledger.ErrTooLarge, time.Hour, 0, ledger.ErrTooLarge.Error()},
+		"final":              {core.ErrTooLarge, time.Hour, 0, core.ErrTooLarge.Error()},
 	} {
 		j, _ := n.run(name)
 		if c.due != 0 {

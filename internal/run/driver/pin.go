@@ -14,6 +14,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -56,7 +58,7 @@ type gate struct {
 }
 
 // pinned returns the job's input, once all that it waits for is there (rule 1). Its loads are those of the pin, wherever the rows lie by now.
-func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
+func (g *gate) pinned(ctx context.Context) ([]tabledb.Table, error) {
 	j, book := g.record, g.term.Ledger
 	for from, races := book.Local(), 0; j.State == ledger.Waiting; {
 		if err := book.CheckClock(ctx); err != nil {
@@ -64,7 +66,7 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 		}
 		pinned, w, err := g.look(ctx, from)
 		switch {
-		case errors.Is(err, ledger.ErrChanged) && races < mostRaces:
+		case errors.Is(err, core.ErrChanged) && races < mostRaces:
 			from, races = book, races+1 // the nearest voter may be behind
 		case err != nil:
 			return nil, err
@@ -120,7 +122,7 @@ func (g *gate) look(ctx context.Context, from *ledger.Ledger) (pinned ledger.Job
 }
 
 // located gives the pinned tables with their rows where this attempt reads them.
-func (g *gate) located(ctx context.Context, pinned []ledger.Table) ([]ledger.Table, error) {
+func (g *gate) located(ctx context.Context, pinned []tabledb.Table) ([]tabledb.Table, error) {
 	if len(g.running.MovedBy) == 0 {
 		return pinned, nil
 	}
@@ -151,7 +153,7 @@ func (w wait) giveUp(j ledger.Job, lateAt, now time.Time) error {
 
 // input reads the job's tables and what it may go without, or says what it waits
 // for: another job, a listing or a late site.
-func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.Table, without []ledger.Shortfall, w wait, err error) {
+func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []tabledb.Table, without []tabledb.Shortfall, w wait, err error) {
 	if tables, w.why, err = g.readInput(ctx, from); err != nil {
 		return nil, nil, w, err
 	} else if w.why != "" {
@@ -177,7 +179,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 	if tables, err = g.keeping(ctx, tables); err != nil {
 		return nil, nil, w, err
 	}
-	if i := slices.IndexFunc(tables, func(t ledger.Table) bool { return len(t.Columns) == 0 && len(t.SealBy) > 0 }); i >= 0 {
+	if i := slices.IndexFunc(tables, func(t tabledb.Table) bool { return len(t.Columns) == 0 && len(t.SealBy) > 0 }); i >= 0 {
 		g.see(tables)
 		return nil, nil, wait{why: fmt.Sprintf("no site has loaded table %s yet", tables[i].Name), remedy: "load it at one of its sites",
 			causes: []piece.Cause{{Kind: piece.ForInput, Table: tables[i].Name}}}, nil
@@ -203,7 +205,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 
 // see notes that only a change to the tables or the sites can end the wait. Attached files change without a write to the ledger,
 // and a job that keeps an earlier pin goes by more than these tables, so those go on looking.
-func (g *gate) see(tables []ledger.Table) {
+func (g *gate) see(tables []tabledb.Table) {
 	if len(attachedTables(tables))+len(g.record.Kept) == 0 {
 		g.sight = sightOf(tables, len(g.awaited) > 0)
 		g.sight.sites = siteView{seen: maps.Clone(g.judgement.sites.seen)}
@@ -212,9 +214,9 @@ func (g *gate) see(tables []ledger.Table) {
 
 // byReach takes the attachments of dark sites out of the tables, and lists them. A
 // job that may be partial does without them.
-func (g *gate) byReach(tables []ledger.Table) (reachable []ledger.Table, dark []delay) {
+func (g *gate) byReach(tables []tabledb.Table) (reachable []tabledb.Table, dark []delay) {
 	for _, table := range tables {
-		table.Attachments = slices.DeleteFunc(slices.Clone(table.Attachments), func(at ledger.Attachment) bool {
+		table.Attachments = slices.DeleteFunc(slices.Clone(table.Attachments), func(at tabledb.Attachment) bool {
 			skip := !g.term.Mesh.Reachable(at.Site)
 			if skip {
 				dark = append(dark, delay{table: table.Name, site: at.Site, lack: unlisted})
@@ -229,9 +231,9 @@ func (g *gate) byReach(tables []ledger.Table) (reachable []ledger.Table, dark []
 // judge finds the sites that are behind. The first look fixes which loads the job
 // waits for, and which partitions are in the future, so that loads which never
 // stop cannot hold it.
-func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ MissingInput, err error) {
-	if slices.ContainsFunc(tables, func(t ledger.Table) bool { return ledger.OlderThan(t, g.record) }) {
-		return MissingInput{}, ledger.ErrChanged // it might miss a load that began before the job
+func (g *gate) judge(ctx context.Context, tables []tabledb.Table) (_ MissingInput, err error) {
+	if slices.ContainsFunc(tables, func(t tabledb.Table) bool { return ledger.OlderThan(t, g.record) }) {
+		return MissingInput{}, core.ErrChanged // it might miss a load that began before the job
 	}
 	first := !g.looked
 	if first {
@@ -256,7 +258,7 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ MissingInput
 	}
 	v = v.withLoads(g.awaited, tables, g.judgement.sites.standing)
 	v.delays = slices.DeleteFunc(v.delays, func(d delay) bool { // a kept version has passed the gate already
-		return slices.ContainsFunc(tables, func(t ledger.Table) bool { return t.Name == d.table && t.IsKept() })
+		return slices.ContainsFunc(tables, func(t tabledb.Table) bool { return t.Name == d.table && t.IsKept() })
 	})
 	return v, nil
 }
@@ -264,7 +266,7 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ MissingInput
 // warnAtLast records the warnings of the input that the job is about to pin, and of the jobs whose outputs it reads.
 // Any that it gave sooner might have been made untrue by the wait. So it withdraws those of missing rows that it would not give now,
 // unless it has been reported as running, and may keep rows of that time.
-func (g *gate) warnAtLast(ctx context.Context, from *ledger.Ledger, tables []ledger.Table, ofSegments ...string) error {
+func (g *gate) warnAtLast(ctx context.Context, from *ledger.Ledger, tables []tabledb.Table, ofSegments ...string) error {
 	inherited, err := inheritedWarnings(ctx, g.term.Pool, from, g.record, tables)
 	if err != nil {
 		return err
@@ -306,7 +308,7 @@ func (g *gate) await(ctx context.Context, open []ledger.AwaitedLoad) ([]ledger.A
 }
 
 // relist has late sites list their files again when that is due.
-func (g *gate) relist(v MissingInput, tables []ledger.Table) {
+func (g *gate) relist(v MissingInput, tables []tabledb.Table) {
 	now := time.Now()
 	if now.Before(g.relistAt) {
 		return
@@ -324,18 +326,18 @@ func (g *gate) relist(v MissingInput, tables []ledger.Table) {
 }
 
 // readInput reads the job's tables, or says which other job it must wait for.
-func (g *gate) readInput(ctx context.Context, from *ledger.Ledger) (tables []ledger.Table, missing string, err error) {
+func (g *gate) readInput(ctx context.Context, from *ledger.Ledger) (tables []tabledb.Table, missing string, err error) {
 	for _, name := range g.record.Tables {
-		var table ledger.Table
+		var table tabledb.Table
 		if id, isOutput := g.record.Inputs[name]; isOutput {
 			if table, missing, err = g.readOutput(ctx, from, name, id); missing != "" {
 				g.sight = sightOf(tables, false)
 				g.sight.unfinished = id // if it has finished and its output cannot be read, the watcher ends each sleep
 			}
-		} else if table, err = from.Table(ctx, name); errors.Is(err, ledger.ErrNotFound) {
+		} else if table, err = from.Table(ctx, name); errors.Is(err, core.ErrNotFound) {
 			err = refusal{fmt.Errorf("table %s has been dropped; load it again, then retry the job", name)}
-			if slices.ContainsFunc(g.record.Kept, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, name) }) {
-				table, err = ledger.Table{Name: name}, nil // see keeping
+			if slices.ContainsFunc(g.record.Kept, func(p tabledb.Pin) bool { return strings.EqualFold(p.Table, name) }) {
+				table, err = tabledb.Table{Name: name}, nil // see keeping
 			}
 		}
 		if err != nil || missing != "" {
@@ -346,7 +348,7 @@ func (g *gate) readInput(ctx context.Context, from *ledger.Ledger) (tables []led
 	return tables, "", nil
 }
 
-func (a *attempt) readOutput(ctx context.Context, from *ledger.Ledger, name string, id ledger.JobID) (table ledger.Table, missing string, err error) {
+func (a *attempt) readOutput(ctx context.Context, from *ledger.Ledger, name string, id tabledb.JobID) (table tabledb.Table, missing string, err error) {
 	j, err := from.Job(ctx, id)
 	if err == nil && j.State.Ended() && j.State != ledger.Finished {
 		j, err = a.term.Ledger.Job(ctx, id) // the nearest voter may not have heard of a retry
@@ -368,7 +370,7 @@ func (a *attempt) readOutput(ctx context.Context, from *ledger.Ledger, name stri
 	if errors.Is(err, ledger.ErrManifestUnread) {
 		return table, fmt.Sprintf("it reads the output of job %s (%s), and %v", id, name, err), nil
 	}
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, core.ErrNotFound) {
 		err = refusal{fmt.Errorf("the output of job %s (%s), which it reads, has been dropped; submit both again", id, name)}
 	}
 	return table, "", err

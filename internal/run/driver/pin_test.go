@@ -7,6 +7,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -36,33 +37,33 @@ func TestEveryWaitForALateSiteEnds(t *testing.T) {
 
 func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 	const day = "day=2027-01-04"
-	load := func(files byte, partition string) []ledger.Load {
-		l := ledger.Load{ID: "another", Site: "c", Loader: "c/0", Partitions: []ledger.Partition{{Name: partition}}}
+	load := func(files byte, partition string) []tabledb.Load {
+		l := tabledb.Load{ID: "another", Site: "c", Loader: "c/0", Partitions: []tabledb.Partition{{Name: partition}}}
 		l.Files[0] = files
-		return []ledger.Load{l}
+		return []tabledb.Load{l}
 	}
 	awaited := ledger.AwaitedLoad{Table: "t", Site: "c", ID: "awaited", Files: load(1, day)[0].Files, Partitions: []string{day}}
-	failed := []ledger.FailedLoad{{Site: "c", Partitions: []string{day + "/depot=7"}}}
-	reopened := ledger.Retention{Expired: []piece.Split{{Partition: day}}, Advanced: 7, Reopened: true}
+	failed := []tabledb.FailedLoad{{Site: "c", Partitions: []string{day + "/depot=7"}}}
+	reopened := tabledb.Retention{Expired: []piece.Split{{Partition: day}}, Advanced: 7, Reopened: true}
 	for name, c := range map[string]struct {
-		table ledger.Table
+		table tabledb.Table
 		want  lack
 	}{
-		"it is open":                    {ledger.Table{Loading: []ledger.Load{{ID: "awaited", Partitions: []ledger.Partition{{Name: day}}}}}, loading},
-		"it was killed, and forgone":    {ledger.Table{Loading: []ledger.Load{{ID: "awaited"}}}, ""},
-		"it has found nothing to read":  {ledger.Table{Loading: []ledger.Load{{ID: "awaited", Announces: true}}}, ""},
-		"it is committed":               {ledger.Table{Loads: []ledger.Load{{ID: "awaited"}}}, ""},
-		"its files are loading again":   {ledger.Table{Loading: load(1, day)}, loading},
-		"its files were loaded again":   {ledger.Table{Loads: load(1, day)}, ""},
-		"the site has other files":      {ledger.Table{Loads: load(2, "region=eu/"+day), FailedLoads: failed}, abandoned},
-		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03"), FailedLoads: failed}, abandoned},
-		"the site does without it":      {ledger.Table{Loads: load(2, day)}, ""},
-		"the day has expired since":     {ledger.Table{Retention: ledger.Retention{Expired: []piece.Split{{Partition: day}}}}, ""},
-		"it brings back an expired day": {ledger.Table{Loading: load(1, day), Retention: reopened}, loading},
-		"a second date may keep it":     {ledger.Table{Loading: load(1, day), Loads: load(2, day+"/billed=2027-03-01"), Retention: ledger.Retention{By: []string{"day"}, Expired: reopened.Expired}}, loading},
-		"it has failed to":              {ledger.Table{FailedLoads: []ledger.FailedLoad{{Site: "c", Since: 8, Partitions: failed[0].Partitions}}, Retention: reopened}, abandoned},
-		"it failed before that expired": {ledger.Table{FailedLoads: []ledger.FailedLoad{{Site: "c", Since: 7, Partitions: failed[0].Partitions}}, Retention: reopened}, ""},
-		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), FailedLoads: failed, Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},
+		"it is open":                    {tabledb.Table{Loading: []tabledb.Load{{ID: "awaited", Partitions: []tabledb.Partition{{Name: day}}}}}, loading},
+		"it was killed, and forgone":    {tabledb.Table{Loading: []tabledb.Load{{ID: "awaited"}}}, ""},
+		"it has found nothing to read":  {tabledb.Table{Loading: []tabledb.Load{{ID: "awaited", Announces: true}}}, ""},
+		"it is committed":               {tabledb.Table{Loads: []tabledb.Load{{ID: "awaited"}}}, ""},
+		"its files are loading again":   {tabledb.Table{Loading: load(1, day)}, loading},
+		"its files were loaded again":   {tabledb.Table{Loads: load(1, day)}, ""},
+		"the site has other files":      {tabledb.Table{Loads: load(2, "region=eu/"+day), FailedLoads: failed}, abandoned},
+		"the site has only another day": {tabledb.Table{Loads: load(2, "day=2027-01-03"), FailedLoads: failed}, abandoned},
+		"the site does without it":      {tabledb.Table{Loads: load(2, day)}, ""},
+		"the day has expired since":     {tabledb.Table{Retention: tabledb.Retention{Expired: []piece.Split{{Partition: day}}}}, ""},
+		"it brings back an expired day": {tabledb.Table{Loading: load(1, day), Retention: reopened}, loading},
+		"a second date may keep it":     {tabledb.Table{Loading: load(1, day), Loads: load(2, day+"/billed=2027-03-01"), Retention: tabledb.Retention{By: []string{"day"}, Expired: reopened.Expired}}, loading},
+		"it has failed to":              {tabledb.Table{FailedLoads: []tabledb.FailedLoad{{Site: "c", Since: 8, Partitions: failed[0].Partitions}}, Retention: reopened}, abandoned},
+		"it failed before that expired": {tabledb.Table{FailedLoads: []tabledb.FailedLoad{{Site: "c", Since: 7, Partitions: failed[0].Partitions}}, Retention: reopened}, ""},
+		"the site has sealed the day":   {tabledb.Table{Loads: load(2, day), FailedLoads: failed, Seals: []tabledb.Seal{{Site: "c", Partition: day}}}, ""},
 	} {
 		c.table.Name = "t"
 		var got lack
@@ -70,7 +71,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 			v := MissingInput{open: openLoads(c.table, [][]string{{day}})}
 			standing := func(piece.Site) mesh.Standing { return s }
 			v.noteFailedLoads(c.table, c.table.OpenFailedLoads(), failed[0].Partitions, standing)
-			return v.withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}, standing).delays
+			return v.withLoads([]ledger.AwaitedLoad{awaited}, []tabledb.Table{c.table}, standing).delays
 		}
 		if late := delays(mesh.Removed); len(late) > 0 {
 			t.Errorf("%s, and the site was removed: got %v", name, late)
@@ -87,7 +88,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 func TestADarkSiteThatHasNotSealedHoldsAJobOrIsNamedInItsWarning(t *testing.T) {
 	for _, allowPartial := range []bool{false, true} {
 		var v MissingInput
-		v.noteUnreached(ledger.Table{Name: "t"}, map[piece.Site][]string{"c": {"day=2027-01-04"}}, allowPartial)
+		v.noteUnreached(tabledb.Table{Name: "t"}, map[piece.Site][]string{"c": {"day=2027-01-04"}}, allowPartial)
 		warned := strings.Contains(strings.Join(v.Warnings, "\n"), "site c was out of reach, and has not sealed day=2027-01-04")
 		if warned != allowPartial || (len(v.delays) > 0) == allowPartial {
 			t.Errorf("with allowPartial=%t it waits for %v, and warns %q", allowPartial, v.delays, v.Warnings)
@@ -103,7 +104,7 @@ func TestADropWarnsForAsLongAsASiteCouldEndTheWarning(t *testing.T) {
 		warns   bool
 	}{{"", "", true}, {"", "d", false}, {"b", "d", true}, {"b", "b", true}, {"b", "bd", false}} {
 		var v MissingInput
-		v.noteFailedLoads(ledger.Table{Name: "t"}, []ledger.FailedLoad{{Site: "d", Heir: c.heir, Dropped: true, Partitions: days}}, days, func(site piece.Site) mesh.Standing {
+		v.noteFailedLoads(tabledb.Table{Name: "t"}, []tabledb.FailedLoad{{Site: "d", Heir: c.heir, Dropped: true, Partitions: days}}, days, func(site piece.Site) mesh.Standing {
 			if strings.Contains(c.removed, string(site)) {
 				return mesh.Removed
 			}
@@ -121,18 +122,18 @@ func TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan(t *testing.T) {
 	awaited := []ledger.AwaitedLoad{{Table: "t", Site: "c", ID: "announcement", Files: piece.Name("announcement"), Partitions: []string{day}}}
 	for name, c := range map[string]struct {
 		command   piece.Owner
-		committed ledger.Load
+		committed tabledb.Load
 		waits     bool
 	}{
-		"it is open":              {"announcement", ledger.Load{Site: "c"}, true},
-		"another site has a copy": {"announcement", ledger.Load{Site: "d", Files: piece.Name("files")}, true},
-		"a rerun has its files":   {"announcement", ledger.Load{Site: "c", Files: piece.Name("files")}, false},
-		"it is a later command's": {"later", ledger.Load{Site: "c"}, false},
+		"it is open":              {"announcement", tabledb.Load{Site: "c"}, true},
+		"another site has a copy": {"announcement", tabledb.Load{Site: "d", Files: piece.Name("files")}, true},
+		"a rerun has its files":   {"announcement", tabledb.Load{Site: "c", Files: piece.Name("files")}, false},
+		"it is a later command's": {"later", tabledb.Load{Site: "c"}, false},
 	} {
-		open := ledger.Load{ID: "real", Site: "c", Files: piece.Name("files"), Partitions: []ledger.Partition{{Name: day}}}
+		open := tabledb.Load{ID: "real", Site: "c", Files: piece.Name("files"), Partitions: []tabledb.Partition{{Name: day}}}
 		open.Announcement = c.command
-		table := ledger.Table{Name: "t", Loading: []ledger.Load{open}, Loads: []ledger.Load{c.committed}}
-		v := MissingInput{open: openLoads(table, [][]string{{day}})}.withLoads(awaited, []ledger.Table{table}, func(piece.Site) mesh.Standing { return mesh.Serving })
+		table := tabledb.Table{Name: "t", Loading: []tabledb.Load{open}, Loads: []tabledb.Load{c.committed}}
+		v := MissingInput{open: openLoads(table, [][]string{{day}})}.withLoads(awaited, []tabledb.Table{table}, func(piece.Site) mesh.Standing { return mesh.Serving })
 		if (v.Why() != "") != c.waits {
 			t.Errorf("%s: the job waits for %q", name, v.Why())
 		}

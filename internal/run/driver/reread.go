@@ -20,6 +20,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/site"
 )
@@ -48,7 +50,7 @@ type rereading struct {
 	goneLooks      int
 }
 
-func rereadingOf(tables []ledger.Table) (r rereading) {
+func rereadingOf(tables []tabledb.Table) (r rereading) {
 	for _, table := range tables {
 		for _, h := range table.Holdings() {
 			if table.Version < 0 {
@@ -75,7 +77,7 @@ func (t *term) isDarkNow(s piece.Site) bool {
 
 func (t *term) isLeaving(s piece.Site) bool { return t.Mesh.SiteStanding(s) != mesh.Serving }
 
-// toAvoid lists the sites that have a flaw, for ledger.Reading. The flaws are given with the worst last.
+// toAvoid lists the sites that have a flaw, for tabledb.Reading. The flaws are given with the worst last.
 func toAvoid(sites []piece.Site, flaws ...func(piece.Site) bool) (avoid []piece.Site) {
 	for _, flawed := range flaws {
 		for _, s := range sites {
@@ -136,7 +138,7 @@ func (a *attempt) rereadIfDue() {
 	r.looking = true
 	a.term.work.Go(func() {
 		gone, err := a.reread(trouble, waited)
-		if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
+		if err != nil && a.ctx.Err() == nil && !errors.Is(err, core.ErrFenced) {
 			slog.Warn("find other copies of a job's input; will try again", "job", a.record.ID, "err", err)
 		}
 		hopeless := false
@@ -176,7 +178,7 @@ func (a *attempt) reread(trouble trouble, waited time.Duration) (gone bool, err 
 	if !ok || err != nil {
 		return false, err
 	}
-	var outputs []ledger.Table
+	var outputs []tabledb.Table
 	whole := true
 	for _, pin := range j.Pin {
 		if pin.Reading == nil {
@@ -231,7 +233,7 @@ func (a *attempt) followMoves(j ledger.Job) (_ ledger.Job, differs, ok bool, err
 		return j, false, false, err
 	}
 	loaded := j
-	loaded.Pin = slices.DeleteFunc(slices.Clone(j.Pin), func(p ledger.Pin) bool { return p.Reading != nil })
+	loaded.Pin = slices.DeleteFunc(slices.Clone(j.Pin), func(p tabledb.Pin) bool { return p.Reading != nil })
 	tables, err := a.term.Ledger.Input(a.ctx, loaded)
 	sites := rereadingOf(tables).loadedAt
 	if i := slices.IndexFunc(sites, a.term.isRemoved); i >= 0 {
@@ -249,30 +251,30 @@ type stock struct {
 	// complete says that a site can have no other copy, as none of its nodes is down or it has been removed.
 	complete map[piece.Site]bool
 	// readAt gives the pinned rows as a table that is read at other sites.
-	readAt func(avoid []piece.Site, except []ledger.PartAt) (ledger.Table, error)
+	readAt func(avoid []piece.Site, except []tabledb.PartAt) (tabledb.Table, error)
 }
 
 // partsOf gives a stock that no site has been asked about yet, and the owner of each part.
-func partsOf(ctx context.Context, book *ledger.Ledger, output ledger.Job, pin ledger.Pin) (s stock, owners []piece.Owner, _ error) {
+func partsOf(ctx context.Context, book *ledger.Ledger, output ledger.Job, pin tabledb.Pin) (s stock, owners []piece.Owner, _ error) {
 	if pin.Reading.Segments != nil {
 		located, err := ledger.SegmentsOf(book).LocatePinned(ctx, pin.Reading.Segments)
 		for _, part := range located.Parts {
 			s.parts, owners = append(s.parts, part.Part), append(owners, part.Attempt)
 		}
-		s.readAt = func(avoid []piece.Site, except []ledger.PartAt) (ledger.Table, error) {
+		s.readAt = func(avoid []piece.Site, except []tabledb.PartAt) (tabledb.Table, error) {
 			return located.AsTable(pin.Table, avoid, except...), nil
 		}
 		return s, owners, err
 	}
 	m, err := book.Manifest(ctx, output)
 	s.parts = slices.DeleteFunc(m.Parts, func(part piece.Part) bool { return part.Rows == 0 })
-	s.readAt = func(avoid []piece.Site, except []ledger.PartAt) (ledger.Table, error) {
+	s.readAt = func(avoid []piece.Site, except []tabledb.PartAt) (tabledb.Table, error) {
 		return book.OutputTable(ctx, pin.Table, output, avoid, except...)
 	}
 	return s, slices.Repeat([]piece.Owner{output.Attempt}, len(s.parts)), err
 }
 
-func (t *term) takeStock(ctx context.Context, output ledger.Job, pin ledger.Pin) (stock, error) {
+func (t *term) takeStock(ctx context.Context, output ledger.Job, pin tabledb.Pin) (stock, error) {
 	s, owners, err := partsOf(ctx, t.Ledger, output, pin)
 	if err != nil {
 		return stock{}, err
@@ -316,7 +318,7 @@ func (t *term) stockAt(ctx context.Context, at piece.Site, hashes map[piece.Owne
 }
 
 // choose says where to read, and reports whether that is, for every part, a site which has it.
-func (s stock) choose(isLeaving func(piece.Site) bool) (avoid []piece.Site, except []ledger.PartAt, found bool) {
+func (s stock) choose(isLeaving func(piece.Site) bool) (avoid []piece.Site, except []tabledb.PartAt, found bool) {
 	isShort := func(at piece.Site) bool {
 		return slices.ContainsFunc(s.parts, func(p piece.Part) bool { return slices.Contains(p.Sites, at) && len(s.has[at][p.Hash]) == 0 })
 	}
@@ -326,8 +328,8 @@ func (s stock) choose(isLeaving func(piece.Site) bool) (avoid []piece.Site, exce
 		if len(holders) == 0 {
 			return avoid, nil, false
 		}
-		if at := ledger.FirstChoice(holders, avoid); at != ledger.FirstChoice(part.Sites, avoid) {
-			except = append(except, ledger.PartAt{Part: part.Hash, Site: at})
+		if at := tabledb.FirstChoice(holders, avoid); at != tabledb.FirstChoice(part.Sites, avoid) {
+			except = append(except, tabledb.PartAt{Part: part.Hash, Site: at})
 		}
 	}
 	return avoid, except, true

@@ -9,7 +9,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/decide/order"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh/meshtest"
 )
 
@@ -44,8 +44,8 @@ func TestEachPartIsReadAtASiteThatHasItAndIfPossibleStays(t *testing.T) {
 		s, got := stockOf(c.holders...), ""
 		if avoid, except, found := s.choose(func(at piece.Site) bool { return string(at) == c.leaving }); found {
 			for _, part := range s.parts {
-				at := ledger.FirstChoice(part.Sites, avoid)
-				if i := slices.IndexFunc(except, func(e ledger.PartAt) bool { return e.Part == part.Hash }); i >= 0 {
+				at := tabledb.FirstChoice(part.Sites, avoid)
+				if i := slices.IndexFunc(except, func(e tabledb.PartAt) bool { return e.Part == part.Hash }); i >= 0 {
 					at = except[i].Site
 				}
 				got += string(at)
@@ -82,7 +82,7 @@ func TestAnOutputIsNotReadAtASiteThatCannotDialOut(t *testing.T) {
 	office.began = office.began.Add(-time.Minute)
 	copies := []piece.Site{"b", "c"}
 	choice := func() piece.Site {
-		return ledger.FirstChoice(copies, toAvoid(copies, office.isLeaving, office.isDarkNow))
+		return tabledb.FirstChoice(copies, toAvoid(copies, office.isLeaving, office.isDarkNow))
 	}
 	if at := choice(); at != "c" {
 		t.Errorf("a new job reads at %s", at)

@@ -16,6 +16,8 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/run/site"
 )
@@ -30,10 +32,10 @@ const (
 
 // ChooseSegments gives each outline of a SQL table the segments in which the job's scans may find rows. It reads those at sites without
 // the flaws, which are given with the worst last. It also gives the warnings that the job takes over from those segments.
-func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool, spec ledger.Spec, tables []ledger.Table,
-	flaws ...func(piece.Site) bool) (_ []ledger.Table, warnings []string, _ error) {
+func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool, spec ledger.Spec, tables []tabledb.Table,
+	flaws ...func(piece.Site) bool) (_ []tabledb.Table, warnings []string, _ error) {
 	var stages []piece.Stage
-	if spec.Program == (ledger.Blob{}) && slices.ContainsFunc(tables, func(t ledger.Table) bool {
+	if spec.Program == (core.Blob{}) && slices.ContainsFunc(tables, func(t tabledb.Table) bool {
 		return ledger.SnapshotOf(t) != nil && len(ledger.SnapshotOf(t).Segments) > 0
 	}) {
 		p, err := plan.Make(ctx, pool, Query(spec, tables))
@@ -82,11 +84,11 @@ func DoubtsOf(jobs ...ledger.Job) (doubts []string) {
 }
 
 // filtersOn gives those of all scans of a table.
-func filtersOn(pool *kernel.Pool, stages []piece.Stage, table string) []ledger.Filter {
+func filtersOn(pool *kernel.Pool, stages []piece.Stage, table string) []tabledb.Filter {
 	return filtersOf(pool, scansOn(stages, table)...)
 }
 
-func filtersOf(pool *kernel.Pool, scans ...*piece.Scan) (filters []ledger.Filter) {
+func filtersOf(pool *kernel.Pool, scans ...*piece.Scan) (filters []tabledb.Filter) {
 	for _, scan := range scans {
 		filters = append(filters, plan.NewPruner(pool, scan))
 	}
@@ -134,7 +136,7 @@ func (a *attempt) written(m piece.Manifest) (ledger.Written, error) {
 	}
 	w, err := writtenBy(a.record.Spec, m.Parts, censuses)
 	w.Filters, w.Scans = a.ownFilters, a.ownScans
-	w.FilterOf = func(scan *piece.Scan) ledger.Filter { return plan.NewPruner(a.term.Pool, scan) }
+	w.FilterOf = func(scan *piece.Scan) tabledb.Filter { return plan.NewPruner(a.term.Pool, scan) }
 	return w, err
 }
 
@@ -212,7 +214,7 @@ func writtenBy(spec ledger.Spec, parts []piece.Part, censuses []piece.Census) (w
 }
 
 // ownFilters gives those of the job's scans of the table that it writes to.
-func (a *attempt) ownFilters(ctx context.Context) ([]ledger.Filter, error) {
+func (a *attempt) ownFilters(ctx context.Context) ([]tabledb.Filter, error) {
 	scans, err := a.ownScans(ctx)
 	return filtersOf(a.term.Pool, scans...), err
 }

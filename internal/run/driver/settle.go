@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -36,10 +36,10 @@ func (s *settling) note(v MissingInput) {
 }
 
 // why says which site may still be catching up, once none is behind. It is empty if the job may start.
-func (s *settling) why(tables []ledger.Table, now time.Time) (why string) {
+func (s *settling) why(tables []tabledb.Table, now time.Time) (why string) {
 	loads, open := 0, false
 	for _, d := range s.late {
-		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return t.Name == d.table })]
+		table := tables[slices.IndexFunc(tables, func(t tabledb.Table) bool { return t.Name == d.table })]
 		if len(slices.DeleteFunc(slices.Clone(d.partitions), table.SealedAt(d.site))) == 0 {
 			continue
 		}

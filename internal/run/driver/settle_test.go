@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestALateSiteMayLoadTheRestButNotForEver(t *testing.T) {
@@ -22,15 +22,15 @@ func TestALateSiteMayLoadTheRestButNotForEver(t *testing.T) {
 	} {
 		var s settling
 		s.note(MissingInput{delays: []delay{{table: "t", site: "c", lack: unloaded, partitions: []string{"day=2027-01-04"}}}})
-		table, began, waited := ledger.Table{Name: "t"}, time.Now(), time.Duration(0)
+		table, began, waited := tabledb.Table{Name: "t"}, time.Now(), time.Duration(0)
 		if c.sealed {
-			table.Seals = []ledger.Seal{{Site: "c", Partition: "day=2027-01-04"}}
+			table.Seals = []tabledb.Seal{{Site: "c", Partition: "day=2027-01-04"}}
 		}
 		for ; ; waited += time.Second {
 			if len(table.Loads) < c.loadsFor {
-				table.Loads = append(table.Loads, ledger.Load{Site: "c", Since: 1})
+				table.Loads = append(table.Loads, tabledb.Load{Site: "c", Since: 1})
 			}
-			if s.why([]ledger.Table{table}, began.Add(waited)) == "" {
+			if s.why([]tabledb.Table{table}, began.Add(waited)) == "" {
 				break
 			}
 		}
@@ -41,12 +41,12 @@ func TestALateSiteMayLoadTheRestButNotForEver(t *testing.T) {
 }
 
 func TestALateSiteWhoseLoadFailedMayLoadTheRestToo(t *testing.T) {
-	table, day := ledger.Table{Name: "t"}, map[piece.Site][]string{"c": {"day=2027-01-04"}}
+	table, day := tabledb.Table{Name: "t"}, map[piece.Site][]string{"c": {"day=2027-01-04"}}
 	var v MissingInput
 	v.add(table, unloaded, day)
 	v.add(table, abandoned, day)
 	var s settling
-	if s.note(v); s.why([]ledger.Table{table}, time.Now()) == "" {
+	if s.note(v); s.why([]tabledb.Table{table}, time.Now()) == "" {
 		t.Error("the job starts on the site's first file")
 	}
 }

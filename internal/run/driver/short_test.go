@@ -9,10 +9,11 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // publishUnheard publishes for a job whose sites are never heard, though some may have answered.
-func (n night) publishUnheard(j ledger.Job, tables []ledger.Table, answered ...piece.Site) (writes int, err error) {
+func (n night) publishUnheard(j ledger.Job, tables []tabledb.Table, answered ...piece.Site) (writes int, err error) {
 	q := newInquiry(n.Mesh, j, tables)
 	q.answered = answered
 	ctx, cancel := context.WithTimeout(n.Context(), 100*time.Millisecond)
@@ -32,7 +33,7 @@ func TestThePublishingWriteItselfLooksForDelayedNotices(t *testing.T) {
 	if writes, err := n.publishUnheard(j, tables); writes != 0 || !errors.Is(err, errUnanswered) {
 		t.Fatalf("without the site's answer there were %d writes: %v", writes, err)
 	}
-	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), ledger.Loaded)
+	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
 	if _, err := n.publishUnheard(j, tables, "a"); !errors.Is(err, errUnanswered) || sure(n.Ledger.Job(t.Context(), j.ID)).State.Ended() {
 		t.Fatalf("a job was published after a delayed notice: %v", err)
 	}
@@ -46,8 +47,8 @@ func TestThePublishingWriteItselfLooksForDelayedNotices(t *testing.T) {
 func (n night) ahead(j ledger.Job) *attempt {
 	a := &attempt{term: n.term, record: j, ahead: &headStart{recorded: make(chan struct{})}}
 	a.ctx, a.cancel = context.WithCancel(n.Context())
-	n.atlas, n.cases, n.Ended = job.NewAtlas(), map[ledger.JobID]*entry{}, func(piece.Owner) {}
-	n.running, n.unrecorded = map[piece.Owner]*attempt{j.Attempt: a}, map[ledger.JobID]*attempt{j.ID: a}
+	n.atlas, n.cases, n.Ended = job.NewAtlas(), map[tabledb.JobID]*entry{}, func(piece.Owner) {}
+	n.running, n.unrecorded = map[piece.Owner]*attempt{j.Attempt: a}, map[tabledb.JobID]*attempt{j.ID: a}
 	return a
 }
 

@@ -12,6 +12,8 @@ import (
 	"braid/internal/base/period"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 )
@@ -30,7 +32,7 @@ type succession struct {
 }
 
 // refuseSkippedNight looks at each dated table of the job, and of its other steps.
-func refuseSkippedNight(ctx context.Context, pool *kernel.Pool, from *ledger.Ledger, j ledger.Job, tables []ledger.Table) error {
+func refuseSkippedNight(ctx context.Context, pool *kernel.Pool, from *ledger.Ledger, j ledger.Job, tables []tabledb.Table) error {
 	if j.BuildsOn() == "" || j.AnyDates {
 		return nil
 	}
@@ -42,7 +44,7 @@ func refuseSkippedNight(ctx context.Context, pool *kernel.Pool, from *ledger.Led
 	for _, step := range steps {
 		now := run{step.Spec, tables}
 		if step.ID != j.ID {
-			if now.tables, err = asTheyAreNow(ctx, from, step); errors.Is(err, ledger.ErrNotFound) {
+			if now.tables, err = asTheyAreNow(ctx, from, step); errors.Is(err, core.ErrNotFound) {
 				continue
 			} else if err != nil {
 				return err
@@ -80,7 +82,7 @@ func (s *succession) stepsOf(ctx context.Context, i int) ([]ledger.Job, error) {
 
 // skips names the last date with rows before those that a step asks for, if earlier steps of that name have asked for older ones and not for it.
 // The search ends at a step that may read tonight's rows too, since that shows nothing of which dates it took.
-func (s *succession) skips(ctx context.Context, now run, table ledger.Table) (skipped string, _ error) {
+func (s *succession) skips(ctx context.Context, now run, table tabledb.Table) (skipped string, _ error) {
 	dates := datesWithRows(table)
 	if len(dates) < 2 || now.spec.Name == "" {
 		return "", nil
@@ -136,9 +138,9 @@ func (r run) passes(ctx context.Context, pool *kernel.Pool, table string, dates 
 }
 
 // asTheyAreNow reads a finished job's tables by their names, since the versions that it pinned may be gone.
-func asTheyAreNow(ctx context.Context, from *ledger.Ledger, j ledger.Job) (tables []ledger.Table, err error) {
+func asTheyAreNow(ctx context.Context, from *ledger.Ledger, j ledger.Job) (tables []tabledb.Table, err error) {
 	for _, pin := range j.Pin {
-		var table ledger.Table
+		var table tabledb.Table
 		if pin.Reading == nil {
 			table, err = from.Table(ctx, pin.Table)
 		} else {
@@ -153,7 +155,7 @@ func asTheyAreNow(ctx context.Context, from *ledger.Ledger, j ledger.Job) (table
 }
 
 // datesWithRows lists a table's, the earliest first.
-func datesWithRows(table ledger.Table) (dates []period.Period) {
+func datesWithRows(table tabledb.Table) (dates []period.Period) {
 	seen := map[string]bool{}
 	for _, load := range table.Loads {
 		for _, partition := range load.Partitions {

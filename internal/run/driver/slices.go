@@ -17,6 +17,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/kernel/duck"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/plan"
 )
@@ -31,7 +32,7 @@ var release = sync.OnceValue(func() string { return string(mesh.VersionWith(duck
 type SliceFinder struct {
 	book   *ledger.Ledger
 	pool   *kernel.Pool
-	tables []ledger.Table
+	tables []tabledb.Table
 	series func() []ledger.Series // of those tables
 
 	mu    sync.Mutex
@@ -51,7 +52,7 @@ type Sliceable struct {
 }
 
 // FindSlices takes a job's pinned tables, with all their loads. It lists their series while the caller goes on.
-func FindSlices(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, tables []ledger.Table) *SliceFinder {
+func FindSlices(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, tables []tabledb.Table) *SliceFinder {
 	f := &SliceFinder{book: book.Local(), pool: pool, tables: tables, dated: map[string][]string{}, sides: map[sideOfStage]Sliceable{}}
 	f.series = sync.OnceValue(func() []ledger.Series {
 		ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
@@ -68,8 +69,8 @@ func FindSlices(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, tab
 }
 
 // Table gives one of the job's pinned tables, or nil.
-func (f *SliceFinder) Table(name string) *ledger.Table {
-	if i := slices.IndexFunc(f.tables, func(t ledger.Table) bool { return sqltext.SameName(t.Name, name) }); i >= 0 {
+func (f *SliceFinder) Table(name string) *tabledb.Table {
+	if i := slices.IndexFunc(f.tables, func(t tabledb.Table) bool { return sqltext.SameName(t.Name, name) }); i >= 0 {
 		return &f.tables[i]
 	}
 	return nil
@@ -128,7 +129,7 @@ func (f *SliceFinder) RecipeOf(stage *piece.Stage, side int) (_ slicing.Recipe, 
 	switch {
 	case table == nil || table.IsOutput():
 		return slicing.Recipe{}, "it reads the output of another job"
-	case slices.ContainsFunc(table.Loads, func(load ledger.Load) bool { return load.Attached != 0 }):
+	case slices.ContainsFunc(table.Loads, func(load tabledb.Load) bool { return load.Attached != 0 }):
 		return slicing.Recipe{}, "its table is attached"
 	}
 	f.mu.Lock()
@@ -167,7 +168,7 @@ func (f *SliceFinder) Side(ctx context.Context, stage *piece.Stage, side int) (S
 	return Sliceable{recipe, offer}, nil
 }
 
-func judgeUnits(ctx context.Context, loads []ledger.Load, filter ledger.Filter, recipe slicing.Recipe) (offer job.Offer, err error) {
+func judgeUnits(ctx context.Context, loads []tabledb.Load, filter tabledb.Filter, recipe slicing.Recipe) (offer job.Offer, err error) {
 	var standIns []piece.Split
 	for _, load := range loads {
 		for _, p := range load.Partitions {

@@ -16,6 +16,7 @@ import (
 	"braid/internal/decide/job"
 	"braid/internal/decide/slicing"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // SeriesPlan is a recipe's stage as ledger.Series keeps it.
@@ -89,7 +90,7 @@ func (a *attempt) configureSlice(recall bool) (config *job.Config, stage piece.S
 	return config, stage, err
 }
 
-func familyOf(ctx context.Context, book ledger.Slices, id piece.ID, table ledger.Table) (*homes.Family, error) {
+func familyOf(ctx context.Context, book ledger.Slices, id piece.ID, table tabledb.Table) (*homes.Family, error) {
 	family := &homes.Family{Input: map[piece.Site]int64{}}
 	for _, h := range table.Holdings() {
 		family.Input[h.Site] = h.Bytes

@@ -9,6 +9,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -20,12 +21,12 @@ type Brief struct {
 	// Runs says that it has been admitted. Until then its Outlook has at most a Pace, and the Unrouted bytes of its plan.
 	Runs bool
 	// After is the job that it waits for, if any.
-	After ledger.JobID
+	After tabledb.JobID
 }
 
 // Docket describes the jobs that this node drives. It is empty unless the node leads.
-func (o *Supervisor) Docket() map[ledger.JobID]Brief {
-	docket := map[ledger.JobID]Brief{}
+func (o *Supervisor) Docket() map[tabledb.JobID]Brief {
+	docket := map[tabledb.JobID]Brief{}
 	t := o.term.Load()
 	if t == nil {
 		return docket
@@ -50,7 +51,7 @@ func (o *Supervisor) Docket() map[ledger.JobID]Brief {
 		case trouble != "":
 			docket[a.record.ID] = Brief{Waiting: trouble}
 		case a.waiting.inTurn:
-			docket[a.record.ID] = Brief{Outlook: job.Outlook{Pace: a.waiting.why, Unrouted: a.unrouted}, After: ledger.JobID(cmp.Or(a.waiting.causes...).Job)}
+			docket[a.record.ID] = Brief{Outlook: job.Outlook{Pace: a.waiting.why, Unrouted: a.unrouted}, After: tabledb.JobID(cmp.Or(a.waiting.causes...).Job)}
 		default:
 			docket[a.record.ID] = Brief{Waiting: a.waiting.why}
 		}
@@ -69,12 +70,12 @@ func (a *attempt) unanswered() wait {
 const askMethod = "driver.Ask"
 
 type question struct {
-	Job        ledger.JobID
+	Job        tabledb.JobID
 	WithGroups bool
 }
 
 // Ask gets a running job's status from the site that drives it.
-func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, id ledger.JobID, withGroups bool) (job.Status, error) {
+func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, id tabledb.JobID, withGroups bool) (job.Status, error) {
 	status, err := mesh.CallLead[question, job.Status](ctx, m, site, askMethod, question{id, withGroups})
 	if err != nil {
 		return job.Status{}, fmt.Errorf("ask the driver at %s: %w", site, err)

@@ -21,6 +21,7 @@ import (
 	"braid/internal/decide/order"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -64,14 +65,14 @@ type term struct {
 	atlas   *job.Atlas
 	lines   map[piece.Site]*line
 	serving []piece.Site // as connect last found them
-	cases   map[ledger.JobID]*entry
+	cases   map[tabledb.JobID]*entry
 	running map[piece.Owner]*attempt // without those that are parked
 	queued  map[tenant]int           // planned jobs without a place, as admit last found them
 	// touched has the jobs whose records have changed since the last decision, and considered is when one last went through all.
-	touched    []ledger.JobID
+	touched    []tabledb.JobID
 	considered time.Duration
 	// unrecorded has the attempts whose job the ledger does not show yet (ahead.go).
-	unrecorded map[ledger.JobID]*attempt
+	unrecorded map[tabledb.JobID]*attempt
 }
 
 // NewSupervisor offers the office's services on the node's port.
@@ -86,8 +87,8 @@ func NewSupervisor(c Config) *Supervisor {
 func (o *Supervisor) Run(ctx context.Context) {
 	t := &term{
 		Supervisor: o, ctx: ctx, self: o.Mesh.Self().Site(), began: time.Now(), kick: make(chan struct{}, 1),
-		atlas: job.NewAtlas(), lines: map[piece.Site]*line{}, cases: map[ledger.JobID]*entry{}, running: map[piece.Owner]*attempt{},
-		unrecorded: map[ledger.JobID]*attempt{},
+		atlas: job.NewAtlas(), lines: map[piece.Site]*line{}, cases: map[tabledb.JobID]*entry{}, running: map[piece.Owner]*attempt{},
+		unrecorded: map[tabledb.JobID]*attempt{},
 	}
 	changed := t.connect()
 	o.term.Store(t)

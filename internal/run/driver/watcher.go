@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"braid/internal/base/ctxtime"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // longestSleep costs 10,000 waiting jobs about a fiftieth of a core.
@@ -24,7 +24,7 @@ type sight struct {
 	tables []seenTable
 	sites  siteView
 	// unfinished is the job whose output it waits for, if any.
-	unfinished ledger.JobID
+	unfinished tabledb.JobID
 	// until is when it gives up, by the ledger's clock, or zero.
 	until time.Time
 }
@@ -33,11 +33,11 @@ type seenTable struct {
 	name    string
 	version int64
 	// outline is nil if any new version matters, as it does to a job that waits for an open load.
-	outline *ledger.Outline
+	outline *tabledb.Outline
 }
 
 // sightOf leaves out the outputs of jobs, which do not change.
-func sightOf(tables []ledger.Table, anyVersion bool) *sight {
+func sightOf(tables []tabledb.Table, anyVersion bool) *sight {
 	s := new(sight)
 	for _, table := range tables {
 		if table.IsOutput() {
@@ -45,7 +45,7 @@ func sightOf(tables []ledger.Table, anyVersion bool) *sight {
 		}
 		seen := seenTable{name: table.Name, version: table.Version}
 		if !anyVersion {
-			seen.outline = ledger.OutlineOf(table)
+			seen.outline = tabledb.OutlineOf(table)
 		}
 		s.tables = append(s.tables, seen)
 	}
@@ -112,7 +112,7 @@ func outdated(ctx context.Context, t *term, sites siteView, sights []*sight) []*
 			tables[seen.name] = now
 			reading.Go(func() {
 				if table, err := t.Ledger.Local().Table(ctx, now.name); err == nil {
-					now.version, now.outline = table.Version, ledger.OutlineOf(table)
+					now.version, now.outline = table.Version, tabledb.OutlineOf(table)
 				}
 			})
 		}
@@ -130,7 +130,7 @@ func outdated(ctx context.Context, t *term, sites siteView, sights []*sight) []*
 }
 
 // isOpen reports whether the ledger has told of a job, and not of its end.
-func (t *term) isOpen(id ledger.JobID) bool {
+func (t *term) isOpen(id tabledb.JobID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.cases[id] != nil

@@ -14,7 +14,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/textfile"
 	"braid/internal/kernel"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A Target is the table that some files are for.
@@ -247,7 +247,7 @@ func (l chooser) agree(table, files piece.Column) (piece.Column, error) {
 	if !declared {
 		files = asFineAs(table, files)
 	}
-	agreed, err := ledger.Agree([]piece.Column{table}, []piece.Column{files})
+	agreed, err := tabledb.Agree([]piece.Column{table}, []piece.Column{files})
 	switch {
 	case l.ReadsAnew && !declared && err != nil && table.Type == "VARCHAR" && indexOf(l.Partitions, table.Name) < 0:
 		return table, misfit("column %q of table %s is VARCHAR, and would stay text though these files have %s. To keep it so, add --type '%[1]s=VARCHAR'. "+
@@ -266,7 +266,7 @@ func (l chooser) agree(table, files piece.Column) (piece.Column, error) {
 		if i < 0 || s.Format.IsText() || indexOf(l.Partitions, table.Name) >= 0 {
 			continue
 		}
-		wider, err := ledger.Agree([]piece.Column{table}, s.Columns[i:i+1])
+		wider, err := tabledb.Agree([]piece.Column{table}, s.Columns[i:i+1])
 		if err != nil && slices.Contains(s.Empty, s.Columns[i].Name) { // pandas calls any such column a DOUBLE
 			continue
 		} else if err != nil {

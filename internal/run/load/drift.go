@@ -8,7 +8,7 @@ import (
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 	"braid/internal/base/textfile"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // drifted gives a table's column the files' type wherever they would be refused otherwise, and no stored value changes.
@@ -28,7 +28,7 @@ func (l chooser) drifted(table, files piece.Column) piece.Column {
 	isForeign := textfile.IsInferred(table.Type) && !textfile.IsInferred(files.Type)
 	switch {
 	case isStated, isInferred && isForeign:
-		return ledger.Drifted(drift.Schema{Columns: []piece.Column{table}, Widenings: l.Widenings}, []piece.Column{files})[0]
+		return tabledb.Drifted(drift.Schema{Columns: []piece.Column{table}, Widenings: l.Widenings}, []piece.Column{files})[0]
 	case isInferred:
 		table.Type = l.Widenings.Toward(table, files)
 	}

@@ -19,7 +19,7 @@ import (
 	"braid/internal/base/fileformat"
 	"braid/internal/base/period"
 	"braid/internal/base/textfile"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/source/origin"
 )
 
@@ -37,7 +37,7 @@ func (f findings) in(partition, folder string) *api.FoundPartition {
 	if f[partition] == nil {
 		f[partition] = &api.FoundPartition{Name: partition}
 	}
-	f[partition].Folder = ledger.CommonFolder(f[partition].Folder, printable(folder)+"/")
+	f[partition].Folder = tabledb.CommonFolder(f[partition].Folder, printable(folder)+"/")
 	return f[partition]
 }
 
@@ -144,7 +144,7 @@ func (f *finder) within(path string) (hashes []uint64) {
 		starts = append(starts, path)
 	}
 	for _, path := range starts {
-		for range ledger.MostWithin / len(starts) {
+		for range tabledb.MostWithin / len(starts) {
 			hashes = append(hashes, f.searchHash(path))
 			if path == filepath.Dir(path) || isShut(path) {
 				break
@@ -179,7 +179,7 @@ func (f *finder) covered(paths []string) (hashes []uint64) {
 
 // validPartition is false for a name that no request can carry.
 func validPartition(name string) bool {
-	return len(name) <= ledger.LongestPartition && strings.ToValidUTF8(name, "") == name
+	return len(name) <= tabledb.LongestPartition && strings.ToValidUTF8(name, "") == name
 }
 
 // partitionsOf adds a path's own name to the partitions above it, unless it is known to be a file.

@@ -23,7 +23,7 @@ import (
 	"braid/internal/base/readsum"
 	"braid/internal/base/textfile"
 	"braid/internal/kernel"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // identify reads the source, and names it.
@@ -86,13 +86,13 @@ func isEmpty(file *bufio.Reader) bool {
 }
 
 // Describe gives the fingerprint of an attached file, from a local copy and its true name. It has no path, since a new version takes the place of the old.
-func Describe(ctx context.Context, pool *kernel.Pool, local kernel.Source, name string, text textfile.Options) (ledger.Fingerprint, error) {
+func Describe(ctx context.Context, pool *kernel.Pool, local kernel.Source, name string, text textfile.Options) (tabledb.Fingerprint, error) {
 	_, f, err := fingerprint(ctx, pool, local.Path, text)
 	if err != nil {
-		return ledger.Fingerprint{}, err
+		return tabledb.Fingerprint{}, err
 	}
 	named := source{path: name, partition: local.Partition}
-	return ledger.Fingerprint{Content: piece.ID(f.Content), Name: named.nameInPartition(), FirstRow: f.FirstRow, Sample: f.Sample, Outline: f.Outline}, nil
+	return tabledb.Fingerprint{Content: piece.ID(f.Content), Name: named.nameInPartition(), FirstRow: f.FirstRow, Sample: f.Sample, Outline: f.Outline}, nil
 }
 
 // ContentOfFirst is the Content that a file would have if it ended after so many bytes, once decompressed.
@@ -201,8 +201,8 @@ func likenesses(sources []*source) []string {
 		row       uint64
 	}
 	first, alike, example := map[clue]*source{}, 0, ""
-	sampleOf := func(s *source) ledger.Fingerprint {
-		return ledger.Fingerprint{FirstRow: s.fingerprint.FirstRow, Sample: s.fingerprint.Sample}
+	sampleOf := func(s *source) tabledb.Fingerprint {
+		return tabledb.Fingerprint{FirstRow: s.fingerprint.FirstRow, Sample: s.fingerprint.Sample}
 	}
 	stems := map[string]*source{}
 	for _, s := range sources {

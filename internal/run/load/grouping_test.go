@@ -11,7 +11,7 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A written value is one way to put a meaning into a file: a field of CSV, a value of JSON, or SQL for Parquet.
@@ -64,7 +64,7 @@ func (b bench) loadInTurn(t *testing.T, loads ...[]string) (table loaded, ok boo
 			return table, false
 		}
 		for _, stats := range table.stats { // as the commit does
-			if ledger.CheckWidening(ledger.Drifted(table.Schema, grown.Columns), grown.Columns, stats) != nil {
+			if tabledb.CheckWidening(tabledb.Drifted(table.Schema, grown.Columns), grown.Columns, stats) != nil {
 				return table, false
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A loaded table is what some loads have made, one after another.
@@ -31,7 +31,7 @@ func (b bench) loadInto(t *testing.T, table loaded, folder string, types map[str
 		table.splits, allowed = append(slices.Clip(table.splits), split.Path), append(allowed, split.Widenings)
 		table.stats = append(slices.Clip(table.stats), split.Stats)
 	}
-	table.Schema, err = ledger.AgreeByValues(table.Schema, drift.Schema{Columns: chosen.Columns, Widenings: chosen.Widenings(allowed)})
+	table.Schema, err = tabledb.AgreeByValues(table.Schema, drift.Schema{Columns: chosen.Columns, Widenings: chosen.Widenings(allowed)})
 	must(t, err)
 	return table, nil
 }

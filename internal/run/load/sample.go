@@ -12,7 +12,7 @@ import (
 
 	"braid/internal/base/fileformat"
 	"braid/internal/base/textfile"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A rowSampler is written a text file, and keeps the hash of its first row and the lowest hashes of
@@ -99,12 +99,12 @@ func (r *rowSampler) add(row []byte) {
 	hash := xxh3.Hash(row[:n])
 	if len(r.lowest) == 0 {
 		r.first, r.narrower = hash, narrowerRows(row[:n])
-	} else if len(r.lowest) == ledger.SampleRows && hash > r.lowest[ledger.SampleRows-1] {
+	} else if len(r.lowest) == tabledb.SampleRows && hash > r.lowest[tabledb.SampleRows-1] {
 		return
 	}
 	if i, found := slices.BinarySearch(r.lowest, hash); !found {
 		r.lowest = slices.Insert(r.lowest, i, hash)
-		r.lowest = r.lowest[:min(len(r.lowest), ledger.SampleRows)]
+		r.lowest = r.lowest[:min(len(r.lowest), tabledb.SampleRows)]
 	}
 }
 

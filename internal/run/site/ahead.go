@@ -10,6 +10,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // This file is for attempts whose orders come before the ledger has their job (ledger/ahead.go).
@@ -53,13 +54,13 @@ func (t *leadership) disown(attempt piece.Owner) {
 
 // withReading completes the pin of an output, if the attempt's orders have said where that is read.
 // It refuses such orders if this site knows of a residency rule that they do not go by.
-func (t *leadership) withReading(ctx context.Context, attempt piece.Owner, pin ledger.Pin) (ledger.Pin, error) {
+func (t *leadership) withReading(ctx context.Context, attempt piece.Owner, pin tabledb.Pin) (tabledb.Pin, error) {
 	told, _ := t.unrecorded.Load(attempt)
 	start, ahead := told.(ledger.HeadStart)
 	if !ahead {
 		return pin, nil
 	}
-	if i := slices.IndexFunc(start.Pin, func(p ledger.Pin) bool { return p.Table == pin.Table && p.Version == pin.Version }); i >= 0 {
+	if i := slices.IndexFunc(start.Pin, func(p tabledb.Pin) bool { return p.Table == pin.Table && p.Version == pin.Version }); i >= 0 {
 		pin = start.Pin[i]
 	}
 	return pin, start.Check(ctx, t.ledger)

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/storage/store"
@@ -20,7 +20,7 @@ func TestABadCopyIsNeedlessOnlyIfAnotherNodeReadsOneOrItsOwnerIsDead(t *testing.
 	t.Parallel()
 	ctx, c, dir := t.Context(), meshtest.Start(t, "a/0", "a/1"), t.TempDir()
 	book := ledgertest.Open(ledgertest.Client(t), c.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
-	load := ok(book.BeginLoad(ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("file")}}})).ID
+	load := ok(book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})).ID
 	h := store.Hold{Owner: load, File: piece.File{Hash: sha256.Sum256([]byte("rows")), Size: 4}, Durable: true}
 	other := ok(store.Open(dir))
 	store.Serve(c.Mesh("a/1"), other)

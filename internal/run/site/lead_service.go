@@ -18,6 +18,7 @@ import (
 	"braid/internal/decide/order"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/storage/keep"
 )
@@ -164,7 +165,7 @@ func (o *LeadService) notLeading() error {
 
 // Copies is the design's: input on three nodes, output on two at each site.
 func Copies(owner piece.Owner) int {
-	if _, isAttempt := ledger.JobOf(owner); isAttempt {
+	if _, isAttempt := tabledb.JobOf(owner); isAttempt {
 		return 2
 	}
 	return 3

@@ -7,7 +7,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
 	"braid/internal/kernel"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // These debug lines, with the driver's, are a profile of a run: what each stage
@@ -15,7 +15,7 @@ import (
 
 func profiling() bool { return slog.Default().Enabled(context.Background(), slog.LevelDebug) }
 
-func profileScan(attempt piece.Owner, stage *piece.Stage, side int, all []ledger.Load, kept []piece.Split) {
+func profileScan(attempt piece.Owner, stage *piece.Stage, side int, all []tabledb.Load, kept []piece.Split) {
 	if !profiling() {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"braid/internal/decide/lead"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
@@ -88,9 +89,9 @@ func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) (bySide [][]p
 			return nil, side.Scan.Table, err
 		}
 		// A list that no live node has is reported as a split would be, so the job waits or fails in the same way.
-		bySide[s], err = t.ledger.Lists().Scan(t.ctx, loads, plan.NewPruner(t.pool, side.Scan), func(ctx context.Context, unread *ledger.ListError) bool {
-			if errors.Is(unread, ledger.ErrListLost) {
-				attached := slices.ContainsFunc(loads, func(load ledger.Load) bool { return load.ID == unread.Load && load.Attached != 0 })
+		bySide[s], err = t.ledger.Lists().Scan(t.ctx, loads, plan.NewPruner(t.pool, side.Scan), func(ctx context.Context, unread *tabledb.ListError) bool {
+			if errors.Is(unread, tabledb.ErrListLost) {
+				attached := slices.ContainsFunc(loads, func(load tabledb.Load) bool { return load.ID == unread.Load && load.Attached != 0 })
 				t.with(func(l *lead.Lead) {
 					l.Unlisted(r, order.Missing{Table: side.Scan.Table, Split: unread.File.Hash, ListOf: unread.Load, Attached: attached})
 				})
@@ -106,10 +107,10 @@ func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) (bySide [][]p
 }
 
 // pinnedLoads lists this site's loads of a pinned table, as far as a feed scans them.
-func (t *leadership) pinnedLoads(r lead.Resolve, name string, sliced []piece.Unit) (own []ledger.Load, err error) {
+func (t *leadership) pinnedLoads(r lead.Resolve, name string, sliced []piece.Unit) (own []tabledb.Load, err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, lookUpLimit)
 	defer cancel()
-	pin, err := t.withReading(ctx, r.Attempt, ledger.Pin{Table: name, Version: r.Feed.Versions[name]})
+	pin, err := t.withReading(ctx, r.Attempt, tabledb.Pin{Table: name, Version: r.Feed.Versions[name]})
 	if err != nil {
 		return nil, err
 	}

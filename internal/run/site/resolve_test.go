@@ -16,6 +16,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
@@ -28,7 +29,7 @@ func loadNight(b *testing.B, book *ledger.Ledger, columns []piece.Column, night,
 	at := func(i int) string {
 		return day.Add(time.Duration(i) * (24 * time.Hour / time.Duration(count))).Format("2006-01-02 15:04:05.999999")
 	}
-	begun := ok(book.BeginLoad(b.Context(), "scans", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name(night), Partition: partition}}}))
+	begun := ok(book.BeginLoad(b.Context(), "scans", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(night), Partition: partition}}}))
 	var pages []piece.File
 	var splits []piece.Split
 	for i := range count {
@@ -71,7 +72,7 @@ func BenchmarkFindSplits(b *testing.B) {
 					find := func(job int) int {
 						filter := strings.NewReplacer("@", tonight, "#", fmt.Sprint(job)).Replace(q.filter)
 						p := ok(plan.Make(b.Context(), pool, plan.Query{SQL: "SELECT sum(k3) FROM scans WHERE " + filter, Tables: []plan.Table{{Name: "scans", Columns: columns}}}))
-						return len(ok(book.Lists().Scan(b.Context(), loads, plan.NewPruner(pool, p.Stages[0].Sides[0].Scan), func(context.Context, *ledger.ListError) bool { return false })))
+						return len(ok(book.Lists().Scan(b.Context(), loads, plan.NewPruner(pool, p.Stages[0].Sides[0].Scan), func(context.Context, *tabledb.ListError) bool { return false })))
 					}
 					reads := disks.Reads()
 					splits := find(0)

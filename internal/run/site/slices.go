@@ -10,6 +10,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // slicesWithin is how long the site tries to look up a feed's slices. The job then goes on without those that were not found.
@@ -45,7 +46,7 @@ func (t *leadership) lookUpSlices(r *lead.Resolve) (sliced [][]piece.Unit) {
 }
 
 // toScan leaves of a pinned table's loads what a feed scans: all but the units of its slices, or only those of the slice that it makes.
-func (t *leadership) toScan(ctx context.Context, r lead.Resolve, loads []ledger.Load, sliced []piece.Unit) ([]ledger.Load, error) {
+func (t *leadership) toScan(ctx context.Context, r lead.Resolve, loads []tabledb.Load, sliced []piece.Unit) ([]tabledb.Load, error) {
 	if !r.Feed.MakesSlice {
 		_, rest, err := ledger.DivideLoads(loads, sliced)
 		return rest, err

@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/store"
 )
 
@@ -40,7 +41,7 @@ func (t *leadership) deleteSurplus() {
 		t.sweeper.mu.Unlock()
 		for attempt, files := range outputs {
 			held, err := t.deleteCopies(attempt, files)
-			if err != nil && t.ctx.Err() == nil && !errors.Is(err, ledger.ErrNotFound) { // which means dropped meanwhile
+			if err != nil && t.ctx.Err() == nil && !errors.Is(err, core.ErrNotFound) { // which means dropped meanwhile
 				slog.Warn("delete surplus copies of an output; will try again", "owner", attempt, "err", err)
 			}
 			if held || err != nil {
@@ -64,6 +65,6 @@ func (t *leadership) deleteCopies(attempt piece.Owner, files []piece.Hash) (held
 			byNode[node] = append(byNode[node], hash)
 		}
 	}
-	id, _ := ledger.JobOf(attempt)
+	id, _ := tabledb.JobOf(attempt)
 	return store.DeleteSurplus(ctx, t.mesh, attempt, byNode, func(ctx context.Context) ([]piece.Hash, error) { return t.ledger.Copies().Surplus(ctx, id) })
 }

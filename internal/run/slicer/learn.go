@@ -11,6 +11,7 @@ import (
 	"braid/internal/decide/slicing"
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/plan"
 	"braid/internal/run/driver"
 	"braid/internal/storage/keep"
@@ -148,7 +149,7 @@ func (s *Slicer) record(ctx context.Context, j ledger.Job, side side, change fun
 			series.Plan = stage
 		}
 	}
-	if _, err := book.Update(ctx, side.Recipe.ID, update); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := book.Update(ctx, side.Recipe.ID, update); !errors.Is(err, core.ErrNotFound) {
 		return err
 	}
 	series := ledger.Series{Recipe: side.Recipe.ID, Table: side.Recipe.Table, User: j.User, Family: side.family}

@@ -5,6 +5,7 @@ import (
 
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // tables has each table as it was when one look first asked for it. Many series and jobs share one.
@@ -14,7 +15,7 @@ type tables struct {
 }
 
 type table struct {
-	ledger.Table
+	tabledb.Table
 	err   error
 	bytes int64
 	units map[string][]waves.Unit // by clock column

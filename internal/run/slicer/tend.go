@@ -13,6 +13,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/driver"
 	"braid/internal/storage/keep"
@@ -117,7 +119,7 @@ func (r *round) decide(ctx context.Context, series ledger.Series) (c chore, _ er
 		r.pause = min(r.pause, max(leastPause, cmp.Or(time.Duration(d.Interval)*time.Second/looksEachRun, time.Second)))
 	}
 	table, err := r.tables.get(ctx, series.Table)
-	if errors.Is(err, ledger.ErrNotFound) || err == nil && driver.IsObsolete(series, table.Columns) {
+	if errors.Is(err, core.ErrNotFound) || err == nil && driver.IsObsolete(series, table.Columns) {
 		slog.Info("a series is obsolete", "table", series.Table)
 		return c, ledger.SlicesOf(r.Ledger).Remove(ctx, series.Recipe)
 	} else if err != nil {
@@ -153,8 +155,8 @@ func liveOf(list []ledger.Slice) (live []waves.Slice, attempts []piece.Owner) {
 
 // hasLeft reports whether a job that was waiting will never be learned from. One that has just finished is about to be.
 func (r *round) hasLeft(ctx context.Context, id string) bool {
-	j, err := r.Ledger.Local().Job(ctx, ledger.JobID(id))
-	return errors.Is(err, ledger.ErrNotFound) || err == nil && j.State.Ended() && (j.State != ledger.Finished || r.now.Sub(j.Ended) > lookWithin)
+	j, err := r.Ledger.Local().Job(ctx, tabledb.JobID(id))
+	return errors.Is(err, core.ErrNotFound) || err == nil && j.State.Ended() && (j.State != ledger.Finished || r.now.Sub(j.Ended) > lookWithin)
 }
 
 // ration leaves out the waves that must wait for a place or for tomorrow's bytes. A family's first slice
@@ -196,7 +198,7 @@ func (r *round) carryOut(ctx context.Context, c *chore, capped bool) error {
 			}
 		}
 		slice, err := book.Begin(ctx, c.Recipe, wave.Units, r.live[int(c.Recipe[0])%len(r.live)])
-		if errors.Is(err, ledger.ErrChanged) { // the nearest voter was behind
+		if errors.Is(err, core.ErrChanged) { // the nearest voter was behind
 			return nil
 		} else if err != nil {
 			return err

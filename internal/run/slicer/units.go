@@ -12,10 +12,11 @@ import (
 	"braid/internal/decide/slicing"
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // unitsOf lists a table's units in their order of arrival. One whose partition has no date is dated by the bounds of the clock column.
-func unitsOf(table ledger.Table, clock string) (units []waves.Unit) {
+func unitsOf(table tabledb.Table, clock string) (units []waves.Unit) {
 	spans := map[string]waves.Span{}
 	for _, load := range table.Loads {
 		for _, p := range load.Partitions {

@@ -7,6 +7,7 @@ import (
 
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/driver"
 	"braid/internal/storage/keep"
 )
@@ -17,7 +18,7 @@ const planFor = 300 * time.Millisecond
 // waiters learns from the site's jobs that are submitted before their input has come.
 type waiters struct {
 	*Slicer
-	seen map[ledger.JobID]sighting
+	seen map[tabledb.JobID]sighting
 }
 
 // A sighting counts in versions of a job's tables, summed.
@@ -29,7 +30,7 @@ type sighting struct {
 // look plans a job once loads have come while it waits. If it would read none of them yet, it is planned again after twice as many.
 func (w *waiters) look(ctx context.Context, _ keep.Policy) (_ time.Duration, err error) {
 	began := time.Now()
-	seen, tables := map[ledger.JobID]sighting{}, w.newTables()
+	seen, tables := map[tabledb.JobID]sighting{}, w.newTables()
 	for _, j := range w.Waiting() {
 		if len(j.Inputs) > 0 || j.IsUnbound() {
 			continue
@@ -49,7 +50,7 @@ func (w *waiters) look(ctx context.Context, _ keep.Policy) (_ time.Duration, err
 }
 
 // of gives a job's tables as they are now, or none if one is missing or they are too small for a slice.
-func (t *tables) of(ctx context.Context, j ledger.Job) (input []ledger.Table, version int64) {
+func (t *tables) of(ctx context.Context, j ledger.Job) (input []tabledb.Table, version int64) {
 	var size int64
 	for _, name := range j.Tables {
 		table, err := t.get(ctx, name)
@@ -64,7 +65,7 @@ func (t *tables) of(ctx context.Context, j ledger.Job) (input []ledger.Table, ve
 	return input, version
 }
 
-func (w *waiters) expect(ctx context.Context, j ledger.Job, input []ledger.Table) (learned bool, _ error) {
+func (w *waiters) expect(ctx context.Context, j ledger.Job, input []tabledb.Table) (learned bool, _ error) {
 	finder, query, err := driver.PlanAhead(ctx, w.Ledger, w.Pool, w.Mesh.Rules(), j.Spec, input)
 	if finder == nil {
 		return err == nil, err

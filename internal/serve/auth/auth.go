@@ -28,6 +28,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/serve/budget"
 )
 
@@ -114,7 +115,7 @@ type Gate struct {
 	Budgets budget.Budgets
 
 	self       *pki.Identity
-	collection ledger.Collection[User]
+	collection core.Collection[User]
 	founder    User
 	known      atomic.Pointer[map[string]User] // by token hash; nil until the ledger has answered
 	refresh    singleflight.Group
@@ -125,7 +126,7 @@ type Gate struct {
 func NewGate(ctx context.Context, l *ledger.Ledger, self *pki.Identity, founderHash string) *Gate {
 	g := &Gate{
 		self:       self,
-		collection: ledger.NewCollection[User](l, "user"),
+		collection: core.NewCollection[User](&l.Core, "user"),
 		founder:    User{Name: Founder, Roles: []Role{Administer}, TokenHash: founderHash},
 		pace:       rate.NewLimiter(rate.Every(refreshGap), 1),
 	}
@@ -185,7 +186,7 @@ func (g *Gate) readFresh() (any, error) {
 	err := g.pace.Wait(ctx)
 	g.refresh.Forget("") // whoever comes after the read begins needs a later one
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", core.ErrUnavailable, err)
 	}
 	users, err := g.collection.All(ctx)
 	return g.byHash(users), err
@@ -219,11 +220,11 @@ func checkAmong(others []User, u User) error {
 	others = slices.DeleteFunc(others, func(o User) bool { return o.Name == u.Name })
 	switch {
 	case u.TokenHash == "" && len(others) == known:
-		return fmt.Errorf("user %s: %w", u.Name, ledger.ErrNotFound)
+		return fmt.Errorf("user %s: %w", u.Name, core.ErrNotFound)
 	case u.TokenHash != "" && slices.ContainsFunc(others, func(o User) bool { return o.TokenHash == u.TokenHash }):
-		return fmt.Errorf("%w: another user has that token", ledger.ErrInvalid)
+		return fmt.Errorf("%w: another user has that token", core.ErrInvalid)
 	case !slices.ContainsFunc(append(others, u), func(o User) bool { return o.May(Administer) }):
-		return fmt.Errorf("%w: %s is the only administrator; add another first", ledger.ErrInvalid, u.Name)
+		return fmt.Errorf("%w: %s is the only administrator; add another first", core.ErrInvalid, u.Name)
 	}
 	return nil
 }

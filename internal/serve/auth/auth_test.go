@@ -12,7 +12,7 @@ import (
 	"braid/client"
 	"braid/internal/base/pki"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
 )
 
@@ -80,7 +80,7 @@ func TestNoChangeLeavesNoAdministratorOrOneTokenToTwo(t *testing.T) {
 		"demote the only administrator": warranted(authority, User{Name: Founder, Roles: []Role{Read}}),
 		"share the founder's token":     warranted(authority, User{Name: "founder", Roles: []Role{Read}}),
 	} {
-		if err := g.Set(t.Context(), u); !errors.Is(err, ledger.ErrInvalid) {
+		if err := g.Set(t.Context(), u); !errors.Is(err, core.ErrInvalid) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}

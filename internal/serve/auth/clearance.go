@@ -9,6 +9,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/decide/access"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A Clearance says what one user may see, by the grants as they were when it was made. It is for one request.
@@ -84,7 +85,7 @@ func (c *Clearance) Query(ctx context.Context, spec ledger.Spec) error {
 }
 
 // Output checks that the user may read a job's rows.
-func (c *Clearance) Output(ctx context.Context, id ledger.JobID) error {
+func (c *Clearance) Output(ctx context.Context, id tabledb.JobID) error {
 	return c.check(func() (access.Sources, error) {
 		j, err := c.sources.Job(ctx, id)
 		if err != nil {
@@ -96,7 +97,7 @@ func (c *Clearance) Output(ctx context.Context, id ledger.JobID) error {
 
 // Details checks that the user may see a job's SQL, errors, plan and keys. Those tell of the rows that
 // it read, so an administrator's grant of its output does not open them.
-func (c *Clearance) Details(ctx context.Context, id ledger.JobID) error {
+func (c *Clearance) Details(ctx context.Context, id tabledb.JobID) error {
 	return c.check(func() (access.Sources, error) {
 		j, err := c.sources.Job(ctx, id)
 		if err != nil {

@@ -9,6 +9,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/store"
 )
 
@@ -36,11 +38,11 @@ func checkHeld(ctx context.Context, d *Manager, p parting, owner piece.Owner) (r
 	asking, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	fate, err := d.Ledger.Fate(asking, owner)
-	if errors.Is(err, ledger.ErrNotFound) { // its manifest was replaced or dropped just then
+	if errors.Is(err, core.ErrNotFound) { // its manifest was replaced or dropped just then
 		fate, err = d.Ledger.Fate(asking, owner)
 	}
 	if err != nil || fate.Hold == (ledger.Hold{}) {
-		return nil, err == nil || errors.Is(err, ledger.ErrListLost) // checkLoad reads all files of such a load
+		return nil, err == nil || errors.Is(err, tabledb.ErrListLost) // checkLoad reads all files of such a load
 	}
 	files, err := store.Kept(asking, d.Mesh, p.node, owner)
 	if err != nil {

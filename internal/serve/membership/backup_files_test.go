@@ -12,6 +12,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/storage/store"
@@ -27,13 +28,13 @@ func TestANodeDoesNotLeaveWithTheLastSoundCopyOfWhatOnlyABackupNames(t *testing.
 	ctx, c, dirs := t.Context(), meshtest.Start(t, "a/0", "a/1"), map[piece.Node]string{"a/0": t.TempDir(), "a/1": t.TempDir()}
 	book := ledgertest.Open(ledgertest.Client(t), c.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
 	split, backups, id := piece.File{Hash: sha256.Sum256([]byte("rows")), Size: 4}, ledger.BackupsOf(book), ledger.NewBackupID()
-	begun, err := book.BeginLoad(ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("file")}}})
+	begun, err := book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
 	must(err)
 	_, err = book.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: split, Rows: 1}})
 	must(err)
 	must(backups.Take(ctx, id, io.Discard, func(context.Context, io.Writer) error { return nil }))
 	must(backups.Saved(ctx, id))
-	_, err = book.DropAsOf(ctx, "t", ledger.Selection{}, 0)
+	_, err = book.DropAsOf(ctx, "t", tabledb.Selection{}, 0)
 	must(err)
 	_, err = book.Tidy(ctx)
 	must(err)

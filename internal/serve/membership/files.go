@@ -19,6 +19,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead/explain"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/site"
 	"braid/internal/storage/store"
@@ -110,7 +111,7 @@ func (d *Manager) checkLoad(ctx context.Context, p parting, load ledger.KeptLoad
 	}
 	switch {
 	case open && p.down:
-	case (open || errors.Is(err, ledger.ErrListLost)) && !p.down: // only the node knows which files are the load's
+	case (open || errors.Is(err, tabledb.ErrListLost)) && !p.down: // only the node knows which files are the load's
 		files, err = store.Kept(asking, d.Mesh, p.node, load.ID)
 	case err == nil && fate.Life >= ledger.Kept:
 		files, err = d.mayHave(asking, p, load.ID, fate.Files)

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/storage/store"
@@ -29,7 +29,7 @@ func TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists(t *testing.T) {
 			ctx, c, dirs := t.Context(), meshtest.Start(t, "a/0", "a/1"), map[piece.Node]string{"a/0": t.TempDir(), "a/1": t.TempDir()}
 			book := ledgertest.Open(ledgertest.Client(t), c.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
 			split := piece.File{Hash: sha256.Sum256([]byte("rows")), Size: 4}
-			begun, err := book.BeginLoad(ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("file")}}})
+			begun, err := book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
 			if err == nil && committed {
 				_, err = book.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: split, Rows: 1}})
 			}

@@ -10,7 +10,7 @@ import (
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 )
@@ -34,7 +34,7 @@ func recordForced(ctx context.Context, d *Manager, name Name, change func(*statu
 	}
 }
 
-func checkQuorumWithout(name Name, seats []voter.Standing, all ledger.StatusChanges) error {
+func checkQuorumWithout(name Name, seats []voter.Standing, all core.StatusChanges) error {
 	if all.Standing(piece.Node(name)) == mesh.Removed {
 		return nil
 	}

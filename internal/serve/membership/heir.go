@@ -19,6 +19,8 @@ import (
 	"braid/internal/decide/lead/explain"
 	"braid/internal/decide/permit"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/site"
 	"braid/internal/storage/deal"
@@ -112,7 +114,7 @@ func (d *Manager) awaitsHeir(ctx context.Context, heir piece.Site) bool {
 }
 
 // weight is how much of weightUnderWay a load takes while it moves. That is no more than one for each split and each megabyte.
-func weight(load ledger.Load) int64 {
+func weight(load tabledb.Load) int64 {
 	sum := load.Sum()
 	splits := int64(max(sum.Splits, 1))
 	return min(2*min(max(splits, fewSplits), manySplits), splits+sum.Bytes>>20)
@@ -120,7 +122,7 @@ func weight(load ledger.Load) int64 {
 
 // move makes a load's copies at the heir first, and changes the ledger last. If
 // it fails, the heir gives the new load up as it would any whose loader has gone.
-func (d *Manager) move(ctx context.Context, table string, load ledger.Load, heir piece.Site) error {
+func (d *Manager) move(ctx context.Context, table string, load tabledb.Load, heir piece.Site) error {
 	if !d.canReach(heir) || d.Mesh.Rules().Ask(permit.Data{Tables: []string{table}}, heir, permit.Input) != permit.Yes {
 		return fmt.Errorf("site %s may not take rows of %s, or is out of reach", heir, table)
 	}
@@ -148,7 +150,7 @@ func (d *Manager) move(ctx context.Context, table string, load ledger.Load, heir
 			return nil
 		}
 		// The heir deletes whatever it is sent for a load that it has given up, as it does while this site is away.
-		if _, gone := d.Ledger.Load(ctx, owner); errors.Is(gone, ledger.ErrNotFound) {
+		if _, gone := d.Ledger.Load(ctx, owner); errors.Is(gone, core.ErrNotFound) {
 			return fmt.Errorf("site %s has given the move up: %w", heir, err)
 		}
 		if !d.awaitsHeir(ctx, heir) {
@@ -210,7 +212,7 @@ func isHeir(site, heir piece.Site) pki.Statement {
 
 func checkIsHeirOf(ctx context.Context, d *Manager, leaving piece.Site) error {
 	drained, err := d.statusChanges.Get(ctx, string(leaving))
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return err
 	}
 	if here := d.Mesh.Self().Site(); !d.Mesh.Identity().Warranted(isHeir(leaving, here), drained.Warrant) {
@@ -243,7 +245,7 @@ func (d *Manager) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 // commitIfCopied commits a move if the splits have been spread over this site, and enough nodes
 // vouch for each. The lead's list alone would not do: it has copies that are spoilt,
 // and copies of other owners', which may go at any time.
-func (d *Manager) commitIfCopied(ctx context.Context, from ledger.Load, to piece.Owner, splits []piece.Split) (moved bool, err error) {
+func (d *Manager) commitIfCopied(ctx context.Context, from tabledb.Load, to piece.Owner, splits []piece.Split) (moved bool, err error) {
 	byNode, need, err := d.spread(ctx, to, splits)
 	if byNode == nil {
 		return false, err

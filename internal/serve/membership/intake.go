@@ -11,6 +11,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/storage/store"
 )
@@ -64,7 +65,7 @@ func (in *intake) expect(ctx context.Context, table *string) (*piece.Owner, erro
 
 // beginAll is given one table's name once for each load.
 func (in *intake) beginAll(ctx context.Context, tables []string) []result[piece.Owner] {
-	owners, err := ledger.BeginMoves(ctx, in.ledger, tables[0], in.mesh.Self(), len(tables))
+	owners, err := tabledb.BeginMoves(ctx, &in.ledger.TableDB, tables[0], in.mesh.Self(), len(tables))
 	results := slices.Repeat([]result[piece.Owner]{{err: err}}, len(tables))
 	for i, owner := range owners {
 		results[i].value = owner
@@ -77,7 +78,7 @@ func (in *intake) commit(ctx context.Context, a arrival) (moved bool, err error)
 	if a.From.Sum().Bytes > largestInBatch {
 		return in.commits.do(ctx, string(a.To), a)
 	}
-	return in.commits.do(ctx, ledger.TableOfLoad(a.From.ID), a)
+	return in.commits.do(ctx, tabledb.TableOfLoad(a.From.ID), a)
 }
 
 // commitAll has the copies read only now that the batch has its turn, so that the nodes' word is fresh at the write.

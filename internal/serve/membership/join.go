@@ -15,7 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/internal/base/pki"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 )
 
@@ -49,7 +49,7 @@ func (a *application) checkVersion(cluster mesh.Version) error {
 // has one node, the first site's clocks are the majority, right or wrong. An application is younger than
 // joinLimit, so a clock that agrees is never refused for the time that the request took.
 func (a *application) checkClock(cluster time.Time) error {
-	if a.Clock.Sub(cluster).Abs() <= ledger.ClockTolerance {
+	if a.Clock.Sub(cluster).Abs() <= core.ClockTolerance {
 		return nil
 	}
 	return fmt.Errorf("the clock of %s says %s, and the cluster's say %s; put the wrong ones right, as NTP does, and join again",

@@ -12,6 +12,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 	"braid/internal/storage/outbox"
 )
@@ -26,7 +27,7 @@ func (n Name) isSite() bool     { return string(n) == string(n.site()) }
 func (n Name) covers(node piece.Node) bool { return n == Name(node) || n == Name(node.Site()) }
 
 // A statusChange is the ledger's record of a name's standing.
-type statusChange = ledger.StatusChange
+type statusChange = core.StatusChange
 
 // lastStatusChange is the later of the ledger's and the mesh's, which both then have. It is zero for a name that has none.
 func lastStatusChange(ctx context.Context, d *Manager, name Name) (statusChange, error) {
@@ -90,7 +91,7 @@ func (d *Manager) checkNotForced(ctx context.Context, name Name) error {
 	for _, name := range slices.Compact([]string{string(name), string(name.site())}) {
 		last, err := d.statusChanges.Get(ctx, name)
 		switch {
-		case err != nil && !errors.Is(err, ledger.ErrNotFound):
+		case err != nil && !errors.Is(err, core.ErrNotFound):
 			return err
 		case last.Forced:
 			return refuse("%s has been removed with --force, so whatever had not been moved off it is lost; see `braid tables` and `braid doctor`", name)
@@ -118,7 +119,7 @@ func (d *Manager) Undrain(ctx context.Context, name Name) error {
 
 // Remove locks a drained node or site out for good. With force it need not
 // have been drained, and whatever only it holds is lost. An error with the code Aborted
-// means that the copies which stay are still being read back, and ledger.ErrChanged that there are more to read: call it again.
+// means that the copies which stay are still being read back, and core.ErrChanged that there are more to read: call it again.
 func (d *Manager) Remove(ctx context.Context, name Name, force bool) error {
 	drained, err := lastStatusChange(ctx, d, name)
 	if err != nil {
@@ -210,7 +211,7 @@ func (d *Manager) checkDrain(ctx context.Context, name Name) error {
 // checkKnown keeps a mistyped name from passing for a lock-out. It needs the
 // node's site only if the node did not come by a join.
 func (d *Manager) checkKnown(ctx context.Context, name Name) error {
-	if _, err := d.joined.Get(ctx, string(name)); !errors.Is(err, ledger.ErrNotFound) {
+	if _, err := d.joined.Get(ctx, string(name)); !errors.Is(err, core.ErrNotFound) {
 		return err
 	}
 	roster, err := d.roster(ctx, name.site())

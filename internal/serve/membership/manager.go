@@ -27,6 +27,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
@@ -66,9 +67,9 @@ type Manager struct {
 	fills         *semaphore.Weighted // turns to copy an inherited split inside the site
 	detours       *semaphore.Weighted // turns to send a split through other sites
 	proofs        sync.Map            // a *proof for each Name that has been asked about
-	signers       ledger.Collection[pki.Warrant]
-	joined        ledger.Collection[joined]
-	statusChanges ledger.Collection[statusChange]
+	signers       core.Collection[pki.Warrant]
+	joined        core.Collection[joined]
+	statusChanges core.Collection[statusChange]
 }
 
 // Open offers the manager's services on the node's port.
@@ -82,9 +83,9 @@ func Open(config Config) (*Manager, error) {
 		intake:        newIntake(config.Mesh, config.Ledger),
 		fills:         semaphore.NewWeighted(fillsAtOnce),
 		detours:       semaphore.NewWeighted(detoursAtOnce),
-		signers:       ledger.NewCollection[pki.Warrant](config.Ledger.Local(), signerCollection),
-		joined:        ledger.NewCollection[joined](config.Ledger, "joined"),
-		statusChanges: ledger.NewCollection[statusChange](config.Ledger, ledger.StatusChangeCollection),
+		signers:       core.NewCollection[pki.Warrant](&config.Ledger.Local().Core, signerCollection),
+		joined:        core.NewCollection[joined](&config.Ledger.Core, "joined"),
+		statusChanges: core.NewCollection[statusChange](&config.Ledger.Core, core.StatusChangeCollection),
 	}
 	d.Mesh.HandlePublic("POST "+joinPath, d.joinHandler())
 	d.Mesh.HandlePublic("POST "+revivePath, d.reviveHandler())

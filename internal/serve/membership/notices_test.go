@@ -5,7 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/storage/outbox"
 )
@@ -13,13 +14,13 @@ import (
 func TestASiteIsNotRemovedWhileItKeepsALoadersNotice(t *testing.T) {
 	c, a, b := openSigners(t)
 	ctx := t.Context()
-	failure := ledger.Notice{Run: ledger.Run{Announcement: b.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "b/0", Stage: ledger.GaveUp}
+	failure := tabledb.Notice{Run: tabledb.Run{Announcement: b.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "b/0", Stage: tabledb.GaveUp}
 	open := func(m *mesh.Mesh) *outbox.Outbox {
 		box, err := outbox.Open(m, t.TempDir())
 		if err != nil {
 			t.Fatal(err)
 		}
-		box.Serve(func(context.Context, outbox.PendingNotice) error { return ledger.ErrUnavailable })
+		box.Serve(func(context.Context, outbox.PendingNotice) error { return core.ErrUnavailable })
 		return box
 	}
 	if err := open(b.Mesh).Keep(ctx, outbox.PendingNotice{Notice: failure}); err != nil {

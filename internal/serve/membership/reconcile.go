@@ -10,17 +10,18 @@ import (
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
-func inMesh(d *Manager) ledger.Membership {
-	return ledger.Membership{Sites: d.Mesh.Sites(), StatusChanges: d.Mesh.StatusChanges()}
+func inMesh(d *Manager) core.Membership {
+	return core.Membership{Sites: d.Mesh.Sites(), StatusChanges: d.Mesh.StatusChanges()}
 }
 
 // reconcile gives this node's mesh and the ledger what only the other knows. Every drain and removal begins with it, and may then go by the ledger.
 func reconcile(ctx context.Context, d *Manager) error {
-	merged, err := ledger.MergeMembership(ctx, d.Ledger, inMesh(d))
+	merged, err := tabledb.MergeMembership(ctx, &d.Ledger.TableDB, inMesh(d))
 	if err == nil {
 		d.Mesh.Enact(merged.StatusChanges...) // first, so that no removed site is added
 		mesh.AddSites(d.Mesh, merged.Sites...)
@@ -53,7 +54,7 @@ func (d *Manager) Lead(ctx context.Context) {
 
 // keepReconciled reconciles whenever the ledger's status changes have been read anew, as after a restore, or the mesh's membership has changed.
 func keepReconciled(ctx context.Context, d *Manager, recorded <-chan struct{}) {
-	var agreed ledger.Membership
+	var agreed core.Membership
 	for ctx.Err() == nil {
 		changed := d.Mesh.Changed()
 		if now := inMesh(d); !slices.Equal(now.Sites, agreed.Sites) || !slices.Equal(now.StatusChanges, agreed.StatusChanges) {
@@ -67,7 +68,7 @@ func keepReconciled(ctx context.Context, d *Manager, recorded <-chan struct{}) {
 		}
 		select {
 		case <-recorded:
-			agreed = ledger.Membership{}
+			agreed = core.Membership{}
 		case <-changed:
 		case <-ctx.Done():
 		}

@@ -9,6 +9,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 )
@@ -51,11 +53,11 @@ func TestASiteWhoseDrainWasUndoneAfterTheBackupCountsAsStaying(t *testing.T) {
 func TestTheLedgerTellsOfASiteThatNoMeshRemembers(t *testing.T) {
 	for name, record := range map[string]func(context.Context, *ledger.Ledger) error{
 		"by its record": func(ctx context.Context, l *ledger.Ledger) error {
-			_, err := ledger.MergeMembership(ctx, l, ledger.Membership{Sites: []piece.Site{"d"}})
+			_, err := tabledb.MergeMembership(ctx, &l.TableDB, core.Membership{Sites: []piece.Site{"d"}})
 			return err
 		},
 		"by a table from before disk format 9": func(ctx context.Context, l *ledger.Ledger) error {
-			return l.Declare(ctx, "t", ledger.Declaration{Sites: []piece.Site{"d"}})
+			return l.Declare(ctx, "t", tabledb.Declaration{Sites: []piece.Site{"d"}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

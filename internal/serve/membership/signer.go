@@ -12,7 +12,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
@@ -72,7 +72,7 @@ const signerCollection = "signer"
 func CheckIsOurs(id *pki.Identity, records voter.Records) error {
 	var own, foreign bool
 	err := records(func(key, value []byte) {
-		if node, warrant, found := ledger.Shelved[pki.Warrant](signerCollection, key, value); found {
+		if node, warrant, found := core.Shelved[pki.Warrant](signerCollection, key, value); found {
 			warranted := id.Warranted(isSigner(piece.Node(node)), warrant)
 			own, foreign = own || warranted, foreign || !warranted
 		}
@@ -125,7 +125,7 @@ func (d *Manager) signerObstacles(ctx context.Context, name Name) (notes, error)
 		return nil, err
 	}
 	staying := slices.DeleteFunc(signers, func(n piece.Node) bool {
-		return ledger.StatusChanges(statusChanges).Standing(n) != mesh.Serving
+		return core.StatusChanges(statusChanges).Standing(n) != mesh.Serving
 	})
 	if len(staying) == 0 {
 		return notes{fmt.Sprintf("no other node holds the authority's key, unless it is draining too: copy %s to one that stays, and restart that", pki.AuthorityKeyFile)}, nil

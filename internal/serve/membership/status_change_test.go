@@ -9,7 +9,9 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
@@ -31,7 +33,7 @@ func openManager(t *testing.T) (*Manager, *ledger.Ledger) {
 
 func TestALateCopyOfADrainDoesNotOutdoItsUndo(t *testing.T) {
 	d, _ := openManager(t)
-	ctx, call := t.Context(), ledger.Call{User: "ops", ID: "1"}
+	ctx, call := t.Context(), core.Call{User: "ops", ID: "1"}
 	_, err := d.Drain(call.Within(ctx), "b", "")
 	if err := errors.Join(err, d.Ledger.Answer(ctx, call, false), d.Undrain(ctx, "b")); err != nil {
 		t.Fatal(err)
@@ -45,7 +47,7 @@ func TestALateCopyOfADrainDoesNotOutdoItsUndo(t *testing.T) {
 func TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce(t *testing.T) {
 	d, atB := openManager(t)
 	ctx := t.Context()
-	begun, err := atB.BeginLoad(ctx, "t", "b/0", ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("file")}}})
+	begun, err := atB.BeginLoad(ctx, "t", "b/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
 	if err == nil {
 		_, err = atB.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: piece.File{Size: 1}, Rows: 1}})
 	}

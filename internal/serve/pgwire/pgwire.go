@@ -33,6 +33,7 @@ import (
 	"braid/internal/base/pki"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/budget"
@@ -109,7 +110,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	}
 	session := &session{server: s, wire: w, statements: map[string]*statement{}, portals: map[string]*portal{}}
 	session.settings, session.defaults, session.begun, session.lasting = chosen, chosen, chosen, chosen
-	if session.token, session.user, err = s.login(ctx, w); errors.Is(err, ledger.ErrUnavailable) {
+	if session.token, session.user, err = s.login(ctx, w); errors.Is(err, core.ErrUnavailable) {
 		return w.fatal(unavailable, err) // the token may be good
 	} else if err != nil {
 		return w.fatal(invalidPassword, err)

@@ -12,7 +12,7 @@ import (
 	"braid/api"
 	"braid/client"
 	"braid/internal/base/pki"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh/meshtest"
 )
 
@@ -93,7 +93,7 @@ func TestRevokedTokensStopWorkingAtEveryNode(t *testing.T) {
 	token := must(c.admin("a").SetUser(c.ctx, &api.User{Name: "ada", Roles: []string{"administer"}}))
 	ada := c.connect(c.profile("b", token))
 	must(ada.Tables(c.ctx))
-	for _, stored := range must(ledger.NewCollection[map[string]any](c.ledger, "user").All(c.ctx)) {
+	for _, stored := range must(core.NewCollection[map[string]any](&c.ledger.Core, "user").All(c.ctx)) {
 		if stored["TokenHash"] != client.HashToken(token) || len(stored) != 4 {
 			t.Errorf("the ledger holds %v, want only a name, roles, a hash and a warrant", stored)
 		}

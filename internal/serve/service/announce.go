@@ -12,7 +12,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/outbox"
 )
@@ -67,13 +67,13 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	briefly, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	user := auth.From(ctx)
-	pendingNotice := outbox.PendingNotice{User: user.Name, Administrator: user.May(auth.Administer), Notice: ledger.Notice{
-		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: ledger.Stage(req.Stage), Found: found, Covered: req.Covered,
+	pendingNotice := outbox.PendingNotice{User: user.Name, Administrator: user.May(auth.Administer), Notice: tabledb.Notice{
+		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: tabledb.Stage(req.Stage), Found: found, Covered: req.Covered,
 	}}
 	left, err := s.recordNotice(briefly, pendingNotice)
 	if err != nil && !errors.As(err, new(outbox.Refusal)) {
 		// Nobody hears the answer to a kept notice, so this is the only chance to ask for one more run.
-		left, err = ledger.Balance{Again: left.Again}, s.Outbox.Keep(context.WithoutCancel(ctx), pendingNotice)
+		left, err = tabledb.Balance{Again: left.Again}, s.Outbox.Keep(context.WithoutCancel(ctx), pendingNotice)
 	}
 	if refusal, refused := errors.AsType[outbox.Refusal](err); refused {
 		err = refusal.Err
@@ -82,8 +82,8 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 		err = connect.NewError(connect.CodeDataLoss, fmt.Errorf("this failure could not be recorded on enough of the site's nodes, so while %s "+
 			"is out of their reach it may hold no job and stop no seal; hold both back until this command has succeeded", s.Mesh.Self()))
 	}
-	notes := each(left.Owing, func(o ledger.Owing) string {
-		return fmt.Sprintf("jobs still wait for a failed load: %s; to do without that, run `%s`", o, ledger.ForgoCommand(req.Table, o.Loader, o.Partition))
+	notes := each(left.Owing, func(o tabledb.Owing) string {
+		return fmt.Sprintf("jobs still wait for a failed load: %s; to do without that, run `%s`", o, tabledb.ForgoCommand(req.Table, o.Loader, o.Partition))
 	})
 	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site, Notes: slices.Compact(notes), Again: string(left.Again)}, err
 }
@@ -92,7 +92,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 //
 // A table's failures take little room, but there is no end of new tables. So a full ledger leaves a first load's notice
 // with its site, which keeps only so many, until there is room.
-func (s *Service) recordNotice(ctx context.Context, pendingNotice outbox.PendingNotice) (left ledger.Balance, _ error) {
+func (s *Service) recordNotice(ctx context.Context, pendingNotice outbox.PendingNotice) (left tabledb.Balance, _ error) {
 	if known, err := s.Ledger.Local().HasTable(ctx, pendingNotice.Table); err == nil && !known {
 		if err := s.checkLedgerQuota(ctx); err != nil {
 			return left, err
@@ -112,22 +112,22 @@ func (s *Service) recordNotice(ctx context.Context, pendingNotice outbox.Pending
 	return left, err
 }
 
-func parseRun(table string, command *api.LoadCommand) (ledger.Run, error) {
-	run := ledger.Run{Announcement: piece.Owner(command.GetId()), LoaderName: command.GetLoader(), Appends: command.GetAppends(), Replaces: command.GetReplaces()}
-	if run.Announcement != "" && !ledger.IsRunOf(run.Announcement, table) {
+func parseRun(table string, command *api.LoadCommand) (tabledb.Run, error) {
+	run := tabledb.Run{Announcement: piece.Owner(command.GetId()), LoaderName: command.GetLoader(), Appends: command.GetAppends(), Replaces: command.GetReplaces()}
+	if run.Announcement != "" && !tabledb.IsRunOf(run.Announcement, table) {
 		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table")
 	}
 	if started := command.GetStarted(); started != nil {
 		run.Started = started.AsTime()
 	}
-	return run, ledger.CheckLoaderName(run.LoaderName)
+	return run, tabledb.CheckLoaderName(run.LoaderName)
 }
 
 // parseFinding accepts a partition without files or paths, as a loader of another release sends. Its failure then needs `braid forgo`.
-func parseFinding(f *api.FoundPartition) (ledger.Finding, error) {
-	found := ledger.Finding{Partition: f.Name, Folder: f.Folder}
+func parseFinding(f *api.FoundPartition) (tabledb.Finding, error) {
+	found := tabledb.Finding{Partition: f.Name, Folder: f.Folder}
 	for _, file := range f.Files {
-		parsed := ledger.FoundFile{Path: file.Path, Stamp: file.Stamp, Name: file.Name}
+		parsed := tabledb.FoundFile{Path: file.Path, Stamp: file.Stamp, Name: file.Name}
 		if len(file.Content) != 0 && len(file.Content) != len(parsed.Content) {
 			return found, invalid("a file's content must have %d bytes, or none", len(parsed.Content))
 		}
@@ -135,10 +135,10 @@ func parseFinding(f *api.FoundPartition) (ledger.Finding, error) {
 		found.Listed = append(found.Listed, parsed)
 	}
 	for _, u := range f.Unsearched {
-		if len(u.Within) > ledger.MostWithin {
-			return found, invalid("a path that was not searched may have at most %d hashes", ledger.MostWithin)
+		if len(u.Within) > tabledb.MostWithin {
+			return found, invalid("a path that was not searched may have at most %d hashes", tabledb.MostWithin)
 		}
-		found.Unsearched = append(found.Unsearched, ledger.Unsearched{Within: u.Within, Name: u.Name, Present: u.Present})
+		found.Unsearched = append(found.Unsearched, tabledb.Unsearched{Within: u.Within, Name: u.Name, Present: u.Present})
 	}
 	return found, checkPartition(f.Name)
 }

@@ -12,16 +12,16 @@ import (
 
 	"braid/api"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
 	"braid/internal/storage/outbox"
 )
 
 // keepTry has site a keep the last notice of a try at loading a folder into table t, as it does while it is cut off.
-func (c *cluster) keepTry(dir string, stage ledger.Stage) {
-	run := ledger.Run{Announcement: c.ledger.NewRun(c.ctx, "t"), LoaderName: "dock"}
-	found := ledger.Finding{Folder: dir, Unsearched: []ledger.Unsearched{{Within: []uint64{xxh3.HashString(dir)}}}}
-	notice := ledger.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []ledger.Finding{found}}
+func (c *cluster) keepTry(dir string, stage tabledb.Stage) {
+	run := tabledb.Run{Announcement: c.ledger.NewRun(c.ctx, "t"), LoaderName: "dock"}
+	found := tabledb.Finding{Folder: dir, Unsearched: []tabledb.Unsearched{{Within: []uint64{xxh3.HashString(dir)}}}}
+	notice := tabledb.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []tabledb.Finding{found}}
 	must(0, c.boxes["a/0"].Keep(c.ctx, outbox.PendingNotice{Notice: notice, User: "admin", Administrator: true}))
 }
 
@@ -54,24 +54,24 @@ func TestASuccessMakesGoodTheEarlierTriesWhoseNoticesItOvertook(t *testing.T) {
 		owing int
 	}{
 		"killed": {play: func(c *cluster, dir string) {
-			c.keepTry(dir, ledger.Searching)
+			c.keepTry(dir, tabledb.Searching)
 			c.repeat(dir, false)
 		}},
 		"failed, and the repeat's rows are dropped": {play: func(c *cluster, dir string) {
-			c.keepTry(dir, ledger.GaveUp)
+			c.keepTry(dir, tabledb.GaveUp)
 			c.repeat(dir, false)
-			must(c.ledger.DropAsOf(c.ctx, "t", ledger.Selection{Partition: "day=0"}, 0))
+			must(c.ledger.DropAsOf(c.ctx, "t", tabledb.Selection{Partition: "day=0"}, 0))
 		}},
 		"the repeat skips every file": {play: func(c *cluster, dir string) {
 			must(c.load("a", "t", days(c.t, 2)))
-			c.keepTry(dir, ledger.Searching)
-			c.keepTry(dir, ledger.GaveUp)
+			c.keepTry(dir, tabledb.Searching)
+			c.keepTry(dir, tabledb.GaveUp)
 			c.repeat(dir, true)
 		}},
 		"a later try and another folder stay owed": {owing: 2, play: func(c *cluster, dir string) {
-			c.keepTry(c.t.TempDir(), ledger.Searching)
+			c.keepTry(c.t.TempDir(), tabledb.Searching)
 			c.repeat(dir, false)
-			c.keepTry(dir, ledger.GaveUp)
+			c.keepTry(dir, tabledb.GaveUp)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -137,13 +137,13 @@ func TestALoaderOfAnotherReleaseOwesItsPartitionsAndPaysNothing(t *testing.T) {
 
 func TestALoaderIsToldToRunAgainThoughItsSuccessIsKeptForLater(t *testing.T) {
 	c := startWithPatience(t, time.Second, "a/0", "a/1")
-	record := func(id string, stage ledger.Stage) ledger.Balance {
-		found := ledger.Finding{Partition: "day=7", Listed: []ledger.FoundFile{{Path: 1, Stamp: xxh3.HashString(id)}}}
-		run := ledger.Run{Announcement: piece.Owner(id), LoaderName: "dock"}
-		return must(c.ledger.Announce(c.ctx, ledger.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []ledger.Finding{found}}))
+	record := func(id string, stage tabledb.Stage) tabledb.Balance {
+		found := tabledb.Finding{Partition: "day=7", Listed: []tabledb.FoundFile{{Path: 1, Stamp: xxh3.HashString(id)}}}
+		run := tabledb.Run{Announcement: piece.Owner(id), LoaderName: "dock"}
+		return must(c.ledger.Announce(c.ctx, tabledb.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []tabledb.Finding{found}}))
 	}
 	failed, repeat := c.command(), c.command()
-	record(failed.Id, ledger.GaveUp) // too late for the repeat to pay
+	record(failed.Id, tabledb.GaveUp) // too late for the repeat to pay
 
 	var refused atomic.Bool
 	c.refuses.Store(new(func(key string) bool {
@@ -158,7 +158,7 @@ func TestALoaderIsToldToRunAgainThoughItsSuccessIsKeptForLater(t *testing.T) {
 	if again == "" {
 		t.Fatal("the loader was not told to run again, so jobs would wait for its next command")
 	}
-	if left := record(again, ledger.Loaded); len(left.Owing) > 0 || left.Again != "" {
+	if left := record(again, tabledb.Loaded); len(left.Owing) > 0 || left.Again != "" {
 		t.Errorf("the second run has left %+v", left)
 	}
 }

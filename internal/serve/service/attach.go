@@ -12,7 +12,8 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/attach"
 	"braid/internal/serve/auth"
 	"braid/internal/source/origin"
@@ -44,7 +45,7 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 	if _, err := time.LoadLocation(req.WriterZone); err != nil || req.WriterZone == "Local" {
 		return nil, invalid("--writer-zone %q is no time zone; give one such as UTC or Europe/Berlin", req.WriterZone)
 	}
-	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types, Text: text, TrustNewest: req.TrustNewest, TrustTimes: req.TrustTimes, WriterZone: req.WriterZone}
+	wanted := &tabledb.Attachment{Site: s.site, Location: location, Types: req.Types, Text: text, TrustNewest: req.TrustNewest, TrustTimes: req.TrustTimes, WriterZone: req.WriterZone}
 	answer, err := attach.Ask(ctx, s.Mesh, s.site, attach.Question{Table: req.Table, New: wanted, Append: req.Append, Ticket: req.Ticket})
 	if err != nil || answer.Ticket != 0 {
 		return &api.AttachResponse{Ticket: answer.Ticket, Doing: answer.Why}, err
@@ -68,7 +69,7 @@ func (s *Service) Detach(ctx context.Context, req *api.DetachRequest) (_ *api.Do
 	defer cancel()
 	defer func() { auth.Audit(ctx, "detach a table", err, "table", req.Table, "site", req.Site) }()
 	table, err := s.Ledger.Table(ctx, req.Table)
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return nil, fmt.Errorf("detach: %w", err)
 	}
 	at, attached := table.Attachment(piece.Site(req.Site))

@@ -13,6 +13,8 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/decide/access"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
@@ -65,7 +67,7 @@ func (l *listing) add(r *api.Relation, checked error) error {
 			r.Revoked = true
 		}
 		l.relations = append(l.relations, r)
-	case errors.Is(checked, ledger.ErrNotFound): // dropped meanwhile
+	case errors.Is(checked, core.ErrNotFound): // dropped meanwhile
 	case !isForbidden(checked):
 		return checked
 	case r.Owner == l.User.Name:
@@ -158,7 +160,7 @@ func definedRelation(d ledger.Definition) *api.Relation {
 }
 
 // outputRelation remembers, since an output never changes, and its columns are in its manifest.
-func (s *Service) outputRelation(ctx context.Context, id ledger.JobID) (*api.Relation, error) {
+func (s *Service) outputRelation(ctx context.Context, id tabledb.JobID) (*api.Relation, error) {
 	if known, ok := s.outputs.Get(id); ok {
 		return known, nil
 	}
@@ -210,7 +212,7 @@ func (s *Service) lookUp(ctx context.Context, spec ledger.Spec, current bool) (_
 }
 
 // relationOf describes a table, which is the job's output unless the job is zero.
-func relationOf(t ledger.Table, j ledger.Job) *api.Relation {
+func relationOf(t tabledb.Table, j ledger.Job) *api.Relation {
 	r := &api.Relation{Schema: syntax.Schema, Name: t.Name, Kind: api.Relation_TABLE, Columns: each(t.Columns, columnOf)}
 	if j.ID != "" {
 		r.Kind, r.Job, r.Owner = api.Relation_OUTPUT, string(j.ID), j.User

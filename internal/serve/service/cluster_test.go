@@ -25,6 +25,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
@@ -174,7 +175,7 @@ func (c *cluster) holders(file piece.Hash) (nodes []piece.Node) {
 	return nodes
 }
 
-func (c *cluster) ask(context.Context, *mesh.Mesh, piece.Site, ledger.JobID, bool) (job.Status, error) {
+func (c *cluster) ask(context.Context, *mesh.Mesh, piece.Site, tabledb.JobID, bool) (job.Status, error) {
 	c.asks.Add(1)
 	return job.Status{Waiting: "osaka is dark"}, nil
 }
@@ -238,7 +239,7 @@ func (c *cluster) publish(j *api.Job, holders []piece.Node, contents ...[]byte) 
 		}
 		m.Parts = append(m.Parts, part)
 	}
-	epoch := must(c.ledger.Job(c.ctx, ledger.JobID(j.Id))).Epoch
+	epoch := must(c.ledger.Job(c.ctx, tabledb.JobID(j.Id))).Epoch
 	must(c.ledger.Pin(c.ctx, attempt, epoch, nil))
 	must(c.ledger.Publish(c.ctx, attempt, epoch, m, nil))
 	return m

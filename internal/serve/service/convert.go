@@ -12,6 +12,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func each[From, To any](from []From, convert func(From) To) []To {
@@ -55,14 +57,14 @@ func jobOf(j ledger.Job) *api.Job {
 		Id: string(j.ID), Name: j.Name, Sql: j.SQL, User: j.User, RequestId: j.RequestID,
 		State:  api.State(api.State_value[strings.ToUpper(string(j.State))]),
 		Reason: legible(j.Reason + j.Output.Dropped), Priority: int32(j.Priority), Placement: j.Placement,
-		Driver: string(j.Driver), Attempt: string(j.Attempt), IsProgram: j.Program != ledger.Blob{}, Rows: j.Output.Rows, Bytes: j.Output.Bytes,
+		Driver: string(j.Driver), Attempt: string(j.Attempt), IsProgram: j.Program != core.Blob{}, Rows: j.Output.Rows, Bytes: j.Output.Bytes,
 		LinkBytes: j.Traffic.Total(), EgressCost: j.Traffic.Cost,
 		Submitted: timeOf(j.Now), Deadline: timeOf(j.Deadline), Ended: timeOf(j.Ended),
 		TimeZone: j.TimeZone, AllowPartial: j.AllowPartial, Partial: each(j.Partial, shortfallOf), Warnings: each(j.Warnings, legible),
 	}
 }
 
-func shortfallOf(s ledger.Shortfall) *api.Shortfall {
+func shortfallOf(s tabledb.Shortfall) *api.Shortfall {
 	return &api.Shortfall{Table: s.Table, Site: string(s.Site), Why: legible(s.Why)}
 }
 
@@ -137,6 +139,6 @@ func partOf(p piece.Part) *api.Part {
 }
 
 // sourceOf says which of the offered sources is meant.
-func sourceOf(s ledger.Source) *api.Source {
+func sourceOf(s tabledb.Source) *api.Source {
 	return &api.Source{Id: s.ID[:], Partition: s.Partition}
 }

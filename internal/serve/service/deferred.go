@@ -15,6 +15,8 @@ import (
 	"braid/api"
 	"braid/internal/base/ddl"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
 )
@@ -34,7 +36,7 @@ func deferralOf(req *api.SubmitRequest) (*ledger.Deferral, error) {
 	case slices.ContainsFunc(given.After, func(id string) bool { return !isJobID(id) }):
 		return nil, invalid("the jobs that a job comes after must be given by their ids")
 	}
-	after := each(given.After, func(id string) ledger.JobID { return ledger.JobID(id) })
+	after := each(given.After, func(id string) tabledb.JobID { return tabledb.JobID(id) })
 	return &ledger.Deferral{After: after, Reads: given.Reads, Writes: given.Writes, Label: given.Label}, nil
 }
 
@@ -42,7 +44,7 @@ func deferralOf(req *api.SubmitRequest) (*ledger.Deferral, error) {
 type unboundInput struct {
 	error
 	name string
-	job  ledger.JobID
+	job  tabledb.JobID
 }
 
 func (u unboundInput) Unwrap() error { return u.error }
@@ -53,7 +55,7 @@ func refuseUnbound(name string, j ledger.Job) error {
 
 // deferBehind makes a query wait for its unbound input.
 func (u unboundInput) deferBehind(spec ledger.Spec) ledger.Spec {
-	spec.Inputs, spec.Deferral = maps.Collect(maps.All(spec.Inputs)), &ledger.Deferral{After: []ledger.JobID{u.job}}
+	spec.Inputs, spec.Deferral = maps.Collect(maps.All(spec.Inputs)), &ledger.Deferral{After: []tabledb.JobID{u.job}}
 	spec.Inputs[u.name] = u.job
 	return spec
 }
@@ -144,7 +146,7 @@ func (b Binder) Bind(ctx context.Context, j ledger.Job) (ledger.Job, error) {
 	}
 	if err == nil { // the pin needs the revision of that write
 		return b.service.Ledger.Job(ctx, j.ID)
-	} else if !isFinal(err) || errors.Is(err, ledger.ErrChanged) || ctx.Err() != nil {
+	} else if !isFinal(err) || errors.Is(err, core.ErrChanged) || ctx.Err() != nil {
 		return j, err
 	}
 	if wire, ok := errors.AsType[*connect.Error](err); ok {

@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/crash"
 	"braid/internal/base/ddl"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 	"braid/internal/run/driver"
@@ -42,7 +43,7 @@ func define(ctx context.Context, s *Service, statement ddl.Statement, spec ledge
 		}
 	}
 	switch {
-	case errors.Is(err, ledger.ErrChanged): // which is tried again
+	case errors.Is(err, core.ErrChanged): // which is tried again
 	case d.Access != nil:
 		auth.Audit(ctx, strings.ToLower(d.Tag()), err, "job", ledger.IDOf(spec.User, spec.RequestID), "schema", d.Schema, "name", d.Name,
 			"users", d.Access.Users, "public", d.Access.Public)

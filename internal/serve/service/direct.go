@@ -14,6 +14,8 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
@@ -27,7 +29,7 @@ const (
 	// SelectPart takes one round trip fewer than ReadPart. That is worth writing a part again if it is no larger than this.
 	smallPart = 64 << 10
 	// noJob stands in the audit log for the job of a query that had none.
-	noJob ledger.JobID = "none"
+	noJob tabledb.JobID = "none"
 )
 
 // directReads adds the handlers for queries that need no job.
@@ -62,7 +64,7 @@ func (d directReads) PlanRead(ctx context.Context, req *api.PlanReadRequest) (_ 
 	if err := src.settled(ctx, d.Ledger); err != nil {
 		return nil, err
 	}
-	inputs, job := map[string]ledger.JobID{spec.Tables[0]: j.ID}, read.Output.Job
+	inputs, job := map[string]tabledb.JobID{spec.Tables[0]: j.ID}, read.Output.Job
 	job.Warnings = slices.Concat(job.Warnings, d.remarksOnInputs(ctx, inputs, spec.Inputs))
 	if src.isAsCreated() {
 		d.remarkOnInput(ctx, j, job)
@@ -162,7 +164,7 @@ func (d directReads) selectionOf(ctx context.Context, asked *api.Selection, colu
 
 // SelectPart plans the query again, so no SQL reaches a task that the planner has not checked.
 func (d directReads) SelectPart(ctx context.Context, req *api.SelectPartRequest, stream *connect.ServerStream[api.SelectedPart]) error {
-	id := ledger.JobID(req.Job)
+	id := tabledb.JobID(req.Job)
 	manifest, err := cachedManifest(ctx, d.Service, id)
 	if err != nil {
 		return err
@@ -200,7 +202,7 @@ func (d directReads) SelectPart(ctx context.Context, req *api.SelectPartRequest,
 		return stream.Send(&api.SelectedPart{Part: partOf(piece.Part{File: r.File, Rows: r.Rows}), Took: durationpb.New(r.Took)})
 	})
 	if connect.CodeOf(err) == connect.CodeUnavailable {
-		if _, err := d.readManifest(ctx, id); errors.Is(err, ledger.ErrNotFound) { // or else the next try knows where the copies are now
+		if _, err := d.readManifest(ctx, id); errors.Is(err, core.ErrNotFound) { // or else the next try knows where the copies are now
 			return err
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"braid/internal/base/crash"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
 )
 
@@ -33,22 +35,22 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 		return new(api.Done), s.dropOutput(ctx, req.GetOutput())
 	}
 	err := cmp.Or(auth.From(ctx).Need(auth.Administer), checkPartition(req.Partition))
-	rows := ledger.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}
+	rows := tabledb.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}
 	switch {
 	case err != nil:
 	case req.Column == "":
-		if rows == (ledger.Selection{}) {
+		if rows == (tabledb.Selection{}) {
 			err = reserveForLoads(ctx, s.Ledger, req.GetTable())
 		}
 		if err == nil {
 			_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), rows, req.Version)
 		}
-		if rows == (ledger.Selection{}) && (errors.Is(err, ledger.ErrUndecodable) || errors.Is(err, ledger.ErrNotFound)) {
-			if failure := s.Ledger.DropUndecodableTable(ctx, req.GetTable()); !errors.Is(failure, ledger.ErrNotFound) {
+		if rows == (tabledb.Selection{}) && (errors.Is(err, core.ErrUndecodable) || errors.Is(err, core.ErrNotFound)) {
+			if failure := s.Ledger.DropUndecodableTable(ctx, req.GetTable()); !errors.Is(failure, core.ErrNotFound) {
 				err = failure
 			}
 		}
-	case rows != ledger.Selection{}:
+	case rows != tabledb.Selection{}:
 		err = invalid("a column is dropped from the whole table, not from a partition, a site or a load")
 	default:
 		err = s.Ledger.DropColumn(ctx, req.GetTable(), req.Column, req.Version)
@@ -65,8 +67,8 @@ func (s *Service) dropOutput(ctx context.Context, ref string) error {
 		find = s.findNear // the write checks the rest
 	}
 	j, err := find(ctx, ref)
-	if errors.Is(err, ledger.ErrUndecodable) && isJobID(ref) && auth.From(ctx).May(auth.Administer) {
-		err = s.Ledger.DropUndecodableJob(ctx, ledger.JobID(ref))
+	if errors.Is(err, core.ErrUndecodable) && isJobID(ref) && auth.From(ctx).May(auth.Administer) {
+		err = s.Ledger.DropUndecodableJob(ctx, tabledb.JobID(ref))
 		auth.Audit(ctx, "drop a job that cannot be decoded", err, "job", ref)
 		return err
 	}

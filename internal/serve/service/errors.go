@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/internal/base/codec"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/plan"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/keep"
@@ -44,18 +44,18 @@ func coded(err error) error {
 	}
 	code := connect.CodeUnavailable
 	switch {
-	case errors.Is(err, ledger.ErrUnavailable):
-	case isRefusal(err), errors.Is(err, ledger.ErrInvalid):
+	case errors.Is(err, core.ErrUnavailable):
+	case isRefusal(err), errors.Is(err, core.ErrInvalid):
 		code = connect.CodeInvalidArgument
-	case errors.Is(err, ledger.ErrNotFound):
+	case errors.Is(err, core.ErrNotFound):
 		code = connect.CodeNotFound
-	case errors.Is(err, ledger.ErrFinished), errors.Is(err, ledger.ErrFenced), errors.Is(err, ledger.ErrForged), errors.Is(err, codec.ErrNewer):
+	case errors.Is(err, core.ErrFinished), errors.Is(err, core.ErrFenced), errors.Is(err, core.ErrForged), errors.Is(err, codec.ErrNewer):
 		code = connect.CodeFailedPrecondition
-	case errors.Is(err, ledger.ErrUndecodable):
+	case errors.Is(err, core.ErrUndecodable):
 		code = connect.CodeDataLoss
 	case errors.Is(err, keep.ErrLedgerFull):
 		code = connect.CodeResourceExhausted
-	case errors.Is(err, ledger.ErrChanged):
+	case errors.Is(err, core.ErrChanged):
 		code = connect.CodeAborted
 	case errors.Is(err, auth.ErrForbidden):
 		code = connect.CodePermissionDenied

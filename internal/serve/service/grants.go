@@ -15,6 +15,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/decide/access"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/serve/auth"
 )
 
@@ -245,7 +246,7 @@ func (gs grantables) listed(ctx context.Context, req *api.GrantsRequest) (map[st
 		}
 		g, err := gs.named(ctx, schemas, req.Table)
 		if isRefusal(err) {
-			err = fmt.Errorf("table %s: %w; `braid grants` lists them all", req.Table, ledger.ErrNotFound)
+			err = fmt.Errorf("table %s: %w; `braid grants` lists them all", req.Table, core.ErrNotFound)
 		}
 		return map[string]ddl.Key{g.name(): g.key}, err
 	}
@@ -268,7 +269,7 @@ func checkUsers(ctx context.Context, gate *auth.Gate, names ...string) error {
 	users, err := gate.Users(ctx)
 	for _, name := range names {
 		if err == nil && !slices.ContainsFunc(users, func(u auth.User) bool { return u.Name == name }) {
-			return fmt.Errorf("user %s: %w; `braid user list` shows the users", name, ledger.ErrNotFound)
+			return fmt.Errorf("user %s: %w; `braid user list` shows the users", name, core.ErrNotFound)
 		}
 	}
 	return err

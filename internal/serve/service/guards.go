@@ -13,6 +13,7 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
 )
 
@@ -40,15 +41,15 @@ func checkQuery(ctx context.Context, l *ledger.Ledger, spec ledger.Spec) error {
 }
 
 func checkRows(ctx context.Context, s *Service, job string) error {
-	return auth.Demand(ctx, s.Ledger, func(ctx context.Context, c *auth.Clearance) error { return c.Output(ctx, ledger.JobID(job)) })
+	return auth.Demand(ctx, s.Ledger, func(ctx context.Context, c *auth.Clearance) error { return c.Output(ctx, tabledb.JobID(job)) })
 }
 
-func checkDetails(ctx context.Context, s *Service, job ledger.JobID) error {
+func checkDetails(ctx context.Context, s *Service, job tabledb.JobID) error {
 	return auth.Demand(ctx, s.Ledger, func(ctx context.Context, c *auth.Clearance) error { return c.Details(ctx, job) })
 }
 
 func checkWholePart(ctx context.Context, s *Service, req *api.ReadPartRequest) error {
-	return checkPart(ctx, s, ledger.JobID(req.Job), int(req.Index), nil)
+	return checkPart(ctx, s, tabledb.JobID(req.Job), int(req.Index), nil)
 }
 
 func checkSelectedPart(ctx context.Context, s *Service, req *api.SelectPartRequest) error {
@@ -56,12 +57,12 @@ func checkSelectedPart(ctx context.Context, s *Service, req *api.SelectPartReque
 	if req.Segment != nil {
 		mask = &piece.Mask{Partitions: req.Segment.Partitions, Only: req.Segment.Only}
 	}
-	return checkPart(ctx, s, ledger.JobID(req.Job), int(req.Index), mask)
+	return checkPart(ctx, s, tabledb.JobID(req.Job), int(req.Index), mask)
 }
 
 // checkPart is made for each part, since a client need not ask for their list first.
 // An administrator's grant of a table opens its present rows, and not the deleted ones that its files may still have.
-func checkPart(ctx context.Context, s *Service, id ledger.JobID, part int, mask *piece.Mask) error {
+func checkPart(ctx context.Context, s *Service, id tabledb.JobID, part int, mask *piece.Mask) error {
 	if _, err := cachedManifest(ctx, s, id); err != nil { // a job's sources are final only once it has finished
 		return err
 	}
@@ -110,7 +111,7 @@ func checkExplanation(ctx context.Context, s *Service, explanation *api.Explanat
 	if explanation.Run == nil {
 		return nil
 	}
-	return checkDetails(ctx, s, ledger.JobID(explanation.Run.Job.Id))
+	return checkDetails(ctx, s, tabledb.JobID(explanation.Run.Job.Id))
 }
 
 func checkLoads(ctx context.Context, s *Service, req *api.LoadsRequest) error {
@@ -189,7 +190,7 @@ func jobsFor(ctx context.Context, l *ledger.Ledger, jobs []ledger.Job) ([]*api.J
 
 // redact takes out of a job what the user may not see. It lists what stays, so that a new field is withheld until it is listed here.
 func redact(ctx context.Context, c *auth.Clearance, job *api.Job) (redacted bool, err error) {
-	if err := c.Details(ctx, ledger.JobID(job.Id)); !isForbidden(err) {
+	if err := c.Details(ctx, tabledb.JobID(job.Id)); !isForbidden(err) {
 		return false, err
 	}
 	shown := &api.Job{
@@ -208,7 +209,7 @@ func redact(ctx context.Context, c *auth.Clearance, job *api.Job) (redacted bool
 	if job.User == c.User.Name {
 		shown.Sql, shown.RequestId, shown.LinkBytes, shown.EgressCost = job.Sql, job.RequestId, job.LinkBytes, job.EgressCost
 	}
-	if err := c.Output(ctx, ledger.JobID(job.Id)); err == nil { // whoever reads the rows must know how complete they are
+	if err := c.Output(ctx, tabledb.JobID(job.Id)); err == nil { // whoever reads the rows must know how complete they are
 		shown.Rows, shown.Bytes, shown.Warnings, shown.Partial = job.Rows, job.Bytes, job.Warnings, job.Partial
 	} else if !isForbidden(err) {
 		return false, err

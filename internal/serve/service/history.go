@@ -13,6 +13,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/budget"
 	"braid/internal/serve/survey"
@@ -28,18 +30,18 @@ type monitoring struct {
 func (m monitoring) Forecast(ctx context.Context, _ *api.ForecastRequest) (*api.ForecastResponse, error) {
 	p := m.survey.Foresee(ctx)
 	if p.Unread != "" {
-		return nil, fmt.Errorf("%w: %s", ledger.ErrUnavailable, p.Unread)
+		return nil, fmt.Errorf("%w: %s", core.ErrUnavailable, p.Unread)
 	}
-	f, jobs := p.Forecast, map[ledger.JobID]survey.Job{}
+	f, jobs := p.Forecast, map[tabledb.JobID]survey.Job{}
 	for _, j := range p.Jobs {
 		jobs[j.ID] = j
 	}
 	return &api.ForecastResponse{
 		End: timeOf(f.End), Site: string(f.Site), ToSite: string(f.To), Jobs: int32(f.Jobs), Guessed: int32(f.Guessed),
-		Chain: each(f.Chain, func(id ledger.JobID) *api.ForecastJob {
+		Chain: each(f.Chain, func(id tabledb.JobID) *api.ForecastJob {
 			return &api.ForecastJob{Id: string(id), Name: legible(jobs[id].Listed), End: timeOf(jobs[id].Expected)}
 		}),
-		Held: each(f.Held, func(id ledger.JobID) *api.ForecastJob {
+		Held: each(f.Held, func(id tabledb.JobID) *api.ForecastJob {
 			return &api.ForecastJob{Id: string(id), Name: legible(jobs[id].Listed), Why: legible(jobs[id].Note)}
 		}),
 	}, nil

@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 )
 
@@ -50,7 +51,7 @@ func TestLargeViewsDoNotSwellEveryListing(t *testing.T) {
 		if i > 0 {
 			view.Columns = []piece.Column{{Name: strings.Repeat("x", 4<<20), Type: "INTEGER"}}
 		}
-		must(0, ledger.NewCollection[ledger.Definition](c.ledger, "draft").Put(c.ctx, "v", view))
+		must(0, core.NewCollection[ledger.Definition](&c.ledger.Core, "draft").Put(c.ctx, "v", view))
 		stored, key := must(c.etcd.Get(c.ctx, "shelf/draft/v")).Kvs[0].Value, "defined/public/name/"+view.Name
 		must(c.etcd.Put(c.ctx, key, kv.Stored(key, stored[:len(stored)-len(kv.Stored("", nil))])))
 	}

@@ -14,6 +14,8 @@ import (
 	"braid/api"
 	"braid/internal/base/crash"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/budget"
@@ -26,11 +28,11 @@ func (s *Service) find(ctx context.Context, ref string) (ledger.Job, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	if isJobID(ref) {
-		return s.Ledger.Job(ctx, ledger.JobID(ref))
+		return s.Ledger.Job(ctx, tabledb.JobID(ref))
 	}
 	j, found, err := newestNamed(ctx, s.Ledger, ref, anyJob)
 	if err == nil && !found {
-		err = fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
+		err = fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, core.ErrNotFound)
 	}
 	return j, err
 }
@@ -177,7 +179,7 @@ func (s *Service) change(ctx context.Context, act string, req *api.ChangeRequest
 	defer cancel()
 	after, err := write(ctx, before)
 	crash.JobChanged.Reach()
-	if errors.Is(err, ledger.ErrFinished) {
+	if errors.Is(err, core.ErrFinished) {
 		after, err = s.Ledger.Settled(ctx, after)
 		return &api.Change{Job: jobOf(after)}, err
 	}

@@ -20,6 +20,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/store"
 )
 
@@ -28,7 +29,7 @@ func TestASubmissionIsKnownByItsRequestID(t *testing.T) {
 	must(c.load("a", "scans", write(t.TempDir(), "1.csv", "kg\n1\n")))
 	req := &api.SubmitRequest{RequestId: "night-4", Name: "total", Sql: "SELECT sum(kg) FROM scans"}
 	first := must(c.admin("b").Submit(c.ctx, req))
-	if len(must(c.ledger.Job(c.ctx, ledger.JobID(first.Id))).Pin) != 1 || first.State != api.State_WAITING || first.Driver != "b" {
+	if len(must(c.ledger.Job(c.ctx, tabledb.JobID(first.Id))).Pin) != 1 || first.State != api.State_WAITING || first.Driver != "b" {
 		t.Errorf("got %v, want it pinned at once and driven from b", first)
 	}
 	if other := must(c.admin("b").Submit(c.ctx, &api.SubmitRequest{Name: req.Name, Sql: req.Sql})); other.Id == first.Id {
@@ -43,7 +44,7 @@ func TestASubmissionIsKnownByItsRequestID(t *testing.T) {
 func TestAJobOnASealedTableWaitsEvenForItsFirstLoad(t *testing.T) {
 	c := start(t, "a/0", "b/0")
 	must(0, c.admin("a").Declare(c.ctx, &api.DeclareRequest{Table: "scans", Sites: []string{"a", "b"}, SealBy: []string{"day"}}))
-	if j := must(c.admin("a").Submit(c.ctx, &api.SubmitRequest{Sql: "SELECT sum(kg) FROM scans"})); must(c.ledger.Job(c.ctx, ledger.JobID(j.Id))).State != ledger.Waiting {
+	if j := must(c.admin("a").Submit(c.ctx, &api.SubmitRequest{Sql: "SELECT sum(kg) FROM scans"})); must(c.ledger.Job(c.ctx, tabledb.JobID(j.Id))).State != ledger.Waiting {
 		t.Error("the job has been pinned")
 	}
 	_, err := c.admin("a").Submit(c.ctx, &api.SubmitRequest{Sql: "FROM scans, typo"})

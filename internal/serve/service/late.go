@@ -14,6 +14,8 @@ import (
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // lateSitesGap is the longest between two questions to a waiting job's driver.
@@ -44,16 +46,16 @@ func (s *Service) reportLateSites(ctx context.Context, j ledger.Job, stream *con
 func (s *Service) lastLoads(ctx context.Context, j ledger.Job) (all []*api.LastLoad, err error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	pins := slices.DeleteFunc(slices.Clone(j.Pin), func(p ledger.Pin) bool { return p.Reading != nil })
+	pins := slices.DeleteFunc(slices.Clone(j.Pin), func(p tabledb.Pin) bool { return p.Reading != nil })
 	tables, err := s.Ledger.Pinned(ctx, pins...)
 	for _, name := range j.Tables {
 		if err == nil && len(j.Pin) == 0 && j.Inputs[name] == "" {
-			var table ledger.Table
+			var table tabledb.Table
 			table, err = s.Ledger.Local().Table(ctx, name)
 			tables = append(tables, table)
 		}
 	}
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, core.ErrNotFound) {
 		err = nil // the table has been dropped
 	}
 	for _, table := range tables {
@@ -66,7 +68,7 @@ func (s *Service) lastLoads(ctx context.Context, j ledger.Job) (all []*api.LastL
 }
 
 // allSealed reports whether every site with rows has sealed every partition that any has.
-func allSealed(table ledger.Table) bool {
+func allSealed(table tabledb.Table) bool {
 	holdings := table.Holdings()
 	var partitions []string
 	for _, h := range holdings {
@@ -82,7 +84,7 @@ func allSealed(table ledger.Table) bool {
 	return true
 }
 
-func lastLoadsOf(table ledger.Table) (sites []*api.LastLoad) {
+func lastLoadsOf(table tabledb.Table) (sites []*api.LastLoad) {
 	last := map[piece.Site]time.Time{}
 	for _, load := range table.Loads {
 		if at := cmp.Or(load.Committed, load.Began); at.After(last[load.Site]) {

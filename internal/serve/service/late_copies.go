@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
 )
@@ -49,7 +50,7 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 			default:
 				return next(ctx, req)
 			}
-			if overtaken, is := errors.AsType[ledger.OvertakenError](err); is {
+			if overtaken, is := errors.AsType[core.OvertakenError](err); is {
 				again := connect.NewError(connect.CodeUnavailable, overtaken)
 				again.Meta().Set(api.SinceHeader, strconv.FormatInt(overtaken.Revision, 10))
 				return nil, again
@@ -88,7 +89,7 @@ func needsAnswer(req connect.AnyRequest, res connect.AnyResponse, err error) boo
 // submissionOf says which later jobs a submission could undo. A statement goes by its names in every schema, since
 // which schema it means depends on what exists when it arrives. Only a cascade follows all that is in its schema,
 // because it is turned back for as long as others keep changing that.
-func submissionOf(call ledger.Call, req *api.SubmitRequest) ledger.Submission {
+func submissionOf(call core.Call, req *api.SubmitRequest) ledger.Submission {
 	var names, changes, follows []string
 	var statement *ddl.Statement
 	if checkLength(req.Sql) == nil && checkSearchPath(req.SearchPath) == nil {
@@ -122,7 +123,7 @@ func (s *Service) admitSubmission(ctx context.Context, submission ledger.Submiss
 	return s.Ledger.AdmitSubmission(ctx, submission)
 }
 
-func (s *Service) admit(ctx context.Context, call ledger.Call) error {
+func (s *Service) admit(ctx context.Context, call core.Call) error {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	return s.Ledger.Admit(ctx, call)
@@ -134,8 +135,8 @@ func onlyAsks(req connect.AnyRequest) bool {
 	return drain.GetWatch() || proto.Size(req.Any().(proto.Message)) == 0
 }
 
-func callOf(ctx context.Context, req connect.AnyRequest) ledger.Call {
-	call := ledger.Call{User: auth.From(ctx).Name, ID: req.Header().Get(api.CallHeader)}
+func callOf(ctx context.Context, req connect.AnyRequest) core.Call {
+	call := core.Call{User: auth.From(ctx).Name, ID: req.Header().Get(api.CallHeader)}
 	call.Since, _ = strconv.ParseInt(req.Header().Get(api.SinceHeader), 10, 64) // 0 knows of nothing
 	if about, ok := req.Any().(interface{ GetTable() string }); ok {
 		call.Table = about.GetTable()

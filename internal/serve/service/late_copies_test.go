@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"braid/api"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // A statement is turned back for as long as others keep changing what it follows, so it must follow no more than it could undo.
@@ -22,7 +22,7 @@ func TestAStatementFollowsOnlyWhatItCouldUndo(t *testing.T) {
 		{"CREATE VIEW mart.v AS SELECT 1", "DROP SCHEMA mart CASCADE", true},
 		{"DROP TABLE new", "ALTER TABLE old RENAME TO new", true},
 	} {
-		late, other := submissionOf(ledger.Call{}, &api.SubmitRequest{Sql: c.late}), submissionOf(ledger.Call{}, &api.SubmitRequest{Sql: c.other})
+		late, other := submissionOf(core.Call{}, &api.SubmitRequest{Sql: c.late}), submissionOf(core.Call{}, &api.SubmitRequest{Sql: c.other})
 		if follows := slices.ContainsFunc(late.Follows, func(subject string) bool { return slices.Contains(other.Changes, subject) }); follows != c.follows {
 			t.Errorf("%s is turned back by %s: %v, want %v", c.late, c.other, follows, c.follows)
 		}

@@ -19,7 +19,8 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/permit"
 	"braid/internal/kernel"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/keep"
 	"braid/internal/storage/outbox"
@@ -45,7 +46,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	}
 	intent.Administrator = auth.From(ctx).May(auth.Administer)
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
-	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere(req.HasHealed)}
+	offer := tabledb.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Run: run, Lost: s.lostHere(req.HasHealed)}
 	offer.HasHealed, offer.Covered = req.HasHealed, req.Covered
 	beginning, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
@@ -69,7 +70,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	}, nil
 }
 
-func lookalikeOf(l ledger.Lookalike) *api.Lookalike {
+func lookalikeOf(l tabledb.Lookalike) *api.Lookalike {
 	like := &api.Lookalike{Id: l.Source[:], Partition: l.Of.Partition, Paths: l.Of.Fingerprint.Paths, Refusal: l.Refusal}
 	if l.MayBegin {
 		like.Size, like.Content = l.Of.Fingerprint.Size, l.Of.Fingerprint.Content[:]
@@ -79,7 +80,7 @@ func lookalikeOf(l ledger.Lookalike) *api.Lookalike {
 
 // Forgo lets jobs go on without the files of this site's failed loads.
 func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, error) {
-	if err := cmp.Or(s.checkSite(req.Site), ledger.CheckLoaderName(req.Loader), cmp.Or(each(req.Partitions, checkPartition)...)); err != nil {
+	if err := cmp.Or(s.checkSite(req.Site), tabledb.CheckLoaderName(req.Loader), cmp.Or(each(req.Partitions, checkPartition)...)); err != nil {
 		return nil, err
 	}
 	if slices.Contains(req.Partitions, "") { // as from a script's unset variable
@@ -87,7 +88,7 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+keep.SilentAfter)
 	defer cancel()
-	waiver := ledger.Waiver{Partitions: req.Partitions, Loader: req.Loader}
+	waiver := tabledb.Waiver{Partitions: req.Partitions, Loader: req.Loader}
 	silent, err := s.silentLoads(ctx, req.Table, waiver)
 	if err == nil {
 		err = s.Ledger.Forgo(ctx, req.Table, s.site, waiver, silent...)
@@ -95,7 +96,7 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	if err == nil {
 		err = releaseUnloaded(ctx, s.Ledger, req.Table)
 	}
-	if !errors.As(err, new(ledger.OvertakenError)) { // which only asks the client to send it again
+	if !errors.As(err, new(core.OvertakenError)) { // which only asks the client to send it again
 		auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions, "loader", req.Loader)
 	}
 	return new(api.Done), err
@@ -103,7 +104,7 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 
 // silentLoads lists this site's open loads that a waiver selects, and whose loaders have gone. Those would otherwise
 // become failures a minute later, and hold jobs again.
-func (s *Service) silentLoads(ctx context.Context, table string, waiver ledger.Waiver) ([]piece.Owner, error) {
+func (s *Service) silentLoads(ctx context.Context, table string, waiver tabledb.Waiver) ([]piece.Owner, error) {
 	if err := outbox.Flush(ctx, s.Mesh, s.site, table); err != nil {
 		return nil, err
 	}
@@ -121,8 +122,8 @@ func (s *Service) silentLoads(ctx context.Context, table string, waiver ledger.W
 // maxOptions, in bytes, allows a --type for each of a thousand columns. Every job reads the record that holds it.
 const maxOptions = 64 << 10
 
-func parseIntent(req *api.BeginLoadRequest) (ledger.Intent, error) {
-	intent := ledger.Intent{Options: req.Options, Append: req.Append, SkipLoaded: req.SkipLoaded, Replace: slices.Sorted(slices.Values(req.Replace)), DropUnmatched: req.DropUnmatched}
+func parseIntent(req *api.BeginLoadRequest) (tabledb.Intent, error) {
+	intent := tabledb.Intent{Options: req.Options, Append: req.Append, SkipLoaded: req.SkipLoaded, Replace: slices.Sorted(slices.Values(req.Replace)), DropUnmatched: req.DropUnmatched}
 	switch {
 	case len(req.Options) > maxOptions:
 		return intent, invalid("a load's options may have at most %d bytes", maxOptions)
@@ -134,9 +135,9 @@ func parseIntent(req *api.BeginLoadRequest) (ledger.Intent, error) {
 
 // findLoad checks that a load was begun at this site, and says whether it is
 // still open or has been committed.
-func (s *Service) findLoad(ctx context.Context, load *api.Load) (_ ledger.Load, open bool, err error) {
+func (s *Service) findLoad(ctx context.Context, load *api.Load) (_ tabledb.Load, open bool, err error) {
 	if err := s.checkSite(load.GetSite()); err != nil {
-		return ledger.Load{}, false, err
+		return tabledb.Load{}, false, err
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
@@ -189,18 +190,18 @@ func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(load.Sum().Files)*patiencePerEntry)
 	defer cancel()
-	begun := ledger.Loading{ID: load.ID, Table: req.Load.Table}
+	begun := tabledb.Loading{ID: load.ID, Table: req.Load.Table}
 	copy(begun.SourcesHash[:], req.Load.SourcesHash)
 	crash.LoadConfirmed.Reach()
 	_, err = s.Ledger.CommitListed(ctx, begun, listed)
-	if crash.LoadCommitted.Reach(); errors.Is(err, ledger.ErrLeaving) { // the loader then asks again
+	if crash.LoadCommitted.Reach(); errors.Is(err, tabledb.ErrLeaving) { // the loader then asks again
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	return new(api.Done), err
 }
 
 // writeList stores the index of the splits that a commit names.
-func (s *Service) writeList(ctx context.Context, req *api.CommitLoadRequest) (listed ledger.Listed, err error) {
+func (s *Service) writeList(ctx context.Context, req *api.CommitLoadRequest) (listed tabledb.Listed, err error) {
 	pages, badPage := parseAll(req.Pages, parseFile)
 	splits, badSplit := parseAll(req.Splits, parseSplit)
 	if err := cmp.Or(badPage, badSplit); err != nil {
@@ -222,7 +223,7 @@ func (s *Service) writeList(ctx context.Context, req *api.CommitLoadRequest) (li
 
 // confirm checks that the site still has each split, and their list. A table that named a lost
 // one would fail every job until it was dropped. A copy on a node that is leaving does not count, since that may be removed at any moment.
-func (s *Service) confirm(ctx context.Context, load piece.Owner, listed *ledger.Listed) (err error) {
+func (s *Service) confirm(ctx context.Context, load piece.Owner, listed *tabledb.Listed) (err error) {
 	asking, cancel := patiently(ctx)
 	defer cancel()
 	if listed.Discounted, err = s.Ledger.Local().LeavingNodes(asking, s.site); err != nil {
@@ -259,9 +260,9 @@ func (s *Service) AbortLoad(ctx context.Context, req *api.AbortLoadRequest) (*ap
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	switch load, open, err := s.findLoad(ctx, req.Load); {
-	case errors.Is(err, ledger.ErrNotFound) && req.KeepSplits:
+	case errors.Is(err, core.ErrNotFound) && req.KeepSplits:
 		return new(api.Done), nil
-	case errors.Is(err, ledger.ErrNotFound):
+	case errors.Is(err, core.ErrNotFound):
 		return new(api.Done), s.Ledger.ReleaseInterrupted(ctx, piece.Owner(req.Load.Id), s.site)
 	case err != nil || !open:
 		return new(api.Done), err
@@ -280,16 +281,16 @@ func parseAll[From, To any](from []From, parse func(From) (To, error)) (to []To,
 	return to, err
 }
 
-func parseSource(s *api.Source) (ledger.Source, error) {
+func parseSource(s *api.Source) (tabledb.Source, error) {
 	if len(s.Id) != len(piece.ID{}) {
-		return ledger.Source{}, invalid("a source's id must have %d bytes", len(piece.ID{}))
+		return tabledb.Source{}, invalid("a source's id must have %d bytes", len(piece.ID{}))
 	}
-	source := ledger.Source{ID: piece.ID(s.Id), Partition: s.Partition, Path: cmp.Or(s.Path, "a file")}
+	source := tabledb.Source{ID: piece.ID(s.Id), Partition: s.Partition, Path: cmp.Or(s.Path, "a file")}
 	if f := s.Fingerprint; f != nil {
-		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > ledger.SampleRows {
-			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), ledger.SampleRows)
+		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > tabledb.SampleRows {
+			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), tabledb.SampleRows)
 		}
-		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, RealFolder: f.RealFolder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp, Inode: f.Inode, Size: f.Size}
+		source.Fingerprint = tabledb.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, RealFolder: f.RealFolder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp, Inode: f.Inode, Size: f.Size}
 	}
 	return source, checkPartition(s.Partition)
 }

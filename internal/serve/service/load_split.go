@@ -14,7 +14,7 @@ import (
 	"braid/api"
 	"braid/internal/base/crash"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/deal"
 	"braid/internal/storage/store"
 )
@@ -61,7 +61,7 @@ func (s *Service) ReuseSplits(ctx context.Context, req *api.ReuseSplitsRequest) 
 		return nil, err
 	}
 	from, to := piece.Owner(req.From), piece.Owner(req.Load.Id)
-	if !ledger.OfOneTable(from, to) || len(files) > reusedAtOnce {
+	if !tabledb.OfOneTable(from, to) || len(files) > reusedAtOnce {
 		return nil, invalid("a load may reuse only the splits of a load of its own table, and %d at a time", reusedAtOnce)
 	}
 	holders, err := s.LocateOwned(ctx, s.Mesh, s.site, map[piece.Owner][]piece.Hash{from: each(files, func(f piece.File) piece.Hash { return f.Hash })})

@@ -18,7 +18,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/lab/oracle"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
 	"braid/internal/storage/outbox"
 )
@@ -248,7 +248,7 @@ func TestForgoingAFailedFirstLoadGivesItsNameBack(t *testing.T) {
 	c := start(t, "a/0")
 	ada, admin := c.user("ada", "submit"), c.admin("a")
 	must(c.load("a", "dropped", days(t, 1)))
-	must(c.ledger.DropAsOf(c.ctx, "dropped", ledger.Selection{}, 0))
+	must(c.ledger.DropAsOf(c.ctx, "dropped", tabledb.Selection{}, 0))
 	for name, want := range map[string]bool{"mistyped": true, "dropped": false} {
 		if _, err := c.load("a", name, filepath.Join(t.TempDir(), "missing")); err == nil {
 			t.Fatal("a folder that is not there was loaded")

@@ -11,6 +11,8 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/run/driver"
 	"braid/internal/serve/auth"
@@ -29,36 +31,36 @@ func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsR
 	}
 	ctx, cancel = context.WithTimeout(ctx, surveyFor)
 	defer cancel()
-	selection := ledger.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}.In(table)
+	selection := tabledb.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}.In(table)
 	res, loads, replaced := new(api.LoadsResponse), selection.Select(table.Loads), selection.Select(table.Replaced)
 	switch displaced := table.ReplacedBy(selection.Load); {
 	case req.Lost:
 		loads, err = s.onlyLost(ctx, loads)
 		replaced = nil
 	case req.Load != "" && len(loads)+len(replaced)+len(displaced) == 0:
-		err = fmt.Errorf("table %s%v: %w", table.Name, selection, ledger.ErrNotFound)
+		err = fmt.Errorf("table %s%v: %w", table.Name, selection, core.ErrNotFound)
 	case req.Load != "":
 		replaced = append(displaced, replaced...)
 		res.Readers, err = s.readers(ctx, table.Name, replaced)
 	}
-	onlyTombstones := func(load ledger.Load) bool { return load.Sum() == ledger.Partition{} }
+	onlyTombstones := func(load tabledb.Load) bool { return load.Sum() == tabledb.Partition{} }
 	res.Loads, replaced = each(slices.DeleteFunc(loads, onlyTombstones), tableLoadOf), slices.DeleteFunc(replaced, onlyTombstones)
 	for _, load := range replaced {
 		for len(load.Partitions) > 0 {
 			by := *load.Partitions[0].Replaced
-			entry := tableLoadOf(load.Only(func(p ledger.Partition) bool { return p.Replaced.By == by.By }))
-			entry.ReplacedBy, entry.Reverted, entry.KeptUntil = string(by.By), by.By == "", timeOf(by.At.Add(ledger.RevertFor))
+			entry := tableLoadOf(load.Only(func(p tabledb.Partition) bool { return p.Replaced.By == by.By }))
+			entry.ReplacedBy, entry.Reverted, entry.KeptUntil = string(by.By), by.By == "", timeOf(by.At.Add(tabledb.RevertFor))
 			if !entry.Reverted || req.Load != "" {
 				res.Loads = append(res.Loads, entry)
 			}
-			load = load.Only(func(p ledger.Partition) bool { return p.Replaced.By != by.By })
+			load = load.Only(func(p tabledb.Partition) bool { return p.Replaced.By != by.By })
 		}
 	}
 	slices.SortStableFunc(res.Loads, func(a, b *api.TableLoad) int { return a.Began.AsTime().Compare(b.Began.AsTime()) })
 	return res, err
 }
 
-func tableLoadOf(load ledger.Load) *api.TableLoad {
+func tableLoadOf(load tabledb.Load) *api.TableLoad {
 	sum := load.Sum()
 	entry := &api.TableLoad{
 		Id: string(load.ID), Site: string(load.Site), Began: timeOf(load.Began), Options: load.Options, Attached: load.Attached != 0,
@@ -75,8 +77,8 @@ func tableLoadOf(load ledger.Load) *api.TableLoad {
 	return entry
 }
 
-func (s *Service) onlyLost(ctx context.Context, loads []ledger.Load) (damaged []ledger.Load, err error) {
-	bySite, lost := map[piece.Site][]ledger.Load{}, map[ledger.LoadPartition]bool{}
+func (s *Service) onlyLost(ctx context.Context, loads []tabledb.Load) (damaged []tabledb.Load, err error) {
+	bySite, lost := map[piece.Site][]tabledb.Load{}, map[tabledb.LoadPartition]bool{}
 	for _, load := range loads {
 		bySite[load.Site] = append(bySite[load.Site], load)
 	}
@@ -90,7 +92,7 @@ func (s *Service) onlyLost(ctx context.Context, loads []ledger.Load) (damaged []
 		}
 	}
 	for _, load := range loads {
-		if load = load.Only(func(p ledger.Partition) bool { return lost[ledger.LoadPartition{Load: load.ID, Partition: p.Name}] }); len(load.Partitions) > 0 {
+		if load = load.Only(func(p tabledb.Partition) bool { return lost[tabledb.LoadPartition{Load: load.ID, Partition: p.Name}] }); len(load.Partitions) > 0 {
 			damaged = append(damaged, load)
 		}
 	}
@@ -98,7 +100,7 @@ func (s *Service) onlyLost(ctx context.Context, loads []ledger.Load) (damaged []
 }
 
 // readers lists the jobs that read replaced rows, or an output that was made from them. One that waits is already bound to such outputs.
-func (s *Service) readers(ctx context.Context, table string, replaced []ledger.Load) ([]*api.Job, error) {
+func (s *Service) readers(ctx context.Context, table string, replaced []tabledb.Load) ([]*api.Job, error) {
 	if len(replaced) == 0 {
 		return nil, nil
 	}
@@ -107,7 +109,7 @@ func (s *Service) readers(ctx context.Context, table string, replaced []ledger.L
 		return nil, err
 	}
 	var readers []ledger.Job
-	stale := map[ledger.JobID]bool{}
+	stale := map[tabledb.JobID]bool{}
 	for _, j := range jobs { // the oldest first, so an output comes before its readers
 		if !givesRows(j) {
 			continue
@@ -123,9 +125,9 @@ func (s *Service) readers(ctx context.Context, table string, replaced []ledger.L
 }
 
 // readReplaced reports whether the job itself may have read any of the replaced rows.
-func (s *Service) readReplaced(ctx context.Context, j ledger.Job, table string, replaced []ledger.Load) bool {
+func (s *Service) readReplaced(ctx context.Context, j ledger.Job, table string, replaced []tabledb.Load) bool {
 	var seen []piece.Split
-	if i := slices.IndexFunc(j.Pin, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, table) }); i >= 0 {
+	if i := slices.IndexFunc(j.Pin, func(p tabledb.Pin) bool { return strings.EqualFold(p.Table, table) }); i >= 0 {
 		for _, load := range replaced {
 			seen = append(seen, each(j.Saw(load, j.Pin[i]), func(partition string) piece.Split { return partitionOnly(load, partition) })...)
 		}
@@ -135,7 +137,7 @@ func (s *Service) readReplaced(ctx context.Context, j ledger.Job, table string, 
 
 // partitionOnly stands for a partition by the statistics of its own columns alone. A job that found
 // no match among the old rows' values still read them, and may find one among the new.
-func partitionOnly(load ledger.Load, partition string) piece.Split {
+func partitionOnly(load tabledb.Load, partition string) piece.Split {
 	return piece.Split{Rows: 1, Partition: partition, Stats: load.Values[partition]}
 }
 
@@ -176,8 +178,8 @@ func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.Re
 	}
 	writing, cancel := patiently(ctx)
 	defer cancel()
-	may := ledger.RevertOptions{Administrator: auth.From(ctx).May(auth.Administer), KeepTypes: req.KeepTypes}
-	back, err := ledger.RevertWith(writing, s.Ledger, req.Table, piece.Owner(req.Load), s.Mesh.Self(), may)
+	may := tabledb.RevertOptions{Administrator: auth.From(ctx).May(auth.Administer), KeepTypes: req.KeepTypes}
+	back, err := tabledb.RevertWith(writing, &s.Ledger.TableDB, req.Table, piece.Owner(req.Load), s.Mesh.Self(), may)
 	if err != nil {
 		return nil, err
 	}
@@ -194,6 +196,6 @@ func (s *Service) readersOfReverted(ctx context.Context, name string, load piece
 	if err != nil {
 		return nil, err
 	}
-	gone := slices.DeleteFunc(slices.Clone(table.Replaced), func(l ledger.Load) bool { return l.ID != load && l.StandsFor != load })
+	gone := slices.DeleteFunc(slices.Clone(table.Replaced), func(l tabledb.Load) bool { return l.ID != load && l.StandsFor != load })
 	return s.readers(ctx, table.Name, gone)
 }

@@ -16,7 +16,7 @@ import (
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/store"
 )
 
@@ -32,35 +32,35 @@ const (
 
 // lostHere gives the search for the partitions of this site's loads in which some split, or the list of them, has no sound copy on
 // a live node. A command searches again for each load that it heals, and need wait for late reports only the first time.
-func (s *Service) lostHere(hasWaited bool) func(context.Context, []ledger.Load) ([]ledger.LoadPartition, error) {
+func (s *Service) lostHere(hasWaited bool) func(context.Context, []tabledb.Load) ([]tabledb.LoadPartition, error) {
 	wait := reportWithin
 	if hasWaited {
 		wait = 0
 	}
-	return func(ctx context.Context, loads []ledger.Load) ([]ledger.LoadPartition, error) {
+	return func(ctx context.Context, loads []tabledb.Load) ([]tabledb.LoadPartition, error) {
 		return s.lostAt(ctx, s.site, loads, wait, func(holders map[piece.Hash][]piece.Node) { s.verify(ctx, holders) })
 	}
 }
 
 // lostAt goes by a site's lead, less the holders that check takes out. What is missing, it asks for again after a wait.
-func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Load, wait time.Duration, check func(holders map[piece.Hash][]piece.Node)) (lost []ledger.LoadPartition, err error) {
-	owners, files := map[piece.Hash][]ledger.LoadPartition{}, map[piece.Owner][]piece.Hash{}
+func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []tabledb.Load, wait time.Duration, check func(holders map[piece.Hash][]piece.Node)) (lost []tabledb.LoadPartition, err error) {
+	owners, files := map[piece.Hash][]tabledb.LoadPartition{}, map[piece.Owner][]piece.Hash{}
 	var hashes []piece.Hash
 	began := time.Now()
-	need := func(file piece.File, load ledger.Load, partitions ...string) {
+	need := func(file piece.File, load tabledb.Load, partitions ...string) {
 		for _, name := range partitions {
-			owners[file.Hash] = append(owners[file.Hash], ledger.LoadPartition{Load: load.ID, Partition: name})
+			owners[file.Hash] = append(owners[file.Hash], tabledb.LoadPartition{Load: load.ID, Partition: name})
 		}
 		hashes, files[load.ID] = append(hashes, file.Hash), append(files[load.ID], file.Hash)
 	}
 	for _, load := range loads {
 		splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
-		if errors.Is(err, ledger.ErrListLost) && wait > 0 && ctxtime.Sleep(ctx, time.Until(began.Add(wait))) {
+		if errors.Is(err, tabledb.ErrListLost) && wait > 0 && ctxtime.Sleep(ctx, time.Until(began.Add(wait))) {
 			splits, lists, err = s.Ledger.Lists().Stored(ctx, load)
 		}
-		listed := each(load.Only(func(p ledger.Partition) bool { return p.Splits > 0 }).Partitions, func(p ledger.Partition) string { return p.Name })
-		if errors.Is(err, ledger.ErrListLost) {
-			lost = append(lost, each(listed, func(name string) ledger.LoadPartition { return ledger.LoadPartition{Load: load.ID, Partition: name} })...)
+		listed := each(load.Only(func(p tabledb.Partition) bool { return p.Splits > 0 }).Partitions, func(p tabledb.Partition) string { return p.Name })
+		if errors.Is(err, tabledb.ErrListLost) {
+			lost = append(lost, each(listed, func(name string) tabledb.LoadPartition { return tabledb.LoadPartition{Load: load.ID, Partition: name} })...)
 		} else if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"braid/client"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 var holders = []piece.Node{"a/0", "b/0"}
@@ -80,11 +81,11 @@ func TestASlowCreateCannotUndoALaterDrop(t *testing.T) {
 		}
 		must(c.sql(later.by, later.statement))
 		c.publish(slow, holders, []byte("slow"))
-		if j := must(c.ledger.Job(c.ctx, ledger.JobID(slow.Id))); j.State != later.want {
+		if j := must(c.ledger.Job(c.ctx, tabledb.JobID(slow.Id))); j.State != later.want {
 			t.Errorf("after %s, the slow statement is %s", later.statement, j.State)
 		}
 		again := must(c.sql(ada, create))
-		if c.publish(again, holders, []byte("again")); must(c.ledger.Job(c.ctx, ledger.JobID(again.Id))).State != ledger.Finished {
+		if c.publish(again, holders, []byte("again")); must(c.ledger.Job(c.ctx, tabledb.JobID(again.Id))).State != ledger.Finished {
 			t.Errorf("%s cannot be made again", table)
 		}
 	}
@@ -94,7 +95,7 @@ func TestALoadedTablesNameIsKeptHoweverItEnds(t *testing.T) {
 	c := start(t, "a/0")
 	must(c.load("a", "scans", write(t.TempDir(), "0.csv", "who\nloader\n")))
 	table := must(c.ledger.Table(c.ctx, "scans"))
-	must(c.ledger.DropAsOf(c.ctx, "scans", ledger.Selection{}, table.Version)) // and not by way of the service
+	must(c.ledger.DropAsOf(c.ctx, "scans", tabledb.Selection{}, table.Version)) // and not by way of the service
 	_, err := c.sql(c.user("eve", "submit"), "CREATE VIEW scans AS SELECT 'eve' AS who")
 	wantCode(t, "a view of the table's name", err, connect.CodePermissionDenied)
 }

@@ -10,7 +10,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/membership"
@@ -83,7 +83,7 @@ func (s *Service) Remove(ctx context.Context, req *api.RemoveRequest) (*api.Done
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	err := s.Manager.Remove(ctx, membership.Name(req.Name), req.Force)
-	if connect.CodeOf(err) != connect.CodeAborted && !errors.Is(err, ledger.ErrChanged) { // or else it is asked again
+	if connect.CodeOf(err) != connect.CodeAborted && !errors.Is(err, core.ErrChanged) { // or else it is asked again
 		auth.Audit(ctx, "remove", err, "name", req.Name, "force", req.Force)
 	}
 	return new(api.Done), err

@@ -13,6 +13,8 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 	"braid/internal/run/driver"
@@ -99,7 +101,7 @@ func comesFrom(ctx context.Context, from *ledger.Ledger, j, source ledger.Job) (
 	ids := slices.Collect(maps.Values(j.Inputs))
 	for i := 0; i < len(ids) && !slices.Contains(ids, source.ID); i++ {
 		input, err := from.Job(ctx, ids[i])
-		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		if err != nil && !errors.Is(err, core.ErrNotFound) {
 			return false, err
 		}
 		for _, id := range input.Inputs {
@@ -139,7 +141,7 @@ func (s *Service) remarkOnDefinitions(ctx context.Context, j ledger.Job, job *ap
 
 // remarksOnInputs tells a query what it would be told if it fetched the names that it reads. It passes over the inputs that are
 // given by their ids, which are the jobs of its own folder and created tables.
-func (s *Service) remarksOnInputs(ctx context.Context, inputs, given map[string]ledger.JobID) (warnings []string) {
+func (s *Service) remarksOnInputs(ctx context.Context, inputs, given map[string]tabledb.JobID) (warnings []string) {
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
 	defer cancel()
 	for name, id := range inputs {
@@ -160,7 +162,7 @@ func (s *Service) remarksOnInputs(ctx context.Context, inputs, given map[string]
 }
 
 // An inputTest compares the version of a table that a job pinned with the table as it is now.
-type inputTest func(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error)
+type inputTest func(ctx context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (bool, error)
 
 // findInput names a table that passes the test, among those that the job read itself or through other
 // jobs' outputs. The test gets a table without a name for one that is gone. Jobs that have been forgotten are
@@ -172,15 +174,15 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 
 // findInputBy is findInput, which may pass over the created tables that were made again.
 func findInputBy(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest, counts scrutiny) (name string, err error) {
-	jobs, through := []ledger.Job{j}, [][]ledger.JobID{{j.ID}}
+	jobs, through := []ledger.Job{j}, [][]tabledb.JobID{{j.ID}}
 	for i := 0; i < len(jobs); i++ {
 		for _, pin := range inputsOf(jobs[i]) {
 			id, isOutput := jobs[i].Inputs[syntax.Fold(pin.Table)]
 			var passes bool
 			if !isOutput {
-				var table ledger.Table
-				if table, err = from.Table(ctx, pin.Table); errors.Is(err, ledger.ErrNotFound) {
-					table, err = ledger.Table{}, nil
+				var table tabledb.Table
+				if table, err = from.Table(ctx, pin.Table); errors.Is(err, core.ErrNotFound) {
+					table, err = tabledb.Table{}, nil
 				}
 				if err == nil {
 					passes, err = test(ctx, jobs[i], pin, table)
@@ -198,7 +200,7 @@ func findInputBy(ctx context.Context, from *ledger.Ledger, j ledger.Job, test in
 			}
 			if passes {
 				return pin.Table, nil
-			} else if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			} else if err != nil && !errors.Is(err, core.ErrNotFound) {
 				return "", err
 			}
 		}
@@ -207,18 +209,18 @@ func findInputBy(ctx context.Context, from *ledger.Ledger, j ledger.Job, test in
 }
 
 // inputsOf is a job's pin. One that has none yet is still bound to the outputs that it will read.
-func inputsOf(j ledger.Job) []ledger.Pin {
+func inputsOf(j ledger.Job) []tabledb.Pin {
 	if len(j.Pin) > 0 {
 		return j.Pin
 	}
-	return each(slices.Sorted(maps.Keys(j.Inputs)), func(name string) ledger.Pin { return ledger.Pin{Table: name} })
+	return each(slices.Sorted(maps.Keys(j.Inputs)), func(name string) tabledb.Pin { return tabledb.Pin{Table: name} })
 }
 
 // givesRows reports whether a job has an output, or is on its way to one.
 func givesRows(j ledger.Job) bool { return j.State == ledger.Finished || !j.State.Ended() }
 
 // tableWasReplaced reports whether a name that a job read is a created table's, which another job than the given ones has made since.
-func tableWasReplaced(ctx context.Context, from *ledger.Ledger, reader ledger.Job, name string, except []ledger.JobID) (bool, error) {
+func tableWasReplaced(ctx context.Context, from *ledger.Ledger, reader ledger.Job, name string, except []tabledb.JobID) (bool, error) {
 	i := slices.IndexFunc(reader.Uses, func(use ledger.Use) bool { return !use.Key.Macro && use.Key.String() == name })
 	if i < 0 || !givesRows(reader) || makes(reader, reader.Uses[i].Key) {
 		return false, nil
@@ -231,7 +233,7 @@ func makes(j ledger.Job, table ddl.Key) bool { return j.Creates != nil && j.Crea
 
 // findRedefined names something that a job's SQL would not find as it did: a view or macro that has changed, a created
 // table that is gone, or a name that a later job has taken. Changes to the views of the jobs whose outputs it read count too.
-func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[string]ledger.JobID, counts scrutiny) (name string, err error) {
+func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[string]tabledb.JobID, counts scrutiny) (name string, err error) {
 	if j.Statement != "" && j.Creates == nil {
 		return "", nil
 	}
@@ -243,7 +245,7 @@ func (s *Service) findRedefined(ctx context.Context, j ledger.Job, given map[str
 }
 
 // findTakenName finds a name that no longer means the output which a job reads by it.
-func (s *Service) findTakenName(ctx context.Context, j ledger.Job, given map[string]ledger.JobID, counts scrutiny) (name string, err error) {
+func (s *Service) findTakenName(ctx context.Context, j ledger.Job, given map[string]tabledb.JobID, counts scrutiny) (name string, err error) {
 	for _, name := range jobsReadBy(j) {
 		if _, isGiven := given[name]; isGiven || name == syntax.Fold(j.Name) {
 			continue
@@ -281,7 +283,7 @@ func (s *Service) findChangedDefinitions(ctx context.Context, from *ledger.Ledge
 			}
 			if input, err := from.Job(ctx, id); err == nil {
 				jobs = append(jobs, input)
-			} else if !errors.Is(err, ledger.ErrNotFound) {
+			} else if !errors.Is(err, core.ErrNotFound) {
 				return "", err
 			}
 		}
@@ -335,12 +337,12 @@ func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger
 }
 
 // hasChanged also counts changes to partitions that the job did not read.
-func hasChanged(_ context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+func hasChanged(_ context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (bool, error) {
 	return j.State == ledger.Finished && now.Version != pin.Version, nil
 }
 
 // wasRemoved is hasLostRows once attached files have been listed, for no other job may have done that.
-func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (_ bool, err error) {
+func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (_ bool, err error) {
 	if !givesRows(j) {
 		return false, nil
 	}
@@ -356,7 +358,7 @@ func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, 
 }
 
 // hasLostRows goes by the names of partitions alone.
-func (s *Service) hasLostRows(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+func (s *Service) hasLostRows(ctx context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (bool, error) {
 	if now.Name == "" {
 		return true, nil
 	}
@@ -367,7 +369,7 @@ func (s *Service) hasLostRows(ctx context.Context, j ledger.Job, pin ledger.Pin,
 // wasCorrected reports whether rows that a job read were replaced, or dropped from a table that goes on. Any `braid drop` counts.
 // Retention, and an attached table's loss of its oldest dates, are how a table ages, and the output could not be made again.
 // So they do not count, and nor does another kind of loss whose partitions are no longer known.
-func (s *Service) wasCorrected(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+func (s *Service) wasCorrected(ctx context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (bool, error) {
 	if replaced, err := s.wasReplaced(ctx, j, pin, now); replaced || err != nil {
 		return replaced, err
 	}
@@ -378,15 +380,15 @@ func (s *Service) wasCorrected(ctx context.Context, j ledger.Job, pin ledger.Pin
 	return all || s.mayHaveReadAny(ctx, j, now, slices.Concat(dropped, removed)), nil
 }
 
-func (s *Service) mayHaveReadAny(ctx context.Context, j ledger.Job, table ledger.Table, partitions []string) bool {
+func (s *Service) mayHaveReadAny(ctx context.Context, j ledger.Job, table tabledb.Table, partitions []string) bool {
 	return len(partitions) > 0 && s.mayHaveRead(ctx, j, table.Name, each(partitions, func(name string) piece.Split { return plan.PartitionAsSplit(name, table.Columns) }))
 }
 
 // wasReplaced knows of replaced rows for as long as they can be brought back. After that they count as removed.
-func (s *Service) wasReplaced(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+func (s *Service) wasReplaced(ctx context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (bool, error) {
 	if j.State != ledger.Finished && j.State != ledger.Running || now.Name == "" {
 		return false, nil
 	}
-	replaced := slices.DeleteFunc(slices.Clone(now.Replaced), func(load ledger.Load) bool { return len(j.Saw(load, pin)) == 0 })
+	replaced := slices.DeleteFunc(slices.Clone(now.Replaced), func(load tabledb.Load) bool { return len(j.Saw(load, pin)) == 0 })
 	return s.readReplaced(ctx, j, now.Name, replaced), nil
 }

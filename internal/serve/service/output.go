@@ -19,6 +19,8 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/store"
 )
 
@@ -79,7 +81,7 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 // asks for the last that finished.
 func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinished bool) (ledger.Job, error) {
 	if isJobID(ref) {
-		j, err := from.JobToRead(ctx, ledger.JobID(ref))
+		j, err := from.JobToRead(ctx, tabledb.JobID(ref))
 		if err == nil && j.State != ledger.Finished {
 			err = noOutput("%s", whyUnfinished(j))
 		}
@@ -95,7 +97,7 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 		return j, noOutput("there is no table %s, and the job of that name is another user's than the table would be; give the job's id", ref)
 	}
 	if lastFinished {
-		if j, err := from.Output(ctx, ref); !errors.Is(err, ledger.ErrNotFound) {
+		if j, err := from.Output(ctx, ref); !errors.Is(err, core.ErrNotFound) {
 			return j, err
 		}
 	}
@@ -103,7 +105,7 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 	if err != nil {
 		return ledger.Job{}, err
 	} else if !found {
-		return ledger.Job{}, fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
+		return ledger.Job{}, fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, core.ErrNotFound)
 	}
 	if newest.State == ledger.Finished {
 		return newest, nil
@@ -164,7 +166,7 @@ func (c chunker) Write(p []byte) (int, error) {
 
 // ReadPart sends a part from whichever holders answer. The client checks its hash.
 func (s *Service) ReadPart(ctx context.Context, req *api.ReadPartRequest, stream *connect.ServerStream[api.Chunk]) error {
-	id := ledger.JobID(req.Job)
+	id := tabledb.JobID(req.Job)
 	manifest, err := cachedManifest(ctx, s, id)
 	if err != nil {
 		return err
@@ -187,22 +189,22 @@ func (s *Service) ReadPart(ctx context.Context, req *api.ReadPartRequest, stream
 		}
 		why = fmt.Errorf("from %s: %w", node, err)
 	}
-	if _, err := s.readManifest(ctx, id); errors.Is(err, ledger.ErrNotFound) {
+	if _, err := s.readManifest(ctx, id); errors.Is(err, core.ErrNotFound) {
 		return err // it was dropped meanwhile
 	}
 	return connect.NewError(connect.CodeUnavailable, why)
 }
 
-func cachedManifest(ctx context.Context, s *Service, id ledger.JobID) (piece.Manifest, error) {
+func cachedManifest(ctx context.Context, s *Service, id tabledb.JobID) (piece.Manifest, error) {
 	if manifest, ok := s.manifests.Get(id); ok {
 		return manifest, nil
 	}
 	return s.readManifest(ctx, id)
 }
 
-func (s *Service) readManifest(ctx context.Context, id ledger.JobID) (piece.Manifest, error) {
+func (s *Service) readManifest(ctx context.Context, id tabledb.JobID) (piece.Manifest, error) {
 	if !isJobID(string(id)) { // as a slice's is not
-		return piece.Manifest{}, fmt.Errorf("job %q: %w", id, ledger.ErrNotFound)
+		return piece.Manifest{}, fmt.Errorf("job %q: %w", id, core.ErrNotFound)
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()

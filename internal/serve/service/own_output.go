@@ -20,6 +20,7 @@ import (
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan/syntax"
 )
 
@@ -112,7 +113,7 @@ func refuseSecondRun(ctx context.Context, from *ledger.Ledger, spec ledger.Spec,
 	if err != nil {
 		return err
 	}
-	wentIn := []ledger.JobID{last.ID}
+	wentIn := []tabledb.JobID{last.ID}
 	for _, run := range slices.Backward(runs) {
 		if !slices.Contains(wentIn, run.ID) {
 			continue
@@ -155,7 +156,7 @@ func withoutOwnOutput(j ledger.Job) ledger.Job {
 	if own := syntax.Fold(j.Name); j.BuildsOn() != "" && j.State != ledger.Finished {
 		j.Inputs = maps.Clone(j.Inputs)
 		delete(j.Inputs, own)
-		j.Pin = slices.DeleteFunc(slices.Clone(j.Pin), func(p ledger.Pin) bool { return syntax.Fold(p.Table) == own })
+		j.Pin = slices.DeleteFunc(slices.Clone(j.Pin), func(p tabledb.Pin) bool { return syntax.Fold(p.Table) == own })
 	}
 	return j
 }

@@ -8,7 +8,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 const nextTotal = "SELECT v + 1 AS v FROM total"
@@ -25,9 +25,9 @@ func TestNightsThatAreSubmittedAtOnceEachReadAnotherRun(t *testing.T) {
 		})
 	}
 	all.Wait()
-	read := map[ledger.JobID]bool{}
+	read := map[tabledb.JobID]bool{}
 	for _, j := range jobs {
-		read[must(c.ledger.Job(c.ctx, ledger.JobID(j.Id))).BuildsOn()] = true
+		read[must(c.ledger.Job(c.ctx, tabledb.JobID(j.Id))).BuildsOn()] = true
 	}
 	if len(read) != len(jobs) {
 		t.Errorf("%d nights read %d runs", len(jobs), len(read))

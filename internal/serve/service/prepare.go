@@ -10,6 +10,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
@@ -24,8 +26,8 @@ const maxForesight = 16
 type prepared struct {
 	warnings []string // of the jobs whose outputs it reads
 	names    []string
-	tables   []ledger.Table
-	inputs   map[string]ledger.JobID // the names that are jobs
+	tables   []tabledb.Table
+	inputs   map[string]tabledb.JobID // the names that are jobs
 	// needsGate says that one of those has something for the driver to weigh before the pin: warnings, or a copy to avoid.
 	needsGate bool
 	// outstanding is the Spec.Outstanding of a job that reads its own last output.
@@ -91,8 +93,8 @@ func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (prepared, err
 		return query, err
 	}
 	query.tables, query.warnings = tables, append(query.warnings, doubts...)
-	query.needsGate = query.needsGate || len(doubts) > 0 || slices.ContainsFunc(tables, func(t ledger.Table) bool {
-		return ledger.SnapshotOf(t) != nil && (len(t.Partial) > 0 || slices.ContainsFunc(t.Loads, func(l ledger.Load) bool { return p.isAway(l.Site) }))
+	query.needsGate = query.needsGate || len(doubts) > 0 || slices.ContainsFunc(tables, func(t tabledb.Table) bool {
+		return ledger.SnapshotOf(t) != nil && (len(t.Partial) > 0 || slices.ContainsFunc(t.Loads, func(l tabledb.Load) bool { return p.isAway(l.Site) }))
 	})
 	query.plan, err = plan.Make(ctx, p.Pool, driver.Query(spec, query.tables))
 	return query, err
@@ -102,7 +104,7 @@ func (p *preparer) isAway(site piece.Site) bool {
 	return !p.Mesh.Reachable(site) || p.Mesh.SiteStanding(site) != mesh.Serving
 }
 
-func lacksColumns(t ledger.Table) bool { return len(t.Columns) == 0 }
+func lacksColumns(t tabledb.Table) bool { return len(t.Columns) == 0 }
 
 // gather is prepare without the plan. A SQL table that has a log gets its columns, but no segments.
 func (p *preparer) gather(ctx context.Context, spec ledger.Spec) (prepared, error) {
@@ -116,7 +118,7 @@ func (p *preparer) gather(ctx context.Context, spec ledger.Spec) (prepared, erro
 // read finds the tables of some names.
 func (p *preparer) read(ctx context.Context, spec ledger.Spec, names []string) (query prepared, err error) {
 	query.names = names
-	query.inputs = map[string]ledger.JobID{}
+	query.inputs = map[string]tabledb.JobID{}
 	own := syntax.Fold(spec.Name)
 	for _, name := range query.names {
 		if id, given := spec.Inputs[name]; given && id == "" {
@@ -155,7 +157,7 @@ func (p *preparer) read(ctx context.Context, spec ledger.Spec, names []string) (
 
 // resolve finds what a name in a query means: the job that was given for it, or
 // else a table, or else the newest job of that name.
-func (p *preparer) resolve(ctx context.Context, name string, given ledger.JobID) (table ledger.Table, j ledger.Job, err error) {
+func (p *preparer) resolve(ctx context.Context, name string, given tabledb.JobID) (table tabledb.Table, j ledger.Job, err error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	if given == "" {
@@ -163,7 +165,7 @@ func (p *preparer) resolve(ctx context.Context, name string, given ledger.JobID)
 		if err == nil && len(table.Columns) == 0 && !needsSeals(table) {
 			err = &plan.Refusal{Reason: fmt.Sprintf("table %s is declared, but no site has loaded it", name)}
 		}
-		if !errors.Is(err, ledger.ErrNotFound) {
+		if !errors.Is(err, core.ErrNotFound) {
 			return table, j, err
 		}
 	}
@@ -173,15 +175,15 @@ func (p *preparer) resolve(ctx context.Context, name string, given ledger.JobID)
 		}
 	}
 	j, err = p.find(ctx, cmp.Or(string(given), name))
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, core.ErrNotFound) {
 		err = &plan.Refusal{Reason: fmt.Sprintf("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", name)}
 	}
 	return table, j, err
 }
 
 // foresee gives a job's output as a table: as it is, or with the columns that it will have.
-func (p *preparer) foresee(ctx context.Context, name string, j ledger.Job) (ledger.Table, error) {
-	table := ledger.Table{Name: name}
+func (p *preparer) foresee(ctx context.Context, name string, j ledger.Job) (tabledb.Table, error) {
+	table := tabledb.Table{Name: name}
 	switch j.Life(j.Attempt) {
 	case ledger.Kept:
 		ctx, cancel := patiently(ctx)
@@ -193,7 +195,7 @@ func (p *preparer) foresee(ctx context.Context, name string, j ledger.Job) (ledg
 	if j.IsUnbound() {
 		return table, refuseUnbound(name, j)
 	}
-	if j.Program != (ledger.Blob{}) {
+	if j.Program != (core.Blob{}) {
 		table.Columns = kernel.ProgramColumns()
 		return table, nil
 	}

@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // maxProgram is room for a small Go program. Every voter stores it, and every task gets it.
@@ -41,7 +42,7 @@ func (s *Service) programOf(req *api.SubmitRequest, spec *ledger.Spec) (*piece.P
 	return &piece.Program{Mapper: p.Mapper, Combiner: p.Combiner, Reducer: p.Reducer, Files: p.Files, Patience: max(0, p.Patience.AsDuration())}, nil
 }
 
-func (s *Service) storeProgram(ctx context.Context, spec ledger.Spec, program piece.Program) (ledger.Blob, error) {
+func (s *Service) storeProgram(ctx context.Context, spec ledger.Spec, program piece.Program) (core.Blob, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute) // the largest, to six voters at 1 Mbps
 	defer cancel()
 	return s.Ledger.PutProgram(ctx, ledger.IDOf(spec.User, spec.RequestID), program)

@@ -8,12 +8,13 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/run/driver"
 )
 
 // checkResidency comes before any of an output's rows are fetched to this node, for any way of reading them.
-func checkResidency(ctx context.Context, s *Service, id ledger.JobID) error {
+func checkResidency(ctx context.Context, s *Service, id tabledb.JobID) error {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	region, err := ledger.ResidencyOf(s.Ledger.Local()).OfOutput(ctx, id)

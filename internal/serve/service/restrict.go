@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
 )
@@ -68,11 +69,11 @@ func (r residencies) Restrict(ctx context.Context, req *api.RestrictRequest) (_ 
 	return &api.RestrictResponse{Residency: residencyOf(rule), Notes: notes}, nil
 }
 
-func residencyOf(rule ledger.Rule) *api.Residency {
+func residencyOf(rule tabledb.Rule) *api.Residency {
 	return &api.Residency{Sites: each(rule.Sites, text), Columns: rule.Columns}
 }
 
-func (r residencies) parseRule(ctx context.Context, table string, asked *api.Residency) (rule ledger.Rule, err error) {
+func (r residencies) parseRule(ctx context.Context, table string, asked *api.Residency) (rule tabledb.Rule, err error) {
 	serving := 0
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(asked.Sites))) {
 		site := piece.Site(name)
@@ -117,7 +118,7 @@ func checkTakesRule(ctx context.Context, l *ledger.Ledger, table string) error {
 }
 
 func enforcementNotes(e ledger.Enforcement) (notes []string) {
-	noteJobs := func(ids []ledger.JobID, what string) {
+	noteJobs := func(ids []tabledb.JobID, what string) {
 		if len(ids) > 0 {
 			notes = append(notes, fmt.Sprintf("%s: %d, such as %v", what, len(ids), ids[:min(len(ids), 10)]))
 		}

@@ -11,7 +11,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 )
 
@@ -31,7 +31,7 @@ func (s *Service) atTwoSites() connect.UnaryInterceptorFunc {
 			switch {
 			case s.Mesh.Standing(s.Mesh.Self()) == mesh.Removed && !isOwnRemoval(s, req): // its ledger may be one that a restore has replaced
 				return nil, fmt.Errorf("%s: %w", s.Mesh.Self(), mesh.ErrRemoved)
-			case errors.Is(err, ledger.ErrNotFound) && isPartOfDrop(req): // as the repeat of an unconfirmed drop does
+			case errors.Is(err, core.ErrNotFound) && isPartOfDrop(req): // as the repeat of an unconfirmed drop does
 				ctx, cancel := patiently(ctx)
 				defer cancel()
 				if unconfirmed := s.Ledger.AwaitSecondSite(ctx); unconfirmed != nil {

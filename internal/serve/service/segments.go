@@ -9,6 +9,7 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/driver"
 )
 
@@ -49,7 +50,7 @@ func readSource(ctx context.Context, s *Service, from *ledger.Ledger, j ledger.J
 func (s *source) isAsCreated() bool { return s.snapshot == nil || s.snapshot.IsAsCreated() }
 
 // parts leaves out the segments in which no row can pass one of the filters. It keeps one in any case, which gives the answer its columns.
-func (s *source) parts(ctx context.Context, from *ledger.Ledger, filters ...ledger.Filter) ([]*api.Part, error) {
+func (s *source) parts(ctx context.Context, from *ledger.Ledger, filters ...tabledb.Filter) ([]*api.Part, error) {
 	if s.snapshot == nil {
 		return each(s.manifest.Parts, partOf), nil
 	}
@@ -60,7 +61,7 @@ func (s *source) parts(ctx context.Context, from *ledger.Ledger, filters ...ledg
 	return parts, err
 }
 
-func (s *source) segments(ctx context.Context, from *ledger.Ledger, filters []ledger.Filter) ([]*api.Part, error) {
+func (s *source) segments(ctx context.Context, from *ledger.Ledger, filters []tabledb.Filter) ([]*api.Part, error) {
 	if len(s.snapshot.Segments) == 0 {
 		return blankOf(ctx, from, s.snapshot.Blank())
 	}
@@ -76,7 +77,7 @@ func (s *source) segments(ctx context.Context, from *ledger.Ledger, filters []le
 }
 
 // blankOf gives one part with no rows, but with the columns of the table that a job has left empty.
-func blankOf(ctx context.Context, from *ledger.Ledger, id ledger.JobID) ([]*api.Part, error) {
+func blankOf(ctx context.Context, from *ledger.Ledger, id tabledb.JobID) ([]*api.Part, error) {
 	j, err := from.Job(ctx, id)
 	if err != nil {
 		return nil, err
@@ -90,7 +91,7 @@ func blankOf(ctx context.Context, from *ledger.Ledger, id ledger.JobID) ([]*api.
 }
 
 func segmentOf(p ledger.SegmentPart) *api.Part {
-	id, _ := ledger.JobOf(p.Attempt)
+	id, _ := tabledb.JobOf(p.Attempt)
 	part := partOf(p.Part)
 	part.Segment = &api.Segment{Job: string(id), Index: int32(p.Index), Masked: p.Mask.OrNil() != nil, Partitions: p.Mask.Partitions, Only: p.Mask.Only}
 	return part
@@ -124,7 +125,7 @@ func outputOfTable(ctx context.Context, s *Service, from *ledger.Ledger, table s
 }
 
 // maskOf gives the columns of the table that a job wrote to, and the mask that a client asks for. Any mask only leaves rows out.
-func maskOf(ctx context.Context, from *ledger.Ledger, id ledger.JobID, segment *api.Segment) ([]piece.Column, *piece.Mask, error) {
+func maskOf(ctx context.Context, from *ledger.Ledger, id tabledb.JobID, segment *api.Segment) ([]piece.Column, *piece.Mask, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	columns, mask, err := ledger.SegmentsOf(from).FormOf(ctx, id)

@@ -21,6 +21,7 @@ import (
 	"braid/internal/decide/job"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/load"
 	"braid/internal/serve/auth"
@@ -78,7 +79,7 @@ type Config struct {
 	// LocateOwned does so for many files, given by owner.
 	LocateOwned func(context.Context, *mesh.Mesh, piece.Site, map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error)
 	// Ask gets a job's progress from its driver's site, with or without its groups.
-	Ask func(context.Context, *mesh.Mesh, piece.Site, ledger.JobID, bool) (job.Status, error)
+	Ask func(context.Context, *mesh.Mesh, piece.Site, tabledb.JobID, bool) (job.Status, error)
 }
 
 // A Service is the API's handlers. The gate has put their user in the context.
@@ -88,8 +89,8 @@ type Service struct {
 	reader    *load.Reader
 	farAsks   *rate.Limiter
 	unawaited *semaphore.Weighted // drops under way whose callers have had their answer
-	manifests *lru.Cache[ledger.JobID, piece.Manifest]
-	outputs   *lru.Cache[ledger.JobID, *api.Relation]
+	manifests *lru.Cache[tabledb.JobID, piece.Manifest]
+	outputs   *lru.Cache[tabledb.JobID, *api.Relation]
 	readings  *lru.Cache[reading, time.Time] // when each was last audited
 }
 
@@ -101,8 +102,8 @@ func Register(config Config) Binder {
 		farAsks:   rate.NewLimiter(farAsksPerSecond, farAsksPerSecond),
 		unawaited: semaphore.NewWeighted(mostUnawaited),
 	}
-	s.manifests, _ = lru.New[ledger.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
-	s.outputs, _ = lru.New[ledger.JobID, *api.Relation](cachedOutputs)
+	s.manifests, _ = lru.New[tabledb.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
+	s.outputs, _ = lru.New[tabledb.JobID, *api.Relation](cachedOutputs)
 	s.readings, _ = lru.New[reading, time.Time](auditedReads)
 	s.reader = load.NewReader(s.Mesh, s.Store, s.Pool, s.Places)
 	s.Outbox.Serve(func(ctx context.Context, pendingNotice outbox.PendingNotice) error {

@@ -15,13 +15,15 @@ import (
 	"braid/api"
 	"braid/internal/base/ddl"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
 )
 
 // owners has, for each name that a job has had, the user who first used it or was given it. A record outlives
 // the name's jobs and outputs, because whoever reads the name tomorrow cannot tell who made those rows.
-func owners(l *ledger.Ledger) ledger.Collection[string] {
-	return ledger.NewCollection[string](l, "claim")
+func owners(l *ledger.Ledger) core.Collection[string] {
+	return core.NewCollection[string](&l.Core, "claim")
 }
 
 // ownerKey ignores the case of all letters, as the ledger does for a loaded table. SQL ignores only that of A to Z.
@@ -43,7 +45,7 @@ func (s *Service) claimName(ctx context.Context, name string) error {
 		if err == nil && owner != user.Name {
 			claimant, err = owner, useAnothers(ctx, outer, owner)
 		}
-		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		if err != nil && !errors.Is(err, core.ErrNotFound) {
 			return err
 		}
 	}
@@ -89,7 +91,7 @@ func trespasses(ctx context.Context, from *ledger.Ledger, name string) (bool, er
 	var found [2]string
 	for i, key := range []string{outer, name} {
 		var err error
-		if found[i], err = owners(from).Get(ctx, ownerKey(key)); errors.Is(err, ledger.ErrNotFound) {
+		if found[i], err = owners(from).Get(ctx, ownerKey(key)); errors.Is(err, core.ErrNotFound) {
 			return false, nil
 		} else if err != nil {
 			return false, err
@@ -178,7 +180,7 @@ func (s *Service) mayUseName(ctx context.Context, name string) (bool, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	owner, err := owners(s.Ledger).Get(ctx, ownerKey(name))
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, core.ErrNotFound) {
 		err = nil
 	}
 	return owner == auth.From(ctx).Name || auth.From(ctx).May(auth.Administer), err
@@ -200,8 +202,8 @@ func (s *Service) GiveName(ctx context.Context, req *api.GiveNameRequest) (_ *ap
 
 // priorityCaps has the highest priority of each user who has one. It is apart from the user's
 // record, so that a cap needs no new token, and outlasts one.
-func priorityCaps(l *ledger.Ledger) ledger.Collection[int] {
-	return ledger.NewCollection[int](l, "priority-cap")
+func priorityCaps(l *ledger.Ledger) core.Collection[int] {
+	return core.NewCollection[int](&l.Core, "priority-cap")
 }
 
 // CapPriority sets or lifts a user's highest priority. It does not change the jobs that they have submitted.
@@ -222,7 +224,7 @@ func (s *Service) CapPriority(ctx context.Context, req *api.CapPriorityRequest) 
 
 // allowedPriority refuses a priority above the caller's cap. But 0 is what a job has that asks
 // for none, such as one from a Postgres client, so a negative cap takes its place.
-func allowedPriority(ctx context.Context, from *ledger.Ledger, asked int) (int, ledger.Premise, error) {
+func allowedPriority(ctx context.Context, from *ledger.Ledger, asked int) (int, core.Premise, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	user := auth.From(ctx).Name
@@ -259,7 +261,7 @@ func auditInputs(ctx context.Context, spec ledger.Spec, err error) {
 	auditReading(ctx, ledger.IDOf(spec.User, spec.RequestID), spec, err)
 }
 
-func auditReading(ctx context.Context, job ledger.JobID, spec ledger.Spec, err error) {
+func auditReading(ctx context.Context, job tabledb.JobID, spec ledger.Spec, err error) {
 	if len(spec.Tables) > 0 {
 		auth.Audit(ctx, "read tables", err, "job", job, "tables", spec.Tables, "outputs", spec.Inputs, "definitions", each(spec.Uses, func(use ledger.Use) string { return use.Key.String() }))
 	}
@@ -274,11 +276,11 @@ const (
 
 type reading struct {
 	user string
-	job  ledger.JobID
+	job  tabledb.JobID
 }
 
 // auditOutput comes before any byte of any part is sent, since a client need not ask for the list of parts first.
-func (s *Service) auditOutput(ctx context.Context, job ledger.JobID) {
+func (s *Service) auditOutput(ctx context.Context, job tabledb.JobID) {
 	key := reading{auth.From(ctx).Name, job}
 	if logged, ok := s.readings.Get(key); !ok || time.Since(logged) > auditedFor {
 		auth.Audit(ctx, "read an output", nil, "job", job)

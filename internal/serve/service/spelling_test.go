@@ -5,7 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestALoadIsRefusedANameByWhichNoQueryWouldFindItsRows(t *testing.T) {
@@ -16,7 +16,7 @@ func TestALoadIsRefusedANameByWhichNoQueryWouldFindItsRows(t *testing.T) {
 	}
 	must(0, load("Ärzte", "first"))
 	wantCode(t, "beside the table", load("ärzte", "second"), connect.CodeInvalidArgument)
-	must(c.ledger.DropAsOf(c.ctx, "Ärzte", ledger.Selection{}, 0))
+	must(c.ledger.DropAsOf(c.ctx, "Ärzte", tabledb.Selection{}, 0))
 	wantCode(t, "after its drop", load("ärzte", "third"), connect.CodeInvalidArgument)
 	must(0, load("ÄRZTE", "fourth"))
 

@@ -11,6 +11,7 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan/syntax"
 )
 
@@ -24,7 +25,7 @@ type staleness struct {
 }
 
 type pinOfJob struct {
-	job   ledger.JobID
+	job   tabledb.JobID
 	table string
 }
 
@@ -45,7 +46,7 @@ func (st staleness) input(ctx context.Context, j ledger.Job) (name string, err e
 }
 
 // standing lists the statements whose work is still in some tables, though they may have no files.
-func (st staleness) standing(ctx context.Context, tables ...ledger.JobID) ([]ledger.Job, error) {
+func (st staleness) standing(ctx context.Context, tables ...tabledb.JobID) ([]ledger.Job, error) {
 	return ledger.SegmentsOf(st.service.Ledger.Local()).Standing(ctx, tables, syntax.MayReadClock)
 }
 
@@ -80,7 +81,7 @@ func (st staleness) changedInput(ctx context.Context, j ledger.Job) (name string
 }
 
 // hasOtherRows is the inputTest. Rows that have only expired do not count, since running the job again could not bring them back.
-func (st staleness) hasOtherRows(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (stale bool, err error) {
+func (st staleness) hasOtherRows(ctx context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (stale bool, err error) {
 	key := pinOfJob{j.ID, pin.Table}
 	if stale, known := st.verdicts[key]; known || now.Version == pin.Version {
 		return stale, nil

@@ -25,6 +25,8 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan/syntax"
 )
 
@@ -58,7 +60,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 			return nil, err
 		}
 		// This may be a repeat of one that was accepted before its table was dropped, or the ledger filled.
-		if first, lookup := s.Ledger.Job(ctx, ledger.IDOf(spec.User, spec.RequestID)); !errors.Is(lookup, ledger.ErrNotFound) {
+		if first, lookup := s.Ledger.Job(ctx, ledger.IDOf(spec.User, spec.RequestID)); !errors.Is(lookup, core.ErrNotFound) {
 			j, err = first, lookup
 		}
 	}
@@ -163,7 +165,7 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first led
 		return nil
 	}
 	newest, err := s.find(ctx, spec.Name)
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, core.ErrNotFound) {
 		return nil
 	}
 	oldNight := sameNight && first.IsNamed(spec.Name) && first.ID != newest.ID
@@ -204,7 +206,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 		}
 		if input, waits := errors.AsType[unboundInput](err); waits && spec.Deferral == nil && program == nil {
 			spec = input.deferBehind(spec)
-		} else if !errors.Is(err, ledger.ErrChanged) {
+		} else if !errors.Is(err, core.ErrChanged) {
 			break
 		}
 	}
@@ -213,7 +215,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 
 // submitQuery records a job that has an output.
 func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
-	var capped ledger.Premise
+	var capped core.Premise
 	if spec.Priority, capped, err = allowedPriority(ctx, s.Ledger.Local(), spec.Priority); err != nil {
 		return j, err
 	}
@@ -240,7 +242,7 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	}
 	// Attached files must be listed, and all columns be known, before the input can be judged.
 	var late driver.MissingInput
-	judged := query.plan != nil && !slices.ContainsFunc(query.tables, func(t ledger.Table) bool { return len(t.Attachments) > 0 })
+	judged := query.plan != nil && !slices.ContainsFunc(query.tables, func(t tabledb.Table) bool { return len(t.Attachments) > 0 })
 	if judged {
 		if late, err = (driver.Inspection{Pool: s.Pool, Mesh: s.Mesh, Spec: spec, Now: s.Ledger.Latest()}).Judge(ctx, query.tables); err != nil {
 			return j, err
@@ -302,7 +304,7 @@ func (s *Service) checkLimits(ctx context.Context, own piece.Limits) error {
 
 func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, error) {
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
-		Priority: int(req.Priority), Placement: req.Placement, Now: now, Inputs: map[string]ledger.JobID{}}
+		Priority: int(req.Priority), Placement: req.Placement, Now: now, Inputs: map[string]tabledb.JobID{}}
 	spec.AllowPartial, spec.TimeZone, spec.SearchPath = req.AllowPartial, req.TimeZone, req.SearchPath
 	spec.Night, spec.AnyDates, spec.SourceDigest = nightOf(req.Params), req.AnyDates, fmt.Sprintf("%.64s", req.SourceDigest)
 	spec.SubmittedWith = each(req.SubmittedWith, syntax.Fold)
@@ -313,7 +315,7 @@ func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, er
 		spec.Limits[r] = amount
 	}
 	for name, id := range req.Inputs {
-		spec.Inputs[syntax.Fold(name)] = ledger.JobID(id)
+		spec.Inputs[syntax.Fold(name)] = tabledb.JobID(id)
 	}
 	if err := checkSearchPath(req.SearchPath); err != nil {
 		return spec, err
@@ -341,7 +343,7 @@ func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, er
 	return spec, nil
 }
 
-func needsSeals(t ledger.Table) bool { return len(t.SealBy) > 0 }
+func needsSeals(t tabledb.Table) bool { return len(t.SealBy) > 0 }
 
 // driverSite is where a new job is driven: here, unless the rules prefer another site.
 // A driver sees samples of the job's keys.

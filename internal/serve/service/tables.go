@@ -11,7 +11,8 @@ import (
 	"braid/api"
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/driver"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/keep"
@@ -26,7 +27,7 @@ func (s *Service) Tables(ctx context.Context, req *api.TablesRequest) (*api.Tabl
 	if err != nil {
 		return nil, err
 	}
-	listed, err := withResidencies(ctx, s.Ledger, each(tables, func(t ledger.Table) *api.Table {
+	listed, err := withResidencies(ctx, s.Ledger, each(tables, func(t tabledb.Table) *api.Table {
 		table := tableOf(t)
 		if req.LateSites {
 			for site, why := range driver.LateSites(s.Mesh, t, s.Ledger.Now()) {
@@ -38,7 +39,7 @@ func (s *Service) Tables(ctx context.Context, req *api.TablesRequest) (*api.Tabl
 	return &api.TablesResponse{Tables: listed}, err
 }
 
-func tableOf(t ledger.Table) *api.Table {
+func tableOf(t tabledb.Table) *api.Table {
 	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy, Irregular: t.Irregular}
 	table.Date, table.RetentionDays, table.RetentionBy = t.Date, int32(t.Retention.Days), t.Retention.By
 	if expired := t.Retention.Expired; len(expired) > 0 {
@@ -99,7 +100,7 @@ func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.
 	if err := s.checkTableName(ctx, req.Table); err != nil {
 		return nil, err
 	}
-	d, known := ledger.Declaration{SealBy: req.SealBy, Irregular: req.Irregular, Date: req.Date}, s.Mesh.Sites()
+	d, known := tabledb.Declaration{SealBy: req.SealBy, Irregular: req.Irregular, Date: req.Date}, s.Mesh.Sites()
 	for _, site := range slices.Compact(slices.Sorted(slices.Values(req.Sites))) {
 		if !slices.Contains(known, piece.Site(site)) {
 			return nil, invalid("there is no site %q; the sites are %v", site, known)
@@ -127,9 +128,9 @@ func (s *Service) Retain(ctx context.Context, req *api.RetainRequest) (*api.Done
 
 // checkDeclaredColumns catches a mistyped column. With one in --seal-by no partition would need a seal, so
 // jobs would run without their late logs, and nobody would be told.
-func (s *Service) checkDeclaredColumns(ctx context.Context, name string, d ledger.Declaration) error {
+func (s *Service) checkDeclaredColumns(ctx context.Context, name string, d tabledb.Declaration) error {
 	table, err := s.Ledger.Table(ctx, name)
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return err
 	}
 	table.Declaration = d
@@ -161,10 +162,10 @@ func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, er
 	if req.DespiteFailure {
 		seal = s.Ledger.SealDespiteFailure
 	}
-	return new(api.Done), seal(ctx, req.Table, ledger.Seal{Site: s.site, Partition: req.Partition})
+	return new(api.Done), seal(ctx, req.Table, tabledb.Seal{Site: s.site, Partition: req.Partition})
 }
 
-const maxPartition = ledger.LongestPartition
+const maxPartition = tabledb.LongestPartition
 
 func checkPartition(partition string) error {
 	for term := range strings.SplitSeq(partition, "/") {

@@ -11,6 +11,7 @@ import (
 	"braid/internal/base/ctxtime"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/driver"
 )
 
@@ -109,7 +110,7 @@ func (s *Service) findNear(ctx context.Context, ref string) (ledger.Job, error) 
 	if isJobID(ref) {
 		near, cancel := patiently(ctx)
 		defer cancel()
-		j, err := s.Ledger.Local().Job(near, ledger.JobID(ref))
+		j, err := s.Ledger.Local().Job(near, tabledb.JobID(ref))
 		if err != nil || !j.State.Ended() || j.State == ledger.Finished {
 			return j, err
 		}

@@ -14,6 +14,8 @@ import (
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/site"
 	"braid/internal/run/wan"
@@ -194,7 +196,7 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 		c.BackupLacks, err = ledger.BackupsOf(s.Ledger.Local()).LostHere(ctx, stock)
 	}
 	if err != nil {
-		c.Uncounted, c.Forged = err.Error(), errors.Is(err, ledger.ErrForged)
+		c.Uncounted, c.Forged = err.Error(), errors.Is(err, core.ErrForged)
 	}
 	return c, nil
 }
@@ -288,7 +290,7 @@ func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]i
 				continue
 			}
 			splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
-			if errors.Is(err, ledger.ErrListLost) { // then no job can read any of them
+			if errors.Is(err, tabledb.ErrListLost) { // then no job can read any of them
 				lost[table.Name] += max(load.Sum().Splits, 1)
 			} else if err != nil {
 				return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)

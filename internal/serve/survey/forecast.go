@@ -10,6 +10,7 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/forecast"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A Forecast says when the open jobs are expected to have ended.
@@ -17,12 +18,12 @@ type Forecast struct {
 	// End is zero if every open job is held, or none is open.
 	End time.Time `json:"end,omitzero"`
 	// Chain has the jobs that lead up to the End. Each waits for the one before.
-	Chain []ledger.JobID `json:"chain"`
+	Chain []tabledb.JobID `json:"chain"`
 	// Site is the one whose slots set the pace or, with To, the link that does. It is empty if only the chain does.
 	Site piece.Site `json:"site"`
 	To   piece.Site `json:"to_site"`
 	// Held has the jobs that wait for data or for a site, themselves or through another job. The End leaves them out.
-	Held []ledger.JobID `json:"held"`
+	Held []tabledb.JobID `json:"held"`
 	// Jobs counts those that the End covers, and Guessed those of them with neither a plan nor an earlier run to go by.
 	Jobs    int `json:"jobs"`
 	Guessed int `json:"guessed"`
@@ -33,7 +34,7 @@ func (p *Picture) addForecast(past history, reports []report) {
 	night, briefs := p.capacity(reports)
 	runs := earlierRunsOf(past)
 	var covered []*Job
-	places, held := map[ledger.JobID]int{}, map[ledger.JobID]*Job{}
+	places, held := map[tabledb.JobID]int{}, map[tabledb.JobID]*Job{}
 	for i := range p.Jobs { // the oldest first, so each comes after those that it waits for
 		j := &p.Jobs[i]
 		record, b := past.jobs[j.ID], briefs[j.ID]
@@ -70,8 +71,8 @@ func (p *Picture) addForecast(past history, reports []report) {
 }
 
 // capacity gives a night without jobs, and what the drivers that are in reach say of theirs.
-func (p *Picture) capacity(reports []report) (night forecast.Night, briefs map[ledger.JobID]brief) {
-	briefs = map[ledger.JobID]brief{}
+func (p *Picture) capacity(reports []report) (night forecast.Night, briefs map[tabledb.JobID]brief) {
+	briefs = map[tabledb.JobID]brief{}
 	for i, site := range p.Sites {
 		if !site.Dark {
 			night.Sites = append(night.Sites, forecast.Site{Name: site.Name, Slots: site.Slots, Queue: reports[i].Queue})
@@ -87,7 +88,7 @@ func (p *Picture) capacity(reports []report) (night forecast.Night, briefs map[l
 }
 
 // awaitedBy lists the jobs that must end before this one begins. Some of them may have.
-func awaitedBy(j ledger.Job, b brief) []ledger.JobID {
+func awaitedBy(j ledger.Job, b brief) []tabledb.JobID {
 	ids := append(slices.Sorted(maps.Values(j.Inputs)), b.After)
 	if j.Deferral != nil {
 		ids = append(ids, j.Deferral.Needs()...)

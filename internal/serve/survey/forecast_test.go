@@ -9,16 +9,17 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestAForecastCountsChainsAndSetsHeldJobsApart(t *testing.T) {
-	p, past := sound(), history{jobs: map[ledger.JobID]ledger.Job{}}
-	add := func(id ledger.JobID, state ledger.State, j ledger.Job) {
+	p, past := sound(), history{jobs: map[tabledb.JobID]ledger.Job{}}
+	add := func(id tabledb.JobID, state ledger.State, j ledger.Job) {
 		j.ID, j.State, j.Driver, j.Seq = id, state, "a", int64(len(past.jobs)+1)
 		past.jobs[id] = j
 	}
-	reading := func(id ledger.JobID, name string) ledger.Job {
-		return ledger.Job{Spec: ledger.Spec{Name: name, Deadline: p.Now.Add(45 * time.Minute), Inputs: map[string]ledger.JobID{"input": id}}}
+	reading := func(id tabledb.JobID, name string) ledger.Job {
+		return ledger.Job{Spec: ledger.Spec{Name: name, Deadline: p.Now.Add(45 * time.Minute), Inputs: map[string]tabledb.JobID{"input": id}}}
 	}
 	// Last night's report waited for an hour, and then ran for ten minutes.
 	add("old", ledger.Finished, ledger.Job{Spec: ledger.Spec{Name: "Report", Now: p.Now.Add(-23 * time.Hour)}, Ended: p.Now.Add(-22*time.Hour + 10*time.Minute),
@@ -29,7 +30,7 @@ func TestAForecastCountsChainsAndSetsHeldJobsApart(t *testing.T) {
 	add("new", ledger.Waiting, reading("report", "new"))
 	add("reader", ledger.Waiting, reading("late", ""))
 	add("statement", ledger.Waiting, ledger.Job{})
-	reports := []report{{Jobs: map[ledger.JobID]brief{
+	reports := []report{{Jobs: map[tabledb.JobID]brief{
 		"rollup": {Runs: true, Left: 30 * time.Minute}, "late": {Held: true, Note: "site c is late"}, "statement": {After: "reader"},
 	}}, {}, {}}
 	p.Jobs = nil

@@ -10,6 +10,7 @@ import (
 	"braid/internal/decide/place"
 	"braid/internal/lab/garble"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -52,7 +53,7 @@ func FuzzReports(f *testing.F) {
 	f.Add(wire(f, report{
 		Census: Census{Lead: "b/0", Up: 2, Absent: []piece.Node{"b/1"}},
 		Links:  map[piece.Site]linkReport{"a": {Rate: 1, RTT: time.Second}},
-		Jobs:   map[ledger.JobID]brief{"j": {Left: time.Hour, Percent: 1}},
+		Jobs:   map[tabledb.JobID]brief{"j": {Left: time.Hour, Percent: 1}},
 		Unsent: []unsent{{Link: [2]piece.Site{"a", "b"}, Bytes: 1}},
 	}), wire(f, Checkup{Room: 0.5, Ahead: time.Hour, Clocks: map[piece.Node]time.Duration{"b/1": 1}, Lost: map[string]int{"t": 1}}), uint64(0))
 	f.Fuzz(func(t *testing.T, said, found []byte, draw uint64) {
@@ -64,7 +65,7 @@ func FuzzReports(f *testing.F) {
 		garble.Fields(&p.Sites[1].Checkup, draw)
 		p.Sites[1].Census = reports[1].Census
 		p.addLinks(reports)
-		p.addJobs(history{jobs: map[ledger.JobID]ledger.Job{"j": {ID: "j", State: ledger.Running, Driver: "b"}}}, reports)
+		p.addJobs(history{jobs: map[tabledb.JobID]ledger.Job{"j": {ID: "j", State: ledger.Running, Driver: "b"}}}, reports)
 		if _, err := json.Marshal([]any{p, p.Findings()}); err != nil {
 			t.Errorf("the page would be blank: %v", err)
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/site"
 )
@@ -22,7 +22,7 @@ type report struct {
 	_      struct{} `cbor:",toarray"`
 	Census Census
 	Links  map[piece.Site]linkReport
-	Jobs   map[ledger.JobID]brief
+	Jobs   map[tabledb.JobID]brief
 	Unsent []unsent // of those jobs together
 	// Queue is how long the site's slots need for the tasks that it knows of.
 	Queue time.Duration
@@ -59,7 +59,7 @@ type brief struct {
 	Note    string
 	// These are as in driver.Brief. Routed is the sum of its Unsent.
 	Runs             bool
-	After            ledger.JobID
+	After            tabledb.JobID
 	Routed, Unrouted int64
 }
 
@@ -85,7 +85,7 @@ func (s *Surveyor) report(ctx context.Context, _ *struct{}) (*report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &report{Census: censusOf(view), Links: map[piece.Site]linkReport{}, Jobs: map[ledger.JobID]brief{}, Queue: view.Queue}
+	r := &report{Census: censusOf(view), Links: map[piece.Site]linkReport{}, Jobs: map[tabledb.JobID]brief{}, Queue: view.Queue}
 	ctx, cancel := context.WithTimeout(ctx, gatewayLimit)
 	defer cancel()
 	gateways := askEach(s.Mesh.Gateways(here), func(n piece.Node) (Vitals, error) { return s.vitalsOf(ctx, n) })

@@ -11,6 +11,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/run/driver"
 )
@@ -92,17 +94,17 @@ type Move struct {
 }
 
 type runKey struct {
-	job      ledger.JobID
+	job      tabledb.JobID
 	epoch    int64
 	finished bool
 }
 
 // Run describes a job. A running one is summed up where it is driven.
-func (s *Surveyor) Run(ctx context.Context, id ledger.JobID) (run Run, err error) {
+func (s *Surveyor) Run(ctx context.Context, id tabledb.JobID) (run Run, err error) {
 	past, _ := s.history.get(ctx, liveFor, s.readHistory)
 	j, found := past.jobs[id]
 	if !found {
-		return run, fmt.Errorf("job %s: %w", id, ledger.ErrNotFound)
+		return run, fmt.Errorf("job %s: %w", id, core.ErrNotFound)
 	}
 	if !s.mayDetail(ctx, j) {
 		return Run{SQL: "-- " + withheld}, nil
@@ -119,7 +121,7 @@ func (s *Surveyor) Run(ctx context.Context, id ledger.JobID) (run Run, err error
 		run = last
 	default:
 		run, err = m.get(ctx, last.goodFor(), func(ctx context.Context, _ Run) (Run, error) {
-			return mesh.CallLead[ledger.JobID, Run](ctx, s.Mesh, j.Driver, runMethod, id)
+			return mesh.CallLead[tabledb.JobID, Run](ctx, s.Mesh, j.Driver, runMethod, id)
 		})
 	}
 	run.SQL, run.Rows, run.Bytes = j.SQL, j.Output.Rows, j.Output.Bytes
@@ -135,7 +137,7 @@ func (r Run) goodFor() time.Duration {
 	return age
 }
 
-func (s *Surveyor) answerRun(ctx context.Context, id *ledger.JobID) (*Run, error) {
+func (s *Surveyor) answerRun(ctx context.Context, id *tabledb.JobID) (*Run, error) {
 	status, err := driver.Ask(ctx, s.Mesh, s.Mesh.Self().Site(), *id, true)
 	return new(runOf(status)), err
 }

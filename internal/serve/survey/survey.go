@@ -20,6 +20,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/run/driver"
@@ -46,7 +47,7 @@ type Config struct {
 	Data   string
 	Links  func() map[piece.Site]wan.LinkStats
 	Totals func() site.Totals
-	Docket func() map[ledger.JobID]driver.Brief
+	Docket func() map[tabledb.JobID]driver.Brief
 	Seats  func(context.Context) []voter.Standing
 	// LostSigners lists the nodes with the authority's key if all of them have been removed. It may be nil.
 	LostSigners func(context.Context) []piece.Node
@@ -148,16 +149,16 @@ type Link struct {
 
 // A Job is one line of the night.
 type Job struct {
-	ID        ledger.JobID `json:"id"`
-	Name      string       `json:"name"`
-	User      string       `json:"user"`
-	State     ledger.State `json:"state"`
-	Driver    piece.Site   `json:"driver"`
-	Submitted time.Time    `json:"submitted"`
-	Deadline  time.Time    `json:"deadline,omitzero"`
-	Ended     time.Time    `json:"ended,omitzero"`
-	Expected  time.Time    `json:"expected,omitzero"`
-	Done      float64      `json:"done"`
+	ID        tabledb.JobID `json:"id"`
+	Name      string        `json:"name"`
+	User      string        `json:"user"`
+	State     ledger.State  `json:"state"`
+	Driver    piece.Site    `json:"driver"`
+	Submitted time.Time     `json:"submitted"`
+	Deadline  time.Time     `json:"deadline,omitzero"`
+	Ended     time.Time     `json:"ended,omitzero"`
+	Expected  time.Time     `json:"expected,omitzero"`
+	Done      float64       `json:"done"`
 	// Late is the seconds by which an open job is expected to miss its deadline.
 	Late float64 `json:"late"`
 	// Held says that it cannot go on until what the Note names is back.
@@ -176,7 +177,7 @@ type Job struct {
 	// Listed is its Name, or that of the table which it makes or writes to. A compaction has none.
 	Listed string `json:"listed"`
 	// heldBy is set if the Note is that of a job which it waits for.
-	heldBy ledger.JobID
+	heldBy tabledb.JobID
 }
 
 // A Seat is one member of the ledger.
@@ -365,7 +366,7 @@ func (p *Picture) addJobs(past history, reports []report) {
 
 // A history is the ledger's recent jobs up to a revision. It is never changed.
 type history struct {
-	jobs     map[ledger.JobID]ledger.Job
+	jobs     map[tabledb.JobID]ledger.Job
 	revision int64
 }
 
@@ -375,12 +376,12 @@ func (s *Surveyor) readHistory(ctx context.Context, old history) (history, error
 	if err != nil || len(changed) == 0 {
 		return old, err
 	}
-	now := history{map[ledger.JobID]ledger.Job{}, revision}
+	now := history{map[tabledb.JobID]ledger.Job{}, revision}
 	maps.Copy(now.jobs, old.jobs)
 	for _, j := range changed {
 		now.jobs[j.ID] = j
 	}
-	maps.DeleteFunc(now.jobs, func(_ ledger.JobID, j ledger.Job) bool { return j.State.Ended() && time.Since(j.Ended) > night })
+	maps.DeleteFunc(now.jobs, func(_ tabledb.JobID, j ledger.Job) bool { return j.State.Ended() && time.Since(j.Ended) > night })
 	return now, nil
 }
 

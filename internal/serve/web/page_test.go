@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/survey"
 	"braid/internal/serve/web"
 )
@@ -44,7 +45,7 @@ func (hardNight) Look(context.Context) survey.Picture {
 	}
 	p.Sites[6].Nodes, p.Sites[6].Absent = 80, []piece.Node{"sydney/7", "sydney/31"}
 	for i := range 200 {
-		j := survey.Job{ID: ledger.JobID(fmt.Sprint("j", i)), Name: fmt.Sprint("report-", i), User: "ana", Driver: "osaka", State: ledger.Finished}
+		j := survey.Job{ID: tabledb.JobID(fmt.Sprint("j", i)), Name: fmt.Sprint("report-", i), User: "ana", Driver: "osaka", State: ledger.Finished}
 		j.Submitted = p.Now.Add(time.Duration(i-200) * time.Minute)
 		if j.Ended = j.Submitted.Add(time.Duration(draw.IntN(2400)) * time.Second); j.Ended.After(p.Now) || i%25 == 0 {
 			j.State, j.Ended, j.Expected, j.Deadline = ledger.Running, time.Time{}, p.Now.Add(time.Duration(1+draw.IntN(60))*time.Minute), p.Now.Add(2*time.Hour)
@@ -57,7 +58,7 @@ func (hardNight) Look(context.Context) survey.Picture {
 	return p
 }
 
-func (hardNight) Run(_ context.Context, id ledger.JobID) (survey.Run, error) {
+func (hardNight) Run(_ context.Context, id tabledb.JobID) (survey.Run, error) {
 	draw := rand.New(rand.NewPCG(3, 4))
 	stage := survey.Stage{Title: "join of " + string(id), Groups: 24_000, Stride: 100, Median: 40e6, Largest: 400e6, Shares: make([]survey.Share, len(sites)),
 		Whys: []survey.Why{{Text: "it is the cheapest site for the group", Groups: 16_000}}, Moved: 9,

@@ -12,6 +12,7 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/survey"
 	"braid/internal/serve/web"
 )
@@ -58,11 +59,11 @@ func (n *smallNight) Look(context.Context) survey.Picture {
 	for i := range p.Jobs {
 		p.Jobs[i].User, p.Jobs[i].Driver = "ana", "hamburg"
 	}
-	p.Forecast = survey.Forecast{End: minute(40), Chain: []ledger.JobID{"join", "report"}, Site: "mumbai", To: "hamburg", Held: []ledger.JobID{"late", "reader"}, Jobs: 2}
+	p.Forecast = survey.Forecast{End: minute(40), Chain: []tabledb.JobID{"join", "report"}, Site: "mumbai", To: "hamburg", Held: []tabledb.JobID{"late", "reader"}, Jobs: 2}
 	return p
 }
 
-func (n *smallNight) Run(ctx context.Context, id ledger.JobID) (survey.Run, error) {
+func (n *smallNight) Run(ctx context.Context, id tabledb.JobID) (survey.Run, error) {
 	if id == "join" {
 		return n.hardNight.Run(ctx, id)
 	}

@@ -19,7 +19,8 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/budget"
@@ -38,7 +39,7 @@ var cost = budget.Cost{Answer: 16 << 20, Lists: true}
 // A Source is where the pages' contents come from: a *survey.Surveyor.
 type Source interface {
 	Look(context.Context) survey.Picture
-	Run(context.Context, ledger.JobID) (survey.Run, error)
+	Run(context.Context, tabledb.JobID) (survey.Run, error)
 	Vitals() survey.Vitals
 }
 
@@ -60,7 +61,7 @@ func Dashboard(source Source, dial Dialer) http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("/", http.FileServerFS(page))
 	routes.Handle("/night.json", answer(func(r *http.Request) (any, error) { return nightOf(source.Look(r.Context())), nil }))
-	routes.Handle("/job.json", answer(func(r *http.Request) (any, error) { return source.Run(r.Context(), ledger.JobID(r.FormValue("id"))) }))
+	routes.Handle("/job.json", answer(func(r *http.Request) (any, error) { return source.Run(r.Context(), tabledb.JobID(r.FormValue("id"))) }))
 	routes.Handle("/status.json", dial.serve(readStatus))
 	routes.Handle("/tables.json", dial.serve(readTables))
 	routes.Handle("/stale.json", dial.serve(readStale))
@@ -103,7 +104,7 @@ func answer(read func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		value, err := read(r)
 		switch {
-		case errors.Is(err, ledger.ErrNotFound):
+		case errors.Is(err, core.ErrNotFound):
 			http.Error(w, err.Error(), http.StatusNotFound)
 		case errors.Is(err, auth.ErrForbidden):
 			http.Error(w, err.Error(), http.StatusForbidden)

@@ -13,6 +13,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 // An adopter is the state of the one duty that names copies.
@@ -28,7 +30,7 @@ func (t *leadership) adopt(ctx context.Context, _ Policy) (failure error) {
 		a.stocked, a.due = version, map[piece.Owner]int{}
 		maps.DeleteFunc(a.seen, func(owner piece.Owner, files int) bool { return stock[owner] != files })
 		for owner, files := range stock {
-			if id, isAttempt := ledger.JobOf(owner); isAttempt && !id.IsSlice() && a.seen[owner] == 0 {
+			if id, isAttempt := tabledb.JobOf(owner); isAttempt && !id.IsSlice() && a.seen[owner] == 0 {
 				if j, _ := t.outputs.get(id); files > j.Output.FilesAt(t.site) {
 					a.due[owner] = files
 				}
@@ -37,7 +39,7 @@ func (t *leadership) adopt(ctx context.Context, _ Policy) (failure error) {
 	}
 	for attempt, files := range a.due {
 		switch running, err := t.adoptCopies(ctx, attempt, files); {
-		case err != nil && !errors.Is(err, ledger.ErrNotFound): // which means dropped meanwhile
+		case err != nil && !errors.Is(err, core.ErrNotFound): // which means dropped meanwhile
 			failure = err
 		case !running:
 			a.seen[attempt] = files
@@ -51,7 +53,7 @@ func (t *leadership) adopt(ctx context.Context, _ Policy) (failure error) {
 func (t *leadership) adoptCopies(ctx context.Context, attempt piece.Owner, stock int) (running bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
-	id, _ := ledger.JobOf(attempt)
+	id, _ := tabledb.JobOf(attempt)
 	j, err := t.Ledger.Local().Job(ctx, id)
 	if life := j.Life(attempt); err != nil || life != ledger.Kept || stock <= j.Output.FilesAt(t.site) {
 		return err == nil && life <= ledger.Alive, err

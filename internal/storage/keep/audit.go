@@ -15,6 +15,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -31,16 +33,16 @@ const (
 // An index has the records of the outputs that name this site.
 type index struct {
 	mu   sync.Mutex
-	jobs map[ledger.JobID]ledger.Job // replaced, and never changed
+	jobs map[tabledb.JobID]ledger.Job // replaced, and never changed
 }
 
-func (x *index) all() map[ledger.JobID]ledger.Job {
+func (x *index) all() map[tabledb.JobID]ledger.Job {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	return x.jobs
 }
 
-func (x *index) get(id ledger.JobID) (ledger.Job, bool) {
+func (x *index) get(id tabledb.JobID) (ledger.Job, bool) {
 	j, held := x.all()[id]
 	return j, held
 }
@@ -52,9 +54,9 @@ type auditor struct {
 	stocked uint64              // its version
 	// counts has the number of files that the site should have of each output that has been audited. That is not
 	// always the number in its record: equal parts are one file, and a copy whose sender died before naming it is one more.
-	counts   map[ledger.JobID]int
-	suspects map[ledger.JobID]bool
-	missing  map[ledger.JobID]gap
+	counts   map[tabledb.JobID]int
+	suspects map[tabledb.JobID]bool
+	missing  map[tabledb.JobID]gap
 	toldAt   time.Time
 }
 
@@ -125,7 +127,7 @@ func (t *leadership) relist(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	was, now := t.outputs.all(), map[ledger.JobID]ledger.Job{}
+	was, now := t.outputs.all(), map[tabledb.JobID]ledger.Job{}
 	for _, j := range kept {
 		if slices.Contains(j.Output.Sites, t.site) {
 			now[j.ID] = j
@@ -144,7 +146,7 @@ func (t *leadership) relist(ctx context.Context) error {
 			a.suspects[id] = true
 		}
 	}
-	maps.DeleteFunc(a.counts, func(id ledger.JobID, _ int) bool { return now[id].ID == "" })
+	maps.DeleteFunc(a.counts, func(id tabledb.JobID, _ int) bool { return now[id].ID == "" })
 	a.listed = look{changes, time.Now()}
 	return nil
 }
@@ -168,7 +170,7 @@ func (t *leadership) takeStock() {
 	}
 }
 
-func (t *leadership) findMissing(ctx context.Context, id ledger.JobID) (missing fileSet, err error) {
+func (t *leadership) findMissing(ctx context.Context, id tabledb.JobID) (missing fileSet, err error) {
 	j, held := t.outputs.get(id)
 	if !held {
 		return nil, nil
@@ -176,7 +178,7 @@ func (t *leadership) findMissing(ctx context.Context, id ledger.JobID) (missing 
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	all, err := t.Ledger.Local().Copies().Contents(ctx, j)
-	if errors.Is(err, ledger.ErrNotFound) { // which means dropped meanwhile
+	if errors.Is(err, core.ErrNotFound) { // which means dropped meanwhile
 		return nil, nil
 	} else if errors.Is(err, ledger.ErrManifestUnread) && slices.Contains(all.Holders[len(all.Holders)-1].Sites, t.site) {
 		return missing.with(len(all.Holders) - 1), nil // the parts are looked for once that is back
@@ -217,7 +219,7 @@ func (k *Keeper) graceForAbsent(policy Policy) time.Duration {
 // tell makes the report that other sites ask for, and says whether that is up to date.
 func (t *leadership) tell(policy Policy) (current bool) {
 	a, now, grace := &t.auditor, time.Now(), t.graceForAbsent(policy)
-	next := holdings{Version: now.UnixNano(), Lacks: map[ledger.JobID]fileSet{}}
+	next := holdings{Version: now.UnixNano(), Lacks: map[tabledb.JobID]fileSet{}}
 	for id, gap := range a.missing {
 		for _, b := range gap.files {
 			next.Missing += bits.OnesCount8(b)

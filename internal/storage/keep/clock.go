@@ -11,6 +11,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 )
 
@@ -30,7 +31,7 @@ type Time struct {
 	// At has been reached by most clocks. Things expire by it.
 	At time.Time
 	// Latest is the latest time that most clocks are not known to be behind. What will expire is stamped no earlier.
-	Latest ledger.Clock
+	Latest core.Clock
 }
 
 // Now reads the clocks of the sites' leads. In a cluster of one site it goes by that site's nodes.
@@ -67,11 +68,11 @@ func Now(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (Time, error) {
 	if len(latestFirst) < most {
 		return Time{}, ErrNoTime
 	}
-	return Time{latestFirst[most-1].UTC(), ledger.Clock{At: latestFirst[len(latestFirst)-most].UTC(), Sites: sites}}, nil
+	return Time{latestFirst[most-1].UTC(), core.Clock{At: latestFirst[len(latestFirst)-most].UTC(), Sites: sites}}, nil
 }
 
 // sitesWithClocks goes by the ledger too, since a node that has just started may not have heard of the other sites yet.
-func sitesWithClocks(m *mesh.Mesh, last ledger.Clock) []piece.Site {
+func sitesWithClocks(m *mesh.Mesh, last core.Clock) []piece.Site {
 	sites := slices.DeleteFunc(slices.Concat(m.Sites(), last.Sites), func(s piece.Site) bool { return m.SiteStanding(s) == mesh.Removed })
 	return slices.Compact(slices.Sorted(slices.Values(sites)))
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 )
 
@@ -28,7 +28,7 @@ const (
 var errJustStarted = errors.New("this node has just started, and has yet to compare its clock with other sites'; try again")
 
 // CompareClock goes by most sites. Where those do not agree, as when there are two, their other nodes have a say as well.
-func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, error) {
+func (k *Keeper) CompareClock(ctx context.Context) (core.ClockComparison, error) {
 	reading, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	last, _ := k.Ledger.Local().Clock(reading) // a node that reaches no voter does without
@@ -36,25 +36,25 @@ func (k *Keeper) CompareClock(ctx context.Context) (ledger.ClockComparison, erro
 	first := timekeepers(k.Mesh, sites)
 	offsets := k.offsetsOf(ctx, first, clockMethod)
 	if behind, found := agreed(offsets, len(first)); found {
-		return ledger.ClockComparison{Agreed: true, Sure: len(first) > 1, OneSite: len(sites) == 1, Behind: behind}, nil // one clock proves nothing
+		return core.ClockComparison{Agreed: true, Sure: len(first) > 1, OneSite: len(sites) == 1, Behind: behind}, nil // one clock proves nothing
 	}
 	// A lead that has once heard from most sites has kept their time since.
 	kept := k.offsetsOf(ctx, first, sureTimeMethod)
 	if behind, found := agreed(kept, len(kept)); found {
-		return ledger.ClockComparison{Agreed: true, Behind: behind}, nil
+		return core.ClockComparison{Agreed: true, Behind: behind}, nil
 	} else if len(offsets) <= len(first)/2 && len(sites) > 1 && time.Since(k.began) < meetingTime {
-		return ledger.ClockComparison{}, errJustStarted
+		return core.ClockComparison{}, errJustStarted
 	}
 	offsets = append(offsets, k.offsetsBeside(ctx, first)...)
 	// The ledger's time has been reached, unless it came from a clock that was ahead. So it only keeps a lone clock from agreeing with itself.
-	if behind := last.At.Sub(k.clock()); behind > ledger.ClockTolerance {
+	if behind := last.At.Sub(k.clock()); behind > core.ClockTolerance {
 		offsets = append(offsets, behind)
 	}
 	if behind, found := agreed(offsets, len(offsets)); found {
-		return ledger.ClockComparison{Agreed: true, Behind: behind}, nil
+		return core.ClockComparison{Agreed: true, Behind: behind}, nil
 	}
 	offsets = slices.DeleteFunc(offsets, func(offset time.Duration) bool { return offset > mostAhead })
-	return ledger.ClockComparison{Behind: slices.Max(append(offsets, 0))}, ctx.Err()
+	return core.ClockComparison{Behind: slices.Max(append(offsets, 0))}, ctx.Err()
 }
 
 // KeepTime has a lead compare its clock while it can, so that it can tell others the time once a site is dark.
@@ -157,7 +157,7 @@ func (k *Keeper) offsetsOf(ctx context.Context, nodes []piece.Node, method strin
 func agreed(offsets []time.Duration, of int) (time.Duration, bool) {
 	sorted, most := slices.Sorted(slices.Values(offsets)), of/2+1
 	for i := 0; i+most <= len(sorted); i++ {
-		if sorted[i+most-1]-sorted[i] <= ledger.ClockTolerance {
+		if sorted[i+most-1]-sorted[i] <= core.ClockTolerance {
 			return sorted[i+most/2], true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/base/sqltext"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // expiry says why a finished job's output must go, if it must.
@@ -63,7 +64,7 @@ func (s spells[K]) length(now time.Time, thing K) time.Duration {
 
 // superseded lists the kept outputs that do not have their names any more. One whose name is held in another case stays until it
 // expires, since up to disk format 9 those were two names.
-func superseded(jobs []ledger.Job, names ledger.Names) (ids []ledger.JobID) {
+func superseded(jobs []ledger.Job, names ledger.Names) (ids []tabledb.JobID) {
 	heldAs := map[string]string{}
 	for _, j := range jobs {
 		if names.HeldBy(j) {

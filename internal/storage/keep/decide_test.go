@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 func TestExpiry(t *testing.T) {
@@ -32,10 +33,10 @@ func TestExpiry(t *testing.T) {
 	jobs := []ledger.Job{named, unnamed}
 	inOtherCase := []ledger.Job{named, named}
 	inOtherCase[1].ID, inOtherCase[1].Name = "new", "Out"
-	if got := superseded(inOtherCase, map[string]ledger.JobID{"out": "new"}); len(got) > 0 {
+	if got := superseded(inOtherCase, map[string]tabledb.JobID{"out": "new"}); len(got) > 0 {
 		t.Errorf("a name in another case has replaced %v", got)
 	}
-	if got := fmt.Sprint(superseded(jobs, map[string]ledger.JobID{"out": "old"}), superseded(jobs, map[string]ledger.JobID{"out": "new"})); got != "[] [old]" {
+	if got := fmt.Sprint(superseded(jobs, map[string]tabledb.JobID{"out": "old"}), superseded(jobs, map[string]tabledb.JobID{"out": "new"})); got != "[] [old]" {
 		t.Errorf("superseded: %s", got)
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/outbox"
 )
 
@@ -55,7 +57,7 @@ func (t *leadership) abandon(ctx context.Context, policy Policy) error {
 		// A loader that has ended renews nothing, and the notice of its success may still be on the site's disks. Jobs wait for that anyway.
 		untold, _ := outbox.Tables(ctx, t.Mesh, t.site) // if the site cannot say, the notice takes the debt back later
 		idle = slices.DeleteFunc(idle, func(load piece.Owner) bool {
-			return slices.ContainsFunc(untold, func(table string) bool { return ledger.IsRunOf(load, table) })
+			return slices.ContainsFunc(untold, func(table string) bool { return tabledb.IsRunOf(load, table) })
 		})
 	}
 	for _, load := range idle {
@@ -153,7 +155,7 @@ func (t *leadership) expireJobs(ctx context.Context, policy Policy, agreed time.
 			writing.Go(func() error {
 				slog.Info("dropping an output", "job", j.ID, "why", reason)
 				_, err := drop(ctx, j.ID, reason)
-				if errors.Is(err, ledger.ErrInvalid) || errors.Is(err, ledger.ErrUndecodable) {
+				if errors.Is(err, core.ErrInvalid) || errors.Is(err, core.ErrUndecodable) {
 					return nil // a job still reads it or may do so, or the listing was wrong
 				}
 				return err
@@ -187,7 +189,7 @@ func forgetInTurn(ctx context.Context, l *ledger.Ledger, oldestFirst []ledger.Jo
 func (t *leadership) tidy(ctx context.Context, agreed Time) error {
 	var unexpired error
 	if !agreed.At.IsZero() {
-		unexpired = errors.Join(t.Ledger.SetClock(ctx, agreed.Latest), t.Ledger.ReleaseReplaced(ctx, agreed.At.Add(-ledger.RevertFor)))
+		unexpired = errors.Join(t.Ledger.SetClock(ctx, agreed.Latest), t.Ledger.ReleaseReplaced(ctx, agreed.At.Add(-tabledb.RevertFor)))
 		expired, err := t.Ledger.Expire(ctx, agreed.At)
 		for table, sum := range expired {
 			slog.Info("dropped the partitions that a table's retention policy no longer keeps", "table", table, "rows", sum.Rows, "bytes", sum.Bytes)

@@ -7,6 +7,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/storage/outbox"
 )
@@ -38,7 +39,7 @@ func TestAProgramGoesOnlyOnceItHasLongHadNoJob(t *testing.T) {
 	must(keeper.dropUnclaimedPrograms(ctx))
 
 	left, err := book.UnclaimedPrograms(ctx)
-	if must(err); !slices.Equal(left, []ledger.JobID{ledger.IDOf("", "under way")}) {
+	if must(err); !slices.Equal(left, []tabledb.JobID{ledger.IDOf("", "under way")}) {
 		t.Errorf("the programs without a job are %v, and should be only that of the submission which is under way", left)
 	}
 	if _, err := book.Program(ctx, j); err != nil {
@@ -53,15 +54,15 @@ func TestALoadIsNotGivenUpWhileItsSiteKeepsTheNoticeOfItsSuccess(t *testing.T) {
 		t.Fatal(err)
 	}
 	box.Serve(nil)
-	announce := func(table string) ledger.Notice {
-		n := ledger.Notice{Run: ledger.Run{Announcement: r.book.NewRun(ctx, table)}, Table: table, Loader: "a/0", Found: []ledger.Finding{{Listed: []ledger.FoundFile{{Path: 1}}}}}
+	announce := func(table string) tabledb.Notice {
+		n := tabledb.Notice{Run: tabledb.Run{Announcement: r.book.NewRun(ctx, table)}, Table: table, Loader: "a/0", Found: []tabledb.Finding{{Listed: []tabledb.FoundFile{{Path: 1}}}}}
 		_, err := r.book.Announce(ctx, n)
 		r.must(err)
 		return n
 	}
 	announce("killed")
 	success := announce("Done")
-	success.Stage = ledger.Loaded
+	success.Stage = tabledb.Loaded
 	r.must(box.Keep(ctx, outbox.PendingNotice{Notice: success}))
 
 	r.must(r.terms["a"].abandon(ctx, Policy{}))

@@ -12,6 +12,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/permit"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -19,7 +20,7 @@ import (
 type Outage struct {
 	dark, members []piece.Site
 	rules         permit.Rules
-	residency     ledger.Rules
+	residency     tabledb.Rules
 	recorded      map[string]Absence
 	policy        Policy
 }

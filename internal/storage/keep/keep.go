@@ -34,6 +34,7 @@ import (
 	"braid/internal/decide/lead"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -96,8 +97,8 @@ type leadership struct {
 	queues              [tasks]queue
 	underWay            [trim]*semaphore.Weighted // bytes, for each kind of copy
 
-	replaced         spells[ledger.JobID]
-	unclaimed        spells[ledger.JobID] // the programs that have no job
+	replaced         spells[tabledb.JobID]
+	unclaimed        spells[tabledb.JobID] // the programs that have no job
 	tidied, released time.Time
 	toCompact        checkpoint
 
@@ -200,7 +201,7 @@ func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method st
 
 func (k *Keeper) newTerm() *leadership {
 	t := &leadership{Keeper: k, id: rand.Uint64(), idle: spells[piece.Owner]{}}
-	t.auditor = auditor{counts: map[ledger.JobID]int{}, suspects: map[ledger.JobID]bool{}, missing: map[ledger.JobID]gap{}}
+	t.auditor = auditor{counts: map[tabledb.JobID]int{}, suspects: map[tabledb.JobID]bool{}, missing: map[tabledb.JobID]gap{}}
 	t.adopter.seen = map[piece.Owner]int{}
 	t.watcher.heard = map[piece.Site]holdings{}
 	t.holdings.Store(new(holdings))
@@ -257,7 +258,7 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 func (t *leadership) noteChange(owner piece.Owner) {
-	if _, isAttempt := ledger.JobOf(owner); isAttempt {
+	if _, isAttempt := tabledb.JobOf(owner); isAttempt {
 		t.changes.Add(1)
 	} else {
 		t.loadChanges.Add(1)

@@ -6,11 +6,12 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // The policy's limits on jobs are a record of their own, since every driver follows them.
-func limits(l *ledger.Ledger) ledger.Collection[piece.Limits] {
-	return ledger.NewCollection[piece.Limits](l, "limits")
+func limits(l *ledger.Ledger) core.Collection[piece.Limits] {
+	return core.NewCollection[piece.Limits](&l.Core, "limits")
 }
 
 // ReadLimits returns the limits that an administrator has set for all jobs.
@@ -28,7 +29,7 @@ func FollowLimits(ctx context.Context, l *ledger.Ledger, each func(piece.Limits)
 func ChangeLimits(ctx context.Context, l *ledger.Ledger, change map[piece.Resource]int64) error {
 	for r, amount := range change {
 		if amount < 0 {
-			return fmt.Errorf("%w: the limit on %v is below zero", ledger.ErrInvalid, r)
+			return fmt.Errorf("%w: the limit on %v is below zero", core.ErrInvalid, r)
 		}
 	}
 	return limits(l).Update(ctx, policyKey, func(old *piece.Limits) (*piece.Limits, error) {

@@ -16,6 +16,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/storage/store"
 )
@@ -39,20 +41,20 @@ const (
 // A queue has the outputs that one kind of task must look at.
 type queue struct {
 	mu  sync.Mutex
-	ids map[ledger.JobID]bool
+	ids map[tabledb.JobID]bool
 }
 
-func (q *queue) add(id ledger.JobID) {
+func (q *queue) add(id tabledb.JobID) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.ids == nil {
-		q.ids = map[ledger.JobID]bool{}
+		q.ids = map[tabledb.JobID]bool{}
 	}
 	q.ids[id] = true
 }
 
 // take empties the queue.
-func (q *queue) take() map[ledger.JobID]bool {
+func (q *queue) take() map[tabledb.JobID]bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	ids := q.ids
@@ -61,7 +63,7 @@ func (q *queue) take() map[ledger.JobID]bool {
 }
 
 // reconsider has every task look at an output again.
-func (t *leadership) reconsider(id ledger.JobID) {
+func (t *leadership) reconsider(id tabledb.JobID) {
 	for i := range t.queues {
 		t.queues[i].add(id)
 	}
@@ -78,7 +80,7 @@ func (t *leadership) mend(ctx context.Context, kind task) error {
 		}
 		mending.Go(func() error {
 			err := t.mendOutput(ctx, j, kind)
-			if err == nil || errors.Is(err, ledger.ErrNotFound) { // which means dropped meanwhile
+			if err == nil || errors.Is(err, core.ErrNotFound) { // which means dropped meanwhile
 				return nil
 			}
 			if t.queues[kind].add(id); errors.Is(err, ledger.ErrRead) {
@@ -273,7 +275,7 @@ func (t *leadership) confirmAll(ctx context.Context, owner piece.Owner, asked ma
 
 // confirm has each file read and synced by every node that holds it, and lists those that one of them could.
 func (k *Keeper) confirm(ctx context.Context, c *confirmation) (*[]piece.Hash, error) {
-	if _, isAttempt := ledger.JobOf(c.Owner); !isAttempt || len(c.Files) > batchFiles {
+	if _, isAttempt := tabledb.JobOf(c.Owner); !isAttempt || len(c.Files) > batchFiles {
 		return nil, fmt.Errorf("%s asked to confirm %d files of %s, which is not a batch of an output", mesh.Caller(ctx), len(c.Files), c.Owner)
 	}
 	holders, err := k.locate(ctx, c.Owner, c.Files)

@@ -12,6 +12,7 @@ import (
 
 	"braid/internal/base/sqltext"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A nightsInput is the output of one name in one submission of a folder, whose request ids are NIGHT/NAME.
@@ -47,7 +48,7 @@ func neededAgain(jobs []ledger.Job) (needed []nightsInput) {
 }
 
 // spareNeeded takes those out of some superseded outputs that a night still needs. They expire by age like any other.
-func spareNeeded(ctx context.Context, from *ledger.Ledger, ids []ledger.JobID, kept []ledger.Job, names ledger.Names) ([]ledger.JobID, error) {
+func spareNeeded(ctx context.Context, from *ledger.Ledger, ids []tabledb.JobID, kept []ledger.Job, names ledger.Names) ([]tabledb.JobID, error) {
 	isOfFolder := func(j ledger.Job) bool { return inputOf(j).night != "." && slices.Contains(ids, j.ID) }
 	if !slices.ContainsFunc(kept, isOfFolder) {
 		return ids, nil
@@ -68,7 +69,7 @@ func spareNeeded(ctx context.Context, from *ledger.Ledger, ids []ledger.JobID, k
 	}
 	for _, j := range kept {
 		if slices.Contains(needed, inputOf(j)) {
-			ids = slices.DeleteFunc(ids, func(id ledger.JobID) bool { return id == j.ID })
+			ids = slices.DeleteFunc(ids, func(id tabledb.JobID) bool { return id == j.ID })
 		}
 	}
 	return ids, nil

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/decide/replica"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // A Policy says how long things are kept. There is one for the whole cluster.
@@ -68,8 +69,8 @@ func (p Policy) over(q Policy) Policy {
 	}
 }
 
-func policies(l *ledger.Ledger) ledger.Collection[Policy] {
-	return ledger.NewCollection[Policy](l, "keep")
+func policies(l *ledger.Ledger) core.Collection[Policy] {
+	return core.NewCollection[Policy](&l.Core, "keep")
 }
 
 // ReadPolicy returns the policy in force.
@@ -87,13 +88,13 @@ func FollowPolicy(ctx context.Context, l *ledger.Ledger, each func(Policy)) {
 func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
 	p := change.over(defaults)
 	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode, p.InterruptedLoad, p.Backups) < time.Second || p.IdleLoad < SilentAfter {
-		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, SilentAfter)
+		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", core.ErrInvalid, SilentAfter)
 	}
 	if p.LedgerQuota < leastLedgerQuota {
-		return fmt.Errorf("%w: the ledger's quota must be at least 1MiB; write it like 8GiB", ledger.ErrInvalid)
+		return fmt.Errorf("%w: the ledger's quota must be at least 1MiB; write it like 8GiB", core.ErrInvalid)
 	}
 	if p.Slices != "on" && !p.SlicesOff() {
-		return fmt.Errorf("%w: slices can be on or off, but not %q", ledger.ErrInvalid, p.Slices)
+		return fmt.Errorf("%w: slices can be on or off, but not %q", core.ErrInvalid, p.Slices)
 	}
 	return policies(l).Update(ctx, policyKey, func(old *Policy) (*Policy, error) {
 		p := change.over(*cmp.Or(old, &Policy{}))

@@ -8,14 +8,15 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // highestPrice keeps every cost a finite number.
 const highestPrice = 1e9
 
 // The prices are a record of their own, since every driver follows them.
-func prices(l *ledger.Ledger) ledger.Collection[piece.Prices] {
-	return ledger.NewCollection[piece.Prices](l, "prices")
+func prices(l *ledger.Ledger) core.Collection[piece.Prices] {
+	return core.NewCollection[piece.Prices](&l.Core, "prices")
 }
 
 // ReadPrices returns the prices that an administrator has given to the sites' outgoing traffic.
@@ -33,9 +34,9 @@ func FollowPrices(ctx context.Context, l *ledger.Ledger, each func(piece.Prices)
 func ChangePrices(ctx context.Context, l *ledger.Ledger, change piece.Prices, sites []piece.Site) error {
 	for site, price := range change {
 		if !(price >= 0 && price <= highestPrice) {
-			return fmt.Errorf("%w: the price at %s must be a number from 0 to %.0f", ledger.ErrInvalid, site, highestPrice)
+			return fmt.Errorf("%w: the price at %s must be a number from 0 to %.0f", core.ErrInvalid, site, highestPrice)
 		} else if price > 0 && !slices.Contains(sites, site) {
-			return fmt.Errorf("%w: there is no site %q; the sites are %v", ledger.ErrInvalid, site, sites)
+			return fmt.Errorf("%w: there is no site %q; the sites are %v", core.ErrInvalid, site, sites)
 		}
 	}
 	return prices(l).Update(ctx, policyKey, func(old *piece.Prices) (*piece.Prices, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 // The ledger's quota is braid's own, and etcd's is turned off. Over its quota, etcd
@@ -97,7 +98,7 @@ func (t *leadership) reclaim(ctx context.Context, policy Policy) error {
 		return err
 	}
 	// A member counts freed pages as free only a few commits later, so there must be some.
-	err = ledger.NewCollection[int64](t.Ledger, "reclaim").Put(ctx, "revision", space.Revision)
+	err = core.NewCollection[int64](&t.Ledger.Core, "reclaim").Put(ctx, "revision", space.Revision)
 	if err != nil || time.Since(t.toCompact.at) < compactAfter {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/permit"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // A condition says whether a site's copies can be counted on.
@@ -40,7 +41,7 @@ type peer struct {
 	rate float64
 	// room is the share of its disks that is free.
 	room  float64
-	lacks map[ledger.JobID]fileSet
+	lacks map[tabledb.JobID]fileSet
 	// cut lists the sites to which its own direct link is down.
 	cut []piece.Site
 }
@@ -68,7 +69,7 @@ type situation struct {
 	sites map[piece.Site]peer // a removed site is not there, and so reads as gone
 	rules permit.Rules
 	// residency says where each output must stay.
-	residency ledger.Rules
+	residency tabledb.Rules
 }
 
 // A task is a kind of work on outputs. Each has its own queue, so that slow copies hold up no urgent ones.
@@ -87,7 +88,7 @@ const (
 // A review is a situation as it bears on one output.
 type review struct {
 	*situation
-	job ledger.JobID
+	job tabledb.JobID
 	// open are the sites that may keep the output. Copies elsewhere do not count.
 	open []piece.Site
 }

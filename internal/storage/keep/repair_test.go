@@ -13,13 +13,14 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/permit"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 type peers = map[piece.Site]peer
 
 var (
 	well    = peer{condition: steady, rate: 1, room: 1}
-	lacking = peer{condition: steady, rate: 1, room: 1, lacks: map[ledger.JobID]fileSet{"job": fileSet{}.with(0)}}
+	lacking = peer{condition: steady, rate: 1, room: 1, lacks: map[tabledb.JobID]fileSet{"job": fileSet{}.with(0)}}
 )
 
 func sitesOf(letters string) (sites []piece.Site) {
@@ -150,7 +151,7 @@ func TestAnOutputIsCopiedOnlyWithinItsRegion(t *testing.T) {
 	j := ledger.Job{Spec: ledger.Spec{Tables: []string{"t"}}}
 	for region, want := range map[string]string{"abc": "c", "abd": "d", "ab": ""} {
 		s := situation{self: "b", sites: peers{"a": {condition: gone}, "b": well, "c": well, "d": well}}
-		s.residency.ByTable = map[string]ledger.Rule{"t": {Sites: sitesOf(region)}}
+		s.residency.ByTable = map[string]tabledb.Rule{"t": {Sites: sitesOf(region)}}
 		if to, _ := s.review(j).receivers(0, piece.Hash{}, ledger.Holders{Sites: sitesOf("ab")}); !slices.Equal(to, sitesOf(want)) {
 			t.Errorf("in the region %s the file goes to %v", region, to)
 		}

@@ -17,6 +17,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
@@ -295,7 +296,7 @@ func TestAnOutputExpiresOnlyWhenMostSitesClocksSaySo(t *testing.T) {
 		}
 	}
 	expect("with the clock of the site in charge ahead", "a", false)
-	r.must(r.book.SetClock(t.Context(), ledger.Clock{Sites: sitesOf("abcde")}))
+	r.must(r.book.SetClock(t.Context(), core.Clock{Sites: sitesOf("abcde")}))
 	expect("with two of five ahead, of which two have not been heard of", "b", false)
 	expect("with three of five", "c", true)
 }

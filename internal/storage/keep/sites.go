@@ -15,6 +15,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -34,8 +36,8 @@ type Absence struct {
 	Lost bool `cbor:"Lost"`
 }
 
-func absences(l *ledger.Ledger) ledger.Collection[Absence] {
-	return ledger.NewCollection[Absence](l, "absent")
+func absences(l *ledger.Ledger) core.Collection[Absence] {
+	return core.NewCollection[Absence](&l.Core, "absent")
 }
 
 // Due is when the site's copies stop being trusted.
@@ -49,10 +51,10 @@ func (a Absence) Due(policy Policy) time.Time {
 // DeclareLost has a dark site's outputs copied again at once. It holds until the site returns.
 func DeclareLost(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger, site piece.Site) error {
 	if sites := m.Sites(); !slices.Contains(sites, site) {
-		return fmt.Errorf("%w: there is no site %s; the sites are %v", ledger.ErrInvalid, site, sites)
+		return fmt.Errorf("%w: there is no site %s; the sites are %v", core.ErrInvalid, site, sites)
 	}
 	if _, err := Missing(ctx, m, site); err == nil {
-		return fmt.Errorf("%w: site %s answers, so it is not lost; braid already copies any file that it lacks, and `braid drain %[2]s` empties it", ledger.ErrInvalid, site)
+		return fmt.Errorf("%w: site %s answers, so it is not lost; braid already copies any file that it lacks, and `braid drain %[2]s` empties it", core.ErrInvalid, site)
 	}
 	return absences(l).Update(ctx, string(site), func(old *Absence) (*Absence, error) {
 		return &Absence{Since: cmp.Or(old, &Absence{Since: l.Now()}).Since, Lost: true}, nil
@@ -65,7 +67,7 @@ type holdings struct {
 	Version int64
 	// Missing counts the files that no live node has, and Lacks has those that are given up for lost.
 	Missing int
-	Lacks   map[ledger.JobID]fileSet
+	Lacks   map[tabledb.JobID]fileSet
 }
 
 // A report is a site's answer to another's keeper.
@@ -187,7 +189,7 @@ func (t *leadership) survey(ctx context.Context, policy Policy, recorded map[str
 
 // isPast reports whether the clocks agree that a time has passed.
 func (t *leadership) isPast(ctx context.Context, due time.Time) bool {
-	now, agreed := ledger.CheckedTime(ctx, t.Ledger)
+	now, agreed := core.CheckedTime(ctx, &t.Ledger.Core)
 	return agreed && now.After(due)
 }
 
@@ -240,8 +242,8 @@ func (t *leadership) record(ctx context.Context, recorded map[string]Absence) er
 		if p.answers() || site == t.site {
 			continue
 		}
-		now, agreed := ledger.CheckedTime(ctx, t.Ledger)
-		isAhead := func(a Absence) bool { return agreed && a.Since.Sub(now) > 2*ledger.ClockTolerance }
+		now, agreed := core.CheckedTime(ctx, &t.Ledger.Core)
+		isAhead := func(a Absence) bool { return agreed && a.Since.Sub(now) > 2*core.ClockTolerance }
 		if absence, known := recorded[string(site)]; !known || isAhead(absence) {
 			errs = append(errs, absences(t.Ledger).Update(ctx, string(site), func(old *Absence) (*Absence, error) {
 				if old != nil && !isAhead(*old) {
@@ -251,5 +253,5 @@ func (t *leadership) record(ctx context.Context, recorded map[string]Absence) er
 			}))
 		}
 	}
-	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ledger.ErrUnavailable) })...) // the next round tries again
+	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, core.ErrUnavailable) })...) // the next round tries again
 }

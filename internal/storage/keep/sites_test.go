@@ -5,26 +5,26 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 )
 
 func TestAWrongClockNeitherEndsNorProlongsTheWaitForADarkSite(t *testing.T) {
 	t.Parallel()
 	const wrong = 6 * time.Hour
 	for name, c := range map[string]struct {
-		clocks         ledger.ClockComparison
+		clocks         core.ClockComparison
 		stamp, becomes time.Duration // by this machine's clock
 	}{
-		"most clocks correct this one":   {ledger.ClockComparison{Agreed: true, Behind: -wrong}, -wrong, -wrong},
-		"no clock has most on its side":  {ledger.ClockComparison{}, -wrong, -wrong},
-		"the record's clock was ahead":   {ledger.ClockComparison{Agreed: true}, wrong, 0},
-		"nothing can correct the record": {ledger.ClockComparison{Behind: wrong}, wrong, wrong},
+		"most clocks correct this one":   {core.ClockComparison{Agreed: true, Behind: -wrong}, -wrong, -wrong},
+		"no clock has most on its side":  {core.ClockComparison{}, -wrong, -wrong},
+		"the record's clock was ahead":   {core.ClockComparison{Agreed: true}, wrong, 0},
+		"nothing can correct the record": {core.ClockComparison{Behind: wrong}, wrong, wrong},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
 			r.publish(1, 1, 1)
-			r.book.CompareClockBy(func(context.Context) (ledger.ClockComparison, error) { return c.clocks, nil })
+			r.book.CompareClockBy(func(context.Context) (core.ClockComparison, error) { return c.clocks, nil })
 			r.terms["b"].term.Store(nil)
 			r.must(absences(r.book).Put(t.Context(), "b", Absence{Since: time.Now().Add(c.stamp)}))
 			r.play(3, "a")

@@ -11,6 +11,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/mesh"
 )
 
@@ -128,7 +129,7 @@ func (k *sliceKeeper) takeStock(ctx context.Context, all []ledger.Slice) (failur
 		if !known {
 			m, err := k.Ledger.Local().Manifest(ctx, s.Job)
 			if err != nil {
-				if !errors.Is(err, ledger.ErrNotFound) { // which means dropped meanwhile
+				if !errors.Is(err, core.ErrNotFound) { // which means dropped meanwhile
 					failure = err
 				}
 				continue

@@ -19,7 +19,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/base/splitlist"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/storage/deal"
 	"braid/internal/storage/store"
@@ -35,7 +35,7 @@ const (
 // Locate lists the live nodes of a site that hold each file.
 type Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
 
-// Files is one node's ledger.Files.
+// Files is one node's tabledb.Files.
 type Files struct {
 	mesh   *mesh.Mesh
 	store  *store.Store
@@ -67,13 +67,13 @@ func (f *Files) Get(ctx context.Context, file piece.File, site piece.Site) ([]by
 
 // GetAnywhere reads a file at this site, or else at its own, or else at any.
 func (f *Files) GetAnywhere(ctx context.Context, file piece.File, own piece.Site) ([]byte, error) {
-	why := ledger.ErrListLost
+	why := tabledb.ErrListLost
 	rest := slices.DeleteFunc(f.mesh.Sites(), func(s piece.Site) bool { return s == f.here || s == own })
 	for _, site := range slices.Compact(append([]piece.Site{f.here, own}, rest...)) {
 		data, err := f.Get(ctx, file, site)
 		if err == nil || ctx.Err() != nil {
 			return data, err
-		} else if !errors.Is(err, ledger.ErrListLost) {
+		} else if !errors.Is(err, tabledb.ErrListLost) {
 			why = err
 		}
 	}
@@ -92,7 +92,7 @@ func (f *Files) fetch(ctx context.Context, file piece.File, site piece.Site) ([]
 	if err != nil {
 		return nil, err
 	}
-	holders, why := found[0], ledger.ErrListLost
+	holders, why := found[0], tabledb.ErrListLost
 	for _, i := range rand.Perm(len(holders)) {
 		data, err := f.readAt(ctx, holders[i], file)
 		if err == nil {

@@ -14,6 +14,8 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/storage/store"
 )
@@ -44,11 +46,11 @@ func (f *Files) PutManifest(ctx context.Context, attempt piece.Owner, data []byt
 // takeManifest is content with one node if no second can store it, as the lead is for a part.
 func (m *Mirror) takeManifest(ctx context.Context, req *manifestRequest) (*piece.Node, error) {
 	// Only a file whose owner the ledger knows is ever deleted.
-	id, _ := ledger.JobOf(req.Attempt)
+	id, _ := tabledb.JobOf(req.Attempt)
 	if j, err := m.ledger.Local().Job(ctx, id); err != nil {
 		return nil, err
 	} else if life := j.Life(req.Attempt); life > ledger.Alive {
-		return nil, fmt.Errorf("%s is %w", req.Attempt, ledger.ErrFenced)
+		return nil, fmt.Errorf("%s is %w", req.Attempt, core.ErrFenced)
 	}
 	f, hold := m.files, store.Hold{Owner: req.Attempt, File: piece.File{Hash: sha256.Sum256(req.Data), Size: int64(len(req.Data))}, Durable: true}
 	nodes := f.mesh.Live()

@@ -13,6 +13,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -127,7 +128,7 @@ func (m *Mirror) look(ctx context.Context, before map[piece.Owner]time.Time) (se
 		return before, err
 	}
 	seen = map[piece.Owner]time.Time{}
-	var due []ledger.Load
+	var due []tabledb.Load
 	var hashes []piece.Hash
 	for _, table := range tables {
 		for _, load := range slices.Concat(withListFiles(table.Loads), withListFiles(table.Replaced)) {
@@ -158,7 +159,7 @@ func (m *Mirror) look(ctx context.Context, before map[piece.Owner]time.Time) (se
 }
 
 // withListFiles leaves out the small loads, whose lists are in the ledger. A table may have hundreds of thousands.
-func withListFiles(loads []ledger.Load) (large []ledger.Load) {
+func withListFiles(loads []tabledb.Load) (large []tabledb.Load) {
 	for i := range loads {
 		if _, isFile := loads[i].Sources.File(); isFile {
 			large = append(large, loads[i])
@@ -167,7 +168,7 @@ func withListFiles(loads []ledger.Load) (large []ledger.Load) {
 	return large
 }
 
-func (m *Mirror) fetch(ctx context.Context, load ledger.Load) error {
+func (m *Mirror) fetch(ctx context.Context, load tabledb.Load) error {
 	file, _ := load.Sources.File()
 	data, err := m.files.GetAnywhere(ctx, file, load.Site)
 	if err != nil {

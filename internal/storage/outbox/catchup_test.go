@@ -9,7 +9,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh/meshtest"
 )
 
@@ -50,7 +50,7 @@ func TestALaterNoticeAtAKeeperWithANewDiskDoesNotEndAPointer(t *testing.T) {
 	keepers, other := w.keepBeside()
 	w.stopSeenBy(other, keepers[1:]...)
 	w.replaceDisk(keepers[0])
-	w.keepAtOne("t", ledger.GaveUp, time.Now())
+	w.keepAtOne("t", tabledb.GaveUp, time.Now())
 	w.deliverAll(nil, keepers[0])
 	if !w.holdsJobs(other) {
 		t.Error("the first notice is only on absent nodes, and holds no job")

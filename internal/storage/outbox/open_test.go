@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -22,7 +22,7 @@ func (w *world) mustOpen(m *mesh.Mesh, dir string) *Outbox {
 
 func TestANoticeIsFoundInAFolderWithBrackets(t *testing.T) {
 	w := start(t)
-	w.keep(ledger.GaveUp)
+	w.keep(tabledb.GaveUp)
 	dir := filepath.Join(w.dir, "disk[1]")
 	if err := os.Rename(w.folder("c/0"), dir); err != nil {
 		t.Fatal(err)

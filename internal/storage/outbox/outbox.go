@@ -29,7 +29,8 @@ import (
 	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -56,7 +57,7 @@ const pendingNoticeVersion = 1
 
 // A PendingNotice is a notice, with the user who sent it.
 type PendingNotice struct {
-	ledger.Notice
+	tabledb.Notice
 	User          string `cbor:"User"`
 	Administrator bool   `cbor:"Administrator"`
 
@@ -154,7 +155,7 @@ func decode(content []byte) (pendingNotice PendingNotice, err error) {
 func (o *Outbox) Serve(record func(context.Context, PendingNotice) error) {
 	o.record = record
 	mesh.Serve(o.mesh, keepMethod, func(ctx context.Context, pendingNotice *PendingNotice) (*bool, error) {
-		if site := o.mesh.Self().Site(); mesh.Caller(ctx).Site() != site || pendingNotice.Loader.Site() != site || !ledger.IsRunOf(pendingNotice.Announcement, pendingNotice.Table) {
+		if site := o.mesh.Self().Site(); mesh.Caller(ctx).Site() != site || pendingNotice.Loader.Site() != site || !tabledb.IsRunOf(pendingNotice.Announcement, pendingNotice.Table) {
 			return nil, fmt.Errorf("that is no notice of a load at site %s", site)
 		}
 		return new(true), o.store(*pendingNotice)
@@ -330,9 +331,9 @@ func (o *Outbox) Run(ctx context.Context) {
 // deliverInOrder passes over a notice that fails, unless the ledger is out of reach. Neighbours of one stage go side by side, as their loaders
 // would have sent them, or a few seconds' outage at a busy site would hold jobs for many minutes. Failures all write one record, so they gain nothing by that.
 func (o *Outbox) deliverInOrder(ctx context.Context, pendingNotices []PendingNotice) (failed error) {
-	for len(pendingNotices) > 0 && ctx.Err() == nil && !errors.Is(failed, ledger.ErrUnavailable) {
+	for len(pendingNotices) > 0 && ctx.Err() == nil && !errors.Is(failed, core.ErrUnavailable) {
 		n, stage := 1, pendingNotices[0].Stage
-		for n < min(len(pendingNotices), pendingNoticesAtOnce/2) && pendingNotices[n].Stage == stage && stage != ledger.GaveUp {
+		for n < min(len(pendingNotices), pendingNoticesAtOnce/2) && pendingNotices[n].Stage == stage && stage != tabledb.GaveUp {
 			n++
 		}
 		errs := make([]error, n)

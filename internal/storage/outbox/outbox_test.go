@@ -16,7 +16,8 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 )
@@ -43,7 +44,7 @@ var nodesOfC = []piece.Node{"c/0", "c/1", "c/2", "c/3"}
 
 func start(t *testing.T) *world {
 	t.Parallel()
-	w := &world{Cluster: meshtest.Start(t, append(slices.Clone(nodesOfC), "a/0")...), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: ledger.ErrUnavailable}
+	w := &world{Cluster: meshtest.Start(t, append(slices.Clone(nodesOfC), "a/0")...), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: core.ErrUnavailable}
 	for _, node := range nodesOfC {
 		w.open(node)
 		meshtest.Eventually(t, "each node knows the others", func() bool { return len(w.Mesh(node).Live()) == len(nodesOfC) })
@@ -82,8 +83,8 @@ func (w *world) deliverAll(answer error, nodes ...piece.Node) {
 }
 
 // keep has c/0 keep a notice about table T, and lists the nodes that then have it on disk.
-func (w *world) keep(stage ledger.Stage) (keepers []piece.Node) {
-	pendingNotice := PendingNotice{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Table: "T", Loader: "c/0", Stage: stage}}
+func (w *world) keep(stage tabledb.Stage) (keepers []piece.Node) {
+	pendingNotice := PendingNotice{Notice: tabledb.Notice{Run: tabledb.Run{Announcement: runOfT}, Table: "T", Loader: "c/0", Stage: stage}}
 	if err := w.boxes["c/0"].Keep(w.t.Context(), pendingNotice); err != nil {
 		w.t.Fatal(err)
 	}
@@ -104,7 +105,7 @@ func (w *world) awaitAnswer(table string, want error) {
 func TestALetterOutlivesTwoOfItsThreeNodes(t *testing.T) {
 	tier.Slow(t)
 	w := start(t)
-	keepers := w.keep(ledger.GaveUp)
+	keepers := w.keep(tabledb.GaveUp)
 	if len(keepers) != 3 {
 		t.Fatalf("the letter is on %v", keepers)
 	}
@@ -122,7 +123,7 @@ func TestALetterOutlivesTwoOfItsThreeNodes(t *testing.T) {
 
 func TestASiteDoesNotAnswerWhileAllCopiesMayBeOnNodesThatHaveJustDied(t *testing.T) {
 	w := start(t)
-	keepers := w.keep(ledger.GaveUp)
+	keepers := w.keep(tabledb.GaveUp)
 	for _, node := range keepers {
 		w.Stop(node)
 	}
@@ -135,7 +136,7 @@ func TestASiteDoesNotAnswerWhileAllCopiesMayBeOnNodesThatHaveJustDied(t *testing
 
 func TestARestartedNodeDeliversItsSoundLettersTheLatestStageFirst(t *testing.T) {
 	w := start(t)
-	for _, stage := range []ledger.Stage{ledger.Searching, ledger.Found, ledger.GaveUp} {
+	for _, stage := range []tabledb.Stage{tabledb.Searching, tabledb.Found, tabledb.GaveUp} {
 		w.keep(stage)
 	}
 	if err := os.Truncate(filepath.Join(w.folder("c/0"), string(runOfT)+".1"), 20); err != nil {
@@ -145,14 +146,14 @@ func TestARestartedNodeDeliversItsSoundLettersTheLatestStageFirst(t *testing.T) 
 	w.Restart("c/0")
 	w.open("c/0")
 	w.deliverAll(nil, "c/0")
-	if len(w.recorded) != 2 || w.recorded[0].Stage != ledger.GaveUp || w.recorded[1].Stage != ledger.Searching {
+	if len(w.recorded) != 2 || w.recorded[0].Stage != tabledb.GaveUp || w.recorded[1].Stage != tabledb.Searching {
 		t.Errorf("the ledger got %+v", w.recorded)
 	}
 }
 
 func TestALetterThatTheLedgerRefusesHoldsNothing(t *testing.T) {
 	w := start(t)
-	w.deliverAll(Refusal{ledger.ErrInvalid}, w.keep(ledger.GaveUp)...)
+	w.deliverAll(Refusal{core.ErrInvalid}, w.keep(tabledb.GaveUp)...)
 	w.awaitAnswer("t", nil)
 }
 
@@ -160,7 +161,7 @@ func TestOneTablesLettersDoNotWaitForAnothers(t *testing.T) {
 	w := start(t)
 	box := w.boxes["c/0"]
 	for i, table := range []string{"slow", "slow", "quick"} {
-		notice := ledger.Notice{Run: ledger.Run{Announcement: piece.Owner(fmt.Sprint("load-", i))}, Table: table, Stage: ledger.GaveUp}
+		notice := tabledb.Notice{Run: tabledb.Run{Announcement: piece.Owner(fmt.Sprint("load-", i))}, Table: table, Stage: tabledb.GaveUp}
 		if err := box.store(PendingNotice{Notice: notice}); err != nil {
 			t.Fatal(err)
 		}
@@ -171,7 +172,7 @@ func TestOneTablesLettersDoNotWaitForAnothers(t *testing.T) {
 			select {
 			case <-quick:
 			case <-ctx.Done():
-				return ledger.ErrUnavailable
+				return core.ErrUnavailable
 			}
 		}
 		if order <- pendingNotice.Announcement; pendingNotice.Table == "quick" {
@@ -187,7 +188,7 @@ func TestOneTablesLettersDoNotWaitForAnothers(t *testing.T) {
 
 func TestFlushGivesItsReasonThoughItsLastTryIsCutShort(t *testing.T) {
 	w := start(t)
-	w.keep(ledger.GaveUp)
+	w.keep(tabledb.GaveUp)
 	w.awaitAnswer("t", ErrKept)
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
@@ -212,8 +213,8 @@ func TestFlushGivesItsReasonThoughItsLastTryIsCutShort(t *testing.T) {
 }
 
 // keepAtOne has only c/0 keep a notice, of a command that began at a time.
-func (w *world) keepAtOne(table string, stage ledger.Stage, began time.Time) {
-	notice := ledger.Notice{Run: ledger.Run{Announcement: piece.Owner(fmt.Sprint("load-", began.UnixNano()))}, Table: table, Stage: stage}
+func (w *world) keepAtOne(table string, stage tabledb.Stage, began time.Time) {
+	notice := tabledb.Notice{Run: tabledb.Run{Announcement: piece.Owner(fmt.Sprint("load-", began.UnixNano()))}, Table: table, Stage: stage}
 	if err := w.boxes["c/0"].store(PendingNotice{Notice: notice}); err != nil {
 		w.t.Fatal(err)
 	}
@@ -229,12 +230,12 @@ func TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog(t *testing.T) {
 		}
 		return nil
 	}
-	w.keepAtOne("busy", ledger.GaveUp, time.Now())
+	w.keepAtOne("busy", tabledb.GaveUp, time.Now())
 	ended := make(chan bool)
 	go func() { box.Run(t.Context()); close(ended) }()
 	t.Cleanup(func() { <-ended })
 	<-stuck
-	w.keepAtOne("quiet", ledger.Loaded, time.Now())
+	w.keepAtOne("quiet", tabledb.Loaded, time.Now())
 	meshtest.Eventually(t, "only the busy table's letter is left", func() bool { return len(box.waiting()) == 1 })
 }
 
@@ -251,11 +252,11 @@ func TestOneTablesSuccessesDoNotWaitForEachOther(t *testing.T) {
 		case <-all:
 			return nil
 		case <-ctx.Done():
-			return ledger.ErrUnavailable
+			return core.ErrUnavailable
 		}
 	}
 	for i := range successes {
-		w.keepAtOne("t", ledger.Loaded, time.Unix(int64(i), 0))
+		w.keepAtOne("t", tabledb.Loaded, time.Unix(int64(i), 0))
 	}
 	w.deliverAll(nil, "c/0")
 }
@@ -263,11 +264,11 @@ func TestOneTablesSuccessesDoNotWaitForEachOther(t *testing.T) {
 // startSmall gives site c only two nodes, and has c/0 keep a notice while c/1 is down.
 func startSmall(t *testing.T) *world {
 	t.Parallel()
-	w := &world{Cluster: meshtest.Start(t, "c/0", "c/1"), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: ledger.ErrUnavailable}
+	w := &world{Cluster: meshtest.Start(t, "c/0", "c/1"), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: core.ErrUnavailable}
 	w.open("c/0")
 	meshtest.Eventually(t, "c/1 knows c/0", func() bool { return len(w.Mesh("c/1").Live()) == 2 })
 	w.Stop("c/1")
-	if keepers := w.keep(ledger.GaveUp); len(keepers) != 1 {
+	if keepers := w.keep(tabledb.GaveUp); len(keepers) != 1 {
 		t.Fatalf("the letter is on %v", keepers)
 	}
 	return w
@@ -294,33 +295,33 @@ func TestALetterIsCopiedToANodeThatComesBack(t *testing.T) {
 }
 
 func TestALetterIsScarceOnlyIfMoreOfTheSitesNodesCouldKeepIt(t *testing.T) {
-	pendingNotice := PendingNotice{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Stage: ledger.GaveUp}}
+	pendingNotice := PendingNotice{Notice: tabledb.Notice{Run: tabledb.Run{Announcement: runOfT}, Stage: tabledb.GaveUp}}
 	w := startSmall(t)
 	if !w.boxes["c/0"].IsScarce(pendingNotice) {
 		t.Error("one copy at a site of two nodes passes for enough")
 	}
 	w.Restart("c/1")
 	w.open("c/1")
-	meshtest.Eventually(t, "two copies are all that it can have", func() bool { return len(w.keep(ledger.GaveUp)) == 2 && !w.boxes["c/0"].IsScarce(pendingNotice) })
+	meshtest.Eventually(t, "two copies are all that it can have", func() bool { return len(w.keep(tabledb.GaveUp)) == 2 && !w.boxes["c/0"].IsScarce(pendingNotice) })
 }
 
 func TestALetterIsScarceIfItsCopiesAreAllInHalfOfTheSite(t *testing.T) {
 	t.Parallel()
-	w := &world{Cluster: meshtest.Start(t, "c/0", "c/1", "c/2", "c/3", "c/4", "c/5"), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: ledger.ErrUnavailable}
+	w := &world{Cluster: meshtest.Start(t, "c/0", "c/1", "c/2", "c/3", "c/4", "c/5"), t: t, dir: t.TempDir(), boxes: map[piece.Node]*Outbox{}, answer: core.ErrUnavailable}
 	meshtest.Eventually(t, "c/0 knows the others", func() bool { return len(w.Mesh("c/0").Live()) == 6 })
 	for i := range 3 {
 		w.open(piece.Node(fmt.Sprint("c/", i)))
 		w.Stop(piece.Node(fmt.Sprint("c/", i+3)))
 	}
-	pendingNotice := PendingNotice{Notice: ledger.Notice{Run: ledger.Run{Announcement: runOfT}, Stage: ledger.GaveUp}}
-	meshtest.Eventually(t, "three copies on one side of a cut are too few", func() bool { return len(w.keep(ledger.GaveUp)) == 3 && w.boxes["c/0"].IsScarce(pendingNotice) })
+	pendingNotice := PendingNotice{Notice: tabledb.Notice{Run: tabledb.Run{Announcement: runOfT}, Stage: tabledb.GaveUp}}
+	meshtest.Eventually(t, "three copies on one side of a cut are too few", func() bool { return len(w.keep(tabledb.GaveUp)) == 3 && w.boxes["c/0"].IsScarce(pendingNotice) })
 }
 
 // The notices are as 571efa79 wrote them, which could keep two of one command's search.
 func TestLettersWithoutFilesAreDeliveredWithTheirPartitions(t *testing.T) {
 	w := start(t)
 	found := map[string]any{"Partition": "day=1", "Folder": "/in", "Files": []uint32{1}, "Written": time.Now(), "Unsure": true, "Paths": []uint32{2}, "Changed": []int64{3}}
-	for name, stage := range map[string]ledger.Stage{".0.1": ledger.Searching, ".0.2": ledger.Searching, ".2": ledger.GaveUp} {
+	for name, stage := range map[string]tabledb.Stage{".0.1": tabledb.Searching, ".0.2": tabledb.Searching, ".2": tabledb.GaveUp} {
 		body, err := mesh.Codec{}.Marshal(map[string]any{"Announcement": runOfT, "Roots": []uint32{1}, "Arguments": 1, "Table": "t", "Loader": "c/0", "Stage": stage,
 			"Began": time.Now(), "SearchEnded": time.Now(), "Found": []any{found}, "Searched": []uint32{1}, "Delayed": true, "User": "ada"})
 		if err == nil {
@@ -334,7 +335,7 @@ func TestLettersWithoutFilesAreDeliveredWithTheirPartitions(t *testing.T) {
 	w.Restart("c/0")
 	w.open("c/0")
 	w.deliverAll(nil, "c/0")
-	if len(w.recorded) != 3 || w.recorded[0].Stage != ledger.GaveUp || w.recorded[0].Found[0].Partition != "day=1" || len(w.mustOpen(nil, w.folder("c/0")).waiting()) > 0 {
+	if len(w.recorded) != 3 || w.recorded[0].Stage != tabledb.GaveUp || w.recorded[0].Found[0].Partition != "day=1" || len(w.mustOpen(nil, w.folder("c/0")).waiting()) > 0 {
 		t.Errorf("the ledger got %+v, or a letter is still on disk", w.recorded)
 	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/lab/tier"
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 )
@@ -14,7 +14,7 @@ import (
 // keepBeside has a notice kept, and also gives the one node that has only a pointer to it.
 func (w *world) keepBeside() (keepers []piece.Node, other piece.Node) {
 	meshtest.Eventually(w.t, "a node has a pointer", func() bool {
-		keepers = w.keep(ledger.GaveUp)
+		keepers = w.keep(tabledb.GaveUp)
 		i := slices.IndexFunc(nodesOfC, func(node piece.Node) bool { return len(w.boxes[node].pointers.all()) > 0 })
 		other = nodesOfC[max(i, 0)]
 		return i >= 0

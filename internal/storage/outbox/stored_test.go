@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 )
 
 // 571efa79 wrote the file, for a load that failed while its site was cut off.
@@ -14,7 +14,7 @@ func TestALetterOfVersion1IsRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	l, err := decode(content)
-	if err != nil || l.User != "ada" || l.Table != "scans" || l.Stage != ledger.GaveUp || len(l.Found) != 1 || l.Found[0].Partition != "day=1" {
+	if err != nil || l.User != "ada" || l.Table != "scans" || l.Stage != tabledb.GaveUp || len(l.Found) != 1 || l.Found[0].Partition != "day=1" {
 		t.Errorf("got %+v, %v", l, err)
 	}
 }
