@@ -42,6 +42,8 @@ type Series struct {
 	Notes []byte `cbor:"9,keyasint,omitempty"`
 	// Evicted is set while some site has no space for its slices.
 	Evicted Eviction `cbor:"10,keyasint,omitzero"`
+	// Copy is set if the slices hold the table's own rows. It never changes.
+	Copy *piece.Copy `cbor:"11,keyasint,omitempty"`
 }
 
 // An Eviction says which site had no space for a series' slices, and how many bytes they took there.

@@ -32,3 +32,14 @@ type Homes struct {
 	Rows  int64 `cbor:"3,keyasint,omitempty"`
 	Among int   `cbor:"4,keyasint,omitempty"`
 }
+
+// A Copy describes a series whose slices hold a table's own rows, in ranges of one column. No user's SQL is in it,
+// so any job that groups or joins by that column can read the rows at their homes.
+type Copy struct {
+	// Columns are the table's, with the types that it had when the series began. The first is the key.
+	// A slice's parts name them by position, as c0, c1 and so on.
+	Columns []Column `cbor:"1,keyasint"`
+}
+
+// Key is the column by which the rows are divided.
+func (c Copy) Key() Column { return c.Columns[0] }
