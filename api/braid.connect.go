@@ -75,6 +75,8 @@ const (
 	BraidDeclareProcedure = "/braid.v1.Braid/Declare"
 	// BraidRestrictProcedure is the fully-qualified name of the Braid's Restrict RPC.
 	BraidRestrictProcedure = "/braid.v1.Braid/Restrict"
+	// BraidCopyByProcedure is the fully-qualified name of the Braid's CopyBy RPC.
+	BraidCopyByProcedure = "/braid.v1.Braid/CopyBy"
 	// BraidReleaseProcedure is the fully-qualified name of the Braid's Release RPC.
 	BraidReleaseProcedure = "/braid.v1.Braid/Release"
 	// BraidRetainProcedure is the fully-qualified name of the Braid's Retain RPC.
@@ -185,6 +187,8 @@ type BraidClient interface {
 	Declare(context.Context, *DeclareRequest) (*Done, error)
 	// Restrict says at which sites the values of a table's columns must stay, or ends that.
 	Restrict(context.Context, *RestrictRequest) (*RestrictResponse, error)
+	// CopyBy says by which columns a table's rows are copied to other sites ahead of jobs.
+	CopyBy(context.Context, *CopyByRequest) (*Done, error)
 	// Release lets an output, or a table that was made in SQL, leave its region.
 	Release(context.Context, *ReleaseRequest) (*Done, error)
 	// Retain says for how many days a table keeps its partitions.
@@ -385,6 +389,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+BraidRestrictProcedure,
 			connect.WithSchema(braidMethods.ByName("Restrict")),
+			connect.WithClientOptions(opts...),
+		),
+		copyBy: connect.NewClient[CopyByRequest, Done](
+			httpClient,
+			baseURL+BraidCopyByProcedure,
+			connect.WithSchema(braidMethods.ByName("CopyBy")),
 			connect.WithClientOptions(opts...),
 		),
 		release: connect.NewClient[ReleaseRequest, Done](
@@ -610,6 +620,7 @@ type braidClient struct {
 	grants       *connect.Client[GrantsRequest, GrantsResponse]
 	declare      *connect.Client[DeclareRequest, Done]
 	restrict     *connect.Client[RestrictRequest, RestrictResponse]
+	copyBy       *connect.Client[CopyByRequest, Done]
 	release      *connect.Client[ReleaseRequest, Done]
 	retain       *connect.Client[RetainRequest, Done]
 	seal         *connect.Client[SealRequest, Done]
@@ -799,6 +810,15 @@ func (c *braidClient) Declare(ctx context.Context, req *DeclareRequest) (*Done, 
 // Restrict calls braid.v1.Braid.Restrict.
 func (c *braidClient) Restrict(ctx context.Context, req *RestrictRequest) (*RestrictResponse, error) {
 	response, err := c.restrict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyBy calls braid.v1.Braid.CopyBy.
+func (c *braidClient) CopyBy(ctx context.Context, req *CopyByRequest) (*Done, error) {
+	response, err := c.copyBy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1136,6 +1156,8 @@ type BraidHandler interface {
 	Declare(context.Context, *DeclareRequest) (*Done, error)
 	// Restrict says at which sites the values of a table's columns must stay, or ends that.
 	Restrict(context.Context, *RestrictRequest) (*RestrictResponse, error)
+	// CopyBy says by which columns a table's rows are copied to other sites ahead of jobs.
+	CopyBy(context.Context, *CopyByRequest) (*Done, error)
 	// Release lets an output, or a table that was made in SQL, leave its region.
 	Release(context.Context, *ReleaseRequest) (*Done, error)
 	// Retain says for how many days a table keeps its partitions.
@@ -1332,6 +1354,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		BraidRestrictProcedure,
 		svc.Restrict,
 		connect.WithSchema(braidMethods.ByName("Restrict")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidCopyByHandler := connect.NewUnaryHandlerSimple(
+		BraidCopyByProcedure,
+		svc.CopyBy,
+		connect.WithSchema(braidMethods.ByName("CopyBy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidReleaseHandler := connect.NewUnaryHandlerSimple(
@@ -1574,6 +1602,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidDeclareHandler.ServeHTTP(w, r)
 		case BraidRestrictProcedure:
 			braidRestrictHandler.ServeHTTP(w, r)
+		case BraidCopyByProcedure:
+			braidCopyByHandler.ServeHTTP(w, r)
 		case BraidReleaseProcedure:
 			braidReleaseHandler.ServeHTTP(w, r)
 		case BraidRetainProcedure:
@@ -1727,6 +1757,10 @@ func (UnimplementedBraidHandler) Declare(context.Context, *DeclareRequest) (*Don
 
 func (UnimplementedBraidHandler) Restrict(context.Context, *RestrictRequest) (*RestrictResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Restrict is not implemented"))
+}
+
+func (UnimplementedBraidHandler) CopyBy(context.Context, *CopyByRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.CopyBy is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Release(context.Context, *ReleaseRequest) (*Done, error) {

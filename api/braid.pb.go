@@ -5443,6 +5443,59 @@ func (x *Residency) GetColumns() []string {
 	return nil
 }
 
+type CopyByRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Each column gets a copy of its own. They replace the table's earlier keys, and none drops its declared copies.
+	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyByRequest) Reset() {
+	*x = CopyByRequest{}
+	mi := &file_braid_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyByRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyByRequest) ProtoMessage() {}
+
+func (x *CopyByRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyByRequest.ProtoReflect.Descriptor instead.
+func (*CopyByRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *CopyByRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *CopyByRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type RestrictRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -5456,7 +5509,7 @@ type RestrictRequest struct {
 
 func (x *RestrictRequest) Reset() {
 	*x = RestrictRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5468,7 +5521,7 @@ func (x *RestrictRequest) String() string {
 func (*RestrictRequest) ProtoMessage() {}
 
 func (x *RestrictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5481,7 +5534,7 @@ func (x *RestrictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictRequest.ProtoReflect.Descriptor instead.
 func (*RestrictRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RestrictRequest) GetTable() string {
@@ -5517,7 +5570,7 @@ type RestrictResponse struct {
 
 func (x *RestrictResponse) Reset() {
 	*x = RestrictResponse{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5529,7 +5582,7 @@ func (x *RestrictResponse) String() string {
 func (*RestrictResponse) ProtoMessage() {}
 
 func (x *RestrictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5542,7 +5595,7 @@ func (x *RestrictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictResponse.ProtoReflect.Descriptor instead.
 func (*RestrictResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RestrictResponse) GetResidency() *Residency {
@@ -5569,7 +5622,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5581,7 +5634,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5594,7 +5647,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReleaseRequest) GetOutput() string {
@@ -5617,7 +5670,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +5682,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +5695,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RetainRequest) GetTable() string {
@@ -5681,7 +5734,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +5746,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +5759,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -5763,7 +5816,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5775,7 +5828,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5788,7 +5841,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -5891,7 +5944,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +5956,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +5969,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -5966,7 +6019,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6031,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6044,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -6034,7 +6087,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6046,7 +6099,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6059,7 +6112,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *TableLoad) GetId() string {
@@ -6168,7 +6221,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6180,7 +6233,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6193,7 +6246,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -6236,7 +6289,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6248,7 +6301,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6261,7 +6314,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -6294,7 +6347,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6306,7 +6359,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6319,7 +6372,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Source) GetId() []byte {
@@ -6383,7 +6436,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6395,7 +6448,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6408,7 +6461,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -6518,7 +6571,7 @@ type AnnounceLoadRequest struct {
 
 func (x *AnnounceLoadRequest) Reset() {
 	*x = AnnounceLoadRequest{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6530,7 +6583,7 @@ func (x *AnnounceLoadRequest) String() string {
 func (*AnnounceLoadRequest) ProtoMessage() {}
 
 func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6543,7 +6596,7 @@ func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceLoadRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AnnounceLoadRequest) GetTable() string {
@@ -6608,7 +6661,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6620,7 +6673,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6633,7 +6686,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LoadCommand) GetId() string {
@@ -6686,7 +6739,7 @@ type FoundPartition struct {
 
 func (x *FoundPartition) Reset() {
 	*x = FoundPartition{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6698,7 +6751,7 @@ func (x *FoundPartition) String() string {
 func (*FoundPartition) ProtoMessage() {}
 
 func (x *FoundPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6711,7 +6764,7 @@ func (x *FoundPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPartition.ProtoReflect.Descriptor instead.
 func (*FoundPartition) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *FoundPartition) GetName() string {
@@ -6756,7 +6809,7 @@ type FoundFile struct {
 
 func (x *FoundFile) Reset() {
 	*x = FoundFile{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6768,7 +6821,7 @@ func (x *FoundFile) String() string {
 func (*FoundFile) ProtoMessage() {}
 
 func (x *FoundFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6781,7 +6834,7 @@ func (x *FoundFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundFile.ProtoReflect.Descriptor instead.
 func (*FoundFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *FoundFile) GetPath() uint64 {
@@ -6827,7 +6880,7 @@ type UnsearchedPath struct {
 
 func (x *UnsearchedPath) Reset() {
 	*x = UnsearchedPath{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6839,7 +6892,7 @@ func (x *UnsearchedPath) String() string {
 func (*UnsearchedPath) ProtoMessage() {}
 
 func (x *UnsearchedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6852,7 +6905,7 @@ func (x *UnsearchedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsearchedPath.ProtoReflect.Descriptor instead.
 func (*UnsearchedPath) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *UnsearchedPath) GetWithin() []uint64 {
@@ -6890,7 +6943,7 @@ type ForgoRequest struct {
 
 func (x *ForgoRequest) Reset() {
 	*x = ForgoRequest{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6902,7 +6955,7 @@ func (x *ForgoRequest) String() string {
 func (*ForgoRequest) ProtoMessage() {}
 
 func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6915,7 +6968,7 @@ func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgoRequest.ProtoReflect.Descriptor instead.
 func (*ForgoRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ForgoRequest) GetTable() string {
@@ -6978,7 +7031,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6990,7 +7043,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7003,7 +7056,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -7139,7 +7192,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7151,7 +7204,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7164,7 +7217,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -7311,7 +7364,7 @@ type Lookalike struct {
 
 func (x *Lookalike) Reset() {
 	*x = Lookalike{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7323,7 +7376,7 @@ func (x *Lookalike) String() string {
 func (*Lookalike) ProtoMessage() {}
 
 func (x *Lookalike) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7336,7 +7389,7 @@ func (x *Lookalike) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookalike.ProtoReflect.Descriptor instead.
 func (*Lookalike) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Lookalike) GetId() []byte {
@@ -7400,7 +7453,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7412,7 +7465,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7425,7 +7478,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Load) GetId() string {
@@ -7491,7 +7544,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7503,7 +7556,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7516,7 +7569,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -7559,7 +7612,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7571,7 +7624,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7584,7 +7637,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -7614,7 +7667,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7626,7 +7679,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7639,7 +7692,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -7681,7 +7734,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7693,7 +7746,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7706,7 +7759,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -7762,7 +7815,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7774,7 +7827,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7787,7 +7840,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -7817,7 +7870,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7829,7 +7882,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7842,7 +7895,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -7876,7 +7929,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7888,7 +7941,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7901,7 +7954,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -7920,7 +7973,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7932,7 +7985,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7945,7 +7998,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -7968,7 +8021,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7980,7 +8033,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7993,7 +8046,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -8034,7 +8087,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8046,7 +8099,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8059,7 +8112,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{95}
+	return file_braid_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -8113,7 +8166,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8125,7 +8178,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8138,7 +8191,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{96}
+	return file_braid_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -8193,7 +8246,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8205,7 +8258,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8218,7 +8271,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{97}
+	return file_braid_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -8271,7 +8324,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8283,7 +8336,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8296,7 +8349,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{98}
+	return file_braid_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -8341,7 +8394,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8353,7 +8406,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8366,7 +8419,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{99}
+	return file_braid_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -8406,7 +8459,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8418,7 +8471,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8431,7 +8484,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{100}
+	return file_braid_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Split) GetFile() *File {
@@ -8494,7 +8547,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8506,7 +8559,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8519,7 +8572,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{101}
+	return file_braid_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -8593,7 +8646,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[102]
+	mi := &file_braid_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8605,7 +8658,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[102]
+	mi := &file_braid_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8618,7 +8671,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{102}
+	return file_braid_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *User) GetName() string {
@@ -8662,7 +8715,7 @@ type GrantsRequest struct {
 
 func (x *GrantsRequest) Reset() {
 	*x = GrantsRequest{}
-	mi := &file_braid_proto_msgTypes[103]
+	mi := &file_braid_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8674,7 +8727,7 @@ func (x *GrantsRequest) String() string {
 func (*GrantsRequest) ProtoMessage() {}
 
 func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[103]
+	mi := &file_braid_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8687,7 +8740,7 @@ func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantsRequest.ProtoReflect.Descriptor instead.
 func (*GrantsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{103}
+	return file_braid_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *GrantsRequest) GetTable() string {
@@ -8721,7 +8774,7 @@ type GrantsResponse struct {
 
 func (x *GrantsResponse) Reset() {
 	*x = GrantsResponse{}
-	mi := &file_braid_proto_msgTypes[104]
+	mi := &file_braid_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8733,7 +8786,7 @@ func (x *GrantsResponse) String() string {
 func (*GrantsResponse) ProtoMessage() {}
 
 func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[104]
+	mi := &file_braid_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8746,7 +8799,7 @@ func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantsResponse.ProtoReflect.Descriptor instead.
 func (*GrantsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{104}
+	return file_braid_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *GrantsResponse) GetGrants() []*Grant {
@@ -8771,7 +8824,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_braid_proto_msgTypes[105]
+	mi := &file_braid_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8783,7 +8836,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[105]
+	mi := &file_braid_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8796,7 +8849,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{105}
+	return file_braid_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Grant) GetTable() string {
@@ -8831,7 +8884,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[106]
+	mi := &file_braid_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8843,7 +8896,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[106]
+	mi := &file_braid_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8856,7 +8909,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{106}
+	return file_braid_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -8883,7 +8936,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[107]
+	mi := &file_braid_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8895,7 +8948,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[107]
+	mi := &file_braid_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8908,7 +8961,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{107}
+	return file_braid_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -8933,7 +8986,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[108]
+	mi := &file_braid_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8945,7 +8998,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[108]
+	mi := &file_braid_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8958,7 +9011,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{108}
+	return file_braid_proto_rawDescGZIP(), []int{109}
 }
 
 type UsersResponse struct {
@@ -8970,7 +9023,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[109]
+	mi := &file_braid_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8982,7 +9035,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[109]
+	mi := &file_braid_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8995,7 +9048,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{109}
+	return file_braid_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -9016,7 +9069,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[110]
+	mi := &file_braid_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9028,7 +9081,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[110]
+	mi := &file_braid_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9041,7 +9094,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{110}
+	return file_braid_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -9067,7 +9120,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[111]
+	mi := &file_braid_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9079,7 +9132,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[111]
+	mi := &file_braid_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9092,7 +9145,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{111}
+	return file_braid_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -9125,7 +9178,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[112]
+	mi := &file_braid_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9137,7 +9190,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[112]
+	mi := &file_braid_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9150,7 +9203,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{112}
+	return file_braid_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *Node) GetName() string {
@@ -9224,7 +9277,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[113]
+	mi := &file_braid_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9236,7 +9289,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[113]
+	mi := &file_braid_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9249,7 +9302,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{113}
+	return file_braid_proto_rawDescGZIP(), []int{114}
 }
 
 type NodesResponse struct {
@@ -9265,7 +9318,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[114]
+	mi := &file_braid_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9277,7 +9330,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[114]
+	mi := &file_braid_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9290,7 +9343,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{114}
+	return file_braid_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -9322,7 +9375,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[115]
+	mi := &file_braid_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9334,7 +9387,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[115]
+	mi := &file_braid_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9347,7 +9400,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{115}
+	return file_braid_proto_rawDescGZIP(), []int{116}
 }
 
 type DoctorResponse struct {
@@ -9360,7 +9413,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[116]
+	mi := &file_braid_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9372,7 +9425,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[116]
+	mi := &file_braid_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9385,7 +9438,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{116}
+	return file_braid_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -9410,7 +9463,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[117]
+	mi := &file_braid_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9422,7 +9475,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[117]
+	mi := &file_braid_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9435,7 +9488,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{117}
+	return file_braid_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Finding) GetCheck() string {
@@ -9477,7 +9530,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[118]
+	mi := &file_braid_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9489,7 +9542,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[118]
+	mi := &file_braid_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9502,7 +9555,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{118}
+	return file_braid_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -9531,7 +9584,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[119]
+	mi := &file_braid_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9543,7 +9596,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[119]
+	mi := &file_braid_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9556,7 +9609,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{119}
+	return file_braid_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *Invitation) GetToken() string {
@@ -9596,7 +9649,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[120]
+	mi := &file_braid_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9608,7 +9661,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[120]
+	mi := &file_braid_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9621,7 +9674,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{120}
+	return file_braid_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -9662,7 +9715,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[121]
+	mi := &file_braid_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9674,7 +9727,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[121]
+	mi := &file_braid_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9687,7 +9740,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{121}
+	return file_braid_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -9706,7 +9759,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[122]
+	mi := &file_braid_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9718,7 +9771,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[122]
+	mi := &file_braid_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9731,7 +9784,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{122}
+	return file_braid_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -9753,7 +9806,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[123]
+	mi := &file_braid_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9765,7 +9818,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[123]
+	mi := &file_braid_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9778,7 +9831,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{123}
+	return file_braid_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -9825,6 +9878,8 @@ type Policy struct {
 	SliceBytesPerDay int64 `protobuf:"varint,10,opt,name=slice_bytes_per_day,json=sliceBytesPerDay,proto3" json:"slice_bytes_per_day,omitempty"`
 	// The bytes that slices may take at each site. Zero is a fifth of the site's disks. In a change, a negative number goes back to that.
 	SliceDisk int64 `protobuf:"varint,11,opt,name=slice_disk,json=sliceDisk,proto3" json:"slice_disk,omitempty"`
+	// "auto" lets braid choose the keys by which tables are copied. With "declared" it makes only the copies that were declared.
+	Copies string `protobuf:"bytes,12,opt,name=copies,proto3" json:"copies,omitempty"`
 	// By site, the price of each 10^9 bytes that leave it. A change names only the sites that it is for, and zero takes a price away.
 	EgressPrices  map[string]float64 `protobuf:"bytes,210,rep,name=egress_prices,json=egressPrices,proto3" json:"egress_prices,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -9833,7 +9888,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[124]
+	mi := &file_braid_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9845,7 +9900,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[124]
+	mi := &file_braid_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9858,7 +9913,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{124}
+	return file_braid_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -9959,6 +10014,13 @@ func (x *Policy) GetSliceDisk() int64 {
 	return 0
 }
 
+func (x *Policy) GetCopies() string {
+	if x != nil {
+		return x.Copies
+	}
+	return ""
+}
+
 func (x *Policy) GetEgressPrices() map[string]float64 {
 	if x != nil {
 		return x.EgressPrices
@@ -9974,7 +10036,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[125]
+	mi := &file_braid_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9986,7 +10048,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[125]
+	mi := &file_braid_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9999,7 +10061,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{125}
+	return file_braid_proto_rawDescGZIP(), []int{126}
 }
 
 type BackupSavedRequest struct {
@@ -10011,7 +10073,7 @@ type BackupSavedRequest struct {
 
 func (x *BackupSavedRequest) Reset() {
 	*x = BackupSavedRequest{}
-	mi := &file_braid_proto_msgTypes[126]
+	mi := &file_braid_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10023,7 +10085,7 @@ func (x *BackupSavedRequest) String() string {
 func (*BackupSavedRequest) ProtoMessage() {}
 
 func (x *BackupSavedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[126]
+	mi := &file_braid_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10036,7 +10098,7 @@ func (x *BackupSavedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSavedRequest.ProtoReflect.Descriptor instead.
 func (*BackupSavedRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{126}
+	return file_braid_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *BackupSavedRequest) GetId() string {
@@ -10523,7 +10585,10 @@ const file_braid_proto_rawDesc = "" +
 	"\x04date\x18\x05 \x01(\tR\x04date\";\n" +
 	"\tResidency\x12\x14\n" +
 	"\x05sites\x18\x01 \x03(\tR\x05sites\x12\x18\n" +
-	"\acolumns\x18\x02 \x03(\tR\acolumns\"l\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns\"9\n" +
+	"\rCopyByRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"l\n" +
 	"\x0fRestrictRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\tresidency\x18\x02 \x01(\v2\x13.braid.v1.ResidencyR\tresidency\x12\x10\n" +
@@ -10868,7 +10933,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xc3\x06\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xdb\x06\n" +
 	"\x06Policy\x123\n" +
 	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
 	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
@@ -10886,7 +10951,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x13slice_bytes_per_day\x18\n" +
 	" \x01(\x03R\x10sliceBytesPerDay\x12\x1d\n" +
 	"\n" +
-	"slice_disk\x18\v \x01(\x03R\tsliceDisk\x12H\n" +
+	"slice_disk\x18\v \x01(\x03R\tsliceDisk\x12\x16\n" +
+	"\x06copies\x18\f \x01(\tR\x06copies\x12H\n" +
 	"\regress_prices\x18\xd2\x01 \x03(\v2\".braid.v1.Policy.EgressPricesEntryR\fegressPrices\x1a?\n" +
 	"\x11EgressPricesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -10907,7 +10973,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05FOUND\x10\x01\x12\v\n" +
 	"\aGAVE_UP\x10\x02\x12\n" +
 	"\n" +
-	"\x06LOADED\x10\x032\xfb\x17\n" +
+	"\x06LOADED\x10\x032\xae\x18\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -10930,7 +10996,8 @@ const file_braid_proto_rawDesc = "" +
 	"\aCatalog\x12\x18.braid.v1.CatalogRequest\x1a\x19.braid.v1.CatalogResponse\x12;\n" +
 	"\x06Grants\x12\x17.braid.v1.GrantsRequest\x1a\x18.braid.v1.GrantsResponse\x123\n" +
 	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12A\n" +
-	"\bRestrict\x12\x19.braid.v1.RestrictRequest\x1a\x1a.braid.v1.RestrictResponse\x123\n" +
+	"\bRestrict\x12\x19.braid.v1.RestrictRequest\x1a\x1a.braid.v1.RestrictResponse\x121\n" +
+	"\x06CopyBy\x12\x17.braid.v1.CopyByRequest\x1a\x0e.braid.v1.Done\x123\n" +
 	"\aRelease\x12\x18.braid.v1.ReleaseRequest\x1a\x0e.braid.v1.Done\x121\n" +
 	"\x06Retain\x12\x17.braid.v1.RetainRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Seal\x12\x15.braid.v1.SealRequest\x1a\x0e.braid.v1.Done\x12-\n" +
@@ -10981,7 +11048,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 132)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 133)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(LoadStage)(0),                // 1: braid.v1.LoadStage
@@ -11049,114 +11116,115 @@ var file_braid_proto_goTypes = []any{
 	(*DetachRequest)(nil),         // 63: braid.v1.DetachRequest
 	(*DeclareRequest)(nil),        // 64: braid.v1.DeclareRequest
 	(*Residency)(nil),             // 65: braid.v1.Residency
-	(*RestrictRequest)(nil),       // 66: braid.v1.RestrictRequest
-	(*RestrictResponse)(nil),      // 67: braid.v1.RestrictResponse
-	(*ReleaseRequest)(nil),        // 68: braid.v1.ReleaseRequest
-	(*RetainRequest)(nil),         // 69: braid.v1.RetainRequest
-	(*SealRequest)(nil),           // 70: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 71: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 72: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 73: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 74: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 75: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 76: braid.v1.RevertResponse
-	(*Source)(nil),                // 77: braid.v1.Source
-	(*Fingerprint)(nil),           // 78: braid.v1.Fingerprint
-	(*AnnounceLoadRequest)(nil),   // 79: braid.v1.AnnounceLoadRequest
-	(*LoadCommand)(nil),           // 80: braid.v1.LoadCommand
-	(*FoundPartition)(nil),        // 81: braid.v1.FoundPartition
-	(*FoundFile)(nil),             // 82: braid.v1.FoundFile
-	(*UnsearchedPath)(nil),        // 83: braid.v1.UnsearchedPath
-	(*ForgoRequest)(nil),          // 84: braid.v1.ForgoRequest
-	(*BeginLoadRequest)(nil),      // 85: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 86: braid.v1.BeginLoadResponse
-	(*Lookalike)(nil),             // 87: braid.v1.Lookalike
-	(*Load)(nil),                  // 88: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 89: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 90: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 91: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 92: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 93: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 94: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 95: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 96: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 97: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 98: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 99: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 100: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 101: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 102: braid.v1.FileDescription
-	(*Split)(nil),                 // 103: braid.v1.Split
-	(*ColumnStats)(nil),           // 104: braid.v1.ColumnStats
-	(*User)(nil),                  // 105: braid.v1.User
-	(*GrantsRequest)(nil),         // 106: braid.v1.GrantsRequest
-	(*GrantsResponse)(nil),        // 107: braid.v1.GrantsResponse
-	(*Grant)(nil),                 // 108: braid.v1.Grant
-	(*CapPriorityRequest)(nil),    // 109: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 110: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 111: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 112: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 113: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 114: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 115: braid.v1.Node
-	(*NodesRequest)(nil),          // 116: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 117: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 118: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 119: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 120: braid.v1.Finding
-	(*InviteRequest)(nil),         // 121: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 122: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 123: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 124: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 125: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 126: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 127: braid.v1.Policy
-	(*BackupRequest)(nil),         // 128: braid.v1.BackupRequest
-	(*BackupSavedRequest)(nil),    // 129: braid.v1.BackupSavedRequest
-	nil,                           // 130: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 131: braid.v1.Program.FilesEntry
-	nil,                           // 132: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 133: braid.v1.AttachRequest.TypesEntry
-	nil,                           // 134: braid.v1.Policy.EgressPricesEntry
-	(*timestamppb.Timestamp)(nil), // 135: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 136: google.protobuf.Duration
+	(*CopyByRequest)(nil),         // 66: braid.v1.CopyByRequest
+	(*RestrictRequest)(nil),       // 67: braid.v1.RestrictRequest
+	(*RestrictResponse)(nil),      // 68: braid.v1.RestrictResponse
+	(*ReleaseRequest)(nil),        // 69: braid.v1.ReleaseRequest
+	(*RetainRequest)(nil),         // 70: braid.v1.RetainRequest
+	(*SealRequest)(nil),           // 71: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 72: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 73: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 74: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 75: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 76: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 77: braid.v1.RevertResponse
+	(*Source)(nil),                // 78: braid.v1.Source
+	(*Fingerprint)(nil),           // 79: braid.v1.Fingerprint
+	(*AnnounceLoadRequest)(nil),   // 80: braid.v1.AnnounceLoadRequest
+	(*LoadCommand)(nil),           // 81: braid.v1.LoadCommand
+	(*FoundPartition)(nil),        // 82: braid.v1.FoundPartition
+	(*FoundFile)(nil),             // 83: braid.v1.FoundFile
+	(*UnsearchedPath)(nil),        // 84: braid.v1.UnsearchedPath
+	(*ForgoRequest)(nil),          // 85: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),      // 86: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 87: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),             // 88: braid.v1.Lookalike
+	(*Load)(nil),                  // 89: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 90: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 91: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 92: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 93: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 94: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),    // 95: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 96: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 97: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 98: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 99: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 100: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 101: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 102: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 103: braid.v1.FileDescription
+	(*Split)(nil),                 // 104: braid.v1.Split
+	(*ColumnStats)(nil),           // 105: braid.v1.ColumnStats
+	(*User)(nil),                  // 106: braid.v1.User
+	(*GrantsRequest)(nil),         // 107: braid.v1.GrantsRequest
+	(*GrantsResponse)(nil),        // 108: braid.v1.GrantsResponse
+	(*Grant)(nil),                 // 109: braid.v1.Grant
+	(*CapPriorityRequest)(nil),    // 110: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 111: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 112: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 113: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 114: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 115: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 116: braid.v1.Node
+	(*NodesRequest)(nil),          // 117: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 118: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 119: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 120: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 121: braid.v1.Finding
+	(*InviteRequest)(nil),         // 122: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 123: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 124: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 125: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 126: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 127: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 128: braid.v1.Policy
+	(*BackupRequest)(nil),         // 129: braid.v1.BackupRequest
+	(*BackupSavedRequest)(nil),    // 130: braid.v1.BackupSavedRequest
+	nil,                           // 131: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 132: braid.v1.Program.FilesEntry
+	nil,                           // 133: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 134: braid.v1.AttachRequest.TypesEntry
+	nil,                           // 135: braid.v1.Policy.EgressPricesEntry
+	(*timestamppb.Timestamp)(nil), // 136: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 137: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	135, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	135, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	135, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	136, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	136, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	136, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	5,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	136, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	130, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	137, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	131, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	9,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	8,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
 	7,   // 9: braid.v1.SubmitRequest.deferral:type_name -> braid.v1.Deferral
-	136, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	131, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	136, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	137, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	132, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	137, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	0,   // 13: braid.v1.JobsRequest.state:type_name -> braid.v1.State
 	4,   // 14: braid.v1.Change.job:type_name -> braid.v1.Job
 	4,   // 15: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	136, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	137, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	24,  // 17: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	136, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	137, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	23,  // 19: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
 	22,  // 20: braid.v1.JobStatus.links:type_name -> braid.v1.LinkTraffic
 	16,  // 21: braid.v1.JobStatus.waits:type_name -> braid.v1.Wait
-	136, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
+	137, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
 	17,  // 23: braid.v1.JobStatus.stage_times:type_name -> braid.v1.StageTimes
-	135, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
-	135, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
-	136, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
-	135, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
-	135, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
-	135, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
-	135, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
+	136, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
+	136, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
+	137, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
+	136, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
+	136, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
+	136, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
+	136, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
 	21,  // 31: braid.v1.ForecastResponse.chain:type_name -> braid.v1.ForecastJob
 	21,  // 32: braid.v1.ForecastResponse.held:type_name -> braid.v1.ForecastJob
-	135, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
-	135, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	136, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
+	136, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	30,  // 35: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	31,  // 36: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	26,  // 37: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -11165,12 +11233,12 @@ var file_braid_proto_depIdxs = []int32{
 	28,  // 40: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	29,  // 41: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	32,  // 42: braid.v1.Group.moves:type_name -> braid.v1.Move
-	136, // 43: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	137, // 43: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	38,  // 44: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	40,  // 45: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	15,  // 46: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	37,  // 47: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	136, // 48: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	137, // 48: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	39,  // 49: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	25,  // 50: braid.v1.Stage.reuse:type_name -> braid.v1.Reuse
 	4,   // 51: braid.v1.Output.job:type_name -> braid.v1.Job
@@ -11181,11 +11249,11 @@ var file_braid_proto_depIdxs = []int32{
 	42,  // 56: braid.v1.ReadPlan.output:type_name -> braid.v1.Output
 	49,  // 57: braid.v1.ReadPlan.selection:type_name -> braid.v1.Selection
 	8,   // 58: braid.v1.ReadPlan.limits:type_name -> braid.v1.Limits
-	135, // 59: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
+	136, // 59: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
 	49,  // 60: braid.v1.SelectPartRequest.selection:type_name -> braid.v1.Selection
 	45,  // 61: braid.v1.SelectPartRequest.segment:type_name -> braid.v1.Segment
 	44,  // 62: braid.v1.SelectedPart.part:type_name -> braid.v1.Part
-	136, // 63: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
+	137, // 63: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
 	55,  // 64: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
 	2,   // 65: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
 	40,  // 66: braid.v1.Relation.columns:type_name -> braid.v1.Column
@@ -11193,72 +11261,72 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 68: braid.v1.Table.columns:type_name -> braid.v1.Column
 	59,  // 69: braid.v1.Table.sites:type_name -> braid.v1.TableSite
 	65,  // 70: braid.v1.Table.residency:type_name -> braid.v1.Residency
-	132, // 71: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	135, // 72: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
-	133, // 73: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	133, // 71: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	136, // 72: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
+	134, // 73: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	61,  // 74: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	65,  // 75: braid.v1.RestrictRequest.residency:type_name -> braid.v1.Residency
 	65,  // 76: braid.v1.RestrictResponse.residency:type_name -> braid.v1.Residency
-	74,  // 77: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	75,  // 77: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	4,   // 78: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	135, // 79: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	135, // 80: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	136, // 79: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	136, // 80: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	4,   // 81: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
-	78,  // 82: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	80,  // 83: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
+	79,  // 82: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	81,  // 83: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
 	1,   // 84: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
-	81,  // 85: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
-	135, // 86: braid.v1.LoadCommand.started:type_name -> google.protobuf.Timestamp
-	82,  // 87: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
-	83,  // 88: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
-	77,  // 89: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	80,  // 90: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	88,  // 91: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	77,  // 92: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	82,  // 85: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
+	136, // 86: braid.v1.LoadCommand.started:type_name -> google.protobuf.Timestamp
+	83,  // 87: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
+	84,  // 88: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
+	78,  // 89: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	81,  // 90: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
+	89,  // 91: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	78,  // 92: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
 	40,  // 93: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	77,  // 94: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	87,  // 95: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	135, // 96: braid.v1.Load.started:type_name -> google.protobuf.Timestamp
-	88,  // 97: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	78,  // 94: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	88,  // 95: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	136, // 96: braid.v1.Load.started:type_name -> google.protobuf.Timestamp
+	89,  // 97: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
 	43,  // 98: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	88,  // 99: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	89,  // 99: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
 	40,  // 100: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	103, // 101: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	88,  // 102: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	104, // 101: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	89,  // 102: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
 	40,  // 103: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
 	43,  // 104: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	103, // 105: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	88,  // 106: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	88,  // 107: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	104, // 105: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	89,  // 106: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	89,  // 107: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
 	43,  // 108: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	98,  // 109: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	99,  // 109: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
 	61,  // 110: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	100, // 111: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	88,  // 112: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	101, // 111: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	89,  // 112: braid.v1.Conversion.load:type_name -> braid.v1.Load
 	40,  // 113: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	102, // 114: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	103, // 115: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	78,  // 116: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	103, // 114: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	104, // 115: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	79,  // 116: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
 	43,  // 117: braid.v1.Split.file:type_name -> braid.v1.File
-	104, // 118: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	108, // 119: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
-	105, // 120: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	105, // 121: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	115, // 122: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	120, // 123: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	136, // 124: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	135, // 125: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	136, // 126: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	136, // 127: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	136, // 128: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	136, // 129: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	136, // 130: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	136, // 131: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	136, // 132: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	136, // 133: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	136, // 134: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
+	105, // 118: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	109, // 119: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
+	106, // 120: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	106, // 121: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	116, // 122: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	121, // 123: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	137, // 124: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	136, // 125: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	137, // 126: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	137, // 127: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	137, // 128: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	137, // 129: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	137, // 130: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	137, // 131: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	137, // 132: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	137, // 133: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	137, // 134: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
 	8,   // 135: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	134, // 136: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	135, // 136: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
 	6,   // 137: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
 	11,  // 138: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
 	10,  // 139: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
@@ -11276,97 +11344,99 @@ var file_braid_proto_depIdxs = []int32{
 	50,  // 151: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
 	56,  // 152: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
 	53,  // 153: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	106, // 154: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	107, // 154: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
 	64,  // 155: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	66,  // 156: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
-	68,  // 157: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
-	69,  // 158: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	70,  // 159: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	71,  // 160: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	72,  // 161: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	75,  // 162: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	60,  // 163: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	63,  // 164: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	79,  // 165: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	84,  // 166: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	85,  // 167: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	89,  // 168: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	94,  // 169: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	96,  // 170: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	99,  // 171: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	91,  // 172: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	92,  // 173: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	88,  // 174: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	93,  // 175: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	127, // 176: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	128, // 177: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	129, // 178: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
-	111, // 179: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	113, // 180: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	114, // 181: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	109, // 182: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	110, // 183: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	116, // 184: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	118, // 185: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	121, // 186: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	123, // 187: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	126, // 188: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	125, // 189: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 190: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 191: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 192: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	15,  // 193: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	15,  // 194: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15,  // 195: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
-	20,  // 196: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
-	36,  // 197: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	35,  // 198: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	14,  // 199: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	14,  // 200: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	42,  // 201: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	52,  // 202: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	48,  // 203: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
-	51,  // 204: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
-	57,  // 205: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	54,  // 206: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	107, // 207: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
-	3,   // 208: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	67,  // 209: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
-	3,   // 210: braid.v1.Braid.Release:output_type -> braid.v1.Done
-	3,   // 211: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 212: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 213: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	73,  // 214: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	76,  // 215: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	62,  // 216: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 217: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	88,  // 218: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 219: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	86,  // 220: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	90,  // 221: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	95,  // 222: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	97,  // 223: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	101, // 224: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	43,  // 225: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 226: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 227: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 228: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	127, // 229: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	52,  // 230: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	3,   // 231: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
-	112, // 232: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 233: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 234: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 235: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 236: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	117, // 237: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	119, // 238: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	122, // 239: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	124, // 240: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 241: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 242: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	190, // [190:243] is the sub-list for method output_type
-	137, // [137:190] is the sub-list for method input_type
+	67,  // 156: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	66,  // 157: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
+	69,  // 158: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	70,  // 159: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	71,  // 160: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	72,  // 161: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	73,  // 162: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	76,  // 163: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 164: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 165: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	80,  // 166: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	85,  // 167: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	86,  // 168: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	90,  // 169: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	95,  // 170: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	97,  // 171: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	100, // 172: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	92,  // 173: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	93,  // 174: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	89,  // 175: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	94,  // 176: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	128, // 177: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	129, // 178: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	130, // 179: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
+	112, // 180: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	114, // 181: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	115, // 182: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	110, // 183: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	111, // 184: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	117, // 185: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	119, // 186: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	122, // 187: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	124, // 188: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	127, // 189: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	126, // 190: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 191: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 192: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 193: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 194: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 195: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 196: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 197: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 198: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 199: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 200: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 201: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 202: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 203: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 204: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 205: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 206: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 207: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	108, // 208: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 209: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	68,  // 210: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 211: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
+	3,   // 212: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 213: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 214: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 215: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	74,  // 216: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	77,  // 217: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 218: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 219: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	89,  // 220: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 221: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	87,  // 222: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	91,  // 223: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	96,  // 224: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	98,  // 225: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	102, // 226: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 227: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 228: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 229: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 230: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	128, // 231: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 232: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	3,   // 233: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
+	113, // 234: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 235: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 236: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 237: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 238: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	118, // 239: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	120, // 240: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	123, // 241: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	125, // 242: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 243: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 244: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	191, // [191:245] is the sub-list for method output_type
+	137, // [137:191] is the sub-list for method input_type
 	137, // [137:137] is the sub-list for extension type_name
 	137, // [137:137] is the sub-list for extension extendee
 	0,   // [0:137] is the sub-list for field type_name
@@ -11388,19 +11458,19 @@ func file_braid_proto_init() {
 	}
 	file_braid_proto_msgTypes[45].OneofWrappers = []any{}
 	file_braid_proto_msgTypes[47].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[68].OneofWrappers = []any{
+	file_braid_proto_msgTypes[69].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[102].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[106].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[103].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[107].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   132,
+			NumMessages:   133,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

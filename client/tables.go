@@ -39,6 +39,15 @@ func Restrict(ctx context.Context, c *Client, req *api.RestrictRequest) (*api.Re
 	return ask(ctx, c, api.BraidClient.Restrict, req)
 }
 
+// Copies has a client's calls about tables' copies by key.
+type Copies struct{ Client *Client }
+
+// Declare says by which columns a table's rows are copied to other sites ahead of jobs.
+func (c Copies) Declare(ctx context.Context, req *api.CopyByRequest) error {
+	_, err := ask(ctx, c.Client, api.BraidClient.CopyBy, req)
+	return err
+}
+
 // Release lets an output, or a table that was made in SQL, leave its region.
 func Release(ctx context.Context, c *Client, req *api.ReleaseRequest) error {
 	_, err := ask(ctx, c, api.BraidClient.Release, req)

@@ -9,11 +9,7 @@ import (
 	"braid/api"
 )
 
-func declareVerb() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "declare TABLE [--sites SITE,... [--seal-by COLUMN,...]] [--date COLUMN] [--irregular] | TABLE --end | TABLE --stay-in SITE,... [--columns COLUMN,...] | TABLE --end-stay-in",
-		Short: "Say which sites a table has, so that jobs wait for late logs; or where its values must stay",
-		Long: `Say which sites a table has. With --seal-by, a job on the table waits until each
+const declareHelp = `Say which sites a table has. With --seal-by, a job on the table waits until each
 of them has sealed every partition that the job's filter names, or that any site
 has begun and the filter does not exclude. See "braid seal".
 
@@ -33,7 +29,13 @@ nothing else, and without it the date stays. --end ends all of it.
 except counts, at two or more sites. Declare it before the first load. Declared later,
 it says what has left, and removes what it can. When it is repeated, the sites are
 replaced and the columns add up. It outlasts --end, other declarations and a drop of
-the table. Only --end-stay-in ends it. docs/residency.md has its limits.`,
+the table. Only --end-stay-in ends it. docs/residency.md has its limits.`
+
+func declareVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "declare TABLE [--sites SITE,... [--seal-by COLUMN,...]] [--date COLUMN] [--irregular] | TABLE --end | TABLE --stay-in SITE,... [--columns COLUMN,...] | TABLE --end-stay-in",
+		Short: "Say which sites a table has, so that jobs wait for late logs; or where its values must stay",
+		Long:  declareHelp,
 		Example: "  braid declare scans --sites hamburg,lagos,osaka --seal-by day\n  braid declare forecasts --date made\n" +
 			"  braid declare customers --stay-in hamburg,rotterdam --columns name,email,iban",
 		Args: cobra.ExactArgs(1),
@@ -48,13 +50,16 @@ the table. Only --end-stay-in ends it. docs/residency.md has its limits.`,
 	cmd.Flags().BoolVar(&req.Irregular, "irregular", false, "a site that lacks a date is not late")
 	end := cmd.Flags().Bool("end", false, "end the table's declaration")
 	residency := addResidencyFlags(cmd)
-	cmd.MarkFlagsOneRequired("sites", "date", "irregular", "end", "stay-in", "end-stay-in")
+	copies := addCopyFlags(cmd)
+	cmd.MarkFlagsOneRequired("sites", "date", "irregular", "end", "stay-in", "end-stay-in", "copy-by", "end-copy-by")
 	for _, other := range []string{"sites", "seal-by", "date", "irregular"} {
 		cmd.MarkFlagsMutuallyExclusive("end", other)
 	}
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		if residency.given() {
 			return residency.declare(ctx, s, args[0])
+		} else if copies.given() {
+			return copies.declare(ctx, s, args[0])
 		}
 		req.Table = args[0]
 		// A script's unset variable must not end the wait for sites or for seals.

@@ -22,6 +22,11 @@ import (
 // SeriesPlan is a recipe's stage as ledger.Series keeps it.
 func SeriesPlan(recipe slicing.Recipe) ([]byte, error) { return json.Marshal(recipe.Stage) }
 
+// RecipeOfCopy is slicing.CopyRecipe in this release.
+func RecipeOfCopy(table string, c piece.Copy) slicing.Recipe {
+	return slicing.CopyRecipe(table, c, release())
+}
+
 // IsObsolete reports whether no job can have a series' recipe any more, since braid or a column that it scans has changed.
 func IsObsolete(series ledger.Series, columns []piece.Column) bool {
 	var stage piece.Stage

@@ -115,5 +115,7 @@ func historyOf(series ledger.Series) (h waves.History) {
 func note(series *ledger.Series, now time.Time, change func(waves.History) waves.History) {
 	h := change(historyOf(*series))
 	series.Notes, _ = codec.Canonical.Marshal(h) // it has only numbers and text
-	series.Stopped = h.WhyNone(now)
+	if series.Copy == nil {
+		series.Stopped = h.WhyNone(now)
+	}
 }

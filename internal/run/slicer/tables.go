@@ -2,6 +2,8 @@ package slicer
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
@@ -42,4 +44,12 @@ func (t *table) unitsBy(clock string) []waves.Unit {
 		t.units[clock] = unitsOf(t.Table, clock)
 	}
 	return t.units[clock]
+}
+
+// lastArrival is zero for a table without loads.
+func (t *table) lastArrival() (last time.Time) {
+	if len(t.Loads) == 0 {
+		return last
+	}
+	return slices.MaxFunc(t.Loads, func(a, b tabledb.Load) int { return a.Committed.Compare(b.Committed) }).Committed
 }

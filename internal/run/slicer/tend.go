@@ -65,13 +65,13 @@ func (s *Slicer) tend(ctx context.Context, policy keep.Policy) (time.Duration, e
 	if err != nil {
 		return idlePause, err
 	}
-	var chores []*chore
-	for _, series := range all {
+	isCopy := func(s ledger.Series) bool { return s.Copy != nil }
+	chores, err := copier{round: &r}.chores(ctx, tabledb.Except(all, func(s ledger.Series) bool { return !isCopy(s) }))
+	for _, series := range tabledb.Except(all, isCopy) {
 		c, failed := r.decide(ctx, series)
-		if err = errors.Join(err, failed); len(c.drop)+len(c.begin) > 0 {
-			chores = append(chores, &c)
-		}
+		chores, err = append(chores, c), errors.Join(err, failed)
 	}
+	chores = slices.DeleteFunc(chores, func(c *chore) bool { return c == nil || len(c.drop)+len(c.begin) == 0 })
 	r.ration(ctx, chores, allowance(policy, all, r.now))
 	pause := max(r.pause, restFactor*min(time.Since(began), idlePause))
 	var writing errgroup.Group
@@ -104,7 +104,7 @@ func (r *round) listSlices(ctx context.Context, all []ledger.Series) error {
 	return err
 }
 
-func (r *round) decide(ctx context.Context, series ledger.Series) (c chore, _ error) {
+func (r *round) decide(ctx context.Context, series ledger.Series) (c *chore, _ error) {
 	h := historyOf(series)
 	if h.IsOver(r.now) {
 		return c, ledger.SlicesOf(r.Ledger).Remove(ctx, series.Recipe)
@@ -126,20 +126,25 @@ func (r *round) decide(ctx context.Context, series ledger.Series) (c chore, _ er
 		return c, err
 	}
 	have, attempts := liveOf(r.slices[series.Recipe])
+	return r.choreOf(series, attempts, h.Plan(table.unitsBy(h.Clock), have, r.now)), nil
+}
+
+// choreOf begins nothing for a series that is stopped, or one of whose slices has just failed.
+func (r *round) choreOf(series ledger.Series, attempts []piece.Owner, decided waves.Decisions) *chore {
+	c := &chore{Series: series}
 	wait, resting := retryAfter, series.Stopped != "" || series.Evicted.Site != ""
 	for _, slice := range r.slices[series.Recipe] {
 		if slice.Job.State == ledger.Failed {
 			wait, resting = min(2*wait, time.Hour), resting || r.now.Sub(slice.Job.Ended) < wait
 		}
 	}
-	decided := h.Plan(table.unitsBy(h.Clock), have, r.now)
 	for _, i := range decided.Drop {
 		c.drop = append(c.drop, attempts[i])
 	}
-	if c.Series = series; !resting {
+	if !resting {
 		c.begin = decided.Begin
 	}
-	return c, nil
+	return c
 }
 
 // liveOf gives the slices that are published or running, and the attempt of each.

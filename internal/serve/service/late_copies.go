@@ -24,7 +24,7 @@ var unaimed = []string{
 	api.BraidSetUserProcedure, api.BraidRevokeUserProcedure, api.BraidCapPriorityProcedure, api.BraidGiveNameProcedure,
 	api.BraidDeclareProcedure, api.BraidRetainProcedure, api.BraidSealProcedure, api.BraidForgoProcedure, api.BraidRevertProcedure,
 	api.BraidAttachProcedure, api.BraidDetachProcedure, api.BraidKeepProcedure, api.BraidDeclareLostProcedure, api.BraidDrainProcedure,
-	api.BraidRemoveProcedure, api.BraidRetryProcedure, api.BraidRestrictProcedure, api.BraidReleaseProcedure,
+	api.BraidRemoveProcedure, api.BraidRetryProcedure, api.BraidRestrictProcedure, api.BraidReleaseProcedure, api.BraidCopyByProcedure,
 }
 
 // fenceLateCopies makes sure that no copy of a request changes anything once it, or a later one about the same subject, has been answered.

@@ -67,6 +67,7 @@ var procedures = map[string]procedure{
 	api.BraidRetainProcedure:      administrative,
 	api.BraidDeclareProcedure:     administrative,
 	api.BraidRestrictProcedure:    administrative,
+	api.BraidCopyByProcedure:      administrative,
 	api.BraidReleaseProcedure:     administrative,
 	api.BraidInviteProcedure:      administrative,
 	api.BraidDrainProcedure:       administrative,

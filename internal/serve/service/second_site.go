@@ -78,7 +78,7 @@ func confirmsChange(s *Service, req connect.AnyRequest, answer any) bool {
 		return !isOwnRemoval(s, req)
 	case api.BraidCommitLoadProcedure, api.BraidDetachProcedure, api.BraidRevertProcedure, api.BraidDropProcedure,
 		api.BraidSealProcedure, api.BraidDeclareProcedure, api.BraidRetainProcedure, api.BraidForgoProcedure,
-		api.BraidCancelProcedure, api.BraidRetryProcedure, api.BraidKeepProcedure, api.BraidRestrictProcedure, api.BraidReleaseProcedure,
+		api.BraidCancelProcedure, api.BraidRetryProcedure, api.BraidKeepProcedure, api.BraidRestrictProcedure, api.BraidReleaseProcedure, api.BraidCopyByProcedure,
 		api.BraidSetUserProcedure, api.BraidRevokeUserProcedure, api.BraidCapPriorityProcedure, api.BraidGiveNameProcedure:
 		return !onlyAsks(req)
 	}

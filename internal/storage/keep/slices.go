@@ -112,7 +112,7 @@ func (p Policy) retirement(s ledger.Series, now time.Time) string {
 	switch {
 	case p.SlicesOff():
 		return "the policy has turned slices off"
-	case min(now.Sub(s.Registered), now.Sub(s.LastRead)) >= unreadFor:
+	case s.Copy == nil && min(now.Sub(s.Registered), now.Sub(s.LastRead)) >= unreadFor:
 		return "no job has read it for three nights"
 	}
 	return ""

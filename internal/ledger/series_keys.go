@@ -1,0 +1,33 @@
+package ledger
+
+// This file stores the keys by which an administrator wants tables copied. They lie outside the tables' heads, since no pin depends on them.
+
+import (
+	"context"
+
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
+)
+
+// CopyKeys are the columns that were declared for one table, which need not exist yet.
+type CopyKeys struct {
+	Table   string   `cbor:"1,keyasint"`
+	Columns []string `cbor:"2,keyasint"`
+}
+
+func (s Slices) copyKeys() core.Collection[CopyKeys] {
+	return core.NewCollection[CopyKeys](&s.l.Core, "copy-keys")
+}
+
+// DeclareKeys replaces a table's keys. With none, it ends the declaration.
+func (s Slices) DeclareKeys(ctx context.Context, table string, columns []string) error {
+	if len(columns) == 0 {
+		return s.copyKeys().Delete(ctx, tabledb.TableID(table))
+	}
+	return s.copyKeys().Put(ctx, tabledb.TableID(table), CopyKeys{table, columns})
+}
+
+// DeclaredKeys gives them by tabledb.TableID.
+func (s Slices) DeclaredKeys(ctx context.Context) (map[string]CopyKeys, error) {
+	return s.copyKeys().All(ctx)
+}
