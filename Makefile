@@ -1,13 +1,10 @@
 # Needs Go and a C++ compiler (DuckDB is linked in). Go fetches all the rest. docs/testing.md tells of the tests.
 
 CORES := $(shell nproc)
-# Many tests start a cluster of processes, so fewer run at once than there are cores.
-AT_ONCE := $(shell echo $$(( ($(CORES) + 7) / 8 )))
-PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 5) / 6 )))
 # Linking DuckDB into a test takes over a gigabyte, so on four cores two packages run at once.
 QUICK_PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
-.PHONY: build dist demo test test-all test-race test-sim test-judge reproduce lint lint-python tools clean
+.PHONY: build dist demo test test-all test-suite test-sim test-judge reproduce lint lint-python tools clean
 
 build:
 	go build -o bin/braid ./cmd/braid
@@ -31,19 +28,15 @@ test: lint
 	go test -count=1 ./internal/lab -run '^TestAJobOutlivesANodeAndASite$$'
 
 # It needs root, and the tools. A test that lacks its tool fails here, where elsewhere it is skipped.
-# Its parts run in turn, since tests of real processes miss their moments on a crowded machine.
+# Its parts run in turn, since tests of real processes miss their moments on a crowded machine. Each runs even if another has failed.
 test-all: export PATH := $(CURDIR)/bin/tools:$(CURDIR)/bin/tools/python/bin:$(PATH)
 test-all: export BRAID_NEED_TOOLS := 1
 test-all: build tools
-	$(MAKE) --keep-going --old-file tools lint-python test-race test-sim test-judge
-	$(MAKE) --old-file tools --old-file build reproduce
+	$(MAKE) --keep-going --old-file tools --old-file build lint-python test-sim test-judge test-suite
 
-# The slowest packages are named first, so that none of them is left to run alone at the end.
-test-race: tools
-	go test -race -count=1 -timeout 60m -p $(PACKAGES_AT_ONCE) -parallel $(AT_ONCE) \
-		./cmd/braid ./internal/lab/residency ./internal/node ./internal/plan ./internal/serve/pgwire ./internal/ledger/voter ./internal/lab ./internal/kernel \
-		./internal/serve/membership ./internal/run/attach ./internal/lab/chaos ./internal/mesh ./internal/ledger \
-		$$(go list ./... | grep -vx braid/internal/sim)
+# The Go tests under the race detector, and the reproductions. ONLY_NEW=1 goes by .ci/results.txt where that has this very code.
+test-suite: build tools
+	bin/tools/python/bin/python -B check/suite.py $(if $(ONLY_NEW),--only-new)
 
 # A seed is played by one goroutine, so the race detector could only find state that seeds share. A few seeds show that.
 test-sim:
@@ -55,7 +48,7 @@ test-judge: tools
 
 # Plays every known bug's reproduction on real processes.
 reproduce: build tools
-	bin/tools/python/bin/python check/bugs/run --jobs $$(( ($(CORES) + 1) / 2 ))
+	bin/tools/python/bin/python -B check/bugs/run --jobs $$(( ($(CORES) + 1) / 2 ))
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }

@@ -1,7 +1,7 @@
 """What reproductions need that set up their cluster by hand, node by node."""
 import contextlib, itertools, json, os, re, signal, subprocess, tempfile, time
 from pathlib import Path
-from trial import BRAID, eventually, free_address
+from trial import BRAID, await_voters, eventually, free_address, keep_logs
 
 # A job that gives one of these reasons waits until a user acts. Others, such as a site that has yet to answer, pass by themselves.
 LACKS_INPUT = re.compile("has not loaded|has loaded only|has not sealed|gave up a load|has lost rows|remove the one that is not")
@@ -10,7 +10,9 @@ LACKS_INPUT = re.compile("has not loaded|has loaded only|has not sealed|gave up 
 class Plain:
     """A cluster on loopback, made with `braid init` and `braid join` as docs/install.md says."""
 
-    def __init__(self, root):
+    def __init__(self, root, trial_jobs=False):
+        """With `trial_jobs`, the cluster has settled only once the doctor's jobs have run too."""
+        self.doctor = ["doctor"] if trial_jobs else ["doctor", "--skip-jobs"]
         self.root, self.nodes, self.running, self.serial = root, {}, {}, itertools.count()
 
     def run(self, *words, site=None, limit=60):
@@ -61,7 +63,7 @@ class Plain:
         return seen
 
     def settle(self, site=None):
-        assert self.until(lambda: self.run("doctor", "--skip-jobs", site=site)[0] == 0, 90), self.run("doctor", site=site)
+        assert self.until(lambda: self.run(*self.doctor, site=site)[0] == 0, 90), self.run("doctor", site=site)
 
     def load(self, site, table, values, under="", *flags):
         path = self.root / "files" / str(next(self.serial)) / under / "rows.csv"
@@ -107,20 +109,19 @@ class Plain:
 
 
 @contextlib.contextmanager
-def plain(*nodes):
+def plain(*nodes, trial_jobs=False):
     with tempfile.TemporaryDirectory(prefix="trial") as tmp:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3g", "tmpfs", tmp], check=True)
-        cluster = Plain(Path(tmp))
+        cluster = Plain(Path(tmp), trial_jobs)
         try:
             for node in nodes:
                 cluster.add(node)
-            sites = {node.split("/")[0] for node in nodes}
-            if len(nodes) >= 3 and len(sites) != 2:  # the doctor can pass while the first node is still the only voter
-                eventually(lambda: cluster.run("nodes")[1].count("voter") >= 3, "three nodes voted")
+            await_voters(lambda: cluster.run("nodes")[1])
             cluster.settle()
             yield cluster
         finally:
             cluster.stop()
+            keep_logs({node: cluster.folder(node) / "log" for node in cluster.nodes})
             subprocess.run(["umount", "-l", tmp])
 
 
