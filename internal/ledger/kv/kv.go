@@ -87,7 +87,9 @@ func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Clien
 		client, err := s.Pick(ctx)
 		if err == nil {
 			once, cancel := context.WithTimeout(ctx, patience)
+			began := time.Now()
 			err = op(once, client)
+			slog.Debug("ledger call", "took", time.Since(began))
 			if once.Err() != nil {
 				patience = min(patience*3/2, lastPatience)
 			}

@@ -3,9 +3,11 @@ package site
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
+	"braid/internal/decide/lead/explain"
 	"braid/internal/kernel"
 	"braid/internal/ledger/tabledb"
 )
@@ -46,4 +48,32 @@ func profileTask(t lead.Task, result kernel.Result, products []lead.Product) {
 	slog.Debug("profile task", "owner", t.Owner, "stage", t.Stage.ID, "op", t.Op.String(), "side", t.Side, "cpu_s", result.CPU.Seconds(),
 		"inputs", len(t.Inputs), "read", t.Bytes(), "first", first, "wholes", wholes,
 		"kind", label.Kind, "of", label.Of, "batch", label.Batch, "group", label.Group, "cover", uint64(label.Cover), "rows", rows, "tight", result.Tight, "wrote", sizes)
+}
+
+// taskTimes says when a task began, when its inputs were on this node and when its kernel ended, and what CPU time that took.
+type taskTimes struct {
+	began, fetched, computed time.Time
+	cpu                      time.Duration
+}
+
+func (times *taskTimes) log(t lead.Task, unsent int64, err error) {
+	if !profiling() {
+		return
+	}
+	var kind lead.Kind
+	if t.Product != nil {
+		kind = t.Product.Label.Kind
+	}
+	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(times.began), "err", err,
+		"fetched", max(0, times.fetched.Sub(times.began)), "computed", max(0, times.computed.Sub(times.began)), "cpu", times.cpu, "unsent", unsent,
+		"aside", t.Aside, "part", t.Op == lead.Send && (kind == 0 || kind == lead.Packed || kind == lead.Part && t.Durable))
+}
+
+// Slots says how the site's slots are used, if this node leads it.
+func (o *LeadService) Slots() (slots explain.Slots, leads bool) {
+	t := o.term.Load()
+	if t != nil {
+		t.read(func(l *lead.Lead) { slots = explain.SlotsOf(l.View()) })
+	}
+	return slots, t != nil
 }

@@ -34,13 +34,12 @@ var kernelOps = map[lead.Op]kernel.Op{
 }
 
 func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead.Outcome {
-	began := time.Now()
+	times := taskTimes{began: time.Now()}
 	borrower := piece.Owner(fmt.Sprint(borrowers, s.borrowed.Add(1)))
 	defer s.giveBack(borrower)
 	s.tally.add(&t, Cost{Tasks: 1})
 	var err error
 	var unsent int64
-	var cpu time.Duration
 	crash.TaskBegun(t.Op.String()).ReachFor(string(t.Owner))
 	switch t.Op {
 	case lead.Send:
@@ -60,12 +59,12 @@ func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead
 	case lead.Reuse:
 		err = s.reuse(t)
 	default:
-		err = s.compute(ctx, t, borrower, pause, &cpu)
+		err = s.compute(ctx, t, borrower, pause, &times)
 	}
-	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
+	times.log(t, unsent, err)
 	if err == nil {
 		crash.TaskEnded(t.Op.String()).ReachFor(string(t.Owner))
-		return lead.Outcome{Task: t.ID, Unsent: unsent, CPU: cpu, Remembered: t.Recipe != nil && s.cache.has(*t.Recipe)}
+		return lead.Outcome{Task: t.ID, Unsent: unsent, CPU: times.cpu, Remembered: t.Recipe != nil && s.cache.has(*t.Recipe)}
 	}
 	// A link that is down says so once, and not for each try of each of its parcels.
 	if errors.Is(err, kernel.ErrEvicted) {
@@ -77,7 +76,7 @@ func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead
 	if fault == lead.Crashed && !s.canRunTasks(ctx) {
 		fault = lead.Lost // the job is not to blame
 	}
-	return lead.Outcome{Task: t.ID, Unsent: unsent, CPU: cpu, Fault: fault, Error: reportable(err, t.Stage, s.mesh.Self())}
+	return lead.Outcome{Task: t.ID, Unsent: unsent, CPU: times.cpu, Fault: fault, Error: reportable(err, t.Stage, s.mesh.Self())}
 }
 
 var (
@@ -145,7 +144,7 @@ func paths(loans []store.Loan) (paths []string) {
 	return paths
 }
 
-func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner, pause *kernel.Switch, cpu *time.Duration) (err error) {
+func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner, pause *kernel.Switch, times *taskTimes) (err error) {
 	task := kernel.Task{
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
 		Rows: t.Rows, Quick: t.Quick,
@@ -194,9 +193,10 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	inputs := slices.Concat(paths(read), excerptPaths(excerpts), attached.paths())
 	writes, reads := store.WatchWrites(inputs...), readsum.NewLog(inputs...)
 	defer writes.Close()
+	times.fetched = time.Now()
 	result, err := pool.RunWith(readsum.With(ctx, reads), task, pause)
 	w.tally.add(&t, Cost{CPU: result.CPU})
-	if *cpu = result.CPU; ctx.Err() != nil {
+	if times.computed, times.cpu = time.Now(), result.CPU; ctx.Err() != nil {
 		return ctx.Err()
 	}
 	// These come before the kernel's error, which a bad file may have caused. Damage that has passed is told last, as the others name its cause.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
@@ -57,7 +56,7 @@ func mapOverPassingDamage(t *testing.T, setByte func(split *os.File, at int64, t
 	columns := []piece.Column{{Name: "tag", Type: "VARCHAR"}}
 	stage := &piece.Stage{Sides: []piece.Side{{Scan: &piece.Scan{Table: "t", Columns: columns}, Map: "SELECT tag FROM input", Columns: columns}}}
 	task := lead.Task{Op: lead.Map, Owner: "job", Stage: stage, Inputs: []lead.Input{{File: file}}, Outputs: make([]lead.Label, 1)}
-	err := w.compute(t.Context(), task, borrowers+"1", new(kernel.Switch), new(time.Duration))
+	err := w.compute(t.Context(), task, borrowers+"1", new(kernel.Switch), new(taskTimes))
 	if problem := files.Verify(file.Hash); problem != nil {
 		t.Fatalf("the split was not sound in the end: %v", errors.Join(problem, err))
 	}

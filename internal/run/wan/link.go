@@ -45,6 +45,7 @@ type link struct {
 
 	queue    *queue
 	pacer    *pacer
+	held     holdupClock
 	session  *session     // nil while connecting
 	among    []piece.Node // the gateways that there were when it was sought
 	lostAt   stamp        // when the last session ended
@@ -197,6 +198,7 @@ func (l *link) step() time.Duration {
 		}
 	}
 	if l.session == nil {
+		l.held.set(now, noSession)
 		l.noticeDown(now)
 		return redialEvery / 2
 	}
@@ -273,11 +275,12 @@ func (l *link) pump(now stamp) time.Duration {
 			lane, weight = l.session.freeLane(now, weight, nil)
 		}
 		if lane == nil {
-			if wait == 0 {
+			if l.held.set(now, l.pacer.holdup(wait)); wait == 0 {
 				wait = tick // a lane that falls free wakes the link
 			}
 			return min(wait, l.ping(now, tick+tick/2))
 		}
+		l.held.set(now, bySender)
 		l.ping(now, tick)
 		b := l.queue.next(now, weight)
 		if l.pacer.probing(now) && l.queue.empty() {
@@ -287,6 +290,7 @@ func (l *link) pump(now stamp) time.Duration {
 		l.pacer.spend(now, b.weight())
 		now = l.now()
 	}
+	l.held.set(now, noParcel)
 	l.pacer.path.setResting(now, true)
 	return min(l.ping(now, l.pacer.restingPing()), idlePing/4)
 }
@@ -305,7 +309,7 @@ func (l *link) ping(now stamp, interval time.Duration) time.Duration {
 
 func (l *link) show(now stamp) {
 	stats := l.pacer.stats(now)
-	stats.Queued, stats.Begun, stats.Down = l.queue.unsent, l.queue.sent(), l.down
+	stats.Queued, stats.Begun, stats.Down, stats.Held = l.queue.unsent, l.queue.sent(), l.down, l.held.read(now)
 	if stats.Flow > 0 && now-l.logged >= logEvery {
 		l.logged = now
 		slog.Debug("link", "to", l.dialer.to, "rate", int64(stats.Rate), "flow", int64(stats.Flow), "full", stats.Full,

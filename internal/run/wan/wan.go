@@ -73,6 +73,8 @@ type LinkStats struct {
 	Begun     int64 // bytes of unfinished parcels that have been sent
 	Delivered int64 // bytes that have arrived, probes included
 	Down      bool  // cut in either direction, or no gateway answers
+
+	Held Holdups `cbor:"-"` // for this node's log only
 }
 
 // A Carrier is one node's end of the wide-area links. It is safe for concurrent use.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -217,7 +218,7 @@ func TestAnHeirDoesNotLeaveItsCopiesToTheRepair(t *testing.T) {
 	}
 	repaired := 0
 	for _, n := range c.Nodes("a") {
-		repaired += strings.Count(n.LogTail(10000), "msg=task op=copy owner=load-")
+		repaired += strings.Count(n.LogTail(math.MaxInt), "msg=task op=copy owner=load-")
 	}
 	if repaired >= 2*loads {
 		t.Errorf("the repair made %d copies, and %d splits lacked two each", repaired, loads)
@@ -233,7 +234,7 @@ func TestAMoveThatTheHeirHasGivenUpIsBegunAgain(t *testing.T) {
 	c.Load("c", "t", rows)
 	logSays := func(site, words string) {
 		labtest.Eventually(t, func() error {
-			if !slices.ContainsFunc(c.Nodes(site), func(n *cluster.Node) bool { return strings.Contains(n.LogTail(1000), words) }) {
+			if !slices.ContainsFunc(c.Nodes(site), func(n *cluster.Node) bool { return strings.Contains(n.LogTail(math.MaxInt), words) }) {
 				return fmt.Errorf("no node of %s has logged %q", site, words)
 			}
 			return nil

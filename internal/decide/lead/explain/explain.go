@@ -68,3 +68,21 @@ func Nodes(v lead.View) (nodes []Node) {
 	}
 	return nodes
 }
+
+// Slots counts a site's slots, those that have no task, and the tasks that wait for one.
+type Slots struct{ All, Idle, Waiting int }
+
+// SlotsOf counts them. Idle slots beside waiting tasks mean that the scheduler holds work back, as for a node that has its input.
+func SlotsOf(v lead.View) (slots Slots) {
+	for n := range v.Nodes().All() {
+		slots.All, slots.Idle = slots.All+n.Slots(), slots.Idle+max(0, n.Idle())
+	}
+	for j := range v.Jobs().All() {
+		for w := range j.Wanted().All() {
+			if w.Op().Computes() && w.Runs().Len() == 0 {
+				slots.Waiting++
+			}
+		}
+	}
+	return slots
+}
