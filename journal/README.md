@@ -74,6 +74,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The shuffle inside a site](shuffle.md): maps write sorted, indexed files; combines read ranges and merge in Go; the cut is gone
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
+- [A cold night on 71 machines](cold-night-at-size.md): where the time goes; 3.6 times the limit at real rates, by a head of tiny maps and a tail of large combines, and 1.26 times when links bind
 - [The night of 1 TB](terabyte-night.md): all answers right on 100 machines, in half the time and under half the CPU; fast links are still under half full
 - [The night of 3 TB](three-terabytes.md): time grew in proportion and CPU time faster; the six largest answers were not checked
 - [Fast links between separate machines](fast-links-apart.md): spare cores did not fill them, and plain TCP did better
@@ -179,6 +180,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Figures from earlier commits](earlier-figures.md): every scenario, Spark, the parts turned off one by one, the cliffs, and 1 TB
 - [Past measurements](past-measurements.md): old commits against older ones, and what the fixes since 99beb76 cost
 - [Tiers of tests](test-tiers.md): what `make test` leaves out, where the time of CI went, and types that may only shrink
+- [Playing each slow test once](playing-tests-once.md): a whole run passed a third of the time, so outcomes are recorded under a hash of the code, and a failure stands
+- [Dividing the ledger](ledger-split.md): 106 of 114 files formed one circle; the compiler now keeps tables from knowing jobs
 - [The predictor](predictor.md): a real run's profile, enlarged; how well it predicts; the 5 TB exchange, and the reference night, one seed of it at full size
 - [The reference night](reference-night.md): 60 TB simulated for three seeds; what made it slow to play; a third night from recorded tasks, and what that leaves out
 - [Homes](slices-homes.md): the same two sites for each range of keys, as a constraint on the matching; stand-ins; keys that begin with a time

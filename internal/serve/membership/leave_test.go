@@ -234,7 +234,7 @@ func TestAMoveThatTheHeirHasGivenUpIsBegunAgain(t *testing.T) {
 	c.Load("c", "t", rows)
 	logSays := func(site, words string) {
 		labtest.Eventually(t, func() error {
-			if !slices.ContainsFunc(c.Nodes(site), func(n *cluster.Node) bool { return strings.Contains(n.LogTail(math.MaxInt), words) }) {
+			if !slices.ContainsFunc(c.Nodes(site), func(n *cluster.Node) bool { return strings.Contains(n.LogTail(1000), words) }) {
 				return fmt.Errorf("no node of %s has logged %q", site, words)
 			}
 			return nil
