@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 )
@@ -131,17 +132,56 @@ func (m *baseMaker) addSlices(i int, to *sorter) error {
 	if i >= len(m.task.Slices) || len(m.task.Slices[i]) == 0 {
 		return nil
 	}
-	parts, err := m.admit(m.task.Slices[i])
-	if err != nil {
-		return err
+	paths := m.task.Slices[i]
+	runs := []piece.StoredRun{{Parts: len(paths)}}
+	if i < len(m.task.Runs) {
+		runs = m.task.Runs[i]
 	}
-	side, keys, kept := &m.task.Stage.Sides[i], m.task.Keys, to.newKeyedBlock()
-	query, err := m.sliceRows(parts, side, to.form, keys)
-	if err != nil {
-		return err
+	for _, run := range runs {
+		if run.Parts < 0 || run.Parts > len(paths) {
+			return errorf(Input, "a task lacks some of %d parts of slices", run.Parts)
+		}
+		s, query, err := m.slicedRows(i, paths[:run.Parts], run.Stored, to.form)
+		if err != nil {
+			return err
+		}
+		if err := m.addWithinGroup(s, &m.task.Stage.Sides[i], query, to); err != nil {
+			return err
+		}
+		paths = paths[run.Parts:]
 	}
+	return nil
+}
+
+// slicedRows is a query for what a side makes of some parts. It maps them if they hold the table's rows.
+func (m *baseMaker) slicedRows(i int, paths []string, stored piece.Stored, f form) (s *scope, query string, err error) {
+	side := &m.task.Stage.Sides[i]
+	if paths, err = m.admit(paths); err != nil {
+		return nil, "", err
+	}
+	if stored == nil {
+		query, err = m.sliceRows(paths, side, f, m.task.Keys)
+		return &scope{engine: m.engine}, query, err
+	}
+	within := "true"
+	if column := m.task.Stage.LeadingColumn(i); column != "" {
+		if within, err = m.leadingWithin(sqltext.Name(column), side, f, m.task.Keys); err != nil {
+			return nil, "", err
+		}
+	}
+	rows, err := m.readCopy(paths, stored, side.Scan.Columns)
+	if err != nil {
+		return nil, "", err
+	}
+	s = &scope{engine: m.engine}
+	s.define("input", "FROM ("+rows+") WHERE "+within)
+	return s, shaped(side.Columns, side.Map), s.defineWholes(side.Wholes, m.task.Wholes)
+}
+
+func (m *baseMaker) addWithinGroup(s *scope, side *piece.Side, query string, to *sorter) error {
+	keys, kept := m.task.Keys, to.newKeyedBlock()
 	var within []int32
-	return (&scope{engine: m.engine}).streamKeyed(side, to.form, query, func(b *lane.Block) error {
+	return s.streamKeyed(side, to.form, query, func(b *lane.Block) error {
 		within = within[:0]
 		for row := range b.Rows {
 			if key := keysOf(b).At(row); bytes.Compare(key, keys.From) >= 0 && (len(keys.Before) == 0 || bytes.Compare(key, keys.Before) < 0) {

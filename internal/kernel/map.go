@@ -106,7 +106,11 @@ func (e *engine) mapScope(t *Task, side *piece.Side) (*scope, error) {
 	if side.Scan == nil {
 		return s, s.defineParts("input", t.Inputs)
 	}
-	rows, err := e.scan(t, side.Scan.Columns)
+	scan := e.scan
+	if t.Stored != nil {
+		scan = e.scanCopy
+	}
+	rows, err := scan(t, side.Scan.Columns)
 	s.define("input", rows)
 	return s, err
 }

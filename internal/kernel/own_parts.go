@@ -29,16 +29,51 @@ func partLanes(paths []string, columns []piece.Column, condition string) string 
 		values, sqltext.List(paths), join(columns, place), condition)
 }
 
+// scanCopy is scan for a Map whose inputs are parts of a copy.
+func (e *engine) scanCopy(t *Task, columns []piece.Column) (string, error) {
+	parts, err := e.admit(t.Inputs)
+	if err != nil {
+		return "", err
+	}
+	e.reads.begin(parts)
+	return e.readCopy(parts, t.Stored, columns)
+}
+
+// readCopy is a query for a scan's columns, from admitted parts that hold its table's rows under other names.
+func (e *engine) readCopy(parts []string, names piece.Stored, columns []piece.Column) (string, error) {
+	if len(names) != len(columns) {
+		return "", errorf(Input, "a copy names %d columns for a scan of %d", len(names), len(columns))
+	}
+	var stored []piece.Column
+	renamed := join(columns, func(i int, c piece.Column) string {
+		value := cast("NULL", c.Type)
+		if name := names[i]; name != "" {
+			stored, value = append(stored, piece.Column{Name: name, Type: c.Type}), sqltext.Name(name)
+		}
+		return value + " AS " + sqltext.Name(c.Name)
+	})
+	return "SELECT " + renamed + " FROM (" + e.readFields(parts, stored, nil) + ")", nil
+}
+
 // sliceRows is a query for streamKeyed, with at least those rows of some slices' parts whose keys lie in the range.
-// A small slice's part may be many groups wide. It is sorted, so by bounds on the key's first column DuckDB skips most of it.
 func (e *engine) sliceRows(paths []string, side *piece.Side, f form, keys piece.Range) (string, error) {
 	if len(f.key) == 0 {
 		return readParts(paths, side.Columns), nil
 	}
+	within, err := e.leadingWithin(fmt.Sprint("c", columnNamed(side.Columns, side.Key[0].Expr)), side, f, keys)
+	return partLanes(paths, side.Columns, within), err
+}
+
+// leadingWithin is a condition on the column that leads a side's key, which all rows of a range meet.
+// A small slice's part may be many groups wide. It is sorted, so by this DuckDB skips most of it.
+func (e *engine) leadingWithin(column string, side *piece.Side, f form, keys piece.Range) (string, error) {
+	if len(f.key) == 0 {
+		return "true", nil
+	}
 	first := columnNamed(side.Columns, side.Key[0].Expr)
 	ends := lane.NewBlock(duck.Kinds(f.types[first]))
 	if !f.key.AppendFirst(ends, keys.From) || !f.key.AppendFirst(ends, keys.Before) {
-		return partLanes(paths, side.Columns, "true"), nil
+		return "true", nil
 	}
 	s, typ := &scope{engine: e}, side.Columns[first].Type
 	if err := s.defineHeld("ends", []piece.Column{{Name: "x", Type: typ}}, ends, 0, ends.Rows); err != nil {
@@ -57,5 +92,5 @@ func (e *engine) sliceRows(paths []string, side *piece.Side, f form, keys piece.
 	if side.Key[0].Descending {
 		least, greatest = greatest, least
 	}
-	return partLanes(paths, side.Columns, fmt.Sprintf("%s BETWEEN %s AND %s", cast(fmt.Sprint("c", first), typ), least, greatest)), nil
+	return fmt.Sprintf("%s BETWEEN %s AND %s", cast(column, typ), least, greatest), nil
 }

@@ -53,6 +53,8 @@ type Task struct {
 	Hidden []string
 	// Mask says which rows of those it leaves out.
 	Mask *piece.Mask
+	// Stored is set if a Map's Inputs are parts of a copy of its table.
+	Stored piece.Stored
 	// Wholes are the paths of all parts of each stage that the SQL reads whole.
 	Wholes map[piece.ID][]string
 	// Dir is an empty folder for the outputs and for spilling.
@@ -75,6 +77,8 @@ type Task struct {
 	Rows int64
 	// Slices, for Pack and Unpack, has for each side the paths of slices' parts.
 	Slices [][]string
+	// Runs says, by side, which of those hold a table's rows. Without it none does.
+	Runs [][]piece.StoredRun
 	// Keys has Combine pass over all rows with other keys. Pack and Unpack pass over those in the Slices.
 	Keys piece.Range
 	// Bounds are for Combine, and lie within Keys. Every range gets a file, rows or not.

@@ -43,3 +43,13 @@ type Copy struct {
 
 // Key is the column by which the rows are divided.
 func (c Copy) Key() Column { return c.Columns[0] }
+
+// Stored says under which names some parts hold a table's rows. It has one name for each of a scan's Columns, and an empty one
+// for a column that is NULL in all those rows. The parts' types may be narrower than the scan's.
+type Stored []string
+
+// A StoredRun is so many consecutive parts of slices that are read alike. Stored is nil unless they hold a table's rows.
+type StoredRun struct {
+	Parts  int
+	Stored Stored `cbor:",omitempty"`
+}

@@ -49,6 +49,27 @@ type Stage struct {
 	Extremes []Extreme `json:",omitempty"`
 	// Ungrouped has other ways to run the Maps that are guessed to have many keys.
 	Ungrouped []Ungrouped `json:",omitempty"`
+	// KeyColumns has, for each term of each side that scans, the table's column whose values the term holds unchanged.
+	// A term that is computed or cast has an empty name. Like the guesses it is not in the ID, and no row depends on it.
+	KeyColumns [][]string `json:",omitempty"`
+}
+
+// KeyColumnsOf gives one side's KeyColumns.
+func (s *Stage) KeyColumnsOf(side int) []string {
+	if side >= len(s.KeyColumns) {
+		return nil
+	}
+	return s.KeyColumns[side]
+}
+
+// LeadingColumn names the column of a side's table by whose ranges the stage's groups are divided, in the order that a copy
+// by that column has. It is empty if there is none.
+func (s *Stage) LeadingColumn(side int) string {
+	columns, key := s.KeyColumnsOf(side), s.Sides[side].Key
+	if len(columns) == 0 || len(key) == 0 || key[0].Descending || key[0].NullsFirst || s.Hashed {
+		return ""
+	}
+	return columns[0]
 }
 
 // An Ungrouped is a side's Map without its last GROUP BY. Each row that it gives is a partial result, and

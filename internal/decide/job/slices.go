@@ -131,7 +131,7 @@ func (d *Driver) chooseAnew(offers []Offer, usable rules.SiteSet) (choices []rul
 		var whole []piece.Slice
 		partsOf := map[piece.Owner][]piece.Part{}
 		for _, s := range offer.Slices {
-			if within, ok := d.withinReach(s, usable); ok && s.Recipe == offer.Recipe {
+			if within, ok := d.withinReach(s, usable); ok && (s.Recipe == offer.Recipe || s.Stored != nil) {
 				whole, partsOf[s.Attempt] = append(whole, s.Slice), within
 			}
 		}

@@ -222,7 +222,7 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 		}
 		// Maps are listed once their splits have been found, so that they begin in their proper order.
 		var found bool
-		if st.listing, found = l.lookups.pinSplits(a.owner, slices.Concat(splits, st.own)); found {
+		if st.listing, found = l.lookups.pinSplits(a.owner, append(slices.Clip(splits), st.ownSplits())); found {
 			divide()
 		} else {
 			l.lookups.await(lookup{question: st.listing, then: divide})

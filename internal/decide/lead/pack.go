@@ -21,9 +21,9 @@ func (s PartSet) has(i int) bool { return i/8 < len(s) && s[i/8]>>(i%8)&1 != 0 }
 
 // Sliced says that the last inputs of a Pack or an Unpack are parts of slices.
 type Sliced struct {
-	Parts  PartSet
-	Counts []int       // by side
-	Keys   piece.Range // the group's
+	Parts PartSet
+	Runs  [][]piece.StoredRun // by side
+	Keys  piece.Range         // the group's
 }
 
 // Set is what the packed part is to name as its Slices.
@@ -39,7 +39,7 @@ func (st *Stage) against(group int, picks func(bit int, part slicePart) bool) (_
 	if st.sliced == nil {
 		return nil, nil
 	}
-	s, bit := Sliced{Counts: make([]int, len(st.sliced)), Keys: st.layout.Bounds.Range(group)}, 0
+	s, bit := Sliced{Runs: make([][]piece.StoredRun, len(st.sliced)), Keys: st.layout.Bounds.Range(group)}, 0
 	rest := slices.Clone(st.sliced)
 	for _, read := range st.feed.Slices {
 		side, parts := read.Side, rest[read.Side][:len(read.Readers)]
@@ -48,9 +48,9 @@ func (st *Stage) against(group int, picks func(bit int, part slicePart) bool) (_
 			if bit%8 == 0 {
 				s.Parts = append(s.Parts, 0)
 			}
-			if part.Rows > 0 && picks(bit, part) {
+			if part.Rows > 0 && part.reader != order.NoReader && picks(bit, part) {
 				s.Parts[bit/8] |= 1 << (bit % 8)
-				s.Counts[side], files = s.Counts[side]+1, append(files, part.File)
+				s.Runs[side], files = withPart(s.Runs[side], part.stored), append(files, part.File)
 			}
 			bit++
 		}
@@ -59,6 +59,27 @@ func (st *Stage) against(group int, picks func(bit int, part slicePart) bool) (_
 		return nil, nil
 	}
 	return &s, files
+}
+
+// wholesFor lists the earlier stages that the sides' Maps read, where a base is made by running those on a copy's rows.
+func (st *Stage) wholesFor(s *Sliced) (stages []piece.ID) {
+	if s == nil {
+		return nil
+	}
+	for side, runs := range s.Runs {
+		if slices.ContainsFunc(runs, func(run piece.StoredRun) bool { return run.Stored != nil }) {
+			stages = append(stages, st.feed.Stage.Sides[side].Wholes...)
+		}
+	}
+	return stages
+}
+
+func withPart(runs []piece.StoredRun, stored piece.Stored) []piece.StoredRun {
+	if len(runs) == 0 || !slices.Equal(runs[len(runs)-1].Stored, stored) {
+		runs = append(runs, piece.StoredRun{Stored: stored})
+	}
+	runs[len(runs)-1].Parts++
+	return runs
 }
 
 // overlapping finds those of one slice's parts that may have some of the keys.
@@ -80,8 +101,12 @@ func Apart[T any](s *Sliced, inputs []T) (before []T, bySide [][]T) {
 	if s == nil {
 		return inputs, nil
 	}
-	bySide = make([][]T, len(s.Counts))
-	for side, n := range slices.Backward(s.Counts) {
+	bySide = make([][]T, len(s.Runs))
+	for side, runs := range slices.Backward(s.Runs) {
+		n := 0
+		for _, run := range runs {
+			n += run.Parts
+		}
 		at := len(inputs) - min(max(n, 0), len(inputs))
 		inputs, bySide[side] = inputs[:at], inputs[at:]
 	}
@@ -131,6 +156,9 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 		// The rows of one that went into a base would count twice.
 		return q.isAt(steps.PartTo) && p.catalog.files[q.Hash] != nil && !label.Cover.Contains(piece.Share(q.reader))
 	})
+	if !p.hasWholes(p.stage.wholesFor(sliced)) {
+		sliced, parts = nil, nil
+	}
 	for _, packed := range p.held(Packed, steps.Group) {
 		_, unshared := p.stage.against(steps.Group, func(i int, q slicePart) bool { return packed.Slices.has(i) && !q.isAt(steps.PartTo) })
 		if packed.Label == label && packed.Recipe[0] == part.File && len(unshared) == 0 {
@@ -140,7 +168,7 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 	if !p.stage.plain[steps.Group] {
 		key := workKey{op: Pack, of: label.Of, index: label.Group, cover: label.Cover, run: label.Run, file: part.File.Hash}
 		p.want(key, append(recipe, parts...), func(t *Task) {
-			t.Product, t.Sliced, t.Outputs = part, sliced, []Label{label}
+			t.Product, t.Sliced, t.Outputs, t.Wholes = part, sliced, []Label{label}, p.wholes(p.stage.wholesFor(sliced))
 		})
 	}
 	return nil
@@ -156,13 +184,14 @@ func (p planner) planUnpack(group int, parts []*Product) {
 			if p.stage.lacks != nil { // the slices' records could not be read, so there is nothing to wait for
 				p.stage.goPlain(group)
 			}
-		case slices.ContainsFunc(bases, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }):
+		case slices.ContainsFunc(bases, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }), !p.hasWholes(p.stage.wholesFor(sliced)):
 			p.stage.goPlain(group)
 		default:
 			label := p.output(Part, group, 0)
 			key := workKey{op: Unpack, of: label.Of, index: group, run: label.Run, file: packed.File.Hash}
 			p.want(key, append([]piece.File{packed.File}, bases...), func(t *Task) {
 				t.Product, t.Sliced, t.Durable, t.Outputs = packed, sliced, true, []Label{label}
+				t.Wholes = p.wholes(p.stage.wholesFor(sliced))
 			})
 		}
 	}

@@ -115,7 +115,7 @@ func (st *Stage) verifyMap(t *Task, parts []*Product) error {
 		source, l := st.feed.Source(st.feed.Stage.Sides[b.side].From), part.Label
 		return l.Kind == Part && l.Of == source.Layout && l.Group == g && part.Sum == source.Sums[g]
 	})
-	if !named || t.Side != b.side || len(t.InPlace) != len(b.inPlace) || !hasInputs(t, slices.Concat(b.splits, filesOf(parts))) {
+	if !named || t.Side != b.side || !slices.Equal(t.Stored, b.stored) || len(t.InPlace) != len(b.inPlace) || !hasInputs(t, slices.Concat(b.splits, filesOf(parts))) {
 		return fmt.Errorf("it does not read batch %d", t.Outputs[0].Batch)
 	}
 	return nil

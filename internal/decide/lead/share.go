@@ -23,6 +23,7 @@ type batch struct {
 	// slices has the owner of each of the splits, if they are parts of slices. forsaken says that those cannot be mapped.
 	slices   []piece.Owner
 	forsaken bool
+	stored   piece.Stored // if those parts hold the table's rows
 	// inPlace are splits that no node holds, and unread is why the last task could not fetch them.
 	inPlace []piece.Split
 	unread  string
@@ -309,7 +310,7 @@ func (p planner) planMap(i int) {
 	st.mapsListed++
 	p.want(workKey{op: Map, of: st.feed.ID, index: i}, append(b.splits, filesOf(parts)...), func(t *Task) {
 		t.Stage, t.InPlace, t.Hidden, t.Mask, t.Rows = st.mapper(b), b.inPlace, b.hidden, b.mask, b.rows
-		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
+		t.Side, t.Share, t.Wholes, t.Stored = b.side, st.share, p.wholes(side.Wholes), b.stored
 		t.Outputs = []Label{p.mappedLabel(i)}
 	}).reads = parts
 }

@@ -2,6 +2,7 @@ package lead
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,8 @@ import (
 	"braid/internal/decide/slicing"
 )
 
-// This file is the part of a share that comes from slices. Their parts are mapped as splits are, by slicing.ReadSide.
+// This file is the part of a share that comes from slices. Their parts are mapped as splits are: by slicing.ReadSide, or by
+// the side's own Map if they hold the table's rows.
 // The site never waits for one. It says which slices it lacks, and the driver feeds the stage again.
 
 // A slicePart is a part of one of a feed's slices.
@@ -18,13 +20,14 @@ type slicePart struct {
 	piece.Part
 	owner  piece.Owner
 	reader int // a share
+	stored piece.Stored
 }
 
 // reading is what a stage knows of its feed's slices.
 type reading struct {
 	// sliced has, by side, all their parts in the feed's order, wherever they are read. It is nil until they have been looked up.
 	sliced [][]slicePart
-	own    [][]piece.Split // by side, those that this site reads
+	own    [][]slicePart // by side, those that this site reads
 	// located says that the catalog has all of them that the site holds. Only the last stage needs that.
 	located bool
 	// reader is the feed's stage with sides that map those.
@@ -42,52 +45,66 @@ func (st *Stage) takeSlices(bySlice [][]piece.Part) error {
 		return nil
 	}
 	spec := st.feed.Stage
-	sliced, own, reader := make([][]slicePart, len(spec.Sides)), make([][]piece.Split, len(spec.Sides)), *spec
+	sliced, own, reader := make([][]slicePart, len(spec.Sides)), make([][]slicePart, len(spec.Sides)), *spec
 	for i, read := range st.feed.Slices {
 		if len(read.Readers) != len(bySlice[i]) {
 			return fmt.Errorf("slice %s has %d parts, and not %d", read.Attempt, len(bySlice[i]), len(read.Readers))
 		}
 		for p, part := range bySlice[i] {
-			sliced[read.Side] = append(sliced[read.Side], slicePart{part, read.Attempt, int(read.Readers[p])})
-			if int(read.Readers[p]) == st.share {
-				own[read.Side] = append(own[read.Side], piece.Split{File: part.File, Rows: part.Rows, Owner: read.Attempt})
+			one := slicePart{part, read.Attempt, int(read.Readers[p]), read.Stored}
+			if sliced[read.Side] = append(sliced[read.Side], one); one.reader == st.share {
+				own[read.Side] = append(own[read.Side], one)
 			}
 		}
 	}
 	reader.Sides = slices.Clone(spec.Sides)
-	for s, parts := range sliced {
-		if len(own[s]) == 0 {
+	for s, parts := range own {
+		if len(parts) == 0 {
 			continue
 		}
 		// A batch then has few keys, so each combine finds its band in few files.
-		from := map[piece.Hash]piece.Key{}
-		for _, part := range parts {
-			from[part.Hash] = part.Range.From
-		}
-		slices.SortStableFunc(own[s], func(a, b piece.Split) int { return bytes.Compare(from[a.Hash], from[b.Hash]) })
+		slices.SortStableFunc(parts, func(a, b slicePart) int {
+			return cmp.Or(slices.Compare(a.stored, b.stored), bytes.Compare(a.Range.From, b.Range.From))
+		})
 		reader.Sides[s] = slicing.ReadSide(spec, s)
 	}
 	st.sliced, st.own, st.reader = sliced, own, &reader
 	return nil
 }
 
+func (p slicePart) split() piece.Split {
+	return piece.Split{File: p.File, Rows: p.Rows, Owner: p.owner}
+}
+
+// ownSplits lists the parts that this site reads, of all sides.
+func (st *Stage) ownSplits() (splits []piece.Split) {
+	for _, part := range slices.Concat(st.own...) {
+		splits = append(splits, part.split())
+	}
+	return splits
+}
+
 func (st *Stage) batchSlices() {
 	for side, parts := range st.own {
 		var rows int64
 		for _, part := range parts {
-			rows += weight(part)
+			rows += weight(part.split())
 		}
-		batchFor := st.batcher(side, rows)
-		for _, part := range parts {
-			b := batchFor(weight(part))
-			b.splits, b.slices, st.stored = append(b.splits, part.File), append(b.slices, part.Owner), st.stored+part.Size
+		var batchFor func(rows int64) *batch
+		for i, part := range parts {
+			if i == 0 || !slices.Equal(part.stored, parts[i-1].stored) {
+				batchFor = st.batcher(side, rows)
+			}
+			b := batchFor(weight(part.split()))
+			b.splits, b.slices, b.stored = append(b.splits, part.File), append(b.slices, part.owner), part.stored
+			st.stored += part.Size
 		}
 	}
 }
 
 // mapper is the stage by which a batch is mapped.
 func (st *Stage) mapper(b *batch) *piece.Stage {
-	if len(b.slices) > 0 {
+	if len(b.slices) > 0 && b.stored == nil {
 		return st.reader
 	}
 	return st.feed.Stage
@@ -98,7 +115,7 @@ func (p planner) noteLostParts() {
 	var lost []piece.Owner
 	for _, part := range slices.Concat(p.stage.own...) {
 		if p.catalog.files[part.Hash] == nil {
-			lost = append(lost, part.Owner)
+			lost = append(lost, part.owner)
 		}
 	}
 	p.stage.lack(lost)

@@ -115,6 +115,8 @@ type Task struct {
 	Hidden []string `cbor:",omitempty"`
 	// Mask says which of their rows it must leave out.
 	Mask *piece.Mask `cbor:",omitempty"`
+	// Stored is set if they are parts of a copy of the table.
+	Stored piece.Stored `cbor:",omitempty"`
 
 	// Recipe is the same for Maps that give the same rows, whatever their job.
 	Recipe *piece.ID `cbor:",omitempty"`

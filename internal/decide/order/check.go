@@ -84,6 +84,9 @@ func (f *Feed) sound() bool {
 		if s.Side < 0 || s.Side >= len(f.Stage.Sides) || f.Stage.Sides[s.Side].Scan == nil || slices.ContainsFunc(s.Readers, noShare) {
 			return false
 		}
+		if s.Stored != nil && len(s.Stored) != len(f.Stage.Sides[s.Side].Scan.Columns) {
+			return false
+		}
 	}
 	return len(f.Sites) <= piece.MaxShares && !slices.ContainsFunc(read, func(id piece.ID) bool { return f.Source(id) == nil })
 }

@@ -70,8 +70,10 @@ type SliceRead struct {
 	_       struct{} `cbor:",toarray"`
 	Side    int
 	Attempt piece.Owner
-	// Readers has each part's share, or NoReader if the part has no rows.
+	// Readers has each part's share, or NoReader if the part has no rows that the side reads.
 	Readers []byte
+	// Stored is set if the parts hold the table's own rows, which the side then maps as it does splits.
+	Stored piece.Stored
 }
 
 // NoReader is no share's number.

@@ -46,7 +46,7 @@ func RecipeOf(stage *piece.Stage, side int, release string, dated ...string) (_ 
 	made := *stage
 	made.Sides = []piece.Side{own}
 	// These describe what follows the exchange.
-	made.Reduce, made.Columns, made.Wholes, made.Filter = combining(own), partColumns(own), nil, nil
+	made.Reduce, made.Columns, made.Wholes, made.Filter, made.KeyColumns = combining(own), partColumns(own), nil, nil, nil
 	made.Ungrouped = ungrouped(stage, side, own, dated)
 	made.Title, made.Yield, made.Bytes, made.SideBytes = "slice "+own.Scan.Table, 1, sideBytes(stage, side), nil
 	made.ID = NameOf(made, release)
@@ -57,7 +57,7 @@ func RecipeOf(stage *piece.Stage, side int, release string, dated ...string) (_ 
 func NameOf(stage piece.Stage, release string) piece.ID {
 	// These are the names and the guesses, on which no row depends.
 	stage.ID, stage.Title, stage.Yield, stage.Bytes, stage.SideBytes, stage.Extremes = piece.ID{}, "", 0, 0, nil, nil
-	stage.Ungrouped, stage.Reads = nil, piece.Region{}
+	stage.Ungrouped, stage.KeyColumns, stage.Reads = nil, nil, piece.Region{}
 	return piece.Name(stage, release)
 }
 

@@ -283,7 +283,7 @@ func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	c.ID = piece.Name(c.Stage) // before the guesses, which change while the stage does not
 	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(c.output/read, maxYield)
 	c.SideBytes = rel.Each(d.sides, func(s side) int64 { return int64(min(s.likely, rel.Unknown)) })
-	c.Extremes, c.Ungrouped = extremes(d.sides), ungroupedMaps(d.sides)
+	c.Extremes, c.Ungrouped, c.KeyColumns = extremes(d.sides), ungroupedMaps(d.sides), d.keyColumns()
 	s.closed = append(s.closed, c)
 	return c.ID
 }

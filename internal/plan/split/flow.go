@@ -31,6 +31,8 @@ type branch struct {
 	asStored bool
 	// ungrouped, if it is set, is another way to get the rows.
 	ungrouped ungrouped
+	// origins is set if the branch scans a table.
+	origins origins
 }
 
 func (f flow) isInline() bool {
@@ -83,7 +85,7 @@ func (f flow) renamed(from, to []*rel.Column) flow {
 	for i := range to {
 		renames[i] = from[i].Name + " AS " + to[i].Name
 	}
-	return f.query(to, strings.Join(renames, ", "), "")
+	return f.query(to, strings.Join(renames, ", "), "").passing(from, to)
 }
 
 // reading replaces the SQL of an open or inline flow.

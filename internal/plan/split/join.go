@@ -264,6 +264,8 @@ func (j join) beside(s *splitter, small int, whole branch) flow {
 	f = j.meeting(small).inEachTask(f, whole)
 	if j.Kind == rel.Scalar {
 		return f
+	} else if j.Kind == rel.Inner {
+		f = f.passing(keys(j.Pairs, 1-small), keys(j.Pairs, small))
 	}
 	return j.equating(f.doing(j.step()))
 }

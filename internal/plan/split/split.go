@@ -191,7 +191,7 @@ func (s *splitter) scan(n *rel.Node) flow {
 	}
 	source.Restricted = s.restricts(source)
 	f := flow{branches: []branch{{scan: source, rows: "input"}}, size: n.Size}
-	return f.query(n.Out, strings.Join(renames, ", "), "")
+	return f.query(n.Out, strings.Join(renames, ", "), "").scanning()
 }
 
 func inline(n *rel.Node) flow {

@@ -160,11 +160,11 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		excerpts, err = w.fetchExcerpts(ctx, &t, &task)
 	} else {
 		read, err = w.gather(ctx, &t, borrower, t.Inputs)
-		task.Inputs, task.Hidden, task.Mask = paths(read), t.Hidden, t.Mask
+		task.Inputs, task.Hidden, task.Mask, task.Stored = paths(read), t.Hidden, t.Mask, t.Stored
 	}
 	if t.Sliced != nil {
 		task.Inputs, task.Slices = lead.Apart(t.Sliced, task.Inputs)
-		task.Keys = t.Sliced.Keys
+		task.Keys, task.Runs = t.Sliced.Keys, t.Sliced.Runs
 	}
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 // A slice was published under rules 2 to 5, so its parts are Combine(Map(its units)), and Combine may run any number of times.
 // Each part is put in exactly one share. A site scans its pinned units but for those of the slices that the feed names
 // (ledger.DivideLoads), so no proposal says what is scanned. Each pinned row therefore enters the stage once.
+// A slice of a copy holds its units' own rows. The side maps those with its whole filter, so it needs no recipe and no terms.
 // The choice is part of the feed's ID, so nothing that was made under one choice counts under another (rule 4).
 
 // An Offer is what the ledger and the plan say of one side's slices. It is trusted as they are, and nobody changes it.
@@ -31,6 +32,8 @@ type Offer struct {
 type Published struct {
 	piece.Slice
 	Parts []piece.Part
+	// Stored is set if the parts hold the units' own rows, with every column that the side scans.
+	Stored piece.Stored
 }
 
 // A Choice proposes that a side reads a slice. Readers has the number of a site for each part. It is ignored for a part with no rows.
@@ -66,7 +69,9 @@ func (st *Stage) checkSlices(choices []Choice) error {
 			return fmt.Errorf("side %d has no slice %s", c.Side, c.Slice)
 		}
 		offer := st.offers[c.Side]
-		if slice.Recipe != offer.Recipe {
+		if slice.Stored != nil {
+			offer.Needs = 0
+		} else if slice.Recipe != offer.Recipe {
 			return fmt.Errorf("slice %s has another recipe than side %d", c.Slice, c.Side)
 		}
 		for _, unit := range slice.Units {
@@ -90,8 +95,9 @@ func (j *Job) readSlices(st *Stage, choices []Choice) (reads []order.SliceRead, 
 		return nil, 0, err
 	}
 	for _, c := range choices {
-		read := order.SliceRead{Side: c.Side, Attempt: c.Slice}
-		for i, part := range st.offered(c.Side, c.Slice).Parts {
+		slice := st.offered(c.Side, c.Slice)
+		read := order.SliceRead{Side: c.Side, Attempt: c.Slice, Stored: slice.Stored}
+		for i, part := range slice.Parts {
 			if part.Rows == 0 {
 				read.Readers = append(read.Readers, order.NoReader)
 				continue
