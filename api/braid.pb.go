@@ -2234,7 +2234,9 @@ type Reuse struct {
 	InputBytes  int64 `protobuf:"varint,3,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
 	ReusedBytes int64 `protobuf:"varint,4,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
 	// Why the rest is scanned.
-	WhyNot        string `protobuf:"bytes,5,opt,name=why_not,json=whyNot,proto3" json:"why_not,omitempty"`
+	WhyNot string `protobuf:"bytes,5,opt,name=why_not,json=whyNot,proto3" json:"why_not,omitempty"`
+	// Set if the slices are those of the table's copy by this column.
+	CopyKey       string `protobuf:"bytes,6,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2300,6 +2302,13 @@ func (x *Reuse) GetReusedBytes() int64 {
 func (x *Reuse) GetWhyNot() string {
 	if x != nil {
 		return x.WhyNot
+	}
+	return ""
+}
+
+func (x *Reuse) GetCopyKey() string {
+	if x != nil {
+		return x.CopyKey
 	}
 	return ""
 }
@@ -10303,14 +10312,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x0f.braid.v1.GroupR\x06groups\x12(\n" +
 	"\x06market\x18\a \x01(\v2\x10.braid.v1.MarketR\x06market\x12%\n" +
 	"\x05reuse\x18\b \x03(\v2\x0f.braid.v1.ReuseR\x05reuse\x12\x1d\n" +
-	"\tresidency\x18\xdc\x01 \x01(\tR\tresidency\"\x92\x01\n" +
+	"\tresidency\x18\xdc\x01 \x01(\tR\tresidency\"\xad\x01\n" +
 	"\x05Reuse\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06slices\x18\x02 \x01(\x05R\x06slices\x12\x1f\n" +
 	"\vinput_bytes\x18\x03 \x01(\x03R\n" +
 	"inputBytes\x12!\n" +
 	"\freused_bytes\x18\x04 \x01(\x03R\vreusedBytes\x12\x17\n" +
-	"\awhy_not\x18\x05 \x01(\tR\x06whyNot\"|\n" +
+	"\awhy_not\x18\x05 \x01(\tR\x06whyNot\x12\x19\n" +
+	"\bcopy_key\x18\x06 \x01(\tR\acopyKey\"|\n" +
 	"\x06Market\x12!\n" +
 	"\x04bids\x18\x01 \x03(\v2\r.braid.v1.BidR\x04bids\x12%\n" +
 	"\x05seats\x18\x02 \x03(\v2\x0f.braid.v1.SeatsR\x05seats\x12(\n" +

@@ -2,6 +2,7 @@ package job
 
 import (
 	"slices"
+	"strings"
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/job/explain"
@@ -19,7 +20,9 @@ type Offer struct {
 	Eligible map[piece.Unit]int64
 	// Bytes is all that it would scan.
 	Bytes int64
-	// WhyNot, if it is set, says why the side has no slices.
+	// CopyKey is set if the slices are those of the table's copies by that column.
+	CopyKey string
+	// WhyNot, if it is set, says why the side has no slices, or lacks some.
 	WhyNot string
 }
 
@@ -36,6 +39,29 @@ func (o *Offer) Pin(unit piece.Unit, bytes int64, verdict piece.FilterMatch) {
 	if o.Pinned[unit], o.Bytes = verdict.Meets, o.Bytes+bytes; o.Needs&^verdict.Meets == 0 {
 		o.Eligible[unit] = bytes
 	}
+}
+
+// BetterOffers picks the offers of a stage's own slices, or those of its tables' copies if they leave less to send.
+// A copy takes more processor time, since its rows are still to be mapped. A side that reads neither gives both reasons.
+func BetterOffers(stage *piece.Stage, own, copied []Offer) []Offer {
+	var gain float64
+	for side := range stage.Sides {
+		gain += float64(slicing.SideBytes(stage, side)+1) * (copied[side].Share() - own[side].Share())
+	}
+	best, other := slices.Clone(own), copied
+	if gain > 0 {
+		best, other = slices.Clone(copied), own
+	}
+	for side, offer := range best {
+		switch whyNot := other[side].Reuse("", nil, "").WhyNot; {
+		case len(offer.Slices) > 0:
+		case len(other[side].Slices) > 0:
+			best[side] = Offer{WhyNot: "the stage's other input lies at other sites, and is the larger"}
+		case whyNot != "" && whyNot != offer.WhyNot:
+			best[side].WhyNot = strings.TrimPrefix(offer.Reuse("", nil, "").WhyNot+"; "+whyNot, "; ")
+		}
+	}
+	return best
 }
 
 // choosing is what a driver knows of slices.
@@ -224,9 +250,14 @@ func (o Offer) Fitting() []piece.Slice {
 	return slicing.Choose(all, o.Eligible)
 }
 
+// Share is how much of what the side would scan, from 0 to 1, those slices stand for.
+func (o Offer) Share() float64 {
+	return float64(slicing.Covered(o.Fitting(), o.Eligible)) / float64(max(o.Bytes, 1))
+}
+
 // Reuse describes a side that reads these slices. Forgone, if it is set, is why the job reads none.
 func (o Offer) Reuse(table string, read []piece.Slice, forgone string) Reuse {
-	r := explain.Reuse{Table: table, Slices: len(read), Covered: slicing.Covered(read, o.Eligible), Input: o.Bytes}
+	r := explain.Reuse{Table: table, Slices: len(read), Covered: slicing.Covered(read, o.Eligible), Input: o.Bytes, CopyKey: o.CopyKey}
 	var eligible int64
 	for _, bytes := range o.Eligible {
 		eligible += bytes
@@ -238,6 +269,8 @@ func (o Offer) Reuse(table string, read []piece.Slice, forgone string) Reuse {
 		r.WhyNot = forgone
 	case slicing.Covered(o.Fitting(), o.Eligible) > r.Covered:
 		r.WhyNot = "some slices could not be read at either of their sites"
+	case o.CopyKey != "":
+		r.WhyNot = "those loads are not copied by " + o.CopyKey + " yet"
 	case r.Input-eligible > eligible-r.Covered:
 		r.WhyNot = "its filter on time takes only some rows of those loads"
 	default:

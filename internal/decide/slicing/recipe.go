@@ -48,7 +48,7 @@ func RecipeOf(stage *piece.Stage, side int, release string, dated ...string) (_ 
 	// These describe what follows the exchange.
 	made.Reduce, made.Columns, made.Wholes, made.Filter, made.KeyColumns = combining(own), partColumns(own), nil, nil, nil
 	made.Ungrouped = ungrouped(stage, side, own, dated)
-	made.Title, made.Yield, made.Bytes, made.SideBytes = "slice "+own.Scan.Table, 1, sideBytes(stage, side), nil
+	made.Title, made.Yield, made.Bytes, made.SideBytes = "slice "+own.Scan.Table, 1, SideBytes(stage, side), nil
 	made.ID = NameOf(made, release)
 	return Recipe{ID: made.ID, Table: own.Scan.Table, Needs: needs, Stage: made}, ""
 }
@@ -64,17 +64,10 @@ func NameOf(stage piece.Stage, release string) piece.ID {
 // WhyNot is the reason that RecipeOf gives, or is empty if the side has a recipe.
 func WhyNot(stage *piece.Stage, number int) string {
 	side := stage.Sides[number]
-	switch {
-	case stage.Program != nil:
-		return "it runs a program"
-	case side.Scan == nil:
-		return "it reads the output of an earlier stage"
-	case side.Scan.Restricted || stage.Region.Restricts():
-		return "it reads columns that must stay in a region"
-	case len(side.Wholes) > 0:
+	if why := WhyNoCopy(stage, number); why != "" {
+		return why
+	} else if len(side.Wholes) > 0 {
 		return "its rows are joined with or filtered by other rows before they are sent"
-	case side.IsTagged():
-		return "its result depends on where its rows lie"
 	}
 	for _, c := range side.Columns {
 		if !survivesParquet(c.Type) {
@@ -100,8 +93,8 @@ func ungrouped(stage *piece.Stage, number int, own piece.Side, dated []string) [
 	return []piece.Ungrouped{{For: piece.Name(own.Map), Map: side.Map, Keys: u.Keys}}
 }
 
-// sideBytes guesses the size of one side's pieces.
-func sideBytes(stage *piece.Stage, side int) int64 {
+// SideBytes guesses the size of one side's pieces.
+func SideBytes(stage *piece.Stage, side int) int64 {
 	if side < len(stage.SideBytes) {
 		return stage.SideBytes[side]
 	}

@@ -50,6 +50,7 @@ type Table struct {
 	index    *loadIndex
 	outlined *lastOutline
 	removals []Removal
+	Shapes   Shapes   `cbor:"-" json:"-"` // at least as far as this version
 	Reading  *Reading `cbor:"-" json:"-"` // if it is a job's output
 	ReadAt   int64    `cbor:"-" json:"-"` // the revision of the ledger, if it was read as the latest version
 	Kept     bool     `cbor:"-" json:"-"` // see KeptBy
@@ -380,12 +381,18 @@ func (h History) At(version int64) Table {
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments, t.Losers = h.Name, h.Declaration, h.seals, h.Attachments, h.Losers
 	t.LastDropped, t.Retention, t.FailedLoads, t.removals, t.sums = h.LastDropped, h.Retention.Given(t.Loads), h.FailedLoads, h.Removals, h.sums
-	t.Columns, t.Widenings, t.Withdrawn = h.columnsAt(version), h.Widenings, h.Withdrawn
+	t.Columns, t.Widenings, t.Withdrawn, t.Shapes = h.columnsAt(version), h.Widenings, h.Withdrawn, h.Shapes
 	return t
 }
 
-func (h Head) columnsAt(version int64) (columns []piece.Column) {
-	for _, s := range h.Shapes {
+// Shapes are a table's columns in each of its versions.
+type Shapes []shape
+
+func (h Head) columnsAt(version int64) []piece.Column { return Shapes(h.Shapes).At(version) }
+
+// At gives one version's.
+func (all Shapes) At(version int64) (columns []piece.Column) {
+	for _, s := range all {
 		if s.Since <= version {
 			columns = s.Columns
 		}

@@ -34,6 +34,7 @@ type SliceFinder struct {
 	pool   *kernel.Pool
 	tables []tabledb.Table
 	series func() []ledger.Series // of those tables
+	copies *copyFinder
 
 	mu    sync.Mutex
 	dated map[string][]string // by table, as slicing.DateColumns gives them
@@ -64,6 +65,7 @@ func FindSlices(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, tab
 		}
 		return slices.DeleteFunc(all, func(s ledger.Series) bool { return f.Table(s.Table) == nil })
 	})
+	f.copies = &copyFinder{book: f.book, series: f.series, judge: f.judgeScan, slices: map[string][]copySlice{}, judged: map[piece.ID]job.Offer{}}
 	go f.series()
 	return f
 }
@@ -83,21 +85,21 @@ func (f *SliceFinder) Plan(ctx context.Context, q plan.Query) (*plan.Plan, []pie
 		p, err := plan.Make(ctx, f.pool, q)
 		return p, q.Forgo, err
 	}
-	return plan.ForSlices(ctx, f.pool, q, func(stage *piece.Stage, side int) float64 {
-		offer := f.offer(ctx, stage, side)
-		return float64(slicing.Covered(offer.Fitting(), offer.Eligible)) / float64(max(offer.Bytes, 1))
-	})
+	return plan.ForSlices(ctx, f.pool, q, func(stage *piece.Stage, side int) float64 { return f.offer(ctx, stage, side).Share() })
 }
 
 // Offers gives a stage's, by side. It gives none for a small job whose sides have no series, since nobody asks why that read no slices.
-func (f *SliceFinder) Offers(ctx context.Context, stage *piece.Stage, small bool) (offers []job.Offer) {
-	if small && !f.hasAnySeries([]piece.Stage{*stage}) {
+//
+// The sides read either their own slices or their tables' copies, whichever leaves less to send. The two have different homes.
+func (f *SliceFinder) Offers(ctx context.Context, stage *piece.Stage, small bool) []job.Offer {
+	if small && !f.hasAnySeries([]piece.Stage{*stage}) && !f.hasCopies(ctx) {
 		return nil
 	}
+	var own, copied []job.Offer
 	for side := range stage.Sides {
-		offers = append(offers, f.offer(ctx, stage, side))
+		own, copied = append(own, f.offer(ctx, stage, side)), append(copied, f.copyOffer(ctx, stage, side, true))
 	}
-	return offers
+	return job.BetterOffers(stage, own, copied)
 }
 
 // offer judges the table's units only if the side has a series.

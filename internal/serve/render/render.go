@@ -65,7 +65,11 @@ func Reuse(sides []*api.Reuse) (text string) {
 			text += fmt.Sprintf("  reuses nothing of %s: %s\n", r.Table, cmp.Or(r.WhyNot, "it reads no rows"))
 			continue
 		}
-		text += fmt.Sprintf("  reuses %s of %s, for %s of the %s that it reads", english.Plural(int(r.Slices), "slice", ""), r.Table, size(r.ReusedBytes), size(r.InputBytes))
+		what := fmt.Sprintf("reuses %s of %s", english.Plural(int(r.Slices), "slice", ""), r.Table)
+		if r.CopyKey != "" {
+			what = fmt.Sprintf("reads the copy of %s by %s", r.Table, r.CopyKey)
+		}
+		text += fmt.Sprintf("  %s, for %s of the %s that it reads", what, size(r.ReusedBytes), size(r.InputBytes))
 		if r.WhyNot != "" {
 			text += "; it scans the rest, since " + r.WhyNot
 		}

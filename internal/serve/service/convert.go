@@ -94,7 +94,7 @@ func statusOf(j ledger.Job, status job.Status, withGroups bool, now time.Time) *
 }
 
 func reuseOf(r job.Reuse) *api.Reuse {
-	return &api.Reuse{Table: legible(r.Table), Slices: int32(r.Slices), InputBytes: r.Input, ReusedBytes: r.Covered, WhyNot: legible(r.WhyNot)}
+	return &api.Reuse{Table: legible(r.Table), Slices: int32(r.Slices), InputBytes: r.Input, ReusedBytes: r.Covered, WhyNot: legible(r.WhyNot), CopyKey: legible(r.CopyKey)}
 }
 
 func siteProgressOf(p job.SiteProgress) *api.SiteProgress {

@@ -75,6 +75,8 @@ type Reuse struct {
 	Covered int64 `cbor:"4,keyasint,omitempty"`
 	// WhyNot says why the rest is scanned.
 	WhyNot string `cbor:"5,keyasint,omitempty"`
+	// CopyKey is set if the slices are those of the table's copy by that column.
+	CopyKey string `cbor:"6,keyasint,omitempty"`
 }
 
 // A KeyTerm has a Type if it is a plain column.

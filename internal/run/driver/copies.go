@@ -1,0 +1,194 @@
+package driver
+
+// This file finds the copies by key that a job may read.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/decide/job"
+	"braid/internal/decide/slicing"
+	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
+	"braid/internal/plan"
+)
+
+// mostPassedOver bounds the bytes that a side scans of a copy's slice, for each byte of the units that it needs there.
+const mostPassedOver = 32
+
+// A copySlice is some units' rows, in parts that are divided by ranges of one column.
+type copySlice struct {
+	piece.Slice
+	slicing.Copied
+	parts func(context.Context) ([]piece.Part, error)
+}
+
+// A copyFinder serves a SliceFinder, and looks up each table's copies and each scan's units once.
+type copyFinder struct {
+	book   *ledger.Ledger
+	series func() []ledger.Series
+	judge  func(context.Context, *piece.Scan) (job.Offer, error)
+
+	mu     sync.Mutex
+	slices map[string][]copySlice // by table
+	judged map[piece.ID]job.Offer // by the name of the scan
+}
+
+// of lists the published slices of all of a table's copies.
+func (f *copyFinder) of(ctx context.Context, table *tabledb.Table) []copySlice {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	found, known := f.slices[table.Name]
+	if !known {
+		for _, series := range f.series() {
+			if series.Copy != nil && sqltext.SameName(series.Table, table.Name) {
+				found = append(found, f.ofSeries(ctx, table, series)...)
+			}
+		}
+		f.slices[table.Name] = found
+	}
+	return found
+}
+
+func (f *copyFinder) ofSeries(ctx context.Context, table *tabledb.Table, series ledger.Series) (found []copySlice) {
+	ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
+	defer cancel()
+	all, err := ledger.SlicesOf(f.book).Of(ctx, series.Recipe)
+	if err != nil {
+		slog.Debug("list a copy's slices; a job goes on without them", "table", table.Name, "err", err)
+	}
+	for _, slice := range all {
+		if !slice.Published() || len(slice.Job.Pin) != 1 {
+			continue
+		}
+		// Only units that both versions have are read, and the earlier one's columns hold all their values.
+		then := table.Shapes.At(min(slice.Job.Pin[0].Version, table.Version))
+		found = append(found, copySlice{slice.Slice, slicing.CopiedBy(*series.Copy, then, table.Columns), func(ctx context.Context) ([]piece.Part, error) {
+			manifest, err := f.book.Manifest(ctx, slice.Job)
+			return manifest.Parts, err
+		}})
+	}
+	return found
+}
+
+// keys lists the columns by which a table is copied, or is about to be.
+func (f *copyFinder) keys(ctx context.Context, table *tabledb.Table) []string {
+	keys := map[string]bool{}
+	for _, series := range f.series() {
+		if series.Copy != nil && sqltext.SameName(series.Table, table.Name) {
+			keys[series.Copy.Key().Name] = true
+		}
+	}
+	for _, slice := range f.of(ctx, table) {
+		keys[slice.Key.Name] = true
+	}
+	return slices.Sorted(maps.Keys(keys))
+}
+
+// units gives an offer that has a scan's pinned units, and no slices. All are eligible, since a side filters a copy's rows itself.
+func (f *copyFinder) units(ctx context.Context, scan *piece.Scan) (offer job.Offer, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	name := piece.Name(scan)
+	offer, known := f.judged[name]
+	if !known {
+		if offer, err = f.judge(ctx, scan); err == nil {
+			f.judged[name] = offer
+		}
+	}
+	return offer, err
+}
+
+// offer gives what a scan can read from its table's copies by one column. It reads manifests only if withParts is set.
+func (f *copyFinder) offer(ctx context.Context, table *tabledb.Table, scan *piece.Scan, key string, withParts bool) job.Offer {
+	offer, err := f.units(ctx, scan)
+	if err != nil {
+		return job.Offer{WhyNot: "its copies could not be looked up: " + err.Error()}
+	}
+	ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
+	defer cancel()
+	offer.CopyKey = key
+	sizes := unitSizes(table)
+	for _, slice := range f.of(ctx, table) {
+		needed := slicing.Covered([]piece.Slice{slice.Slice}, offer.Eligible)
+		if !sqltext.SameName(slice.Key.Name, key) || needed == 0 || needed*mostPassedOver < slicing.Covered([]piece.Slice{slice.Slice}, sizes) {
+			continue
+		}
+		found, why := job.Published{Slice: slice.Slice}, ""
+		if found.Stored, why = slice.StoredFor(scan); why != "" {
+			offer.WhyNot = why
+			continue
+		}
+		if withParts {
+			if found.Parts, err = slice.parts(ctx); err != nil { // as when it has just been dropped
+				slog.Debug("read a copy's manifest; a job goes on without it", "slice", slice.Attempt, "err", err)
+				continue
+			}
+		}
+		offer.Slices = append(offer.Slices, found)
+	}
+	return offer
+}
+
+func unitSizes(table *tabledb.Table) map[piece.Unit]int64 {
+	sizes := map[piece.Unit]int64{}
+	for _, load := range table.Loads {
+		for _, p := range load.Partitions {
+			sizes[ledger.UnitOf(load, p.Name)] = p.Bytes
+		}
+	}
+	return sizes
+}
+
+// forSide is offer for a side of a stage. It gives a zero offer if the side's table has no copy.
+func (f *copyFinder) forSide(ctx context.Context, table *tabledb.Table, stage *piece.Stage, side int, withParts bool) job.Offer {
+	keys := f.keys(ctx, table)
+	if len(keys) == 0 {
+		return job.Offer{}
+	} else if why := slicing.WhyNoCopy(stage, side); why != "" {
+		return job.Offer{WhyNot: why}
+	}
+	leading := stage.LeadingColumn(side)
+	if !slices.ContainsFunc(keys, func(key string) bool { return sqltext.SameName(key, leading) }) {
+		needs := cmp.Or(leading, "no plain column in ascending order")
+		return job.Offer{WhyNot: fmt.Sprintf("its table is copied by %s, and this stage divides it by %s", strings.Join(keys, " and "), needs)}
+	}
+	return f.offer(ctx, table, stage.Sides[side].Scan, leading, withParts)
+}
+
+// judgeScan is the copyFinder's judge.
+func (f *SliceFinder) judgeScan(ctx context.Context, scan *piece.Scan) (job.Offer, error) {
+	return judgeUnits(ctx, f.Table(scan.Table).Loads, plan.NewPruner(f.pool, scan), slicing.Recipe{})
+}
+
+// copyOffer gives what a side can read from copies.
+func (f *SliceFinder) copyOffer(ctx context.Context, stage *piece.Stage, side int, withParts bool) job.Offer {
+	scan := stage.Sides[side].Scan
+	if scan == nil || f.Table(scan.Table) == nil {
+		return job.Offer{}
+	}
+	return f.copies.forSide(ctx, f.Table(scan.Table), stage, side, withParts)
+}
+
+// CopiedShare is the share of what a side scans, from 0 to 1, that it can read from a copy of its table.
+func (f *SliceFinder) CopiedShare(ctx context.Context, stage *piece.Stage, side int) float64 {
+	return f.copyOffer(ctx, stage, side, false).Share()
+}
+
+// hasCopies reports whether one of the job's tables is copied by some column.
+func (f *SliceFinder) hasCopies(ctx context.Context) bool {
+	for i := range f.tables {
+		if len(f.copies.keys(ctx, &f.tables[i])) > 0 {
+			return true
+		}
+	}
+	return false
+}
