@@ -30,7 +30,7 @@ import sql
 import yaml
 
 WORKERS = min(12, len(os.sched_getaffinity(0)))
-LOAD_TRIES = 5  # a fault may interrupt a load, and repeating it is safe
+TRIES = 5
 LIFTED_MBPS = 10_000
 FIRST_LINK_CLASS = 2  # as in internal/lab/network/shape.go
 UNITS = {"ms": .001, "s": 1, "m": 60, "h": 3600}
@@ -47,6 +47,7 @@ class Job:
     state: str = "unfinished"
     reason: str = ""
     ended_s: float = 0  # from when the day's last load was due, so that work inside `load` counts too
+    link_mb: float = 0  # by braid's own count
 
 
 def side_by_side(do: Callable, items: Iterable, workers: int = 256) -> list:
@@ -106,6 +107,36 @@ class Lab:
     def at(self, site: str, *words: object) -> str:
         return self.run("exec", site, "--", self.braid, *words)
 
+    def repeat(self, site: str, *words: object) -> str:
+        """Runs a command that is safe to repeat, as a load is, and that a fault may interrupt."""
+        for _ in range(TRIES - 1):
+            try:
+                return self.at(site, *words)
+            except Refused as error:
+                if self.over.wait(2):
+                    raise
+                print("repeating", str(error)[-600:], file=sys.stderr)
+        return self.at(site, *words)
+
+    def submit(self, site: str, folder: Path, jobs: list[Job], due: float, timeout: float, *flags: str) -> None:
+        """One client submits a folder, and prints each job as it ends. A statement has no name, so its file must have that of its table."""
+        waiting = {job.name: job for job in jobs}
+        with folder.with_suffix(".log").open("w+") as errors:
+            client = self.start("exec", site, "--", self.braid, "submit", folder, "--json", "--patience=0", *flags, errors=errors)
+            limit = threading.Timer(timeout, client.kill)
+            limit.daemon = True
+            limit.start()
+            for told in map(json.loads, client.stdout or ()):
+                job = waiting.pop(told["name"] or told["table"])
+                job.id, job.state, job.reason, job.ended_s = told["id"], told["state"], told["reason"], time.monotonic() - due
+                job.link_mb = int(told.get("link_bytes", 0)) / 1e6
+            limit.cancel()
+            client.wait()
+            errors.seek(0)
+            why = errors.read()[-300:].strip() or "out of time"
+        for job in waiting.values():
+            job.reason, job.ended_s = why, time.monotonic() - due
+
     def event(self, event: dict) -> None:
         self.run("event", json.dumps(event))
 
@@ -132,6 +163,14 @@ class Lab:
                     nodes.append(process.name)
         self.ticks.update({node: max(self.ticks[node], groups[node]) for node in nodes})
         return sum(list(self.ticks.values())) / os.sysconf("SC_CLK_TCK")
+
+    def memory_mb(self) -> float:
+        """The nodes' own resident memory, without their tasks' and without files. It counts the nodes that cpu_seconds has found."""
+        kilobytes = 0
+        for node in list(self.ticks):
+            with suppress(OSError):
+                kilobytes += sum(map(int, re.findall(r"RssAnon:\s*(\d+)", Path(f"/proc/{node}/status").read_text())))
+        return kilobytes * 1024 / 1e6
 
 
 class Night(judge.Scenario):
@@ -202,14 +241,7 @@ class Player:
             self.lab.over.wait(dawn + load["at"] * self.day_s - time.monotonic())
             flags = ["--drop-unmatched", "--replace"] if load.get("replace") else []  # whole partitions go, whatever files they had
             began = time.monotonic()
-            for tries_left in reversed(range(LOAD_TRIES)):
-                try:
-                    self.lab.at(load["site"], "load", load["table"], self.root / load["path"], *flags)
-                    break
-                except Refused as error:
-                    if not tries_left or self.lab.over.wait(2):
-                        raise
-                    print("repeating", error, file=sys.stderr)
+            self.lab.repeat(load["site"], "load", load["table"], self.root / load["path"], *flags)
             night.loads_s.append(time.monotonic() - began)
 
     def probe(self, night: Night, dawn: float) -> None:
@@ -228,26 +260,13 @@ class Player:
         side_by_side(lambda loads: self.load_in_turn(night, loads, dawn) if loads else self.probe(night, dawn), [[], *queues.values()])
 
     def submit(self, night: Night, turn: int, due: float) -> None:
-        """One client submits all of a site's jobs at once, as a folder, and prints each as it ends."""
-        jobs = {job.name: job for job in night.jobs[turn::len(self.sites)]}
+        """Submits all of a site's jobs at once."""
+        jobs = night.jobs[turn::len(self.sites)]
         folder = self.lab.scratch / f"nights/{night.number}/{turn}"
         folder.mkdir(parents=True)
-        for name in jobs:
-            shutil.copy(self.root / f"nights/{night.number}/{name}.sql", folder)
-        with (folder.parent / f"{turn}.log").open("w+") as errors:
-            client = self.lab.start("exec", self.sites[turn], "--", self.lab.braid, "submit", folder, "--json", "--patience=0", errors=errors)
-            limit = threading.Timer(self.timeout, client.kill)
-            limit.daemon = True
-            limit.start()
-            for told in map(json.loads, client.stdout or ()):
-                job = jobs.pop(told["name"])
-                job.id, job.state, job.reason, job.ended_s = told["id"], told["state"], told["reason"], time.monotonic() - due
-            limit.cancel()
-            client.wait()
-            errors.seek(0)
-            why = errors.read()[-300:].strip() or "out of time"
-        for job in jobs.values():
-            job.reason, job.ended_s = why, time.monotonic() - due
+        for job in jobs:
+            shutil.copy(self.root / f"nights/{night.number}/{job.name}.sql", folder)
+        self.lab.submit(self.sites[turn], folder, jobs, due, self.timeout)
 
     def play_night(self, night: Night, before: set[str]) -> None:
         meter = lambda: (self.lab.megabytes(), self.lab.cpu_seconds())

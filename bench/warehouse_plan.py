@@ -1,0 +1,132 @@
+"""Draws a run of `warehouse` from its seed: the data, each night's jobs, the links and the faults."""
+import itertools
+import math
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import bound
+import warehouse_jobs as jobs
+import yaml
+from days import side_by_side
+from make import SITES
+from make_days import swinging
+from warehouse_data import CORES, NAMES, Data
+from warehouse_oracle import Rows
+
+DARK_FROM, DARK_UNTIL = 21.5, 22  # hours of the last day. Links have their real rates from the first of them
+FAULT_AT_S, FAULT_FOR_S = 4, 15  # from when the last log was due, so that even a short night meets it
+SWING_EVERY_S, SWING_FOR_S = 10, 1200
+LEAST_MBPS, SPREAD = .5, 12  # the slowest link that the lab holds to its rate; the fastest link over the slowest
+EARLIER_QUESTIONS = 2  # on each earlier night
+
+
+@dataclass
+class Options:
+    seed: int
+    scale: float
+    new: float  # the share of a cold night's bytes that is new or edited on the last night
+    earlier: int  # nights before that one
+    bound_s: float  # the links are scaled so that a cold night's bound is about this
+    speed: float  # multiplies the links' rates after that
+    hour_s: float
+    lift: float  # until DARK_FROM, links are this many times faster and hours as many times shorter
+    earlier_day_s: float
+    lump: int  # the last day's first 20 hours come this many at a time, or with 0 as each file is due
+    lesser: int  # how many medium and small jobs there are
+
+
+class Plan:
+    def __init__(self, root: Path, options: Options) -> None:
+        self.root, self.options, self.last = root, options, options.earlier + 1
+        self.data = Data(root, options.seed, options.scale, self.last)
+        self.data.plan(options.lump)
+        self.data.write_files()
+        self.rows = Rows(self.data)
+        self.recurring = jobs.recurring(options.seed, options.lesser)
+        self.shuffles = self.measure(self.recurring)
+        self.nights = {night: self.recurring + self.questions(night, range(EARLIER_QUESTIONS if options.new else 0)) for night in range(1, self.last)}
+        self.nights[self.last], self.changed = self.last_night()
+        self.new_share = self.megabytes(self.changed) / self.megabytes({model.name for model in self.nights[self.last]})
+
+        rng = self.rng("faults")
+        self.nodes = {name: max(2, math.ceil(slots / 3)) for name, slots, _ in SITES}
+        self.dark, self.killed, large = rng.choice(NAMES), rng.choice(NAMES), rng.choice(NAMES[:2])
+        self.failing = f"{large}/{rng.randrange(self.nodes[large])}"
+        self.draw_links()
+
+    def rng(self, purpose: str) -> random.Random:
+        return random.Random(f"{purpose} {self.options.seed}")
+
+    def measure(self, models: list[jobs.Model]) -> dict[str, list[bound.Shuffle]]:
+        read = [model for model in self.recurring if any(other.reads(model.name) for other in self.recurring)]
+        return dict(zip((model.name for model in models), side_by_side(lambda model: self.rows.shuffles(model, read), models, CORES)))
+
+    def megabytes(self, names: set[str]) -> float:
+        return sum(shuffle.plain_mb() for name in sorted(names) for shuffle in self.shuffles[name])
+
+    def questions(self, night: int, numbers: range) -> list[jobs.Model]:
+        return [jobs.question(f"new_{night}_{n}", self.rng(f"question {night} {n}")) for n in numbers]
+
+    def last_night(self) -> tuple[list[jobs.Model], set[str]]:
+        """Up to half of the changed bytes are edits and what they feed. New questions are drawn until they make up the rest."""
+        share, rng, weights = self.options.new, self.rng("edits"), {name: self.megabytes({name}) for name in self.shuffles}
+        usual = sum(weights.values())
+        edits, changed = jobs.choose_edits(self.recurring, weights, usual * share / (2 - share), rng) if share else (set(), set())
+        lacking = (share * usual - self.megabytes(changed)) / (1 - share) if share < 1 else usual
+        models = [jobs.edited(model, rng) if model.name in edits else model for model in self.recurring]
+        for start in range(0, 96, 8):
+            if lacking < .01 * usual:
+                break
+            drawn = self.questions(self.last, range(start, start + 8))
+            self.shuffles |= self.measure(drawn)
+            for model in drawn:
+                if (size := self.megabytes({model.name})) <= lacking + .005 * usual and lacking > 0:
+                    models, changed, lacking = [*models, model], changed | {model.name}, lacking - size
+        return models, changed
+
+    def draw_links(self) -> None:
+        """The seed deals the rates to the links. All are then scaled alike, so that every seed's cold night takes about as long."""
+        rng, pairs = self.rng("links"), list(itertools.combinations(NAMES, 2))
+        drawn = rng.sample([SPREAD ** (n / (len(pairs) - 1)) for n in range(len(pairs))], len(pairs))
+        waves = [(rng.uniform(40, 100), rng.uniform(0, math.pi)) for _ in pairs]
+        self.rtt_ms = {pair: rng.randrange(30, 250) for pair in pairs}
+        shuffles = [shuffle for model in self.nights[self.last] for shuffle in self.shuffles[model.name]]
+
+        def bound_at(factor: float) -> float:
+            self.rates = {pair: partial(swinging, max(LEAST_MBPS, factor * low), *wave) for pair, low, wave in zip(pairs, drawn, waves)}
+            events = [{"at": f"{at}s", **event} for at, event in self.swings(0)]
+            return bound.seconds(self.scenario(lambda pair: self.rates[pair](0)) | {"events": events}, shuffles)
+
+        factor = self.options.scale
+        for _ in range(2):
+            factor *= bound_at(factor) / self.options.bound_s
+        self.bound_s = bound_at(factor * self.options.speed)
+        self.slowest = pairs[drawn.index(min(drawn))]
+        (self.root / "scenario.yaml").write_text(yaml.safe_dump(self.scenario(self.lifted)))
+
+    def lifted(self, pair: tuple[str, str]) -> float:
+        return round(self.options.lift * sum(map(self.rates[pair], range(1000))) / 1000, 2)
+
+    def scenario(self, mbps: Callable[[tuple[str, str]], float]) -> dict:
+        return {"sites": [{"name": name, "nodes": self.nodes[name], "cores": math.ceil(slots / self.nodes[name])} for name, slots, _ in SITES],
+                "links": [{"between": list(pair), "mbps": mbps(pair), "rtt_ms": rtt_ms} for pair, rtt_ms in self.rtt_ms.items()]}
+
+    def swings(self, since: float) -> list[tuple[float, dict]]:
+        """Each link's rate at `since` and then every ten seconds. Time 0 is when the last log is due."""
+        return [(at, {"link": list(pair), "mbps": rate(at)}) for n, (pair, rate) in enumerate(self.rates.items())
+                for at in [since, *range(n % SWING_EVERY_S - SWING_FOR_S, SWING_FOR_S, SWING_EVERY_S)] if at >= since]
+
+    def events(self) -> list[tuple[float, dict]]:
+        """What happens to the cluster on the last day and night, in order."""
+        since, hour_s = (DARK_FROM - 24) * self.options.hour_s, self.options.hour_s
+        faults = [(since, {"cut": self.dark, "for": f"{(DARK_UNTIL - DARK_FROM) * hour_s}s"}), (FAULT_AT_S, {"kill": self.failing, "for": f"{FAULT_FOR_S}s"})]
+        return sorted(faults + self.swings(since), key=lambda event: event[0])
+
+    def seconds(self, night: int, hour: float) -> float:
+        """When an hour of a night's day comes, in seconds from the day's start."""
+        if night < self.last:
+            return hour / 24 * self.options.earlier_day_s
+        return (min(hour, DARK_FROM) / self.options.lift + max(0, hour - DARK_FROM)) * self.options.hour_s
