@@ -13,6 +13,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [One market for all jobs](one-market.md): the largest job posts what a byte on each link costs it, and the others pay; 5% faster, since the links that bind were full already
 - [Half an hour without the largest site](outage.md): the endless traffic was probes; pieces now wait where the dark site's return will want them
 - [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
+- [Chains of jobs](chains.md): cut a filter's output, read an output as a copy of itself, and divide a staging table by a key
 - [Shared uplinks](shared-uplinks.md) (deleted since): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
 - [Flapping](flapping.md): a link's history, not a switching cost, tells a flap from a fall
 - [Drift](drift.md): work leaves a fallen link in 2 to 4 s; what is lost is the idle start, multiplied; what real link speeds found

@@ -193,6 +193,10 @@ func (c *conversation) holdings(words []string) (all []order.Holding) {
 			h.Group, h.Run = number(words[i+1]), layout.Run(h.Cover(layout.Whole()))
 			return []order.Holding{h}
 		}
+		if word == "tenfold" { // the files that follow
+			size *= 10
+			continue
+		}
 		if hash, isPart := strings.CutPrefix(word, "part"); isPart {
 			h.Parts = append(h.Parts, order.HeldPart{File: piece.File{Hash: piece.Hash{hash[0] - '0'}, Size: size}, Kept: true})
 			continue

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -24,9 +25,17 @@ func (s *splitter) output(f flow) piece.ID {
 
 // atHome gives a stored flow a stage that need not move it.
 func (s *splitter) atHome(f flow) flow {
-	tagged := slices.Concat(f.columns, home)
-	return s.exchange(f.query(tagged, computing(tagged, home), ""), "keep rows where they lie", home, combiner{})
+	key := append(slices.Clip(home), s.derive(stretch))
+	tagged := slices.Concat(f.columns, key)
+	return s.exchange(f.query(tagged, computing(tagged, key), ""), "keep rows where they lie", key, combiner{})
 }
+
+// stretchRows of a task's rows have one key, and so are the least that a part can have. A task may have millions of rows,
+// which as one part would keep one link busy while the site's others are idle (journal/chains.md).
+const stretchRows = 1024
+
+// stretch numbers the stretches of a task's rows. It is in their fingerprint, so a rerun that gives them in another order is another run.
+var stretch = &rel.Column{Name: "home_stretch", Type: "BIGINT", Def: rel.SQL(fmt.Sprint("? // ", stretchRows), rel.Position)}
 
 // home is a key that says where a row lies, so that it can stay there.
 var home = []*rel.Column{

@@ -27,7 +27,7 @@ func (r *Router) review(st *stage) {
 		case late >= 0 && g.route != nil:
 			h := g.owes[late]
 			r.uncommit(st, g, fmt.Sprintf("the link from %s to %s would have made it late", r.sites[h.From], r.sites[h.To]))
-		case late >= 0: // only its part's way is chosen again
+		case late >= 0 && r.paysToResend(st, g, g.owes[late], ahead, r.owed): // only its part's way is chosen again
 			g.spread, g.committed = nil, r.view.Now()
 			r.owe(g, nil)
 		}
@@ -46,13 +46,42 @@ func (r *Router) isMoving(st *stage, g *group) bool {
 // isLate reports whether a hop, behind so many bytes, would end well after the
 // usual seconds, or would end after them on a link that has slowed since it was chosen.
 func (r *Router) isLate(g *group, h hop, behind int64, usual float64) bool {
-	link := r.network().links[h.From][h.To]
-	done := max(0, r.begun(h.From, h.To)-link.Backlog) // the jobs that go first have the link until they are through
-	rate := link.Rate
-	seconds := float64(behind+h.size-done) / rate
+	seconds, rate := r.timeLeft(h, behind), r.network().links[h.From][h.To].Rate
 	behindOthers := seconds > overtaken*usual && r.view.Now() > g.committed+settle
 	fallen := rate < slowed*h.rate && seconds > min(horizon.Seconds(), usual)
 	return seconds > bearable.Seconds() && (behindOthers || fallen)
+}
+
+// timeLeft is the seconds until a hop that is behind so many of the job's bytes has been made.
+func (c *cluster) timeLeft(h hop, behind int64) float64 {
+	link := c.network().links[h.From][h.To]
+	done := max(0, c.begun(h.From, h.To)-link.Backlog) // the jobs that go first have the link until they are through
+	return float64(behind+h.size-done) / link.Rate
+}
+
+// timeBehind is the seconds that a new hop takes, behind all that the job and others owe its link.
+func (c *cluster) timeBehind(h hop, owed matrix) float64 {
+	link := c.network().links[h.From][h.To]
+	ahead := max(0, link.Backlog+owed[h.From][h.To]-c.begun(h.From, h.To))
+	return link.Delay.Seconds() + float64(ahead+h.size)/link.Rate
+}
+
+// paysToResend reports whether a part could leave its holders by another link sooner than its late hop will end.
+// On that link it starts from its first byte. Lateness alone is no reason: a part that is far larger than
+// the others looks late on every link, and would be moved from one to the next without ever arriving.
+func (c *cluster) paysToResend(st *stage, g *group, late hop, ahead, owed matrix) bool {
+	left := c.timeLeft(late, ahead[late.From][late.To])
+	for from := range g.Holders().All() {
+		for to, link := range c.network().links[from] {
+			if link.Rate == 0 || g.Holders().Has(to) || from == late.From && to == late.To {
+				continue
+			}
+			if c.timeBehind(st.weigh(g, c.delivery(st, g, nil, from, to)), owed) < left {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // relieve takes the latest groups back from a site whose processors are so far

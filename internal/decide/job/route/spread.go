@@ -66,8 +66,7 @@ func (r *Router) soonestHop(st *stage, g *group, reached rules.SiteSet, arrival 
 				continue
 			}
 			h := st.weigh(g, r.delivery(st, g, g.owes, from, to))
-			ahead := max(0, link.Backlog+r.owed[from][to]-r.begun(from, to))
-			at := arrival[from] + link.Delay.Seconds() + float64(ahead+h.size)/link.Rate
+			at := arrival[from] + r.timeBehind(h, r.owed)
 			if st.IsOutput() && net.sites[to].Leaving {
 				at += lastResort
 			}
