@@ -24,6 +24,8 @@ type ruleTest struct {
 	nearMiss string
 	// scale says how many times larger the planner takes the tables to be for the example, if not usualScale.
 	scale int64
+	// copied names the column by which the planner takes orders to be copied, if any.
+	copied string
 }
 
 // usualScale makes orders 60 million rows, and customers 12 million.
@@ -45,10 +47,11 @@ var ruleTests = map[string]ruleTest{
 	"constant-inlining":    {nearMiss: "WITH params AS (SELECT unnest([5, 6]) AS most) SELECT sum(price) FROM orders, params WHERE item < most"},
 	"subquery-elimination": {nearMiss: "SELECT sum(price) FROM (SELECT price, (SELECT min(amount) FROM bills) AS least FROM orders) WHERE price > least + 100"},
 
-	"split-pruning":   {nearMiss: "SELECT sum(price) FROM (SELECT price, row_number() OVER (PARTITION BY item ORDER BY -id) AS n, id FROM orders) WHERE id < 100 AND n > 3"},
-	"shuffle-reuse":   {nearMiss: "SELECT shelf, max(note), max(receipt) FROM orders JOIN bills USING (id) GROUP BY shelf"},
-	"single-reducer":  {nearMiss: "SELECT max(total) FROM (SELECT note, sum(price) AS total FROM orders GROUP BY note)"},
-	"local-key-first": {nearMiss: "SELECT item, region[:6], max(note) FROM orders GROUP BY item, region[:6]"},
+	"split-pruning":    {nearMiss: "SELECT sum(price) FROM (SELECT price, row_number() OVER (PARTITION BY item ORDER BY -id) AS n, id FROM orders) WHERE id < 100 AND n > 3"},
+	"shuffle-reuse":    {nearMiss: "SELECT shelf, max(note), max(receipt) FROM orders JOIN bills USING (id) GROUP BY shelf"},
+	"single-reducer":   {nearMiss: "SELECT max(total) FROM (SELECT note, sum(price) AS total FROM orders GROUP BY note)"},
+	"copied-key-first": {nearMiss: "SELECT item, shelf + 1, max(note) FROM orders GROUP BY item, shelf + 1", copied: "shelf"},
+	"local-key-first":  {nearMiss: "SELECT item, region[:6], max(note) FROM orders GROUP BY item, region[:6]"},
 
 	"exists-limit": {nearMiss: "SELECT count(*) FROM customers WHERE EXISTS (FROM bills WHERE batch = 3 AND amount = credit)"},
 	"inline-join":  {nearMiss: "SELECT item, sum(price * rate) FROM orders RIGHT JOIN (VALUES (1, 10), (77, 20)) v(item, rate) USING (item) GROUP BY item"},
@@ -60,6 +63,7 @@ var ruleTests = map[string]ruleTest{
 	"eager-distinct":        {nearMiss: "SELECT count(DISTINCT shelf), count(*) FROM orders WHERE shelf NOT IN (SELECT amount * 2 FROM bills)"},
 	"late-materialization":  {nearMiss: "SELECT id, note, amount FROM orders JOIN bills USING (id) WHERE amount >= price"},
 	"partitioned-broadcast": {nearMiss: "SELECT max(note || receipt) FROM orders LEFT JOIN (FROM bills WHERE id < 300) USING (id)", scale: 1e6},
+	"copied-join":           {nearMiss: "SELECT max(note || name) FROM orders JOIN customers ON agent = customers.customer", copied: "shelf"},
 	"skew-join":             {nearMiss: "SELECT id, name FROM orders JOIN customers USING (customer) WHERE price > credit AND customer > 0"},
 
 	"partial-aggregation":  {nearMiss: "SELECT shelf, mad(price) FROM orders GROUP BY shelf"},
@@ -88,8 +92,8 @@ func TestRules(t *testing.T) {
 			if !ok {
 				t.Fatal("this rule has no test: give it a near miss in ruleTests")
 			}
-			example := w.expectRule(t, r, r.Before, cmp.Or(test.scale, usualScale), true)
-			w.expectRule(t, r, test.nearMiss, usualScale, false)
+			example := w.expectRule(t, r, r.Before, cmp.Or(test.scale, usualScale), test.copied, true)
+			w.expectRule(t, r, test.nearMiss, usualScale, test.copied, false)
 
 			if problem := differ(must(w.rows(r.After)), must(w.rows(r.Before)), example.plan.Columns, false); problem != "" {
 				t.Errorf("After does not have the answer of Before: %s", problem)
@@ -106,9 +110,12 @@ func TestRules(t *testing.T) {
 }
 
 // expectRule runs a query against DuckDB, and checks whether the plan that it ended with has the rule.
-func (w *world) expectRule(t *testing.T, wanted *rule.Rule, sql string, scale int64, applies bool) *run {
+func (w *world) expectRule(t *testing.T, wanted *rule.Rule, sql string, scale int64, copied string, applies bool) *run {
 	t.Helper()
 	r := w.newRun(t, 1, scale)
+	if copied != "" {
+		r.copied = map[string][]string{"orders": {copied}}
+	}
 	if !r.verify(t, sql, false) || r.plan == nil {
 		t.Fatalf("there is no answer to %s", sql)
 	}

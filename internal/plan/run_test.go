@@ -41,7 +41,9 @@ type run struct {
 	asks   bool
 	pruned int
 	// shelf, if set, has the slices that the run may read, and takes those that it makes.
-	shelf   *shelf
+	shelf *shelf
+	// copied has the columns by which each table is copied. The planner is told of them, and the shelf keeps the copies.
+	copied  map[string][]string
 	zone    string
 	regions map[string]piece.Regions
 	// done, if set, is shown each task and what it wrote.
@@ -147,6 +149,7 @@ func (r *run) play(query string, use func(parts []string) error) (err error) {
 	defer os.RemoveAll(r.dir)
 	r.query = plan.Query{SQL: query, Now: now, Tables: scaled(r.tables, r.scale), Observed: map[piece.ID]piece.Observed{}, Forgo: r.forgo, TimeZone: r.zone}
 	r.query.Regions = r.regions
+	r.tellOfCopies()
 	for r.step() {
 	}
 	r.undone = len(r.parts) - len(r.plan.Stages)
@@ -232,7 +235,7 @@ func (r *run) mapStage(stage *piece.Stage) {
 		for site := range r.sites {
 			var files []sample.File
 			rest := slices.DeleteFunc(r.inputs(side, site), func(path string) bool { return kept.covers[path] })
-			for _, task := range append(r.batches(stage, i, site, rest), r.batches(kept.stage, i, site, kept.parts[site])...) {
+			for _, task := range append(r.batches(stage, i, site, rest), kept.batches(r, i, site)...) {
 				result := r.do(task)
 				m.files[site] = append(m.files[site], result.Outputs[0].Path)
 				sum.Rows, sum.Bytes = sum.Rows+result.Outputs[0].Rows*r.scale, sum.Bytes+result.Tight*r.scale

@@ -12,6 +12,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
+	"braid/internal/plan/syntax"
 )
 
 // worthForgoing is the most that a plainer plan may leave to send, as a share of what the best before it leaves.
@@ -34,6 +35,9 @@ func ForSlices(ctx context.Context, pool *kernel.Pool, q Query, kept Kept) (best
 	if best, err = Make(ctx, pool, q); err != nil || q.Program != nil {
 		return best, q.Forgo, err
 	}
+	if best, q, err = best.orBroadcasting(ctx, pool, q, kept); err != nil {
+		return nil, nil, err
+	}
 	last := best
 	for _, more := range plainer {
 		if !last.lacksRecipe() || best.left(q, kept) < leastLeft {
@@ -55,9 +59,54 @@ func ForSlices(ctx context.Context, pool *kernel.Pool, q Query, kept Kept) (best
 	return best, rel.Merge(q.Forgo, slices.DeleteFunc(slices.Clone(piece.Broadcasts), best.uses)), nil
 }
 
-// gains reports whether slices save the plan enough to be chosen for.
+// orBroadcasting gives a plan that does without shuffles for its joins, if that leaves much less to send, and the query for it.
+// Each join is chosen by its own bytes, but rows that have been shuffled by one key can no longer be read from the copy by another.
+// Only a job's first plan looks for one, since a later change would drop the stages that have begun.
+func (p *Plan) orBroadcasting(ctx context.Context, pool *kernel.Pool, q Query, kept Kept) (best *Plan, _ Query, err error) {
+	isCopied := func(t Table) bool { return len(t.Copied) > 0 }
+	if len(q.Observed) > 0 || !slices.ContainsFunc(q.Tables, isCopied) {
+		return p, q, nil
+	}
+	best, last, plain := p, p, q
+	for _, saving := range []piece.Saving{piece.CopiedJoins, piece.Sieves} {
+		plain.Forgo = rel.Merge(plain.Forgo, []piece.Saving{saving})
+		if !last.uses(saving) || len(last.Stages) == 1 || best.left(q, kept) < leastLeft {
+			continue
+		}
+		if last, err = Make(ctx, pool, plain); err != nil {
+			return nil, q, err
+		}
+		if last.readsCopies(q) && last.left(q, kept) < worthForgoing*best.left(q, kept) {
+			best, q = last, plain
+		}
+	}
+	return best, q, nil
+}
+
+// readsCopies reports whether copies save the plan much.
+func (p *Plan) readsCopies(q Query) bool {
+	bare := q
+	bare.Tables = nil
+	return p.left(q, keepsNothing) < worthForgoing*p.left(bare, keepsNothing)
+}
+
+func keepsNothing(*piece.Stage, int) float64 { return 0 }
+
+// copied is the share of a side's rows that it can read from a copy of its table.
+func (q Query) copied(stage *piece.Stage, side int) float64 {
+	if slicing.WhyNoCopy(stage, side) != "" {
+		return 0
+	}
+	tables, err := find([]string{syntax.Fold(stage.Sides[side].Scan.Table)}, q.Tables)
+	if err != nil {
+		return 0
+	}
+	return tables[0].Copied[syntax.Fold(stage.LeadingColumn(side))]
+}
+
+// gains reports whether slices save the plan enough to be chosen for, beyond what copies do.
 func (p *Plan) gains(q Query, kept Kept) bool {
-	return p.left(q, kept) < worthForgoing*p.left(q, func(*piece.Stage, int) float64 { return 0 })
+	return p.left(q, kept) < worthForgoing*p.left(q, keepsNothing)
 }
 
 func (p *Plan) lacksRecipe() bool {
@@ -103,10 +152,11 @@ func (p *Plan) left(q Query, kept Kept) (bytes float64) {
 			if side < len(seen.Sides) {
 				size = float64(seen.Sides[side].Bytes)
 			}
+			share := q.copied(stage, side)
 			if slicing.WhyNot(stage, side) == "" {
-				size *= 1 - kept(stage, side)
+				share = max(share, kept(stage, side))
 			}
-			bytes += size * (sites - 1) / sites
+			bytes += size * (1 - share) * (sites - 1) / sites
 		}
 	}
 	return bytes

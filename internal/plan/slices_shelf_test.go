@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/slicing"
+	"braid/internal/kernel"
 	"braid/internal/plan"
 )
 
@@ -52,6 +53,15 @@ type reading struct {
 	stage  *piece.Stage // with the side that maps them
 	covers map[string]bool
 	parts  map[int][]string // by site
+	stored piece.Stored     // if they are a copy's
+}
+
+func (kept reading) batches(r *run, side, site int) []kernel.Task {
+	tasks := r.batches(kept.stage, side, site, kept.parts[site])
+	for i := range tasks {
+		tasks[i].Stored = kept.stored
+	}
+	return tasks
 }
 
 // slicesOf chooses among the slices on the shelf, after adding some of the units that those leave.
@@ -61,7 +71,10 @@ func (r *run) slicesOf(stage *piece.Stage, side int) reading {
 		return reading{}
 	}
 	recipe, why := s.recipeOf(stage, side)
-	if why != "" {
+	copyRecipe, stored := r.copyFor(stage, side)
+	if stored != nil {
+		recipe = copyRecipe
+	} else if why != "" || r.copied != nil {
 		return reading{}
 	}
 	scan, eligible := stage.Sides[side].Scan, map[piece.Unit]int64{}
@@ -86,8 +99,10 @@ func (r *run) slicesOf(stage *piece.Stage, side int) reading {
 	}
 	kept := s.choose(recipe.ID, eligible, &s.read)
 	kept.stage = new(*stage)
-	kept.stage.Sides = slices.Clone(stage.Sides)
-	kept.stage.Sides[side] = slicing.ReadSide(stage, side)
+	if kept.stored = stored; stored == nil {
+		kept.stage.Sides = slices.Clone(stage.Sides)
+		kept.stage.Sides[side] = slicing.ReadSide(stage, side)
+	}
 	return kept
 }
 

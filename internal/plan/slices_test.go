@@ -234,20 +234,25 @@ func TestTPCHWithRandomSlices(t *testing.T) {
 	}
 }
 
+// intermixed forgets the least values of scaled tables, or each key would seem to lie at one site.
+func intermixed(tables []plan.Table) []plan.Table {
+	for _, table := range tables {
+		for _, site := range table.Sites {
+			for i := range site.Stats {
+				site.Stats[i].Min = ""
+			}
+		}
+	}
+	return tables
+}
+
 func TestAPlanForgoesSavingsOnlyIfSlicesLeaveLess(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, `CREATE TABLE facts AS SELECT range AS id, range % 50 AS item, hash(range) % 3000 AS shelf, md5(range::VARCHAR) AS note FROM range(6000);
 		CREATE TABLE picks AS SELECT range AS id, range % 20 AS batch, md5(range::VARCHAR) AS receipt FROM range(6000)`)
 	w.spread(t, "facts", "id % 3", 1)
 	w.spread(t, "picks", "id // 7 % 3", 1)
-	tables := scaled(w.tables, 1e4)
-	for _, table := range tables {
-		for _, site := range table.Sites {
-			for i := range site.Stats {
-				site.Stats[i].Min = "" // or each key would seem to lie at one site
-			}
-		}
-	}
+	tables := intermixed(scaled(w.tables, 1e4))
 	const sifted = "SELECT max(note || receipt) FROM facts RIGHT JOIN (FROM picks WHERE id < 600) USING (id)"
 	const barred = "SELECT shelf, count(*) AS n, max(note) FROM facts GROUP BY shelf ORDER BY n DESC LIMIT 5"
 	for _, c := range []struct {

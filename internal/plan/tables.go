@@ -14,6 +14,8 @@ type Table struct {
 	Name    string
 	Columns []piece.Column
 	Sites   []SiteStats
+	// Copied has, by the folded name of each column that the table is copied by, the share of the query's rows that are in the copy.
+	Copied map[string]float64
 }
 
 // SiteStats sum up a table's splits at one site. They guide choices and need
@@ -99,6 +101,7 @@ func (t Table) shaped() *rel.Table {
 	table := &rel.Table{Name: t.Name, Columns: t.Columns, Rows: float64(sum.Rows)}
 	for _, c := range t.Columns {
 		shape := rel.Shape{Distinct: max(1, table.Rows), Uncounted: true, TableRows: table.Rows, Width: rel.TypeWidth(c.Type)}
+		shape.Copied = t.Copied[syntax.Fold(c.Name)]
 		if stats, ok := statsOf(sum.Stats, c.Name); ok {
 			t.refine(&shape, c, stats)
 		}

@@ -9,12 +9,13 @@ const (
 	Sieves      Saving = "sieves"       // a join's rows, by the other input's keys
 	EarlySums   Saving = "early-sums"   // below a join
 	LateColumns Saving = "late-columns" // wide ones, only for the rows that match
-	KeyOrder    Saving = "key-order"    // the column that follows the sites goes first
+	KeyOrder    Saving = "key-order"    // the column that is copied, or follows the sites, goes first
+	CopiedJoins Saving = "copied-joins" // a shuffle of rows that lie in a copy by the key, in place of a broadcast
 	Bars        Saving = "bars"         // for top-k and HAVING
 )
 
 // Savings lists them all.
-var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, Bars}
+var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, CopiedJoins, Bars}
 
 // Broadcasts are the savings that send some rows to every site.
 var Broadcasts = []Saving{Copies, Sieves, LateColumns, Bars}

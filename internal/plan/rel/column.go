@@ -28,6 +28,7 @@ type Shape struct {
 	TableRows float64 // of the table that it came from
 	Width     float64 // bytes a row on a link
 	Min, Max  float64 // equal if unknown
+	Copied    float64 // the share of a scanned column's rows that lie in a copy by it
 	Local     bool    // its ranges follow the sites
 }
 

@@ -91,7 +91,7 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 		return direct
 	}
 	large := rel.True
-	if hot := s.hotKeys(direct).keys; n.SizeFrom(f.size).Rows >= fewGroups {
+	if hot := s.hotKeys(direct).keys; n.SizeFrom(f.size).Rows >= fewGroups && !s.copies.spreads(n, all, f) {
 		if len(hot) == 0 {
 			return direct
 		}
@@ -258,7 +258,7 @@ func (s *splitter) mergePartially(f flow, keys []*rel.Column, states []rel.State
 
 // finishGroup exchanges filled bundles, and computes the Group from them.
 func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
-	key := s.keyOrder(n.CommonKeys())
+	key := s.keyOrder(all[0].flow, n.CommonKeys())
 	f, rows := merge(rel.Each(all, func(b bundle) flow { return s.exchange(b.flow, groupStep(n.Keys), key, b.combine) })...)
 	if len(key) == 0 && len(n.Sets) > 0 && rel.All(all, bundle.rollsUp) && !s.fits(f) {
 		return s.rollUp(n, all)

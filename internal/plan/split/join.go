@@ -236,7 +236,7 @@ func (s *splitter) shuffleCost(j join) (bytes float64) {
 	_, kept := s.align(j)
 	for i, f := range j.in {
 		if !kept[i] {
-			bytes += s.moved(f.bytes())
+			bytes += s.moved(f.bytes()) * s.copies.uncopied(j, i)
 		}
 	}
 	return bytes
@@ -298,16 +298,17 @@ func (s *splitter) align(j join) (pairs []rel.Pair, kept [2]bool) {
 			_, ok := s.rekey(j.in[i], keys(pairs, i))
 			return ok || !kept[i]
 		}) {
-			return pairs, kept
+			return s.copies.order(j, pairs), kept
 		}
 	}
 	local, others := rel.Part(j.Pairs, func(p rel.Pair) bool { return p.Left.Local || p.Right.Local })
-	return append(local, others...), [2]bool{}
+	return s.copies.order(j, append(local, others...)), [2]bool{}
 }
 
 // shuffle exchanges both inputs by the join's key.
 func (s *splitter) shuffle(j join) flow {
 	pairs, kept := s.align(j)
+	s.copies.note(j, pairs)
 	var in [2]flow
 	for i := range in {
 		if kept[i] {

@@ -26,7 +26,7 @@ func (s *splitter) materializeLate(j join) (flow, bool) {
 	}
 	compared := rel.Uses(j.Conds...)
 	wide := func(input int) float64 {
-		return j.in[input].size.Rows * rel.Width(rel.Without(j.in[input].columns, compared))
+		return j.in[input].size.Rows * rel.Width(rel.Without(j.in[input].columns, compared)) * s.copies.uncopied(j, input)
 	}
 	x := 0
 	if wide(1) > wide(0) {

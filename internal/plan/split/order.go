@@ -41,7 +41,7 @@ func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
 		f, combine = s.close(f).query(f.columns, list(f.columns), first), combiner{sql: "SELECT * FROM input" + first}
 		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.MaxRank) * float64(s.sites))
 	}
-	f = s.exchange(f, step, s.keyOrder(n.Keys), combine)
+	f = s.exchange(f, step, s.keyOrder(f, n.Keys), combine)
 	if len(n.Keys) == 0 && !s.fits(f) {
 		return f.warn("a window without PARTITION BY")
 	}
@@ -131,8 +131,14 @@ var localKeyFirst = &rule.Rule{
 	Saving: piece.KeyOrder,
 }
 
-// keyOrder gives the order in which a shuffle's key has its columns.
-func (s *splitter) keyOrder(key []*rel.Column) []*rel.Column {
+// keyOrder gives the order in which the key of a flow's shuffle has its columns.
+func (s *splitter) keyOrder(f flow, key []*rel.Column) []*rel.Column {
+	if ordered, some := copiedFirst(s.copies, key, f.copied); some && f.draft == nil {
+		if ordered[0] != key[0] {
+			s.applied.Add(copiedKeyFirst)
+		}
+		return ordered
+	}
 	local, others := rel.Part(key, func(c *rel.Column) bool { return c.Local })
 	ordered := slices.Concat(local, others)
 	if !s.allows(localKeyFirst) || slices.Equal(ordered, key) {

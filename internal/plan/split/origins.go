@@ -9,12 +9,12 @@ import (
 // This file traces a key back to the columns of a scanned table. No answer depends on it. It tells which rows lie
 // together already, in a copy of their table by that column.
 
-// origins names the table's column whose values a column holds unchanged. Flows share it, so it is never changed.
-type origins map[*rel.Column]string
+// origins has the scanned column whose values a column holds unchanged. Flows share it, so it is never changed.
+type origins map[*rel.Column]*rel.Column
 
-// of gives nothing for a column that is computed or cast.
-func (o origins) of(c *rel.Column) string {
-	for o[c] == "" && c.Def != nil && c.Def.Column != nil {
+// of gives nil for a column that is computed or cast.
+func (o origins) of(c *rel.Column) *rel.Column {
+	for o[c] == nil && c.Def != nil && c.Def.Column != nil {
 		c = c.Def.Column
 	}
 	return o[c]
@@ -24,7 +24,7 @@ func (o origins) of(c *rel.Column) string {
 func (f flow) scanning() flow {
 	f.branches[0].origins = origins{}
 	for _, c := range f.columns {
-		f.branches[0].origins[c] = c.Label
+		f.branches[0].origins[c] = c
 	}
 	return f
 }
@@ -38,8 +38,8 @@ func (f flow) passing(from, to []*rel.Column) flow {
 		before := b.origins
 		b.origins = maps.Clone(before)
 		for i, c := range to {
-			if name := before.of(from[i]); name != "" && c.Type == from[i].Type {
-				b.origins[c] = name
+			if origin := before.of(from[i]); origin != nil && c.Type == origin.Type {
+				b.origins[c] = origin
 			}
 		}
 		return b
@@ -53,6 +53,11 @@ func (d *draft) keyColumns() [][]string {
 		if s.scan == nil {
 			return nil
 		}
-		return rel.Each(s.key[:len(d.key)], s.origins.of)
+		return rel.Each(s.key[:len(d.key)], func(c *rel.Column) string {
+			if origin := s.origins.of(c); origin != nil {
+				return origin.Label
+			}
+			return ""
+		})
 	})
 }

@@ -15,10 +15,10 @@ var Rules = []*rule.Rule{
 	// Scans.
 	splitPruning,
 	// Any operator that needs rows with equal keys together.
-	shuffleReuse, singleReducer, localKeyFirst,
+	shuffleReuse, singleReducer, copiedKeyFirst, localKeyFirst,
 	// Joins: see chooseJoin.
 	existsLimit, inlineJoin, semiJoinFilterBelowAggregation, broadcastJoin, semiJoinFilter,
-	eagerAggregation, eagerDistinct, lateMaterialization, partitionedBroadcast, skewJoin,
+	eagerAggregation, eagerDistinct, lateMaterialization, partitionedBroadcast, copiedJoin, skewJoin,
 	// Aggregation: see group.
 	partialAggregation, topKThreshold, havingThreshold, groupingSetsRollup, twoLevelDistinct, quantileBracketing, quantileBySorting,
 	// Windows and sorts.

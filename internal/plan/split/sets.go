@@ -19,7 +19,7 @@ var groupingSetsRollup = &rule.Rule{
 // rollUp computes grouping sets that have no key in common, with one shuffle for each bundle.
 func (s *splitter) rollUp(n *rel.Node, all []bundle) flow {
 	s.applied.Add(groupingSetsRollup)
-	keys := append(s.keyOrder(slices.Clone(n.Keys)), n.SetID)
+	keys := append(s.keyOrder(all[0].flow, slices.Clone(n.Keys)), n.SetID)
 	f, rows := merge(rel.Each(all, func(b bundle) flow {
 		states := statesOf(b.aggregates)
 		f := s.sumSets(n, b, keys[:len(n.Keys)], states)

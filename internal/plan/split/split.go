@@ -52,6 +52,7 @@ type splitter struct {
 	closed  []closed // all that this pass considered, used or not
 	shared  map[*rel.Shared]flow
 	applied rule.Trace
+	copies  copyCosts
 }
 
 type closed struct {
@@ -78,6 +79,7 @@ func Stages(job Job) Plan {
 	}
 	s.sites = max(2, len(holders))
 	s.Residency.begin(job)
+	s.copies = copyCosts{s}
 	for {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
 		s.closed, s.shared, s.applied = nil, map[*rel.Shared]flow{}, nil

@@ -43,7 +43,7 @@ func (s *splitter) candidates(n *rel.Node, b bundle) (flow, bool) {
 	if n.Threshold.Least == nil {
 		which = topKThreshold
 	}
-	if !s.allows(which) || !b.summed || s.moved(b.bytes()) < thresholdStages*s.detourBytes() {
+	if !s.allows(which) || !b.summed || s.moved(b.bytes())*(1-s.copies.most(b.flow, n.Keys)) < thresholdStages*s.detourBytes() {
 		return flow{}, false
 	}
 	states, total := statesOf(n.Aggregates), n.Threshold.Aggregate.States[0].Column

@@ -157,7 +157,7 @@ func (a *attempt) prepare(recall bool) {
 	if !ok || !a.term.policy.await(a.ctx) {
 		return
 	}
-	query.Tables = Query(a.record.Spec, tables).Tables
+	query.Tables = finder.WithCopies(a.ctx, Query(a.record.Spec, tables).Tables, first.Stages)
 	a.term.with(func() { config.Small = readsLittle(a.term.atlas, query) })
 	if !config.Small { // it would gain little by going ahead, and might waste much
 		if _, ok := a.awaitRecord(a.ctx); !ok {

@@ -183,6 +183,51 @@ func (f *SliceFinder) CopiedShare(ctx context.Context, stage *piece.Stage, side 
 	return f.copyOffer(ctx, stage, side, false).Share()
 }
 
+// WithCopies tells the planner how much of each table its copies have, of what the scans of a first plan read.
+// A nil finder gives the tables as they are.
+func (f *SliceFinder) WithCopies(ctx context.Context, tables []plan.Table, first []piece.Stage) []plan.Table {
+	if f == nil {
+		return tables
+	}
+	tables = slices.Clone(tables)
+	for i := range tables {
+		if table := f.Table(tables[i].Name); table != nil {
+			tables[i].Copied = f.copies.shares(ctx, table, first)
+		}
+	}
+	return tables
+}
+
+func (f *copyFinder) shares(ctx context.Context, table *tabledb.Table, stages []piece.Stage) map[string]float64 {
+	keys := f.keys(ctx, table)
+	if len(keys) == 0 {
+		return nil
+	}
+	shares := map[string]float64{}
+	for _, key := range keys {
+		var copied, all float64
+		for _, scan := range scansOf(table.Name, key, stages) {
+			offer := f.offer(ctx, table, scan, key, false)
+			copied, all = copied+offer.Share()*float64(offer.Bytes), all+float64(offer.Bytes)
+		}
+		shares[sqltext.Fold(key)] = copied / max(all, 1)
+	}
+	return shares
+}
+
+// scansOf lists the scans of a table that read a column, and may send it anywhere.
+func scansOf(table, column string, stages []piece.Stage) (scans []*piece.Scan) {
+	isColumn := func(c piece.Column) bool { return sqltext.SameName(c.Name, column) }
+	for _, stage := range stages {
+		for _, side := range stage.Sides {
+			if s := side.Scan; s != nil && sqltext.SameName(s.Table, table) && !s.Restricted && slices.ContainsFunc(s.Columns, isColumn) {
+				scans = append(scans, s)
+			}
+		}
+	}
+	return scans
+}
+
 // hasCopies reports whether one of the job's tables is copied by some column.
 func (f *SliceFinder) hasCopies(ctx context.Context) bool {
 	for i := range f.tables {

@@ -113,6 +113,7 @@ func PlanAhead(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, rule
 	if err != nil {
 		return nil, query, err
 	}
-	query.Tables = Query(spec, narrowed).Tables
-	return FindSlices(ctx, book, pool, tables), query, nil
+	finder := FindSlices(ctx, book, pool, tables)
+	query.Tables = finder.WithCopies(ctx, Query(spec, narrowed).Tables, first.Stages)
+	return finder, query, nil
 }

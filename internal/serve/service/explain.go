@@ -45,6 +45,7 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 			return nil, err
 		}
 		q := driver.Query(spec, tables)
+		q.Tables = finder.WithCopies(ctx, q.Tables, query.plan.Stages)
 		if q.Regions, err = ledger.ResidencyOf(s.Ledger).OfInputs(ctx, query.tables); err != nil {
 			return nil, err
 		}
