@@ -128,11 +128,9 @@ func (f *SliceFinder) RecipeOf(stage *piece.Stage, side int) (_ slicing.Recipe, 
 		return slicing.Recipe{}, why
 	}
 	table := f.Table(stage.Sides[side].Scan.Table)
-	switch {
-	case table == nil || table.IsOutput():
+	// An attached table needs no exception. A listing retires a unit once a file of it changes, gains deletes or has another schema.
+	if table == nil || table.IsOutput() {
 		return slicing.Recipe{}, "it reads the output of another job"
-	case slices.ContainsFunc(table.Loads, func(load tabledb.Load) bool { return load.Attached != 0 }):
-		return slicing.Recipe{}, "its table is attached"
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
