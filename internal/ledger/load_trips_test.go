@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -50,7 +51,7 @@ func TestACommitWhoseAnswerIsLostEndsItsCommandOnce(t *testing.T) {
 }
 
 // Only the notice of success says which folders were searched.
-func TestACommitLeavesItsCommandOpenIfThatHasSomethingToPay(t *testing.T) {
+func TestACommandThatItsCommitHasEndedStillPays(t *testing.T) {
 	for name, expires := range map[string]bool{"a debt": true, "a command that was killed": false} {
 		t.Run(name, func(t *testing.T) {
 			f := setUp(t)
@@ -64,6 +65,36 @@ func TestACommitLeavesItsCommandOpenIfThatHasSomethingToPay(t *testing.T) {
 			f.same(len(f.table().Loading)+len(f.owed("a")), 0)
 		})
 	}
+}
+
+func TestOtherLoadersCostACommandNoRoundOfConsensus(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	for i := range 6 {
+		other := f.command(uint64(10 + i))
+		if other.notice.LoaderName = fmt.Sprint("dock", i); i == 0 {
+			other.tell(tabledb.GaveUp, "day=2")
+		} else if begun := other.announceAndBegin("day=2"); i%2 == 0 {
+			ok(other.commit(begun, numbers)) // its notice of success is on its way
+		}
+	}
+	c, open, before := f.command(1), len(f.table().Loading), f.kv.rounds.Load()
+	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
+	f.same(len(c.tell(tabledb.Loaded, "day=2").Owing), 1)
+	f.same(f.kv.rounds.Load()-before, int64(4))
+	f.same(len(f.table().Loading), open)
+}
+
+func TestAKilledCommandEndsWhenAnotherLoaderHasLoadedItsFiles(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	killed := f.command(1)
+	killed.tell(tabledb.Found, "day=2")
+	c := f.command(1)
+	c.notice.LoaderName, c.bytes = "another", killed.bytes
+	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
+	c.tell(tabledb.Loaded, "day=2")
+	f.same(len(f.table().Loading)+len(f.owed("a")), 0)
 }
 
 // A laggard answers local reads at an old revision, until it is asked for anything that goes by the leader.

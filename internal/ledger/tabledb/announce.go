@@ -127,7 +127,7 @@ func (l *Ledger) Announce(ctx context.Context, n Notice) (left Balance, err erro
 	return left, l.noteDelay(ctx, n)
 }
 
-// succeed asks only the nearest voter if that shows that the command has ended, as its last commit mostly has it. An end is final.
+// succeed asks only the nearest voter if that shows that the command has ended, as its last commit mostly has it, and that it has nothing to pay.
 func (n Notice) succeed(ctx context.Context, l *Ledger) (left Balance, err error) {
 	paid := paymentOf(n)
 	record := func(t *Txn) error {
@@ -283,6 +283,7 @@ func (r *openRun) fail(n Notice, debt Debt, pay func(Debt) Debt) error {
 
 // recordSuccess ends a command that has loaded all that it found, with any load of its own that is still open, as one is if the
 // answer to its beginning was lost. It pays the site's debts, and those of open commands, since they may have been killed.
+// It pays even if its last commit has ended it. A payment says which debts it came after, so it may be made twice, and at any time.
 func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
 	own, ended, err := n.readRun(t)
 	if err != nil {
@@ -296,7 +297,7 @@ func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
 	if err != nil {
 		return left, err
 	}
-	others, err := othersIn(t, h, site, own.id, found)
+	others, err := othersIn(t, h, site, paid)
 	if err != nil {
 		return left, err
 	}
@@ -307,11 +308,11 @@ func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
 				t.Bury(h, load.ID)
 			}
 		}
-		for _, r := range others {
-			r.narrow(paid.pay(r.Debt))
-		}
-		a.reduce(paid.pay)
 	}
+	for _, r := range others {
+		r.narrow(paid.pay(r.Debt))
+	}
+	a.reduce(paid.pay)
 	missed := slices.ContainsFunc(others, func(r *openRun) bool { return paid.missed(r.Debt) })
 	if missed || paid.missed(a.debts[n.LoaderName]) {
 		left.Again = LoadID(h.Id, h.Version)
@@ -319,7 +320,7 @@ func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
 	next, changed := a.save()
 	if changed {
 		t.extend(next)
-	} else if !ended {
+	} else if len(t.Writes) > 0 {
 		err = t.commute(h)
 	}
 	h.Head = next
@@ -333,22 +334,6 @@ func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
 func isIntactSince(t *Txn, h History, version int64) (bool, error) {
 	revised, err := t.Peek(RevisedPrefix + h.Id)
 	return err == nil && revised[0].GetModRevision() <= version, err
-}
-
-// othersIn reads a site's other open commands that may have files of some partitions.
-func othersIn(t *Txn, h History, site piece.Site, own piece.Owner, partitions []string) (runs []*openRun, err error) {
-	read, overlaps := map[piece.Owner]bool{own: true}, overlapsAny(partitions)
-	for _, open := range h.Latest().Loading {
-		if open.Site != site || !open.Listed || read[open.run()] || !slices.ContainsFunc(open.Partitions, func(p Partition) bool { return overlaps(p.Name) }) {
-			continue
-		}
-		r, err := readRun(t, h, open.run())
-		if err != nil {
-			return nil, err
-		}
-		runs, read[r.id] = append(runs, r), true
-	}
-	return runs, nil
 }
 
 // debt gives what an offer's command owes if the table lacks some of its files.
@@ -398,7 +383,7 @@ func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, lo
 		if paid.intact, err = isIntactSince(t, r.h, paid.seen); err != nil {
 			return err
 		}
-		others, err := othersIn(t, r.h, c.site, r.id, Brief(slices.Clone(paid.partitions)))
+		others, err := othersIn(t, r.h, c.site, paid)
 		if err != nil {
 			return err
 		}

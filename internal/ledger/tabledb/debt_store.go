@@ -62,6 +62,61 @@ func readRun(t *Txn, h History, id piece.Owner) (*openRun, error) {
 	return r, err
 }
 
+// othersIn reads the site's other open commands that a payment concerns: its own loader's in its partitions, and any that owes one of its files.
+// The rest are mostly running, and a write to their records would lose its swap or make them lose theirs.
+func othersIn(t *Txn, h History, site piece.Site, paid payment) (runs []*openRun, err error) {
+	var own, foreign []piece.Owner
+	seen, overlaps := map[piece.Owner]bool{paid.Announcement: true}, overlapsAny(Brief(slices.Clone(paid.partitions)))
+	for i := range h.open {
+		open := &h.open[i]
+		if open.Site != site || !open.Listed || seen[open.run()] || !slices.ContainsFunc(open.Partitions, func(p Partition) bool { return overlaps(p.Name) }) {
+			continue
+		}
+		if seen[open.run()] = true; open.LoaderName == paid.LoaderName {
+			own = append(own, open.run())
+		} else {
+			foreign = append(foreign, open.run())
+		}
+	}
+	if foreign, err = paid.reducesAmong(t, h, foreign); err != nil {
+		return nil, err
+	}
+	for _, id := range append(own, foreign...) {
+		r, err := readRun(t, h, id)
+		if err != nil {
+			return nil, err
+		}
+		runs = append(runs, r)
+	}
+	return runs, nil
+}
+
+// reducesAmong lists those of some open commands whose debts the payment makes smaller.
+func (p payment) reducesAmong(t *Txn, h History, runs []piece.Owner) (reduced []piece.Owner, _ error) {
+	for some := range slices.Chunk(runs, kv.RecordsPerRead) {
+		keys := make([]string, len(some))
+		for i, id := range some {
+			keys[i] = runKey(h.Id, id)
+		}
+		kvs, err := t.Peek(keys...)
+		if err != nil {
+			return nil, err
+		}
+		for i, stored := range kvs {
+			var d Debt
+			if stored == nil {
+				continue
+			} else if err := kv.Decode(stored.Value, &d); err != nil {
+				return nil, err
+			}
+			if d = d.notedAt(stored.ModRevision); p.pay(d).size() < d.size() {
+				reduced = append(reduced, some[i])
+			}
+		}
+	}
+	return reduced, nil
+}
+
 // notedAt dates the parts that have no date yet.
 func (d Debt) notedAt(version int64) Debt {
 	return d.each(func(part OwedPart) OwedPart {
@@ -254,20 +309,15 @@ func InventoryOf(ctx context.Context, l *Ledger, loads []Load, site piece.Site, 
 }
 
 // payByCommit takes the files of a load that is being committed out of its site's debts, and empties its own command's.
-// A command's last load ends it, if that leaves nothing to pay. If that changes the head, the caller must write it.
+// A command's last load ends it, so that its notice of success need write nothing. If that changes the head, the caller must write it.
 func payByCommit(t *Txn, h History, open Load, sources []Source, isLast bool) (_ Head, changed bool, err error) {
 	r, err := readRun(t, h, open.run())
 	if err != nil {
 		return h.Head, false, err
 	}
 	r.Debt = Debt{Loader: open.LoaderName, Known: byOffer}
-	if r.lose(open.ID); isLast {
-		isLast, err = r.hasNothingToPay(open)
-	}
-	switch {
-	case err != nil:
-		return h.Head, false, err
-	case isLast:
+	switch r.lose(open.ID); {
+	case isLast && len(r.loads) == 1 && r.loads[0].Announces && r.loads[0].Site == open.Site:
 		r.end()
 	case open.Announcement != "":
 		r.save()

@@ -8,7 +8,6 @@ package tabledb
 
 import (
 	"context"
-	"slices"
 
 	"braid/internal/base/piece"
 )
@@ -41,17 +40,4 @@ func beginNearby(ctx context.Context, l *Ledger, table string, loader piece.Node
 		return begun, err
 	}
 	return beginFrom(ctx, l, current, table, loader, offer)
-}
-
-// hasNothingToPay reports whether a command's success would only end it, since its site has no debt and no other open load.
-// Its last commit can then end it. The load that is being committed must have been taken out of the run.
-func (r *openRun) hasNothingToPay(committing Load) (bool, error) {
-	isOther := func(open Load) bool {
-		return open.Site == committing.Site && open.ID != committing.ID && open.ID != r.id
-	}
-	if len(r.loads) != 1 || !r.loads[0].Announces || r.loads[0].Site != committing.Site || slices.ContainsFunc(r.h.open, isOther) {
-		return false, nil
-	}
-	a, err := readAccount(r.t, r.h, committing.Site)
-	return err == nil && len(a.debts) == 0, err
 }
