@@ -208,7 +208,7 @@ func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) 
 	if err := l.notePassedOver(ctx, table, n.Loader.Site(), searched, today); err != nil {
 		return Debt{}, err
 	}
-	loaded, err := InventoryOf(ctx, l, LoadsIn(table, partitions), n.Loader.Site(), func(partition string) bool { return partitions[partition] })
+	loaded, err := InventoryOf(ctx, l, loadsToCompare(table, n.Loader.Site(), offerOf(found)), n.Loader.Site(), func(partition string) bool { return partitions[partition] })
 	known := bySearch
 	if n.Stage == GaveUp {
 		known = byReading

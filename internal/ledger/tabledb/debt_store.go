@@ -248,10 +248,12 @@ func (a *account) strikeRun(run piece.Owner) {
 func (a *account) add(run piece.Owner, d Debt) error {
 	now, checked := a.h.Latest(), a.h.Version
 	for _, part := range d.Parts {
-		checked = min(checked, part.Checked)
+		if len(part.Files) > 0 { // a load pays for nothing else
+			checked = min(checked, part.Checked)
+		}
 	}
 	owed := Brief(d.partitions())
-	gained, err := InventoryOf(a.t.Ctx, a.t.Ledger, Except(now.Loads, func(l Load) bool { return l.FirstVersion() <= checked }), a.site, overlapsAny(owed))
+	gained, err := InventoryOf(a.t.Ctx, a.t.Ledger, Except(recentLoads(now, checked), func(l Load) bool { return l.FirstVersion() <= checked }), a.site, overlapsAny(owed))
 	if err != nil {
 		return kv.Unanswered{Err: err}
 	}

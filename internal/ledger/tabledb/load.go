@@ -104,7 +104,7 @@ func beginFrom(ctx context.Context, l *Ledger, h History, table string, loader p
 	} else if len(passedOver) > 0 && len(offer.Replace) > 0 {
 		offer.Replace = stillToReplace(now, site, offer, today)
 	}
-	c, err := l.compareWith(ctx, LoadsLike(now, offer), site, offer)
+	c, err := offer.compareIn(ctx, l, now, site)
 	if err != nil {
 		return Loading{}, err
 	}
@@ -438,7 +438,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 		ID: open.ID, Site: open.Site, Partitions: partitions, Stats: publicStats(listed.columns, listed.summary), Values: listed.summary.Values,
 		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)),
 	}
-	load.RowMarks, load.Contents = rowMarksOf(sources), contentsOf(sources, load.Marks)
+	load.RowMarks, load.Contents, load.FileMarks = rowMarksOf(sources), contentsOf(sources, load.Marks), fileMarksOf(sources)
 	if draft.SourceList != open.Sources {
 		blobs = draft.Writes()
 	}

@@ -4,6 +4,7 @@ package tabledb
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"braid/internal/base/piece"
@@ -62,8 +63,9 @@ func sharesFolder(c *comparison, table Table, sources []Source) bool {
 			isOwn(f.Source)
 		}
 	}
-	return len(others) > 0 && slices.ContainsFunc(LoadsIn(table, partitions), func(l Load) bool {
-		return l.Origin() != c.site && slices.ContainsFunc(l.Marks, func(mark uint32) bool { return others[mark] })
+	return len(others) > 0 && slices.ContainsFunc(loadsMarked(table, slices.Collect(maps.Keys(others))...), func(l Load) bool {
+		return l.Origin() != c.site && slices.ContainsFunc(l.Partitions, func(p Partition) bool { return partitions[p.Name] }) &&
+			slices.ContainsFunc(l.Marks, func(mark uint32) bool { return others[mark] })
 	})
 }
 

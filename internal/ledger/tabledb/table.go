@@ -107,6 +107,8 @@ type Load struct {
 	Contents []uint32 `cbor:"Contents,omitempty"`
 	// RowMarks does the same for their rows, if the files are few.
 	RowMarks []uint32 `cbor:"RowMarks,omitempty"`
+	// FileMarks has a hash of every sign by which its files are found in their partitions, if they are few (see partition_index.go).
+	FileMarks []uint32 `cbor:"356,keyasint,omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
 	Replacing bool `cbor:"Replacing,omitempty"`
 	// Appended says that some of its files would have been refused without --append.

@@ -7,6 +7,7 @@ package tabledb
 
 import (
 	"crypto/sha256"
+	"iter"
 	"slices"
 	"sort"
 	"strconv"
@@ -55,8 +56,12 @@ func (b *indexBuilder) extend(loads []Load) {
 		add(load.Marks...)
 		add(load.Contents...)
 		add(load.RowMarks...)
+		add(load.Names...)
+		add(load.FileMarks...)
 		for _, p := range load.Partitions {
-			add(partitionMark(p.Name))
+			if add(partitionMark(p.Name)); len(load.FileMarks) == 0 {
+				add(unindexedMark(p.Name))
+			}
 		}
 		if load.IsAttached() {
 			add(attachedMark)
@@ -130,19 +135,31 @@ func loadsMarked(t Table, marks ...uint32) (loads []Load) {
 	if !isIndexed(t) {
 		return t.Loads
 	}
-	var mayBe [1 << 10]uint64 // a bit for each value of a mark's low half
-	wanted := make(map[uint32]bool, len(marks))
-	for _, mark := range marks {
-		mayBe[uint16(mark)/64] |= 1 << (mark % 64)
-		wanted[mark] = true
-	}
-	next := 0
-	for _, m := range t.index.marks {
-		if place := int(m.place); mayBe[uint16(m.mark)/64]&(1<<(m.mark%64)) != 0 && next <= place && place < len(t.Loads) && wanted[m.mark] {
-			loads, next = append(loads, t.Loads[place]), place+1
+	last := len(t.Loads)
+	for m := range t.index.newestWith(marks) {
+		if place := int(m.place); place < last {
+			loads, last = append(loads, t.Loads[place]), place
 		}
 	}
+	slices.Reverse(loads)
 	return loads
+}
+
+// newestWith goes through the entries that have one of some marks, from the newest load on.
+func (x *loadIndex) newestWith(marks []uint32) iter.Seq[markedLoad] {
+	return func(yield func(markedLoad) bool) {
+		var mayBe [1 << 10]uint64 // a bit for each value of a mark's low half
+		wanted := make(map[uint32]bool, len(marks))
+		for _, mark := range marks {
+			mayBe[uint16(mark)/64] |= 1 << (mark % 64)
+			wanted[mark] = true
+		}
+		for _, m := range slices.Backward(x.marks) {
+			if mayBe[uint16(m.mark)/64]&(1<<(m.mark%64)) != 0 && wanted[m.mark] && !yield(m) {
+				return
+			}
+		}
+	}
 }
 
 // LoadsIn has all with one of some partitions.
