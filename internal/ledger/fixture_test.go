@@ -35,6 +35,10 @@ func setUp(t *testing.T) fixture { return setUpWithin(t, 2*time.Minute) }
 
 func setUpWithin(t *testing.T, limit time.Duration) fixture {
 	t.Parallel()
+	return newFixture(t, limit)
+}
+
+func newFixture(t *testing.T, limit time.Duration) fixture {
 	client := ledgertest.Client(t)
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)

@@ -112,19 +112,7 @@ func IsRunOf(id piece.Owner, table string) bool {
 // Announce records a notice. It is bounded, however much the notice holds. Only a success has a balance.
 // With an error, that is what the last try would have left.
 func (l *Ledger) Announce(ctx context.Context, n Notice) (left Balance, err error) {
-	regions, err := nearbyRegions(ctx, l, TableID(n.Table))
-	if err != nil {
-		return left, err
-	}
-	if n.Found = withoutRestrictedNames(regions, n.Found); n.Stage == Loaded {
-		left, err = n.succeed(ctx, l)
-	} else {
-		err = n.recordDebt(ctx, l)
-	}
-	if err != nil || !n.Delayed {
-		return left, err
-	}
-	return left, l.noteDelay(ctx, n)
+	return Batch{n}.record(ctx, l)
 }
 
 // succeed asks only the nearest voter if that shows that the command has ended, as its last commit mostly has it, and that it has nothing to pay.
@@ -148,46 +136,6 @@ func (n Notice) succeed(ctx context.Context, l *Ledger) (left Balance, err error
 		err = l.update(ctx, record)
 	}
 	return left, err
-}
-
-func (n Notice) recordDebt(ctx context.Context, l *Ledger) error {
-	if n.Stage == GaveUp {
-		if err := n.interruptLoads(ctx, l); err != nil {
-			return err
-		}
-	}
-	h, err := view(ctx, l.Local(), func(t *Txn) (History, error) { return t.PeekHistory(TableID(n.Table)) })
-	if err != nil {
-		return err
-	}
-	debt, err := n.debt(ctx, l, h.Latest())
-	if err != nil {
-		return err
-	}
-	return l.update(ctx, func(t *Txn) error {
-		r, ended, err := n.readRun(t)
-		if err != nil || ended {
-			return err
-		}
-		if err := admitDebt(t, n.Loader.Site()); err != nil {
-			return err
-		}
-		if n.Stage == GaveUp {
-			return r.fail(n, debt, payNothing)
-		}
-		return r.announce(n, debt)
-	})
-}
-
-// interruptLoads ends the loads that a failed command has left open, as it does if a node dies at the wrong moment.
-func (n Notice) interruptLoads(ctx context.Context, l *Ledger) error {
-	h, err := view(ctx, l, func(t *Txn) (History, error) { return t.PeekHistory(TableID(n.Table)) })
-	for _, open := range h.Latest().Loading {
-		if err == nil && open.Announcement == n.Announcement && !open.Announces && open.Site == n.Loader.Site() {
-			err = l.InterruptLoad(ctx, open.ID)
-		}
-	}
-	return err
 }
 
 // debt compares what a command has found with a table. It spares the first notice that, which must be recorded at once.
@@ -216,76 +164,20 @@ func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) 
 	return debtOf(n.Run, known, found, table.Version, func(partition string, f FoundFile) bool { return loaded.lacks(n.Run, partition, f) }), err
 }
 
-// readRun reads a notice's command, and reports whether that has ended. It guards only the proof of that.
-func (n Notice) readRun(t *Txn) (r *openRun, ended bool, err error) {
-	h, err := t.PeekHistory(TableID(n.Table))
+// readRun reads a notice's command.
+func (n Notice) readRun(t *Txn) (*openRun, error) {
+	runs, err := Batch{n}.readRuns(t)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	if open, found := h.Load(n.Announcement); found && (!open.Announces || open.Site != n.Loader.Site()) {
-		return nil, false, fmt.Errorf("%w: %s is the id of another load; ask AnnounceLoad for a new one", core.ErrInvalid, open.ID)
-	}
-	if ended, err = t.Get(GonePrefix+string(n.Announcement), new(bool)); err != nil {
-		return nil, false, err
-	}
-	r, err = readRun(t, h, n.Announcement)
-	return r, ended, err
-}
-
-// announce opens the command's announcement, or narrows it.
-func (r *openRun) announce(n Notice, debt Debt) error {
-	if debt.Known <= r.Known {
-		return nil
-	}
-	load := Load{ID: r.id, Site: n.Loader.Site(), Loader: n.Loader, Began: time.Now().UTC(), Run: n.Run, Announces: true, Listed: true}
-	load.Files = piece.Name(load.ID) // no other load brings those
-	for _, name := range Brief(debt.partitions()) {
-		load.Partitions = AddPartition(load.Partitions, Partition{Name: name})
-	}
-	t, h := r.t, r.h
-	if err := t.refuseIfRemoved(load.Site); err != nil { // only that site's lead would ever give it up
-		return err
-	}
-	if h.Name == "" {
-		h.Name = n.Table
-		t.Put(TablePrefix+h.Id, h.Head)
-	}
-	r.Debt, r.loads = debt, append(r.loads, load)
-	r.save()
-	t.Put(loadKey(h.Id, load.ID), load)
-	t.Put(h.begunKey(load.Site), true)
-	return t.commute(h, h.sealedKey(load.Site), loadKey(h.Id, load.ID), knownKey(r.id))
-}
-
-// fail ends the command, and leaves its loader the debt. If BeginLoad has already said what that is, the load's own end records it.
-// The site's earlier debts are paid first.
-func (r *openRun) fail(n Notice, debt Debt, pay func(Debt) Debt) error {
-	r.t.Guard(VersionPrefix+r.h.Id, r.h.Version)
-	if r.h.Name == "" {
-		r.h.Name = n.Table
-	}
-	a, err := readAccount(r.t, r.h, n.Loader.Site())
-	if err != nil {
-		return err
-	}
-	if a.reduce(pay); debt.Known >= r.Known {
-		err = a.add(r.id, debt)
-	} else if len(r.Parts) > 0 {
-		err = a.add(r.id, r.Debt)
-	}
-	if n.Announcement != "" {
-		r.end()
-	}
-	next, _ := a.save()
-	r.t.extend(next)
-	return err
+	return runs[0], nil
 }
 
 // recordSuccess ends a command that has loaded all that it found, with any load of its own that is still open, as one is if the
 // answer to its beginning was lost. It pays the site's debts, and those of open commands, since they may have been killed.
 // It pays even if its last commit has ended it. A payment says which debts it came after, so it may be made twice, and at any time.
 func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
-	own, ended, err := n.readRun(t)
+	own, err := n.readRun(t)
 	if err != nil {
 		return left, err
 	}
@@ -301,7 +193,7 @@ func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
 	if err != nil {
 		return left, err
 	}
-	if !ended {
+	if !own.ended {
 		own.end()
 		for _, load := range h.Latest().Loading {
 			if load.Announcement == own.id && !load.Announces && load.Site == site {
@@ -370,15 +262,15 @@ func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, lo
 	paid.refused = true
 	return l.update(ctx, func(t *Txn) error {
 		h, err := t.PeekHistory(TableID(c.table))
-		r, ended := &openRun{t: t, h: h}, false
+		r := &openRun{t: t, h: h}
 		if err == nil && n.Announcement != "" {
-			r, ended, err = n.readRun(t)
+			r, err = n.readRun(t)
 		}
-		if err != nil || ended || h.Name == "" || n.Announcement == "" && len(lacking) == 0 {
+		if err != nil || r.ended || h.Name == "" || n.Announcement == "" && len(lacking) == 0 {
 			return err
 		}
 		if n.Announcement == "" { // nothing shows that it came after those tries
-			return r.fail(n, debt, payNothing)
+			return n.fail([]failure{{r, debt}}, payNothing)
 		}
 		if paid.intact, err = isIntactSince(t, r.h, paid.seen); err != nil {
 			return err
@@ -390,7 +282,7 @@ func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, lo
 		for _, other := range others {
 			other.narrow(paid.pay(other.Debt))
 		}
-		return r.fail(n, debt, paid.pay)
+		return n.fail([]failure{{r, debt}}, paid.pay)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/partition"
@@ -44,22 +45,34 @@ type openRun struct {
 	loads []Load
 	// written is the revision of its record, or 0 if it has none.
 	written int64
+	// ended is set by Batch.readRuns, if the command has left the proof of that.
+	ended bool
 }
 
 // readRun guards nothing, or loaders that run side by side would undo each other's writes.
 func readRun(t *Txn, h History, id piece.Owner) (*openRun, error) {
-	r := &openRun{t: t, h: h, id: id, loads: Except(h.Latest().Loading, func(l Load) bool { return l.run() != id || l.Healed })}
 	kvs, err := t.Peek(runKey(h.Id, id), knownKey(id))
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case kvs[0] != nil:
-		r.written, err = kvs[0].ModRevision, kv.Decode(kvs[0].Value, &r.Debt)
-	case kvs[1] != nil:
-		err = kv.Decode(kvs[1].Value, &r.Known)
+	}
+	r := &openRun{t: t, h: h, id: id}
+	return r, r.fill(kvs[0], kvs[1])
+}
+
+// fill takes the records under the command's runKey and knownKey, either of which may be nil.
+func (r *openRun) fill(debt, known *mvccpb.KeyValue) (err error) {
+	for i := range r.h.open {
+		if open := &r.h.open[i]; open.run() == r.id && !open.Healed {
+			r.loads = append(r.loads, *open)
+		}
+	}
+	if debt != nil {
+		r.written, err = debt.ModRevision, kv.Decode(debt.Value, &r.Debt)
+	} else if known != nil {
+		err = kv.Decode(known.Value, &r.Known)
 	}
 	r.Debt = r.notedAt(r.written)
-	return r, err
+	return err
 }
 
 // othersIn reads the site's other open commands that a payment concerns: its own loader's in its partitions, and any that owes one of its files.

@@ -1,7 +1,7 @@
 package tabledb
 
 import (
-	"context"
+	"slices"
 
 	"braid/internal/base/piece"
 )
@@ -14,16 +14,24 @@ func DelayedKey(table string, site piece.Site) string {
 // FailedKey is written whenever a load of the table fails. Only its revision counts. It lies among the sites' keys, so guardUndelayed covers it.
 func FailedKey(table string) string { return DelayedKey(table, "") + "/failed" }
 
-// noteDelay follows the recording of a delayed notice, even of one that said nothing new: its command, or a repeat of that, may have
-// overtaken it, and have brought rows that a job should have waited for. It neither writes nor guards the table, or
+func (b Batch) isDelayed() bool {
+	return slices.ContainsFunc(b, func(n Notice) bool { return n.Delayed })
+}
+
+// noteDelay ends the write that records delayed notices, even ones that said nothing new: a command, or a repeat of that, may have
+// overtaken its notice, and have brought rows that a job should have waited for. It neither writes nor guards the table, or
 // a backlog of notices and the table's loaders would keep undoing each other's writes.
-func (l *Ledger) noteDelay(ctx context.Context, n Notice) error {
-	id := TableID(n.Table)
-	if version, err := l.versionOf(ctx, id); err != nil || version == 0 {
-		return err
-	}
-	return l.update(ctx, func(t *Txn) error {
-		t.Put(DelayedKey(id, n.Loader.Site()), true)
+func (b Batch) noteDelay(t *Txn) error {
+	if !b.isDelayed() {
 		return nil
-	})
+	}
+	id := TableID(b[0].Table)
+	if len(t.Writes) == 0 {
+		if version, err := t.Peek(VersionPrefix + id); err != nil || version[0] == nil {
+			return err
+		}
+		t.Queue = ""
+	}
+	t.Put(DelayedKey(id, b[0].Loader.Site()), true)
+	return nil
 }

@@ -20,7 +20,7 @@ func TestASiteIsNotRemovedWhileItKeepsALoadersNotice(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		box.Serve(func(context.Context, outbox.PendingNotice) error { return core.ErrUnavailable })
+		box.Serve(func(context.Context, []outbox.PendingNotice) error { return core.ErrUnavailable })
 		return box
 	}
 	if err := open(b.Mesh).Keep(ctx, outbox.PendingNotice{Notice: failure}); err != nil {

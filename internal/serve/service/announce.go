@@ -70,7 +70,11 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	pendingNotice := outbox.PendingNotice{User: user.Name, Administrator: user.May(auth.Administer), Notice: tabledb.Notice{
 		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: tabledb.Stage(req.Stage), Found: found, Covered: req.Covered,
 	}}
-	left, err := s.recordNotice(briefly, pendingNotice)
+	var left tabledb.Balance
+	err := s.recordAs(briefly, pendingNotice, func() (err error) {
+		left, err = s.Ledger.Announce(briefly, pendingNotice.Notice)
+		return err
+	})
 	if err != nil && !errors.As(err, new(outbox.Refusal)) {
 		// Nobody hears the answer to a kept notice, so this is the only chance to ask for one more run.
 		left, err = tabledb.Balance{Again: left.Again}, s.Outbox.Keep(context.WithoutCancel(ctx), pendingNotice)
@@ -88,14 +92,14 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site, Notes: slices.Compact(notes), Again: string(left.Again)}, err
 }
 
-// recordNotice checks the table's name for the user who sent a notice, however long ago, since an announcement takes the name.
+// recordAs has notices recorded once it has checked the table's name for the user who sent them, however long ago, since an announcement takes the name.
 //
 // A table's failures take little room, but there is no end of new tables. So a full ledger leaves a first load's notice
 // with its site, which keeps only so many, until there is room.
-func (s *Service) recordNotice(ctx context.Context, pendingNotice outbox.PendingNotice) (left tabledb.Balance, _ error) {
+func (s *Service) recordAs(ctx context.Context, pendingNotice outbox.PendingNotice, record func() error) error {
 	if known, err := s.Ledger.Local().HasTable(ctx, pendingNotice.Table); err == nil && !known {
 		if err := s.checkLedgerQuota(ctx); err != nil {
-			return left, err
+			return err
 		}
 	}
 	user := auth.User{Name: pendingNotice.User}
@@ -104,12 +108,12 @@ func (s *Service) recordNotice(ctx context.Context, pendingNotice outbox.Pending
 	}
 	err := checkFreeForTable(auth.With(ctx, user), s, pendingNotice.Table) // a load that is refused for its spelling still owes its rows
 	if err == nil {
-		left, err = s.Ledger.Announce(ctx, pendingNotice.Notice)
+		err = record()
 	}
 	if err != nil && connect.CodeOf(coded(err)) != connect.CodeUnavailable {
-		return left, outbox.Refusal{Err: err}
+		return outbox.Refusal{Err: err}
 	}
-	return left, err
+	return err
 }
 
 func parseRun(table string, command *api.LoadCommand) (tabledb.Run, error) {

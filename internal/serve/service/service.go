@@ -106,9 +106,9 @@ func Register(config Config) Binder {
 	s.outputs, _ = lru.New[tabledb.JobID, *api.Relation](cachedOutputs)
 	s.readings, _ = lru.New[reading, time.Time](auditedReads)
 	s.reader = load.NewReader(s.Mesh, s.Store, s.Pool, s.Places)
-	s.Outbox.Serve(func(ctx context.Context, pendingNotice outbox.PendingNotice) error {
-		_, err := s.recordNotice(ctx, pendingNotice) // its loader has had its answer
-		return err
+	s.Outbox.Serve(func(ctx context.Context, kept []outbox.PendingNotice) error {
+		batch := tabledb.Batch(each(kept, func(n outbox.PendingNotice) tabledb.Notice { return n.Notice }))
+		return s.recordAs(ctx, kept[0], func() error { return batch.Record(ctx, &s.Ledger.TableDB) })
 	})
 	mesh.Serve(s.Mesh, readFilesMethod, s.readFilesHere)
 	serveCatchUp(s.Mesh, s.Ledger)

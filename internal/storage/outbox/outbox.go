@@ -29,7 +29,6 @@ import (
 	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
-	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
@@ -46,10 +45,12 @@ const (
 	RetryEvery = 250 * time.Millisecond
 	// restartWithin is how long nodes that may have all the copies of a notice are waited for, as after a power cut.
 	restartWithin = 30 * time.Second
-	// mostPendingNotices is a week of hourly loads of ten tables. It keeps a loader in a loop from filling the node's disk.
-	mostPendingNotices = 5000
-	// pendingNoticesAtOnce clears a thousand tables' notices in about half a minute at 240 ms. One table may have half of them.
-	pendingNoticesAtOnce = 32
+	// mostPendingNotices is half an hour of 400 shippers that fail every minute. It keeps a loader in a loop from filling the node's disk.
+	mostPendingNotices = 40_000
+	// batchesAtOnce clears a thousand tables' notices in about half a minute at 240 ms.
+	batchesAtOnce = 32
+	// batchBytes, of notices' files, keeps a write to what the slowest link carries well within a try.
+	batchBytes = 1 << 20
 )
 
 // pendingNoticeVersion is that of the format of a notice's file (docs/formats.md).
@@ -61,8 +62,9 @@ type PendingNotice struct {
 	User          string `cbor:"User"`
 	Administrator bool   `cbor:"Administrator"`
 
-	// path is where this node has it.
+	// path is where this node has it, and size is that file's.
 	path string
+	size int
 }
 
 // A backlog lists the tables for which notices are kept, in lower case.
@@ -90,9 +92,9 @@ type Outbox struct {
 
 	mesh   *mesh.Mesh
 	dir    string
-	record func(context.Context, PendingNotice) error
+	record func(context.Context, []PendingNotice) error
 	opened time.Time
-	// delivering has a token for each notice that is being written to the ledger.
+	// delivering has a token for each batch that is being written to the ledger.
 	delivering chan struct{}
 	pointers   pointers
 
@@ -118,7 +120,7 @@ type Outbox struct {
 // Open reads the notices that an earlier run of the node has left in a folder. It fails if one cannot be read,
 // since the node would then say that its site owes nothing.
 func Open(m *mesh.Mesh, dir string) (*Outbox, error) {
-	o := &Outbox{CallLimit: callLimit, mesh: m, dir: dir, delivering: make(chan struct{}, pendingNoticesAtOnce), pendingNotices: map[string]PendingNotice{}}
+	o := &Outbox{CallLimit: callLimit, mesh: m, dir: dir, delivering: make(chan struct{}, batchesAtOnce), pendingNotices: map[string]PendingNotice{}}
 	o.opened, o.scarce, o.delivered = time.Now(), map[string][]piece.Node{}, map[string]bool{}
 	o.seenEmpty = map[piece.Node]bool{}
 	o.caughtUp, _ = look.Exists(filepath.Join(dir, caughtUpFile)) // in doubt, it catches up again
@@ -134,7 +136,7 @@ func Open(m *mesh.Mesh, dir string) (*Outbox, error) {
 		if pendingNotice, err := decode(content); err != nil {
 			slog.Warn("a loader's notice is damaged, and is left to its other copies", "path", path, "err", err)
 		} else {
-			pendingNotice.path = path
+			pendingNotice.path, pendingNotice.size = path, len(content)
 			o.pendingNotices[pendingNotice.fileName()] = pendingNotice
 		}
 	}
@@ -151,8 +153,8 @@ func decode(content []byte) (pendingNotice PendingNotice, err error) {
 	return pendingNotice, codec.Canonical.UnmarshalStored("a loader's notice", pendingNoticeVersion, []byte(body), &pendingNotice)
 }
 
-// Serve answers other nodes, and says how a notice is written to the ledger. It must come before Run.
-func (o *Outbox) Serve(record func(context.Context, PendingNotice) error) {
+// Serve answers other nodes, and says how notices of one table and one user are written to the ledger, all or none. It must come before Run.
+func (o *Outbox) Serve(record func(context.Context, []PendingNotice) error) {
 	o.record = record
 	mesh.Serve(o.mesh, keepMethod, func(ctx context.Context, pendingNotice *PendingNotice) (*bool, error) {
 		if site := o.mesh.Self().Site(); mesh.Caller(ctx).Site() != site || pendingNotice.Loader.Site() != site || !tabledb.IsRunOf(pendingNotice.Announcement, pendingNotice.Table) {
@@ -164,7 +166,7 @@ func (o *Outbox) Serve(record func(context.Context, PendingNotice) error) {
 	// An earlier release takes both of these arguments for true.
 	mesh.Serve(o.mesh, listMethod, func(_ context.Context, withPointers *bool) (*backlog, error) {
 		if !*withPointers {
-			return &backlog{slices.Collect(maps.Keys(o.byTable()))}, nil
+			return new(o.ownBacklog()), nil
 		}
 		return new(o.backlog()), nil
 	})
@@ -226,11 +228,14 @@ func (o *Outbox) copyOut(ctx context.Context, pendingNotice PendingNotice, keepe
 // whose nodes restart one after another would say that it keeps nothing while the only keeper is down.
 func (o *Outbox) spread(ctx context.Context) {
 	for pause(ctx) {
-		for _, pendingNotice := range o.waiting() {
+		o.mu.Lock()
+		scarce := maps.Clone(o.scarce)
+		o.mu.Unlock()
+		for name, keepers := range scarce {
 			o.mu.Lock()
-			keepers, scarce := o.scarce[pendingNotice.fileName()]
+			pendingNotice, kept := o.pendingNotices[name]
 			o.mu.Unlock()
-			if scarce {
+			if kept {
 				_, _ = o.copyOut(ctx, pendingNotice, keepers) // the next round tries again
 			}
 		}
@@ -250,10 +255,13 @@ func (o *Outbox) store(pendingNotice PendingNotice) error {
 	if err != nil {
 		return err
 	}
-	if len(o.waiting()) >= mostPendingNotices {
+	o.mu.Lock()
+	kept := len(o.pendingNotices)
+	o.mu.Unlock()
+	if kept >= mostPendingNotices {
 		return fmt.Errorf("%s already keeps too many notices of loads; bring the ledger back in reach", o.mesh.Self())
 	}
-	pendingNotice.path = filepath.Join(o.dir, pendingNotice.fileName())
+	pendingNotice.path, pendingNotice.size = filepath.Join(o.dir, pendingNotice.fileName()), len(body)
 	if err := pki.WriteSecret(pendingNotice.path, append([]byte(checksum(body)+"\n"), body...)); err != nil {
 		return err
 	}
@@ -263,118 +271,25 @@ func (o *Outbox) store(pendingNotice PendingNotice) error {
 	return nil
 }
 
-// waiting lists the notices, the latest stages first, so that a command which has ended never shows as open.
-func (o *Outbox) waiting() []PendingNotice {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return slices.SortedFunc(maps.Values(o.pendingNotices), func(a, b PendingNotice) int {
-		return cmp.Or(int(b.Stage-a.Stage), cmp.Compare(a.Announcement, b.Announcement))
-	})
-}
-
 func (o *Outbox) backlog() backlog {
 	kept := o.pointers.stranded(o.mesh)
-	kept.add(backlog{slices.Collect(maps.Keys(o.byTable()))})
+	kept.add(o.ownBacklog())
 	return kept
 }
 
-func (o *Outbox) byTable() map[string][]PendingNotice {
-	byTable := map[string][]PendingNotice{}
-	for _, pendingNotice := range o.waiting() {
-		table := strings.ToLower(pendingNotice.Table)
-		byTable[table] = append(byTable[table], pendingNotice)
+// ownBacklog leaves out the notices that this node only points to.
+func (o *Outbox) ownBacklog() backlog {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	tables := map[string]bool{}
+	for _, pendingNotice := range o.pendingNotices {
+		tables[strings.ToLower(pendingNotice.Table)] = true
 	}
-	return byTable
+	return backlog{slices.Collect(maps.Keys(tables))}
 }
 
 func (b *backlog) add(other backlog) {
 	b.Tables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Tables, other.Tables))))
-}
-
-// Run writes the notices to the ledger whenever it can, until the context ends. Each takes round trips, and jobs wait
-// for it. Only those of one table must keep their order, so no table waits for another's backlog to end.
-func (o *Outbox) Run(ctx context.Context) {
-	var spreading sync.WaitGroup
-	defer spreading.Wait()
-	spreading.Go(func() { o.spread(ctx) })
-	spreading.Go(func() { o.tendPointers(ctx) })
-	spreading.Go(func() { o.catchUp(ctx) })
-	busy, done := map[string]bool{}, make(chan string)
-	defer func() {
-		for range busy {
-			<-done
-		}
-	}()
-	for again := time.Tick(RetryEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case table := <-done:
-			delete(busy, table)
-		case <-again:
-			for table, pendingNotices := range o.byTable() {
-				if busy[table] {
-					continue
-				}
-				busy[table] = true
-				go func() {
-					if err := o.deliverInOrder(ctx, pendingNotices); err != nil {
-						slog.Debug("loaders' notices are still kept", "table", table, "err", err)
-					}
-					done <- table
-				}()
-			}
-		}
-	}
-}
-
-// deliverInOrder passes over a notice that fails, unless the ledger is out of reach. Neighbours of one stage go side by side, as their loaders
-// would have sent them, or a few seconds' outage at a busy site would hold jobs for many minutes. Failures all write one record, so they gain nothing by that.
-func (o *Outbox) deliverInOrder(ctx context.Context, pendingNotices []PendingNotice) (failed error) {
-	for len(pendingNotices) > 0 && ctx.Err() == nil && !errors.Is(failed, core.ErrUnavailable) {
-		n, stage := 1, pendingNotices[0].Stage
-		for n < min(len(pendingNotices), pendingNoticesAtOnce/2) && pendingNotices[n].Stage == stage && stage != tabledb.GaveUp {
-			n++
-		}
-		errs := make([]error, n)
-		var delivering sync.WaitGroup
-		for i, pendingNotice := range pendingNotices[:n] {
-			delivering.Go(func() { errs[i] = o.deliver(ctx, pendingNotice) })
-		}
-		delivering.Wait()
-		pendingNotices, failed = pendingNotices[n:], errors.Join(append(errs, failed)...)
-	}
-	return failed
-}
-
-func pause(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(RetryEvery):
-	}
-	return ctx.Err() == nil
-}
-
-func (o *Outbox) deliver(ctx context.Context, pendingNotice PendingNotice) error {
-	select {
-	case o.delivering <- struct{}{}:
-		defer func() { <-o.delivering }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	ctx, cancel := context.WithTimeout(ctx, recordLimit)
-	defer cancel()
-	if err := o.record(ctx, pendingNotice); errors.As(err, new(Refusal)) {
-		slog.Warn("a loader's notice is refused", "table", pendingNotice.Table, "user", pendingNotice.User, "err", err)
-	} else if err != nil {
-		return err
-	}
-	o.mu.Lock()
-	o.delivered[strings.ToLower(pendingNotice.Table)] = true
-	delete(o.pendingNotices, pendingNotice.fileName())
-	delete(o.scarce, pendingNotice.fileName())
-	o.mu.Unlock()
-	return os.Remove(pendingNotice.path) // or else it is delivered again after a restart, to no effect
 }
 
 // siteBacklog is that of all the site's live nodes.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,11 +58,11 @@ func (w *world) folder(node piece.Node) string { return filepath.Join(w.dir, str
 
 func (w *world) open(node piece.Node) {
 	w.boxes[node] = w.mustOpen(w.Mesh(node), w.folder(node))
-	w.boxes[node].Serve(func(_ context.Context, pendingNotice PendingNotice) error {
+	w.boxes[node].Serve(func(_ context.Context, batch []PendingNotice) error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if w.answer == nil {
-			w.recorded = append(w.recorded, pendingNotice)
+			w.recorded = append(w.recorded, batch...)
 		}
 		return w.answer
 	})
@@ -167,15 +166,18 @@ func TestOneTablesLettersDoNotWaitForAnothers(t *testing.T) {
 		}
 	}
 	quick, order := make(chan bool), make(chan piece.Owner, 3)
-	box.record = func(ctx context.Context, pendingNotice PendingNotice) error {
-		if pendingNotice.Table == "slow" {
+	box.record = func(ctx context.Context, batch []PendingNotice) error {
+		if batch[0].Table == "slow" {
 			select {
 			case <-quick:
 			case <-ctx.Done():
 				return core.ErrUnavailable
 			}
 		}
-		if order <- pendingNotice.Announcement; pendingNotice.Table == "quick" {
+		for _, pendingNotice := range batch {
+			order <- pendingNotice.Announcement
+		}
+		if batch[0].Table == "quick" {
 			close(quick)
 		}
 		return nil
@@ -223,8 +225,8 @@ func (w *world) keepAtOne(table string, stage tabledb.Stage, began time.Time) {
 func TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog(t *testing.T) {
 	w := start(t)
 	box, stuck := w.boxes["c/0"], make(chan bool, 1)
-	box.record = func(_ context.Context, pendingNotice PendingNotice) error {
-		if pendingNotice.Table == "busy" {
+	box.record = func(_ context.Context, batch []PendingNotice) error {
+		if batch[0].Table == "busy" {
 			stuck <- true
 			<-t.Context().Done()
 		}
@@ -239,26 +241,48 @@ func TestALetterDoesNotWaitForTheEndOfAnotherTablesBacklog(t *testing.T) {
 	meshtest.Eventually(t, "only the busy table's letter is left", func() bool { return len(box.waiting()) == 1 })
 }
 
-func TestOneTablesSuccessesDoNotWaitForEachOther(t *testing.T) {
+func TestATablesLettersAreDeliveredTogether(t *testing.T) {
 	w := start(t)
-	const successes = 8
-	var begun atomic.Int64
-	all := make(chan bool)
-	w.boxes["c/0"].record = func(ctx context.Context, _ PendingNotice) error {
-		if begun.Add(1) == successes {
-			close(all)
-		}
-		select {
-		case <-all:
-			return nil
-		case <-ctx.Done():
-			return core.ErrUnavailable
-		}
+	var sizes []int
+	w.boxes["c/0"].record = func(_ context.Context, batch []PendingNotice) error {
+		sizes = append(sizes, len(batch))
+		return nil
 	}
-	for i := range successes {
-		w.keepAtOne("t", tabledb.Loaded, time.Unix(int64(i), 0))
+	for i := range 40 {
+		w.keepAtOne("t", tabledb.Stage(i%4), time.Unix(int64(i), 0))
 	}
-	w.deliverAll(nil, "c/0")
+	if w.deliverAll(nil, "c/0"); !slices.Equal(sizes, []int{40}) {
+		t.Errorf("the ledger got batches of %v", sizes)
+	}
+}
+
+func TestALetterThatIsRefusedTakesNoOtherWithIt(t *testing.T) {
+	w := start(t)
+	recorded := 0
+	w.boxes["c/0"].record = func(_ context.Context, batch []PendingNotice) error {
+		if slices.ContainsFunc(batch, func(n PendingNotice) bool { return n.Stage == tabledb.Found }) {
+			return Refusal{core.ErrInvalid}
+		}
+		recorded += len(batch)
+		return nil
+	}
+	for i := range 9 {
+		w.keepAtOne("t", tabledb.GaveUp, time.Unix(int64(10+i), 0))
+	}
+	w.keepAtOne("t", tabledb.Found, time.Unix(13, 1))
+	if w.deliverAll(nil, "c/0"); recorded != 9 {
+		t.Errorf("the ledger got %d of the 9 sound letters", recorded)
+	}
+}
+
+func TestABatchHasOneUsersLettersAndIsBounded(t *testing.T) {
+	var sizes []int
+	for _, batch := range batchesOf([]PendingNotice{{size: batchBytes / 2}, {User: "ada"}, {Administrator: true}, {size: batchBytes / 2}, {size: 2 * batchBytes}, {User: "ada"}}) {
+		sizes = append(sizes, len(batch))
+	}
+	if !slices.Equal(sizes, []int{2, 2, 1, 1}) {
+		t.Errorf("the batches have %v letters", sizes)
+	}
 }
 
 // startSmall gives site c only two nodes, and has c/0 keep a notice while c/1 is down.
