@@ -152,6 +152,8 @@ type Job struct {
 	Heard []piece.Site `cbor:"130,keyasint,omitempty"`
 	// NoticesSeen is the revision of the newest delayed notice for which the job has dropped a provisional pin.
 	NoticesSeen int64 `cbor:"139,keyasint,omitempty"`
+	// NoticesDue is AwaitsNoticesTo of that pin, if the last attempt ended so.
+	NoticesDue int64 `cbor:"356,keyasint,omitempty"`
 	// Clocks, Added and Owed are never written, and are only read from stored records; see HasOldPin and Saw.
 	Clocks map[piece.Site]time.Time `cbor:"133,keyasint,omitempty"`
 	Added  map[string][]Addition    `cbor:"134,keyasint,omitempty"`
@@ -334,7 +336,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	j.Crashes, j.MovedBy, j.Kept, j.Outdated, j.Owed = nil, nil, nil, nil, nil
 	j.Awaited, j.Partial, j.Heard, j.Clocks, j.Added = nil, nil, nil, nil, nil
 	j.Provisional, j.FailedAhead, j.Spec = false, "", j.AsSubmitted()
-	j.Rereads, j.Relists = 0, 0
+	j.Rereads, j.Relists, j.NoticesDue = 0, 0, 0
 	return j, nil
 }
 

@@ -4,6 +4,7 @@ package ledger
 // could not show. So a pin is provisional until the job's sites have answered, and nobody is told of it before. See driver/owed.go.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,7 +28,17 @@ type LateNews struct {
 // noticesSeen is the revision up to which the job's gate is sure to have seen all delayed notices.
 func (j Job) noticesSeen() int64 { return max(j.Seq, j.NoticesSeen) }
 
-// ToldLate looks for delayed notices of some sites, and for failed loads of any site. It goes by the ledger's revisions, so no clock matters.
+// AwaitsNoticesTo is the latest tabledb.Notice.Due that concerns a pinned job. It stays as it was when a delayed notice drops the pin,
+// or a ledger that is slow to take notices would have the job start again and again.
+func (j Job) AwaitsNoticesTo() int64 {
+	due := j.Seq
+	for _, pin := range j.Pin {
+		due = max(due, pin.Version)
+	}
+	return cmp.Or(j.NoticesDue, due)
+}
+
+// ToldLate looks for delayed notices of some sites that concern a job, and for failed loads of any site. It goes by the ledger's revisions, so no clock matters.
 func (l *Ledger) ToldLate(ctx context.Context, j Job, tables []string, sites []piece.Site) (LateNews, error) {
 	pinned := map[string]int64{}
 	for _, pin := range j.Pin {
@@ -51,7 +62,7 @@ func (l *Ledger) ToldLate(ctx context.Context, j Job, tables []string, sites []p
 				table, isFailure, written := tables[read/perTable], read%perTable == 0, stored.GetModRevision()
 				if isFailure && written > pinned[tabledb.TableID(table)] {
 					news.Failed = append(news.Failed, table)
-				} else if !isFailure && written > j.noticesSeen() {
+				} else if !isFailure && tabledb.DelayedBetween(*t.CoreTxn.Txn, stored, j.noticesSeen(), j.AwaitsNoticesTo()) {
 					news.Delayed, news.Revision = slices.Compact(append(news.Delayed, table)), max(news.Revision, written)
 				}
 				read++
@@ -141,6 +152,9 @@ func (l *Ledger) StartOver(ctx context.Context, attempt piece.Owner, epoch int64
 			next.FailedAhead = why.Failure[:min(len(why.Failure), maxReason)]
 			if next.NoticesSeen = max(j.NoticesSeen, why.NoticesSeen); j.Rereads < mostInquiries {
 				next.Heard = nil // it may now wait for hours, and a site may be cut off meanwhile
+			}
+			if len(why.Outdated) > 0 {
+				next.NoticesDue = j.AwaitsNoticesTo()
 			}
 		} else if !j.HasOldPin() {
 			next.Kept, next.Outdated = slices.DeleteFunc(slices.Clone(j.Pin), func(p tabledb.Pin) bool { return p.Reading != nil }), why.Outdated

@@ -72,6 +72,8 @@ type Notice struct {
 	Covered []uint64 `cbor:"1,keyasint,omitempty"`
 	// Delayed says that the ledger could not be told at once.
 	Delayed bool `cbor:"Delayed"`
+	// Recent says that it has been kept for only a moment, as when the ledger is busy. It is not stored.
+	Recent bool `cbor:"-"`
 
 	_ struct{} `retired:"Arguments,Began,Disks,Likeness,Places,Roots,SearchEnded,Searched"`
 }

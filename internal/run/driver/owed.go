@@ -6,7 +6,7 @@ package driver
 // site before the pin would cost each job a round trip, and keep it from starting while a site is dark. So the job works ahead on a
 // provisional pin while the sites are asked, and is reported as waiting until they have answered. If one of them has delivered a
 // delayed notice since the job's submission, or a load has failed since the pin, the job drops its pin whole and goes back to the gate.
-// Nobody was told of that pin, so it does not matter whether the load began before it or after it, which no clock could tell.
+// Nobody was told of that pin, so it does no harm if the load began after it. The job passes over only those that surely did (tabledb.Notice.Due).
 // See journal/provisional-pins.md.
 
 import (
@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -119,7 +120,7 @@ func (a *attempt) inquire(j ledger.Job, pinned []tabledb.Table) *inquiry {
 	q := newInquiry(a.term.Mesh, j, pinned)
 	answered := make(chan piece.Site, len(q.sites))
 	for _, site := range q.sites {
-		a.term.work.Go(func() { a.ask(q, site, answered) })
+		a.term.work.Go(func() { a.ask(q, j.Pin, site, answered) })
 	}
 	a.term.work.Go(func() { a.followUp(q, j.Pin, answered) })
 	a.term.work.Go(func() { a.remember(q, j.Provisional) })
@@ -161,10 +162,20 @@ func (a *attempt) remember(q *inquiry, provisional bool) {
 	}
 }
 
-// ask goes on until a site has told the ledger all that it knows of the job's tables. One that has been removed has no more to tell.
-func (a *attempt) ask(q *inquiry, site piece.Site, answered chan<- piece.Site) {
-	for ; a.ctx.Err() == nil; ctxtime.Sleep(a.ctx, outbox.RetryEvery) {
-		switch err := outbox.Ask(a.ctx, q.mesh, site, q.tables...); {
+// ask goes on until a site has told the ledger all that it knows of the job's tables, but for loads that have only just begun.
+// One that has been removed has no more to tell.
+func (a *attempt) ask(q *inquiry, pin []tabledb.Pin, site piece.Site, answered chan<- piece.Site) {
+	due := int64(math.MaxInt64) // a job that runs ahead of its record asks once without that
+	for first := true; a.ctx.Err() == nil; first = false {
+		if a.ahead == nil || !first {
+			record, ok := a.awaitRecord(a.ctx)
+			if !ok {
+				return
+			}
+			record.Pin = pin
+			due = record.AwaitsNoticesTo()
+		}
+		switch err := outbox.AskUpTo(a.ctx, q.mesh, site, due, q.tables...); {
 		case err == nil, q.mesh.SiteStanding(site) == mesh.Removed:
 			q.note(func() { q.answered = append(q.answered, site) })
 			answered <- site
@@ -174,6 +185,7 @@ func (a *attempt) ask(q *inquiry, site piece.Site, answered chan<- piece.Site) {
 			q.unheard[site] = debtor
 			q.mu.Unlock()
 		}
+		ctxtime.Sleep(a.ctx, outbox.RetryEvery)
 	}
 }
 

@@ -58,7 +58,7 @@ func (o *Outbox) waiting(tables ...string) (waiting []PendingNotice) {
 	o.mu.Lock()
 	for _, pendingNotice := range o.pendingNotices {
 		if len(tables) == 0 || slices.Contains(tables, strings.ToLower(pendingNotice.Table)) {
-			waiting = append(waiting, pendingNotice)
+			waiting = append(waiting, pendingNotice.now())
 		}
 	}
 	o.mu.Unlock()

@@ -22,7 +22,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/codec"
@@ -43,6 +42,8 @@ const (
 	recordLimit = time.Minute
 	// RetryEvery is how often a notice is offered to the ledger, and so how often it is worth asking for one.
 	RetryEvery = 250 * time.Millisecond
+	// recentFor is longer than a busy ledger keeps a notice waiting. One that is kept for longer has met an outage.
+	recentFor = 10 * time.Second
 	// restartWithin is how long nodes that may have all the copies of a notice are waited for, as after a power cut.
 	restartWithin = 30 * time.Second
 	// mostPendingNotices is half an hour of 400 shippers that fail every minute. It keeps a loader in a loop from filling the node's disk.
@@ -65,11 +66,21 @@ type PendingNotice struct {
 	// path is where this node has it, and size is that file's.
 	path string
 	size int
+	// stored is when this run of the node got it, if it did.
+	stored time.Time
 }
 
 // A backlog lists the tables for which notices are kept, in lower case.
 type backlog struct {
 	Tables []string
+	// Due has the least tabledb.Notice.Due of each table's notices.
+	Due map[string]int64
+}
+
+// now is the notice as it is at present.
+func (l PendingNotice) now() PendingNotice {
+	l.Recent = time.Since(l.stored) < recentFor
+	return l
 }
 
 // fileName is that of the notice's file, if it has one yet.
@@ -170,14 +181,14 @@ func (o *Outbox) Serve(record func(context.Context, []PendingNotice) error) {
 		}
 		return new(o.backlog()), nil
 	})
-	mesh.Serve(o.mesh, siteMethod, func(_ context.Context, complete *bool) (*[]string, error) {
+	mesh.Serve(o.mesh, siteMethod, func(_ context.Context, complete *bool) (*backlog, error) {
 		if !*complete {
 			o.mu.Lock()
 			defer o.mu.Unlock()
-			return new(o.found.Tables), nil
+			return new(o.found), nil
 		}
 		kept, err := o.siteBacklog()
-		return &kept.Tables, err
+		return &kept, err
 	})
 }
 
@@ -267,6 +278,9 @@ func (o *Outbox) store(pendingNotice PendingNotice) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if _, known := o.pendingNotices[pendingNotice.fileName()]; !known {
+		pendingNotice.stored = time.Now()
+	}
 	o.pendingNotices[pendingNotice.fileName()] = pendingNotice
 	return nil
 }
@@ -281,15 +295,26 @@ func (o *Outbox) backlog() backlog {
 func (o *Outbox) ownBacklog() backlog {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	tables := map[string]bool{}
+	due := map[string]int64{}
 	for _, pendingNotice := range o.pendingNotices {
-		tables[strings.ToLower(pendingNotice.Table)] = true
+		table, own := strings.ToLower(pendingNotice.Table), pendingNotice.now().Due()
+		if least, known := due[table]; !known || own < least {
+			due[table] = own
+		}
 	}
-	return backlog{slices.Collect(maps.Keys(tables))}
+	return backlog{slices.Collect(maps.Keys(due)), due}
 }
 
 func (b *backlog) add(other backlog) {
-	b.Tables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Tables, other.Tables))))
+	due := map[string]int64{}
+	for _, each := range []backlog{*b, other} {
+		for _, table := range each.Tables {
+			if least, known := due[table]; !known || each.Due[table] < least {
+				due[table] = each.Due[table]
+			}
+		}
+	}
+	*b = backlog{slices.Sorted(maps.Keys(due)), due}
 }
 
 // siteBacklog is that of all the site's live nodes.
@@ -343,68 +368,4 @@ func (o *Outbox) askNodes() (backlog, error) {
 		return backlog{}, fmt.Errorf("%s has just started, and waits up to %v to hear from %s", o.mesh.Self(), restartWithin, unseen[0])
 	}
 	return kept, nil
-}
-
-// Flush returns once the ledger has all that a site's loaders had said of some tables when it was called. It asks again until the context ends.
-func Flush(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
-	var reason error
-	for {
-		err := Ask(ctx, m, site, tables...)
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(reason, ErrKept) { // a last try that the deadline cuts short must not hide the site's answer
-			reason = err
-		}
-		if !pause(ctx) {
-			return fmt.Errorf("ask site %s for the loads that it has not recorded: %w", site, reason)
-		}
-	}
-}
-
-// ErrKept says that a site has a notice which the ledger lacks.
-var ErrKept = errors.New("it has yet to reach the ledger")
-
-// Ask is one try at Flush. A site that cannot yet rule a notice out may still know of one, and then the error is ErrKept too.
-func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, tables ...string) error {
-	kept, err := Tables(ctx, m, site)
-	if errors.As(err, new(incomplete)) {
-		briefly, cancel := context.WithTimeout(ctx, callLimit)
-		defer cancel()
-		kept, _ = askSite(briefly, m, site, false) // the first error stands
-	}
-	if i := slices.IndexFunc(tables, func(table string) bool { return slices.Contains(kept, strings.ToLower(table)) }); i >= 0 {
-		return fmt.Errorf("%w with a load of table %s", ErrKept, tables[i])
-	}
-	return err
-}
-
-// Tables lists, in lower case, those for which a site keeps notices.
-func Tables(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]string, error) {
-	return askSite(ctx, m, site, true)
-}
-
-// incomplete is the error of a site that has answered, but cannot yet speak for all its nodes.
-type incomplete string
-
-func (e incomplete) Error() string { return string(e) }
-
-// askSite has one node list the tables that a new and complete survey of its site finds, or else those that its last one found.
-func askSite(ctx context.Context, m *mesh.Mesh, site piece.Site, complete bool) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, 3*callLimit) // for the survey that is under way, and then its own
-	defer cancel()
-	node := m.Self()
-	if site != node.Site() {
-		var found bool
-		if node, found = m.Lead(site); !found || !m.Reachable(site) {
-			return nil, mesh.ErrUnreachable
-		}
-	}
-	res, err := mesh.Call[bool, []string](ctx, m, node, siteMethod, &complete)
-	if connect.IsWireError(err) {
-		return nil, incomplete(err.Error())
-	} else if err != nil {
-		return nil, errors.New(err.Error()) // its code is not the caller's
-	}
-	return *res, nil
 }
