@@ -7194,7 +7194,10 @@ type BeginLoadResponse struct {
 	// The sources that may have been moved from another partition and changed. Only the loader can see whether the old file has gone.
 	Lookalikes []*Lookalike `protobuf:"bytes,18,rep,name=lookalikes,proto3" json:"lookalikes,omitempty"`
 	// How many of the sources were passed over because they would expire at once. Without a load, only this and notes are set.
-	Expired       int64 `protobuf:"varint,27,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired int64 `protobuf:"varint,27,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The addresses of nodes that will hold the load's splits: that of index i at place i modulo their number. Any node takes any
+	// split, but one that does not hold it has to pass it on whole. It is empty if every node holds every split.
+	Holders       []string `protobuf:"bytes,56,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7353,6 +7356,13 @@ func (x *BeginLoadResponse) GetExpired() int64 {
 		return x.Expired
 	}
 	return 0
+}
+
+func (x *BeginLoadResponse) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 // A Lookalike is a source that has most of the rows of a file which its site loaded into one other partition.
@@ -10743,7 +10753,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
 	"has_healed\x18\x1e \x01(\bR\thasHealed\x12\x18\n" +
-	"\acovered\x18  \x03(\x06R\acoveredJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\xf5\x04\n" +
+	"\acovered\x18  \x03(\x06R\acoveredJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\x8f\x05\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -10767,7 +10777,8 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"lookalikes\x18\x12 \x03(\v2\x13.braid.v1.LookalikeR\n" +
 	"lookalikes\x12\x18\n" +
-	"\aexpired\x18\x1b \x01(\x03R\aexpired\"\x97\x01\n" +
+	"\aexpired\x18\x1b \x01(\x03R\aexpired\x12\x18\n" +
+	"\aholders\x188 \x03(\tR\aholders\"\x97\x01\n" +
 	"\tLookalike\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +

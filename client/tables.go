@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
-	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -132,6 +130,9 @@ type Load struct {
 	Allows []string
 
 	client *Client
+	// unreached has the holders that have failed to take a split.
+	mu        sync.Mutex
+	unreached []string
 }
 
 // BeginLoad opens a load of some input files, and fills in the request's site. If none
@@ -143,46 +144,6 @@ func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Loa
 		return nil, err
 	}
 	return &Load{BeginLoadResponse: res, client: c}, nil
-}
-
-// Put stores the load's index'th split, a Parquet file, on the site's nodes. The caller
-// adds its rows, partition and statistics to the result, for Commit.
-func (l *Load) Put(ctx context.Context, index int, split io.ReadSeeker) (*api.Split, error) {
-	sum := sha256.New()
-	size, err := io.Copy(sum, split)
-	if err != nil {
-		return nil, err
-	}
-	stored := &api.Split{File: &api.File{Hash: sum.Sum(nil), Size: size}}
-	return stored, l.client.try(ctx, l.client.patience, func(node api.BraidClient) error {
-		if _, err := split.Seek(0, io.SeekStart); err != nil {
-			return err
-		}
-		res, err := putSplit(ctx, node, &api.PutSplitRequest{Load: l.Load, File: stored.File, Index: int32(index)}, split)
-		stored.Home = res.GetHome()
-		return err
-	})
-}
-
-func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitRequest, split io.Reader) (*api.PutSplitResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := node.PutSplit(ctx)
-	if err != nil {
-		return nil, err
-	}
-	buffer := make([]byte, api.ChunkSize)
-	// When a send fails, it is the response that says why.
-	for message := head; stream.Send(message) == nil; {
-		n, err := split.Read(buffer)
-		if n == 0 && errors.Is(err, io.EOF) {
-			break
-		} else if n == 0 && err != nil {
-			return nil, err
-		}
-		message = &api.PutSplitRequest{Data: buffer[:n]}
-	}
-	return stream.CloseAndReceive()
 }
 
 const (

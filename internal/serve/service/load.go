@@ -22,6 +22,7 @@ import (
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
+	"braid/internal/storage/deal"
 	"braid/internal/storage/keep"
 	"braid/internal/storage/outbox"
 )
@@ -66,7 +67,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), LaterHeals: each(begun.LaterHeals, func(n int) int64 { return int64(n) }),
 		Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy, Widenings: begun.Widenings,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
-		Notes: begun.Notes, Expired: int64(begun.Expired), Lookalikes: each(begun.Lookalikes, lookalikeOf),
+		Notes: begun.Notes, Expired: int64(begun.Expired), Lookalikes: each(begun.Lookalikes, lookalikeOf), Holders: deal.Receivers(s.Mesh, begun.ID),
 	}, nil
 }
 

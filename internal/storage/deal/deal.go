@@ -42,10 +42,42 @@ func Home(m *mesh.Mesh, holders []piece.Node) uint32 {
 	return crc32.ChecksumIEEE([]byte(holders[0]))
 }
 
+// Receivers lists the addresses of the nodes to which a loader had best send a load's splits: that of index i at place i modulo their number.
+func Receivers(m *mesh.Mesh, load piece.Owner) []string {
+	lead, _ := m.Lead(m.Self().Site())
+	return receivers(liveMembers(m), lead, load)
+}
+
+// receivers names one of each split's holders, which then passes on only two copies. It spares the lead and the ledger's voters,
+// whose delays hold up the whole site, if that adds no more than a third to the other nodes' work.
+func receivers(nodes []mesh.Member, lead piece.Node, load piece.Owner) (addresses []string) {
+	if len(nodes) <= Copies {
+		return nil
+	}
+	isBusy := func(n mesh.Member) bool { return n.Voter || n.Node == lead }
+	spares := 4*len(slices.DeleteFunc(slices.Clone(nodes), isBusy)) >= 3*len(nodes)
+	circle := turn(nodes, load, 0)
+	for index := range circle {
+		var best mesh.Member
+		for try := range Copies { // a different one comes first in each lap of the circle
+			best = circle[(index*Copies+(index*Copies/len(circle)+try)%Copies)%len(circle)]
+			if !best.Draining && !(spares && isBusy(best)) {
+				break
+			}
+		}
+		addresses = append(addresses, best.Addr)
+	}
+	return addresses
+}
+
+func liveMembers(m *mesh.Mesh) []mesh.Member {
+	return slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !n.Alive && n.Node != m.Self() })
+}
+
 // complete deals a split to as many nodes as its holders fall short by.
 func complete(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, index uint32, file io.ReaderAt, holders []piece.Node) ([]piece.Node, error) {
 	holds := func(n mesh.Member) bool { return slices.Contains(holders, n.Node) }
-	next := slices.DeleteFunc(turn(slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !n.Alive && n.Node != m.Self() }), hold.Owner, index), holds)
+	next := slices.DeleteFunc(turn(liveMembers(m), hold.Owner, index), holds)
 	took := slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !holds(n) })
 	var failures []error
 	for len(holders) < Copies && len(next) > 0 {
