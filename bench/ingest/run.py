@@ -1,0 +1,237 @@
+"""Measures ingest on real processes, and checks that every confirmed file counts once. See README.md."""
+
+import argparse
+import collections
+import datetime
+import json
+import os
+import resource
+import statistics
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "cliffs"))
+from harness import BRAID, REPOSITORY, Lab, now, say  # type: ignore[import-not-found]
+
+SHIP = os.environ.get("SHIP", str(REPOSITORY / "bin/ship"))
+ROWS = 200  # in each of the shippers' files
+NODE = "nodes: 1, cores: 2, memory_mb: 512"
+
+
+@dataclass
+class Shipped:
+    files: int = 0
+    total: int = 0
+    unloaded: int = 0
+    seconds: list[float] = field(default_factory=list)
+    errors: collections.Counter[str] = field(default_factory=collections.Counter)
+
+    def add(self, printed: str) -> None:
+        tally = json.loads(printed)
+        self.files += tally["Files"]
+        self.total += tally["Sum"]
+        self.unloaded += tally["Unloaded"]
+        self.seconds += tally["Seconds"]
+        self.errors.update(tally["Errors"])
+
+    def figures(self) -> dict[str, object]:
+        seconds = sorted(self.seconds) or [float("nan")]
+        slowest = seconds[len(seconds) * 99 // 100]
+        failed = sum(self.errors.values())
+        return {"median_s": statistics.median(seconds), "p99_s": slowest, "failed": failed, "unloaded": self.unloaded}
+
+
+class Ingest:
+    """Ships files into the table t of a lab, and remembers which were confirmed."""
+
+    def __init__(self, lab: Lab) -> None:
+        self.lab, self.confirmed, self.rounds = lab, Shipped(), 0
+
+    def ship(self, sites: list[str], *flags: object) -> Shipped:
+        self.rounds += 1
+        numbers = {site: (self.rounds * 10 + self.lab.sites.index(site)) * 10**7 for site in sites}
+        spools, shipped = self.lab.root / "spools", Shipped()
+
+        def at(site: str) -> str:
+            return self.lab.lab("exec", site, "--", SHIP, "-spools", spools, "-first", numbers[site], *flags)
+
+        with ThreadPoolExecutor(len(sites)) as pool:
+            for printed in pool.map(at, sites):
+                shipped.add(printed)
+                self.confirmed.add(printed)
+        return shipped
+
+    def count(self) -> tuple[float, int]:
+        """Times a job that no cache has seen, and gives the number of files that it read, which must all be whole."""
+        began, sql = now(), f"SELECT count(*), count(DISTINCT v) FROM t WHERE v <> -{time.time_ns()}"
+        rows, files = map(int, self.lab.at("a", "sql", "--format", "csv", sql).splitlines()[-1].split(","))
+        assert rows == ROWS * files, f"{files} files have given {rows} rows"
+        return now() - began, files
+
+    def check(self) -> float:
+        """A file that was never confirmed may or may not be in the table, and holds the job."""
+        if self.confirmed.unloaded:
+            raise SystemExit(f"{self.confirmed.unloaded} files were never loaded: {dict(self.confirmed.errors)}")
+        want = f"{ROWS * self.confirmed.files}/{ROWS * self.confirmed.total}"
+        return self.lab.ask("a", "SELECT count(*) || '/' || sum(v) FROM t", want)
+
+
+def far_apart(sites: dict[str, str]) -> Lab:
+    return Lab(sites, lambda a, b: (200, 200))
+
+
+def ledger_mb(lab: Lab) -> float:
+    script = rf"""eval "$({BRAID} env)"; node=$(grep -oE '(198\.18|127\.[0-9]+)\.[0-9]+\.[0-9]+:[0-9]+' "$BRAID_PROFILE" | head -1)
+        curl -sS --noproxy '*' --cacert "$PGSSLROOTCERT" --connect-to "braid:443:$node" -u ":$PGPASSWORD" \
+        https://braid/metrics/cluster | grep ^braid_ledger_used_bytes"""
+    return float(lab.lab("exec", "a", "--", "bash", "-c", script).split()[-1]) / 1e6
+
+
+def live(shippers: int, sites: int, seconds: int) -> None:
+    """Each shipper lands a file a minute, while a job counts the table again and again."""
+    with far_apart(dict.fromkeys("abcdefg"[:sites], NODE)) as lab, ThreadPoolExecutor() as pool:
+        ingest = Ingest(lab)
+        ingest.ship(lab.sites, "-files", 1)
+        idle_s = min(ingest.count()[0] for _ in range(3))
+        before, jobs_s, seen = lab.usage(), [], 0
+        flags = "-shippers", shippers // sites, "-every", "60s", "-for", f"{seconds}s"
+        shipping = pool.submit(ingest.ship, lab.sites, *flags)
+        time.sleep(8)
+        lab.profile("a", "live", 20)
+        while not shipping.done():
+            took, files = ingest.count()
+            assert files >= seen, f"a job has read {files} files, and an earlier one {seen}"
+            jobs_s.append(round(took, 1))
+            seen = files
+            time.sleep(8)
+        shipped = shipping.result()
+        say("a load", **shipped.figures(), **lab.since(before, shipped.files))
+        say("a job", idle_s=idle_s, median_s=statistics.median(jobs_s), all_s=jobs_s)
+        say("all rows are right", s=ingest.check())
+
+
+def peak(shippers: int, sites: int, seconds: int) -> None:
+    """The shippers load without a pause."""
+    with far_apart(dict.fromkeys("abcdefg"[:sites], NODE)) as lab:
+        ingest = Ingest(lab)
+        ingest.ship(lab.sites, "-files", 1)
+        before, own = lab.usage(), children_cpu_s()
+        lab.profile("a", "peak", seconds // 2)
+        shipped = ingest.ship(lab.sites, "-shippers", shippers // sites, "-for", f"{seconds}s")
+        each = lab.since(before, shipped.files) | {"shippers_cpu_s": (children_cpu_s() - own) / shipped.files}
+        say("a load", per_s=shipped.files / (now() - before.at), **shipped.figures(), **each)
+        say("all rows are right", s=ingest.check())
+
+
+def dark(shippers: int, seconds: int) -> None:
+    """Site c is cut off while its shippers go on, each with a file every 20 s. A job is submitted just before it returns."""
+    with far_apart({"a": NODE, "b": NODE, "c": "nodes: 3, memory_mb: 512"}) as lab, ThreadPoolExecutor() as pool:
+        ingest = Ingest(lab)
+        ingest.ship(lab.sites, "-files", 1)
+        lab.lab("event", f"cut: c, for: {seconds}s")
+        back = now() + seconds
+        flags = "-shippers", shippers, "-every", "20s", "-for", f"{seconds - 5}s", "-patience", "3s", "-grace", "15m"
+        shipping = pool.submit(lambda: (ingest.ship(["c"], *flags), now() - back))
+        time.sleep(seconds - 3)
+        _, files = ingest.count()
+        job_s = now() - back
+        shipped, loaded_s = shipping.result()
+        say("since the return", all_loaded_s=loaded_s, job_ended_s=job_s, failed=sum(shipped.errors.values()))
+        say("files", in_the_job=files, in_all=ingest.confirmed.files)
+        say("all rows are right", s=ingest.check())
+
+
+def grow(totals: list[int]) -> None:
+    """One node takes small loads into one partition. At each total, this measures 100 more, and a scan."""
+    with Lab({"a": "nodes: 1, cores: 2, memory_mb: 1024"}) as lab:
+        ingest = Ingest(lab)
+        for total in totals:
+            ingest.ship(["a"], "-shippers", 8, "-slots", 4, "-files", total - 100 - ingest.confirmed.files)
+            before = lab.usage()
+            lab.profile("a", f"grow-{total}", 5)
+            shipped = ingest.ship(["a"], "-files", 100)
+            say(f"at {total}, a load", **shipped.figures(), **lab.since(before, 100), ledger_mb=ledger_mb(lab))
+            before = lab.usage()
+            say("  a scan", s=ingest.check(), **lab.since(before))
+
+        lab.at("a", "load", "large", lab.write("large.csv", lab.at("a", "sql", "FROM t", "--format", "csv") + "\n"))
+        before, want = lab.usage(), ROWS * ingest.confirmed.total
+        say("  a scan of one large load", s=lab.ask("a", "SELECT sum(v) FROM large", want), **lab.since(before))
+
+
+def attached(totals: list[int]) -> None:
+    """A folder has 1,000 small files for each hour, and a job reads the last hour."""
+
+    def hour_of(n: int) -> tuple[datetime.date, int]:
+        return datetime.date(2026, 1, 1) + datetime.timedelta(n // 24000), n // 1000 % 24
+
+    with Lab({"a": "nodes: 1, cores: 2, memory_mb: 1024"}) as lab:
+        (lab.root / "lake").mkdir()
+        config = next(lab.root.glob("disk/*/nodes/a/0/node.yaml"))
+        config.write_text(config.read_text() + f"attach:\n  folders: [{lab.root}/lake]\n")
+        lab.lab("event", "kill: a/0, for: 1s")
+        for done, total in zip([0, *totals], totals, strict=False):
+            for n in range(done, total):
+                lab.write("lake/day={}/hour={:02}/{}.csv".format(*hour_of(n), n), f"v\n{n}\n")
+            time.sleep(5)  # a file that has just been written is read again by the next job
+            lab.at("a", "attach", "t", lab.root / "lake")
+            before = lab.usage()
+            sql = "SELECT sum(v) FROM t WHERE day = '{}' AND hour::INT = {}".format(*hour_of(total - 1))
+            took = lab.ask("a", sql, sum(range((total - 1) // 1000 * 1000, total)))
+            say(f"among {total} files, a job on one hour", s=took, **lab.since(before))
+
+
+def bulk(nodes: int, rows: int) -> None:
+    """Each machine of a site loads one large file at once. The loaders have the profile that `braid user add` writes."""
+    with Lab({"a": f"nodes: {nodes}, cores: 1, memory_mb: 256"}) as lab:
+        ingest = Ingest(lab)
+        ingest.ship(["a"], "-files", 1)
+        before, own, read = lab.usage(), children_cpu_s(), bytes_written(lab)
+        shipped = ingest.ship(["a"], "-shippers", nodes, "-files", nodes, "-rows", rows, "-slots", 4, "-every", "1s")
+        took, cpu_s = now() - before.at, lab.since(before)["cpu_s"] + children_cpu_s() - own
+        say("all loads", s=took, cpu_needs_s=cpu_s / len(os.sched_getaffinity(0)), **lab.since(before))
+        written = {node: round((total - read[node]) / 1e6) for node, total in bytes_written(lab).items()}
+        say("MB that each node wrote to its disk and sockets", written)
+        say("all rows are right", s=lab.ask("a", "SELECT count(*) FROM t", ROWS + rows * shipped.files))
+
+
+def bytes_written(lab: Lab) -> dict[str, int]:
+    written = {}
+    for pid in subprocess.check_output(["pgrep", "-P", str(lab.process.pid), "-f", "node.yaml"], text=True).split():
+        config = next(word for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0") if "node.yaml" in word)
+        written[Path(config).parent.name] = int(Path(f"/proc/{pid}/io").read_text().split("wchar: ")[1].split()[0])
+    return written
+
+
+def children_cpu_s() -> float:
+    used = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return used.ru_utime + used.ru_stime
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    cases = parser.add_subparsers(required=True)
+    for case, defaults in (
+        (live, {"shippers": 1000, "sites": 3, "seconds": 120}),
+        (peak, {"shippers": 224, "sites": 7, "seconds": 40}),
+        (dark, {"shippers": 400, "seconds": 1800}),
+        (grow, {"totals": [200, 1000, 3000]}),
+        (attached, {"totals": [1000, 10000]}),
+        (bulk, {"nodes": 12, "rows": 5_000_000}),
+    ):
+        flags = cases.add_parser(case.__name__, help=case.__doc__)
+        flags.set_defaults(case=case)
+        for name, default in defaults.items():
+            flags.add_argument(f"--{name}", type=int, default=default, nargs="+" if name == "totals" else None)
+    options = vars(parser.parse_args())
+    if "SHIP" not in os.environ:
+        subprocess.run(["go", "build", "-o", SHIP, "./bench/ingest/ship"], cwd=REPOSITORY, check=True)
+    options.pop("case")(**options)
+
+
+if __name__ == "__main__":
+    main()
