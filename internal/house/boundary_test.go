@@ -19,7 +19,7 @@ var largeTypes = map[string]int{
 	"internal/decide/lead.Lead":         51,
 	"internal/ledger.Ledger":            128,
 	"internal/ledger.txn":               86,
-	"internal/ledger/tabledb.Ledger":    81,
+	"internal/ledger/tabledb.Ledger":    80,
 	"internal/ledger/tabledb.Table":     55,
 	"internal/ledger/tabledb.Txn":       58,
 	"internal/mesh.Mesh":                113,
