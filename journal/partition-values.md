@@ -24,6 +24,7 @@ Package `base/partition` reads a name as columns with typed values. Two names ar
 Three things are narrower than that rule, so that nothing is deleted by surprise:
 
 - A replacement takes a partition and the folders below it. The tester proposed that `day=D` should also take `region=eu/day=D`. But then one region's correction could take all regions' rows, so it is refused.
+  That went too far: it also left the old rows when the files did have a region, in another order ([M3450](bugs/M3450.md)). Now only files that lack the column are refused.
 - A number that is written otherwise may be a code which `--type` forced into an integer, and a date may mean its whole day where the column has hours. A drop or a replacement by such a name is refused.
 - `drop --load` with one of that load's own names leaves its other spellings, since advice about lost rows names exactly one.
 

@@ -124,6 +124,11 @@ func (p Partition) In(other Partition) Partition {
 	return slices.DeleteFunc(slices.Clone(p), func(t Term) bool { _, has := other.Term(t.Column); return !has })
 }
 
+// HasColumnsOf reports whether the partition has each of another's columns.
+func (p Partition) HasColumnsOf(other Partition) bool {
+	return !slices.ContainsFunc(other, func(t Term) bool { _, has := p.Term(t.Column); return !has })
+}
+
 // Contains reports whether another partition has all of this one's terms, in any order. So day=4
 // contains itself, day=4/hour=5 and region=eu/day=4. The empty partition contains all.
 func (p Partition) Contains(other Partition) bool {

@@ -249,7 +249,7 @@ func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, lo
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		isNew, _ := c.judge(s)
-		known := c.same[s] != nil || c.byContent[s.content()] != nil || c.tombstones[tombstoneID(*s)] != nil
+		known := c.same[s] != nil || c.byContent[s.content()] != nil || c.tombstones.of(*s) != nil
 		if !s.Fingerprint.Empty && (isNew || !known) && !(attached && attachment.holds(s.Path)) {
 			lacking = append(lacking, *s)
 		} else {

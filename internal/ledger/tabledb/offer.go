@@ -224,7 +224,7 @@ type comparison struct {
 	byClue     map[clue][]*loadedFile
 	elsewhere  map[clue][]*loadedFile // of other sites
 	gone       map[clue][]*loadedFile // by the Folder that they are no longer in; one of each origin
-	tombstones map[piece.ID]*loadedFile
+	tombstones tombstones
 	// replacing lists the files that the offer would replace. They are in no index.
 	replacing []*loadedFile
 	// same has the loaded file that an offered one is taken to be, and moved marks
@@ -281,7 +281,7 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 	c := &comparison{
 		Offer: offer, site: site, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{}, movedLoads: map[*Load]bool{},
 		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID]*loadedFile{}, byPlace: map[identity]*loadedFile{},
-		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: map[piece.ID]*loadedFile{},
+		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: tombstones{},
 		elsewhere: map[clue][]*loadedFile{}, byInode: map[identity]*loadedFile{}, paths: offer.whereabouts(),
 	}
 	offered := map[string]bool{}
@@ -309,7 +309,7 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 func (c *comparison) index(f *loadedFile, beside bool) {
 	if f.Fingerprint.Tombstone {
 		if f.load.knownAt(c.site) {
-			c.tombstones[f.ID] = f
+			c.tombstones[f.Fingerprint.Content] = append(c.tombstones[f.Fingerprint.Content], f)
 		}
 		return
 	}
@@ -406,10 +406,7 @@ func (c *comparison) fresh() (sources []Source, appended int, err error) {
 // judge says whether to load a file, and why it may be one that the table has, if it may.
 func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	same, beside, equal := c.same[s], c.byPlace[placeOf(*s)], c.byContent[s.content()]
-	var tombstone *loadedFile
-	if len(c.tombstones) > 0 {
-		tombstone = c.tombstones[tombstoneID(*s)]
-	}
+	tombstone := c.tombstones.of(*s)
 	switch {
 	case s.Fingerprint.Empty: // equal every night, and harmless
 		return same == nil && beside == nil, ""

@@ -247,6 +247,28 @@ func mayDifferIn(t Table) func(named, stored string) bool {
 	}
 }
 
+// reachesFarther gives the test of whether a replacement covers a stored partition that its user may know nothing of. Files in day=4,
+// which say nothing of regions, may be one region's correction, and must not take the other regions' region=us/day=4.
+// There is no such doubt if the files have all of the partition's columns, or if it lies in the very folder that is named.
+func reachesFarther(load Load, replaced partition.Set, types partition.Types) func(stored string) bool {
+	offered := map[string]partition.Partition{}
+	for _, p := range load.Partitions {
+		offered[layout(p.Name)] = types.Parse(p.Name)
+	}
+	return func(stored string) bool {
+		p := types.Parse(stored)
+		for _, example := range offered {
+			if example.HasColumnsOf(p) {
+				return false
+			}
+		}
+		return !slices.ContainsFunc(replaced.Covering(stored), func(member string) bool {
+			named := types.Parse(member)
+			return p[:min(len(p), len(named))].HasColumnsOf(named)
+		})
+	}
+}
+
 var zoneOfTime = regexp.MustCompile(`:[\d:.]+ ?(Z|UTC|[+-][\d:]+)$`)
 
 // leavesOutShift reports whether one time has no zone, and so may be meant in the other's, which is not UTC.

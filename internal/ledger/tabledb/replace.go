@@ -19,7 +19,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 )
@@ -165,30 +164,32 @@ func (t Table) checkReplace(load Load, replace []string) error {
 		return fmt.Errorf("%w: a replacement needs files", core.ErrInvalid)
 	}
 	types := typesOf(t)
-	replaced, above, layouts := types.Set(replace...), types.Set(), map[string]string{}
+	replaced, staying, layouts := types.Set(replace...), types.Set(), map[string]string{}
 	for _, p := range load.Partitions {
 		if !replaced.Covers(p.Name) {
 			return fmt.Errorf("%w: a replacement must name the partition of each of its files, and does not name %q", core.ErrInvalid, p.Name)
 		}
-		for _, name := range types.Lineage(p.Name)[1:] {
-			above.Add(name)
-		}
 	}
-	some, found, mayDiffer := "", false, mayDifferIn(t)
+	some, found, mayDiffer, reachesFar := "", false, mayDifferIn(t), reachesFarther(load, replaced, types)
 	for _, old := range t.Loads {
 		for _, p := range old.Partitions {
 			switch {
 			case old.Origin() != load.Site:
 				continue
-			case old.Attached != 0 && replaced.Covers(p.Name):
+			case !replaced.Covers(p.Name):
+				staying.Add(p.Name)
+			case old.Attached != 0:
 				return fmt.Errorf("%w: %s has attached %s of table %s; change the attached files instead", core.ErrInvalid, old.Site, partitionWords(p.Name), t.Name)
-			case replaced.Covers(p.Name) && !load.Has(p.Name) && mayDiffer(replaced.Widest(p.Name), p.Name):
+			case !load.Has(p.Name) && (mayDiffer(replaced.Widest(p.Name), p.Name) || p.Rows > 0 && reachesFar(p.Name)):
 				return fmt.Errorf("%w: %s has rows in %s, which %s may or may not mean; to replace them, rename the folder to match, or first `%s`",
 					core.ErrInvalid, load.Site, p.Name, replaced.Widest(p.Name), DropCommand(t.Name, LoadPartition{old.ID, p.Name}))
-			case above.Has(p.Name) && !replaced.Covers(p.Name):
-				return fmt.Errorf("%w: these files are in partitions below %s, which has rows of its own; to replace all of it, name its folder", core.ErrInvalid, p.Name)
 			}
 			some, found, layouts[layout(p.Name)] = p.Name, found || replaced.Covers(p.Name), p.Name
+		}
+	}
+	for _, p := range load.Partitions {
+		if above := staying.Covering(p.Name); len(above) > 0 {
+			return fmt.Errorf("%w: these files are in partitions below %s, which has rows of its own; to replace all of it, name its folder, or first drop those rows", core.ErrInvalid, above[0])
 		}
 	}
 	if _, known := layouts[layout(load.Partitions[0].Name)]; !found && !known && len(layouts) > 0 {
@@ -202,13 +203,21 @@ func (t Table) checkReplace(load Load, replace []string) error {
 // goes for a partition below those too. A file may turn out to have no rows only when it is converted, so the commit asks again.
 func (t Table) refuseEmpty(load Load, replace []string) error {
 	types := typesOf(t)
-	replaced, offered, hasRows, filled := types.Set(replace...), types.Set(), types.Set(), types.Set()
+	replaced, going, offered, hasRows, filled := types.Set(replace...), types.Set(), types.Set(), types.Set(), types.Set()
+	olds := t.within(load.Site, replace...)
+	for _, old := range olds {
+		for _, p := range old.Partitions {
+			going.Add(p.Name)
+		}
+	}
 	for _, p := range load.Partitions {
-		for _, name := range types.Lineage(p.Name) {
+		for _, name := range going.Covering(p.Name) {
 			if offered.Add(name); p.Rows > 0 {
 				hasRows.Add(name)
 			}
-			if p.Rows > 0 && replaced.Has(name) {
+		}
+		for _, name := range replaced.Covering(p.Name) {
+			if p.Rows > 0 {
 				filled.Add(name)
 			}
 		}
@@ -217,7 +226,7 @@ func (t Table) refuseEmpty(load Load, replace []string) error {
 		return p.Rows > 0 && (!filled.Covers(p.Name) || offered.Has(p.Name) && !hasRows.Has(p.Name) && !load.Pending.DropUnmatched)
 	}
 	name, empty := load.Partitions[0].Name, load.Sum().Rows == 0
-	for _, old := range t.within(load.Site, replace...) {
+	for _, old := range olds {
 		if i := slices.IndexFunc(old.Partitions, isEmptied); i >= 0 {
 			name, empty = old.Partitions[i].Name, true
 		}
@@ -241,44 +250,6 @@ func foreseen(load Load, sources []Source) Load {
 		}
 	}
 	return load
-}
-
-// tombstonesOf gives, for a replacement's sources, a note of each file that it takes out, and of those
-// that these had replaced. The old files usually still lie where a nightly load finds them, and need not look like
-// the new ones. The notes last as long as the new rows do, and each goes with the nearest partition that has some.
-func (l *Ledger) tombstonesOf(ctx context.Context, old []Load, sources []Source, types partition.Types, replace []string) (notes []Source, err error) {
-	noted, nearest, replaced := map[piece.ID]bool{}, map[string]string{}, types.Set(replace...)
-	for _, s := range sources {
-		noted[tombstoneID(s)] = true
-		for i, key := range types.Lineage(s.Partition) {
-			if _, has := nearest[key]; i == 0 || !has && replaced.Has(key) {
-				nearest[key] = s.Partition
-			}
-		}
-	}
-	for _, load := range old {
-		files, err := l.Sources(ctx, load)
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range files {
-			id, above := tombstoneID(s), types.Lineage(s.Partition)
-			i := slices.IndexFunc(above, func(name string) bool { _, has := nearest[name]; return has })
-			if i >= 0 && !noted[id] && !s.Fingerprint.Empty {
-				note := Fingerprint{Content: s.Fingerprint.Content, Paths: s.Fingerprint.Paths, Tombstone: true}
-				noted[id], notes = true, append(notes, Source{ID: id, Partition: nearest[above[i]], Fingerprint: note})
-			}
-		}
-	}
-	return notes, nil
-}
-
-// tombstoneID names a file's content in its partition.
-func tombstoneID(s Source) piece.ID {
-	if s.Fingerprint.Tombstone {
-		return s.ID
-	}
-	return piece.Name(s.Partition, s.content())
 }
 
 // swapReplaced takes the rows that a load replaces out of the table's next version.

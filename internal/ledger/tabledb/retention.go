@@ -349,7 +349,7 @@ func (t Table) passOverExpired(sources []Source, now time.Time) (kept []Source, 
 // stillToReplace leaves out of a replacement the partitions whose files were all passed over, and whose rows are all about to expire.
 // It has no rows to put in their place, and only expiry records them as gone.
 func stillToReplace(t Table, site piece.Site, offer Offer, now time.Time) []string {
-	isOld, expiring, lasting := t.wouldExpire(now), offer.types.Set(), offer.types.Set()
+	isOld, named, expiring, lasting := t.wouldExpire(now), offer.types.Set(offer.Replace...), offer.types.Set(), offer.types.Set()
 	partitions := PartitionsOf(offer.Sources, nil)
 	for _, load := range t.within(site, offer.Replace...) {
 		partitions = append(partitions, load.Partitions...)
@@ -359,7 +359,7 @@ func stillToReplace(t Table, site piece.Site, offer Offer, now time.Time) []stri
 		if isOld(p.Name) {
 			set = expiring
 		}
-		for _, name := range offer.types.Lineage(p.Name) {
+		for _, name := range named.Covering(p.Name) {
 			set.Add(name)
 		}
 	}
