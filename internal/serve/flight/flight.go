@@ -2,8 +2,9 @@
 //
 // Like pgwire it is only a client of the public API. The caller's token goes with every call, so roles, limits and revocation are the API's.
 //
-// It keeps nothing between calls. A ticket is the SQL itself, and the
-// query runs when its rows are asked for. So no result outlives its reader, and any node can take any call. See journal/flight-sql.md.
+// It keeps nothing between calls, so any node can take any call. A query's ticket is its SQL, and it runs when its rows are asked for,
+// so that no result outlives its reader. A ticket may be read any number of times, or never, so a statement that changes something
+// runs before it gets one. See journal/flight-sql.md.
 package flight
 
 import (
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/apache/arrow-go/v18/arrow"
@@ -96,13 +98,22 @@ func coded(call func() error) (err error) {
 	return err
 }
 
-func (s *server) GetFlightInfoStatement(_ context.Context, query flightsql.StatementQuery, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
-	return infoOf(query.GetQuery(), about)
-}
+// hasRun begins the ticket of a statement that has been carried out, which no SQL does. Its warnings follow.
+const hasRun = "\x00"
 
-// infoOf has no schema, so a client takes that from the rows.
-func infoOf(sql string, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
-	ticket, err := flightsql.CreateStatementQueryTicket([]byte(sql))
+// GetFlightInfoStatement gives no schema, so a client takes that from the rows.
+func (s *server) GetFlightInfoStatement(ctx context.Context, query flightsql.StatementQuery, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
+	handle := query.GetQuery()
+	if strings.HasPrefix(handle, hasRun) {
+		return nil, status.Error(codes.InvalidArgument, "the SQL begins with a zero byte")
+	} else if !isQuery(handle) {
+		job, err := s.carryOut(ctx, handle)
+		if err != nil {
+			return nil, err
+		}
+		handle = hasRun + warningsOf(job)
+	}
+	ticket, err := flightsql.CreateStatementQueryTicket([]byte(handle))
 	endpoint := &flight.FlightEndpoint{Ticket: &flight.Ticket{Ticket: ticket}}
 	return &flight.FlightInfo{FlightDescriptor: about, Endpoint: []*flight.FlightEndpoint{endpoint}, TotalRecords: -1, TotalBytes: -1}, err
 }
@@ -125,5 +136,9 @@ func (s *server) DoGetStatement(ctx context.Context, ticket flightsql.StatementQ
 }
 
 func (s *server) DoPutCommandStatementUpdate(ctx context.Context, update flightsql.StatementUpdate) (int64, error) {
-	return s.update(ctx, update.GetQuery())
+	if isQuery(update.GetQuery()) {
+		return 0, status.Error(codes.InvalidArgument, "an update must change a table or a definition; run this as a query")
+	}
+	job, err := s.carryOut(ctx, update.GetQuery())
+	return job.GetRows(), err
 }

@@ -30,7 +30,7 @@ func TestADBC(t *testing.T) {
 		cmd.Env = append(append(os.Environ(), labtest.Env...), "PATH="+path, client.ProfileEnv+"="+c.Profile("c"))
 		return cmd
 	}
-	for _, part := range []string{"frames", "types", "settings", "rights", "errors"} {
+	for _, part := range []string{"frames", "types", "settings", "rights", "errors", "writes"} {
 		if printed, err := command(part).CombinedOutput(); err != nil || !strings.HasSuffix(string(printed), "ok\n") {
 			t.Errorf("%s: %v\n%s", part, err, printed)
 		}

@@ -81,20 +81,29 @@ func finishJob(ctx context.Context, c *client.Client, req *api.SubmitRequest) (*
 	return job, err
 }
 
-// update carries out a statement that is no query, and counts the rows that it has made or changed.
-func (s *server) update(ctx context.Context, sql string) (rows int64, err error) {
-	if statement, err := ddl.Parse(sql); statement == nil && err == nil {
-		return 0, status.Error(codes.InvalidArgument, "an update must change a table or a definition; run this as a query")
-	}
-	err = s.asCaller(ctx, sql, func(c *client.Client, req *api.SubmitRequest) error {
-		job, err := finishJob(ctx, c, req)
-		rows = job.GetRows()
-		return err
-	})
-	return rows, err
+// isQuery is false for whatever may change a table or a definition, even if it is misspelled.
+func isQuery(sql string) bool {
+	statement, err := ddl.Parse(sql)
+	return statement == nil && err == nil
 }
 
+// carryOut runs a statement that is no query.
+func (s *server) carryOut(ctx context.Context, sql string) (job *api.Job, err error) {
+	err = s.asCaller(ctx, sql, func(c *client.Client, req *api.SubmitRequest) error {
+		job, err = finishJob(ctx, c, req)
+		return err
+	})
+	return job, err
+}
+
+// answer gives the result of a ticket, and changes nothing.
 func (s *server) answer(ctx context.Context, sql string, a *answer) error {
+	if warnings, done := strings.CutPrefix(sql, hasRun); done {
+		a.schema <- withWarnings(arrow.NewSchema(nil, nil), warnings)
+		return nil
+	} else if !isQuery(sql) {
+		return status.Error(codes.InvalidArgument, "this ticket is of a statement that has not run; send the statement again")
+	}
 	return s.asCaller(ctx, sql, func(c *client.Client, req *api.SubmitRequest) error {
 		spool := func(ctx context.Context, part client.Fetched) (*kernel.ArrowFile, error) {
 			file, err := kernel.SpoolArrow(ctx, s.pool, part.Path, part.File, part.Columns, req.TimeZone, part.Path+".arrow")
@@ -109,9 +118,6 @@ func (s *server) answer(ctx context.Context, sql string, a *answer) error {
 		job, err := finishJob(ctx, c, req)
 		if err != nil {
 			return err
-		} else if job.Statement != "" {
-			a.schema <- withWarnings(arrow.NewSchema(nil, nil), job)
-			return nil
 		}
 		defer func() { go c.Discard(job) }()
 		if len(job.Partial) > 0 && !req.AllowPartial { // no driver would show a warning
@@ -138,7 +144,7 @@ func (a *answer) send(ctx context.Context, parts *client.Stream[*kernel.ArrowFil
 	sendBatch := func(batch arrow.RecordBatch) error {
 		if !began {
 			began = true
-			a.schema <- withWarnings(batch.Schema(), parts.Job)
+			a.schema <- withWarnings(batch.Schema(), warningsOf(parts.Job))
 		}
 		select {
 		case a.chunks <- flight.StreamChunk{Data: batch}:
@@ -162,10 +168,11 @@ func (a *answer) send(ctx context.Context, parts *client.Stream[*kernel.ArrowFil
 	return nil
 }
 
-func withWarnings(schema *arrow.Schema, job *api.Job) *arrow.Schema {
-	warnings := job.Caveats()
-	if len(warnings) == 0 {
+func warningsOf(job *api.Job) string { return strings.Join(job.Caveats(), "\n") }
+
+func withWarnings(schema *arrow.Schema, warnings string) *arrow.Schema {
+	if warnings == "" {
 		return schema
 	}
-	return arrow.NewSchema(schema.Fields(), new(arrow.MetadataFrom(map[string]string{warningsKey: strings.Join(warnings, "\n")})))
+	return arrow.NewSchema(schema.Fields(), new(arrow.MetadataFrom(map[string]string{warningsKey: warnings})))
 }

@@ -146,6 +146,17 @@ def errors():
         wait_for_job("cancelled")
 
 
+def writes():
+    table("CREATE TABLE once AS SELECT 0 AS k WHERE false")
+    with connect() as connection, connection.cursor() as cursor:
+        tickets, _ = cursor.adbc_execute_partitions("INSERT INTO once VALUES (1)")
+        same(table("FROM once").num_rows, 1)
+        for _ in range(2):
+            cursor.adbc_read_partition(tickets[0])
+            cursor.fetchall()
+        same(table("FROM once").num_rows, 1)
+
+
 def interrupted():
     with connect() as connection, connection.cursor() as cursor:
         cursor.execute(WIDE)
