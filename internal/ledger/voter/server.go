@@ -46,9 +46,13 @@ func startServer(o childOrders, failed chan<- error) (*etcdserver.EtcdServer, er
 		}
 	}
 	server.Start()
-	forPeers := &http.Server{Handler: etcdhttp.NewPeerHandler(log, server), ReadTimeout: 5 * time.Minute, ErrorLog: quiet}
-	go func() { failed <- forPeers.Serve(peers) }()
+	go func() { failed <- forPeers(etcdhttp.NewPeerHandler(log, server)).Serve(peers) }()
 	return server, nil
+}
+
+// forPeers puts no limit on the time of a request's body, since a snapshot is one, and may take hours on a slow link.
+func forPeers(handler http.Handler) *http.Server {
+	return &http.Server{Handler: handler, ReadHeaderTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute, ErrorLog: quiet}
 }
 
 func (o childOrders) config() config.ServerConfig {
