@@ -71,7 +71,7 @@ their statistics in the lead's memory. That size was not run. Remembering which 
 
 - **Delta's statistics are not bounds.** delta-rs wrote 12345678901234567890.12 as the double 1.234567890123457e19, and a greatest time of .123456 as .123. Strings are cut too.
   Times and strings are widened, and a decimal of over 15 digits gives no bound.
-- **My wrong guess** was that the protocol decides. It makes an empty partition value NULL, and delta-rs reads an empty string. Braid follows the library.
+- **My wrong guess** was that the protocol decides. It makes an empty partition value NULL, and delta-rs reads an empty string. Braid followed the library, until [M3454](bugs/M3454.md).
 - pyiceberg reads a NULL list or map of structs as an empty one. There braid follows the files, and the tests avoid the case.
 - When a name is used again, pyiceberg's name mapping can give two columns of an imported file one ID. Braid picked one and pyiceberg the other. It is now refused.
 - DuckDB skips row groups by bounds that leave NaN out, so `ratio > 1000` lost rows in the oracle. It did in braid too, for plain attached files

@@ -52,6 +52,8 @@ repeat it. The store and your keys are taken from the variables of each cloud's
 own tools, such as $AWS_ENDPOINT_URL, $AWS_ACCESS_KEY_ID and $AWS_PROFILE,
 $GOOGLE_APPLICATION_CREDENTIALS, or $AZURE_STORAGE_KEY. See docs/stores.md.
 
+A partial output goes to a store or an Iceberg table only with --allow-partial.
+
 An Iceberg table gets the rows in one commit, and is created if it is missing.
 They are appended or, with --replace, take the place of all its rows. A job is
 written to a table only once, however often this is repeated or killed. The REST
@@ -71,6 +73,7 @@ func getVerb() *cobra.Command {
 	}
 	flag := cmd.Flags().String("format", "", "write one file of parquet, csv or jsonl, whatever its name")
 	replace := cmd.Flags().Bool("replace", false, "replace all the rows of an Iceberg table, and do not append")
+	allowPartial := cmd.Flags().Bool("allow-partial", false, "write a partial output to a store or an Iceberg table")
 	var req api.OutputRequest
 	// This reads an output at a site that cannot reach the ledger. It is off because the output may have been dropped
 	// or replaced since, so turn it on only in an outage, when old rows are better than none. The gain was not
@@ -106,6 +109,9 @@ func getVerb() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := refusePartial(out.Job, to); err != nil && !*allowPartial {
+			return err
+		}
 		warnIfPartial(out.Job)
 		warnOfInput(out.Job)
 		if origin.InCatalog(to) {
@@ -116,6 +122,15 @@ func getVerb() *cobra.Command {
 		}
 		return s.say(out, "saved %s of %s in %s", count(out.Job.Rows, "row"), label(out.Job), to)
 	})
+}
+
+// refusePartial keeps a partial output from where others would read it, since they would not see this command's warning.
+func refusePartial(job *api.Job, to string) error {
+	if len(job.Partial) == 0 || !origin.InCatalog(to) && !origin.InStore(to) {
+		return nil
+	}
+	return exitError{exitRefused,
+		fmt.Errorf("the output of %s is partial: %s; run it again once its input is whole, or add --allow-partial to publish it as it is", label(job), job.Shortfalls())}
 }
 
 func (s *session) findOutput(ctx context.Context, req *api.OutputRequest) (*api.Output, error) {

@@ -219,8 +219,7 @@ func (t *deltaTable) readStats(file *File, text []byte) {
 
 func (t *deltaTable) partition(file *File, f piece.Field, values map[string]*string, key string, bySpark bool) (err error) {
 	text, given := values[key]
-	// By the protocol an empty string is NULL in any type. But delta-rs keeps it in a string column, and users see what that reads.
-	isNull := text == nil || *text == "" && f.Type != "VARCHAR"
+	isNull := text == nil || *text == "" // by the protocol in any type, and so in Spark, though delta-rs keeps an empty string
 	value, ok := "", given
 	if !isNull {
 		if value = *text; f.Type == withZone {

@@ -44,6 +44,8 @@ type Write struct {
 	// Version rises whenever the rows of a SQL table change, since its Job stays the one that created it.
 	Version int64
 	Columns []piece.Column
+	// Partial says what the output lacks, if anything. Readers of the table are told.
+	Partial string
 	// Replace removes all the table's rows in the same commit.
 	Replace bool
 	Pool    *kernel.Pool

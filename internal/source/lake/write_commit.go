@@ -31,6 +31,9 @@ const (
 	// mostJobs bounds those properties. Beyond it the earliest goes, and forgottenProperty has its time.
 	mostJobs          = 1000
 	forgottenProperty = "braid.jobs-forgotten-through"
+	// partialMark is in the summary of a snapshot that adds a partial output. It is also a property of the table, since
+	// later snapshots have those rows too, until a whole output replaces them.
+	partialMark = "braid.partial"
 	// The pauses between commitTries double from firstPause, and come to about 20 s.
 	commitTries = 10
 	firstPause  = 50 * time.Millisecond
@@ -78,9 +81,17 @@ func (w *Write) record(t *target, snapshot int64) []map[string]any {
 	set := map[string]string{w.property(): fmt.Sprint(w.operation(), " ", snapshot, " ", w.Version)}
 	updates := []map[string]any{{"action": "set-properties", "updates": set}}
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(t.Properties)), func(key string) bool { return !strings.HasPrefix(key, jobProperty) || key == w.property() })
-	if surplus := len(others) + 1 - mostJobs; surplus > 0 {
-		set[forgottenProperty] = max(t.Properties[forgottenProperty], strings.TrimPrefix(others[surplus-1], jobProperty))
-		updates = append(updates, map[string]any{"action": "remove-properties", "removals": others[:surplus]})
+	removals := others[:max(0, len(others)+1-mostJobs)]
+	if len(removals) > 0 {
+		set[forgottenProperty] = max(t.Properties[forgottenProperty], strings.TrimPrefix(removals[len(removals)-1], jobProperty))
+	}
+	if w.Partial != "" {
+		set[partialMark] = "job " + w.Job + ": " + w.Partial
+	} else if w.Replace && t.Properties[partialMark] != "" {
+		removals = append(removals, partialMark)
+	}
+	if len(removals) > 0 {
+		updates = append(updates, map[string]any{"action": "remove-properties", "removals": removals})
 	}
 	return updates
 }

@@ -181,6 +181,9 @@ func (s newSnapshot) summary() map[string]string {
 		added["files-size"] += file.FileSizeBytes()
 	}
 	summary := map[string]string{"operation": s.operation(), "engine-name": "braid", "braid.job": s.Job}
+	if s.Partial != "" {
+		summary[partialMark] = s.Partial
+	}
 	for name, n := range added {
 		if n > 0 {
 			summary["added-"+name] = fmt.Sprint(n)

@@ -194,6 +194,22 @@ func TestASQLTableThatHasChangedReplacesItsCopyAndIsNotAppendedAgain(t *testing.
 	}
 }
 
+func TestAPartialOutputMarksItsTableUntilAWholeOneReplacesIt(t *testing.T) {
+	r, c := newWriteRig(t), newCatalog(t, keyField, "")
+	for job, step := range []struct {
+		partial           string
+		replace, isMarked bool
+	}{{"", false, false}, {"site c is dark", false, true}, {"", false, true}, {"site b is dark", true, true}, {"", true, false}} {
+		w := r.output(c, 1+job, "BIGINT", "1")
+		w.Partial, w.Replace = step.partial, step.replace
+		must(w.Run(t.Context()))
+		mark, isMarked := c.properties["braid.partial"]
+		if summary := c.snapshots[job]["summary"].(map[string]string); summary["braid.partial"] != step.partial || isMarked != step.isMarked || !strings.Contains(mark, step.partial) {
+			t.Errorf("%+v: the summary is %v, and the properties are %v", step, summary, c.properties)
+		}
+	}
+}
+
 func TestAStatementsMarkersAreNotWrittenAsRows(t *testing.T) {
 	r, c := newWriteRig(t), newCatalog(t, keyField, "")
 	w := r.output(c, 1, "BIGINT", "")

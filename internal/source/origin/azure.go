@@ -5,6 +5,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
@@ -157,7 +158,11 @@ func (c azureClient) get(ctx context.Context, _, key, version string) (io.ReadCl
 	if err != nil {
 		return nil, minio.ObjectInfo{}, fromAzure(err)
 	}
-	return answer.Body, minio.ObjectInfo{ETag: azureVersion(answer.ETag), Size: *cmp.Or(answer.ContentLength, new(int64(-1)))}, nil
+	object := minio.ObjectInfo{ETag: azureVersion(answer.ETag), Size: *cmp.Or(answer.ContentLength, new(int64(-1)))}
+	if len(answer.ContentMD5) > 0 { // a blob that was written in blocks has one only if its writer gave it
+		return &checkedBody{answer.Body, md5.New(), base64.StdEncoding.EncodeToString(answer.ContentMD5)}, object, nil
+	}
+	return answer.Body, object, nil
 }
 
 func (c azureClient) head(ctx context.Context, _, key string) (minio.ObjectInfo, error) {

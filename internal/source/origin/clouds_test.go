@@ -171,6 +171,24 @@ func TestGoogleChecksumsAndAzureArchivesAreHeeded(t *testing.T) {
 	})
 }
 
+func TestAzuresChecksumIsHeeded(t *testing.T) {
+	inEachCloud(t, func(t *testing.T, fake *fakeCloud, store Store) {
+		if store.Prefix != azureLogs {
+			return
+		}
+		must(t, openAt(t, store, "a").PutFile(t.Context(), localFiles(t, "123456789")[0]))
+		for sum, want := range map[string]error{"JfnnlDI7RTiF9RgfG2JNCw==": nil, "AAAAAAAAAAAAAAAAAAAAAA==": ErrChanged} {
+			fake.intercept(func(w http.ResponseWriter, _ *http.Request) bool {
+				w.Header().Set("Content-MD5", sum)
+				return false
+			})
+			if got := placesOf(t, store).Read(t.Context(), store.Prefix+"/a", io.Discard); !errors.Is(got, want) {
+				t.Errorf("with the checksum %s the read gives %v, want %v", sum, got, want)
+			}
+		}
+	})
+}
+
 func TestAzuresSchemesNameTheSameBlobs(t *testing.T) {
 	for _, location := range []string{"wasbs://logs@freight.blob.core.windows.net/a//b/", "ABFS://logs@freight.dfs.core.windows.net/a/b"} {
 		if got, err := Clean(location); got != azureLogs+"/a/b" {

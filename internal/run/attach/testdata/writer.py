@@ -239,7 +239,9 @@ class Delta:
 
     def rows(self):
         read = pa.table(deltalake.QueryBuilder().register("t", self.table).execute("SELECT * FROM t").read_all())
-        return pa.Table.from_pylist(read.to_pylist(), pa.schema(self.table.schema()))  # pyarrow cannot write its string views
+        by = self.table.metadata().partition_columns  # the protocol makes an empty value of these NULL, which delta-rs does not
+        found = [{name: None if name in by and value == "" else value for name, value in row.items()} for row in read.to_pylist()]
+        return pa.Table.from_pylist(found, pa.schema(self.table.schema()))  # pyarrow cannot write its string views
 
     def files(self):
         return [urllib.parse.unquote(uri) for uri in self.table.file_uris()]
