@@ -162,7 +162,7 @@ func mapOf(value *sqlType) *sqlType {
 	})
 }
 
-// unionOf gives several types a STRUCT of member0, member1 and so on, as Spark does.
+// unionOf gives several types a STRUCT of member0, member1 and so on. A load checks that its files number them alike.
 func (d definitions) unionOf(branches []avro.SchemaNode, namespace string) (*sqlType, error) {
 	var members []field
 	names := map[reflect.Type]string{}

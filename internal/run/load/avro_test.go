@@ -49,6 +49,22 @@ func TestAvroGivesTheValuesThatWereWrittenOrIsRefused(t *testing.T) {
 	newBench(t).check(t, cases)
 }
 
+func TestTheBranchesOfAUnionAreNeverMixedUp(t *testing.T) {
+	t.Parallel()
+	const inA, inB, two = `a.avro: column "v" has STRUCT(member0`, `b.avro: column "v" has STRUCT(member0`, "v STRUCT(member0 BIGINT, member1 VARCHAR)"
+	both := func(a, b string) []string { return append(inAvro(t, a), "b.avro", inAvro(t, b)[1]) }
+	newBench(t).check(t, map[string]reading{
+		"a branch between":       {files: both("long-string", "long-double-string"), want: inB},
+		"numbers swapped":        {files: both("long-double", "double-long"), want: inB},
+		"a string becomes one":   {files: both("string", "long-string"), want: inB},
+		"unlike the table":       {files: inAvro(t, "long-double-string"), has: two, want: inA},
+		"the table has a string": {files: inAvro(t, "long-string"), has: "v VARCHAR", want: inA},
+		"a wider branch":         {files: inAvro(t, "int-string"), has: two, want: two + " / {'member0': 4, 'member1': NULL} / {'member0': NULL, 'member1': off}"},
+		"a branch at the end": {files: inAvro(t, "long-string-double"), has: two, want: "v STRUCT(member0 BIGINT, member1 VARCHAR, member2 DOUBLE) / " +
+			"{'member0': 5, 'member1': NULL, 'member2': NULL} / {'member0': NULL, 'member1': off, 'member2': NULL} / {'member0': NULL, 'member1': NULL, 'member2': 1.5}"},
+	})
+}
+
 func TestAvroThatIsCutInsideABlockIsRefused(t *testing.T) {
 	t.Parallel()
 	const marker = "0123456789abcdef"

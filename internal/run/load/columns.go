@@ -97,7 +97,7 @@ func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kern
 		return Choice{}, nil
 	}
 	l, columns := chooser{target, inferred, pool}, inferred.Columns
-	if err := cmp.Or(l.refuseStrangers(), l.refuseUnpartitioned(), l.refuseBlanks(), l.refuseNullWord(), l.refuseLatecomers(), l.refuseMixtures(), l.refuseDoubts()); err != nil && !l.Healing {
+	if err := cmp.Or(l.refuseStrangers(), l.refuseUnpartitioned(), l.refuseBlanks(), l.refuseNullWord(), l.refuseLatecomers(), l.refuseChangedUnions(), l.refuseMixtures(), l.refuseDoubts()); err != nil && !l.Healing {
 		return Choice{}, err
 	}
 	declared := slices.Sorted(maps.Keys(l.Types))

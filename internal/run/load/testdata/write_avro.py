@@ -47,3 +47,7 @@ write("two-records", {"u": [record("A", x="int"), record("B", x="int")]}, [{"x":
 write("namesakes", {"s": record("S", a="int", A="int")}, [{"a": 1, "A": 2}])
 write("far", {"t": logical("long", "timestamp-millis")}, [0], [2**63 - 1])
 write("legacy", {"d": logical("int", "date")}, [-719164], metadata={"org.apache.spark.version": "3.5.3", "org.apache.spark.legacyDateTime": ""})
+for branches in (["long", "string"], ["long", "double", "string"], ["long", "string", "double"], ["int", "string"], ["long", "double"], ["double", "long"]):
+    values = {"int": 4, "long": 5, "double": 1.5, "string": "off"}
+    write("-".join(branches), {"v": branches}, *([(branch, values[branch])] for branch in branches))
+write("string", {"v": "string"}, ["on"])
