@@ -75,6 +75,14 @@ class BraidAdapter(SQLAdapter):
         return self.columns_not_in(self.get_columns_in_relation(from_relation), self.get_columns_in_relation(to_relation))
 
     @available
+    def types_to_hold(self, stored: str, new: str) -> tuple[str, str, str]:
+        """Gives DuckDB's names for a table's type, for that of its new rows, and for the one that the table should have for both."""
+        both = f"select cast(null as {stored}) as value union all select cast(null as {new})"
+        _, answer = self.execute(f"select typeof(cast(null as {stored})), typeof(cast(null as {new})), typeof(value) from ({both}) limit 1", fetch=True)
+        had, comes, holds = answer[0]
+        return had, comes, holds if any(family.fullmatch(had) and family.fullmatch(holds) for family in FAMILIES) else had
+
+    @available
     def undo_on_failure(self, statements, caller):
         """Runs the body of a call block, and the statements if that fails. Jinja cannot catch an error."""
         try:
@@ -119,6 +127,11 @@ class BraidAdapter(SQLAdapter):
         return exact_column(column, type_, answer[0][0], values)
 
 
+# A column widens only within one of these. So nothing becomes text or gains a time zone, and a decimal stays exact.
+FAMILIES = [re.compile(names, re.DOTALL) for names in (
+    r"\w*INT|U?INTEGER|FLOAT|DOUBLE", r"\w*INT|U?INTEGER|DECIMAL\(\d+,\d+\)", r"DATE|TIMESTAMP(?:_\w+)?", r"TIMESTAMP WITH TIME ZONE|TIMESTAMPTZ_NS",
+    r"STRUCT\(.*\)", r"MAP\(.*\)", r".*\]",
+)]
 QUOTED_OR_COMMENT = re.compile(r"""((?<!\w)[eE]'(?:\\.|[^'\\])*'|'[^']*'|"[^"]*"|\$(\w*)\$.*?\$\2\$)|--[^\n]*|/\*.*?\*/""", re.DOTALL)
 NUMBER = re.compile(r"(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:[eE][+-]?\d{1,3})?")
 EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.])")

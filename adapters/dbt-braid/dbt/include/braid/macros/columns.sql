@@ -17,7 +17,11 @@
   {% do run_query(braid_create('table', relation, query)) %}
 {% endmacro %}
 
+{# A snapshot calls this before each MERGE, even if it has no new columns. #}
 {% macro braid__create_columns(relation, columns) %}
+  {% if model.resource_type == 'snapshot' %}
+    {% do braid_widen_snapshot(relation) %}
+  {% endif %}
   {% do alter_relation_add_remove_columns(relation, columns, none) %}
 {% endmacro %}
 

@@ -13,12 +13,14 @@
   {% do braid_check_config() %}
   {% do braid_run_pre_hooks() %}
   {% do braid_revoke_others(relation) %}
-  {% set columns, undo = braid_apply_schema_changes(existing, relation, sql) %}
+  {% set columns, checks, undo = braid_apply_schema_changes(existing, relation, sql) %}
+  {% set source = '(\n' ~ sql ~ '\n)' %}
   {% call adapter.undo_on_failure(undo) %}
     {% call statement('main') -%}
       {{ config.get('sql_header') or '' }}
       {{ strategy({
-        'target_relation': relation, 'temp_relation': '(\n' ~ sql ~ '\n)', 'unique_key': config.get('unique_key'),
+        'target_relation': relation, 'unique_key': config.get('unique_key'),
+        'temp_relation': '(select * replace (' ~ checks | join(', ') ~ ') from ' ~ source ~ ')' if checks else source,
         'dest_columns': columns or adapter.get_columns_in_relation(relation),
         'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
       }) }}
@@ -32,17 +34,14 @@
 {% endmaterialization %}
 
 {# Gives the query's columns, unless on_schema_change is ignore. A view shows them without running the query.
-   It also gives the statements that undo a change which loses values, since the model may yet fail. #}
+   It also gives the checks of braid_widen, and the statements that undo a change which loses values, since the model may yet fail. #}
 {% macro braid_apply_schema_changes(existing, relation, query) %}
   {% set approach = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
-  {% if approach == 'ignore' %}
-    {{ return(([], [])) }}
-  {% endif %}
   {% set view = make_temp_relation(relation).incorporate(type='view') %}
   {% do braid_drop_leftover(view) %}
   {% do braid_revoke_others(view) %}
   {% do run_query(braid_create('view', view, query)) %}
-  {% set columns, undo = [], [] %}
+  {% set columns, checks, undo = [], [], [] %}
   {% call adapter.undo_on_failure([get_drop_sql(view)]) %}
     {% set changes = check_for_schema_changes(view, relation) if approach == 'sync_all_columns' else {} %}
     {% if changes.get('target_not_in_source') or changes.get('new_target_types') %}
@@ -51,9 +50,12 @@
     {% call adapter.undo_on_failure(undo) %}
       {% do columns.extend(process_schema_changes(approach, view, relation)) %}
     {% endcall %}
+    {% if approach in ['ignore', 'append_new_columns'] %}
+      {% do checks.extend(braid_widen(relation, adapter.get_columns_in_relation(view))) %}
+    {% endif %}
   {% endcall %}
   {% do run_query(get_drop_sql(view)) %}
-  {{ return((columns, undo)) }}
+  {{ return((columns, checks, undo)) }}
 {% endmacro %}
 
 {% macro braid__get_incremental_default_sql(args) %}
