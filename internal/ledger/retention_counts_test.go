@@ -23,6 +23,9 @@ func TestSkippedFilesHaveKnownBoundsOnlyIfTheyAreThoseThatExpired(t *testing.T) 
 		"a late file": {func(f fixture) {
 			f.load("t", "a", old, file{"late", "day=2024-01-01"}, file{"next", "day=2024-01-10"})
 		}, "[day=2024-01-01]"},
+		"a corrected file": {func(f fixture) {
+			f.load("t", "a", file{"corrected", "day=2024-01-01"}, file{"next", "day=2024-01-10"})
+		}, "[day=2024-01-01]"},
 		"another site": {func(f fixture) { f.load("t", "b", old, file{"next", "day=2024-01-10"}) }, "[day=2024-01-01]"},
 	} {
 		t.Run(name, func(t *testing.T) {

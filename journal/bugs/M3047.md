@@ -1,7 +1,7 @@
 # M3047: A skipped file of an expired day is judged by the bounds of the file that it has replaced, so a job is not warned
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,17 +20,11 @@ Promise 17e, and docs/retention.md: only a filter on the date excludes skipped f
 
 `checksum` (ledger/retention_counts.go) counts each day's files, and knows nothing of their sizes or versions.
 
-## The proposed fix
+## The fix
 
-Include the files' sizes or fingerprints. Fix it together with [M3040](M3040.md), which needs a record for each day.
+A load's record has, for each partition, the sum of its files' hashes. Expiry adds those up for each site and day, beside the counts, and so reads no list of files. A skipped day is known only if both its count and its sum agree.
+A day with any file from disk format 11 or less still goes by the count alone. To take all those for unread would bring back the false warnings of [M3040](M3040.md) on every sound night.
 
-## Why it is open
+## The test
 
-The fix of M3040 counts files by day. Their sizes are in a list outside the table's record, which expiry does not read.
-
-No fix was built, since none is possible without a change to a stored record or a message. Expiry deletes a load with its list of files, and leaves only counts and merged bounds.
-An offer has a file's hashes and size, but no bounds or rows. So the two have only the number of files in common, and that is the same for a corrected file.
-
-- To take every skipped file for unread brings back the false warnings of M3040 on every sound night.
-- A file's time cannot tell either, since an old day may be exported and loaded just before it expires.
-- A sum of `Source.contentMark` for each site and day, beside `DayFiles`, would tell. It needs a new disk format, and expiry must read the lists of files first.
+`TestSkippedFilesHaveKnownBoundsOnlyIfTheyAreThoseThatExpired` in `internal/ledger`, and `check/bugs/M3047_*.py` on real processes.

@@ -294,7 +294,7 @@ func (t *Txn) refuseGone(h History, load piece.Owner) error {
 func PartitionsOf(sources []Source, splits []piece.Split) (partitions []Partition) {
 	for _, s := range sources {
 		if !s.Fingerprint.Tombstone {
-			partitions = AddPartition(partitions, Partition{Name: s.Partition, Files: 1})
+			partitions = AddPartition(partitions, Partition{Name: s.Partition, Files: 1, Contents: s.contentMark()})
 		}
 	}
 	for _, s := range splits {

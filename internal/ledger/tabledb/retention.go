@@ -61,6 +61,8 @@ type Retention struct {
 	// by their numbers since 1970. Both leave out what expired under disk format 10 or less.
 	DayFiles map[piece.Site]map[int64]int64 `cbor:"2,keyasint,omitempty"`
 	DayRows  map[int64]int64                `cbor:"3,keyasint,omitempty"`
+	// DayContents sums up the Contents of those files, for the days of which all had it.
+	DayContents map[piece.Site]map[int64]uint32 `cbor:"4,keyasint,omitempty"`
 
 	back func() map[time.Time]bool // the days that have been; nil unless Reopened
 }

@@ -18,7 +18,7 @@ import (
 // countedDays adds about 1 KB to the head. Only seals can show that an older day is whole again.
 const countedDays = 92
 
-// countedAtASite adds about 200 bytes for each site.
+// countedAtASite adds about 500 bytes for each site.
 const countedAtASite = 40
 
 func (r Retention) dayNumber(partition string) int64 {
@@ -31,13 +31,44 @@ func weightedRows(p Partition) int64 {
 	return p.Rows * (1 + int64(crc32.ChecksumIEEE([]byte(partition.Guess(p.Name).Key()))>>8))
 }
 
-// withFiles adds those of some partitions to a copy of a count by day.
-func (r Retention) withFiles(byDay map[int64]int64, partitions []Partition) map[int64]int64 {
-	byDay = maps.Collect(maps.All(byDay)) // a copy, even of none
+// A tally tells one site's files from others, day by day: by their number and, where that is known, by the sum of their hashes.
+type tally struct {
+	files    map[int64]int64
+	contents map[int64]uint32
+}
+
+func (r Retention) expiredAt(site piece.Site) tally {
+	return tally{r.DayFiles[site], r.DayContents[site]}
+}
+
+// withFiles adds those of some partitions to a copy of a tally.
+func (r Retention) withFiles(t tally, partitions []Partition) tally {
+	t = tally{maps.Collect(maps.All(t.files)), maps.Collect(maps.All(t.contents))} // a copy, even of none
 	for _, p := range partitions {
-		byDay[r.dayNumber(p.Name)] += int64(p.Files)
+		day := r.dayNumber(p.Name)
+		if _, known := t.contents[day]; p.Contents != 0 && (known || t.files[day] == 0) {
+			t.contents[day] += p.Contents
+		} else if p.Files > 0 {
+			delete(t.contents, day)
+		}
+		t.files[day] += int64(p.Files)
 	}
-	return byDay
+	return t
+}
+
+// withTally stores the newest days of a site's tally.
+func (r Retention) withTally(site piece.Site, t tally) Retention {
+	r.DayFiles, r.DayContents = maps.Collect(maps.All(r.DayFiles)), maps.Collect(maps.All(r.DayContents))
+	r.DayFiles[site], r.DayContents[site] = newestDays(t.files, countedAtASite), t.contents
+	maps.DeleteFunc(t.contents, func(day int64, _ uint32) bool { return t.files[day] == 0 })
+	return r
+}
+
+// has reports whether another tally has just this one's files of a day. A load's announcement has no hashes, but its offer will.
+func (t tally) has(other tally, day int64) bool {
+	sum, known := t.contents[day]
+	otherSum, otherKnown := other.contents[day]
+	return t.files[day] > 0 && t.files[day] == other.files[day] && (!known || !otherKnown || sum == otherSum)
 }
 
 func newestDays(byDay map[int64]int64, most int) map[int64]int64 {
@@ -49,8 +80,8 @@ func newestDays(byDay map[int64]int64, most int) map[int64]int64 {
 
 // counting adds the files and rows of a load's partitions as they expire.
 func (r Retention) counting(load Load) Retention {
-	r.DayFiles, r.DayRows = maps.Collect(maps.All(r.DayFiles)), maps.Collect(maps.All(r.DayRows))
-	r.DayFiles[load.Origin()] = newestDays(r.withFiles(r.DayFiles[load.Origin()], load.Partitions), countedAtASite)
+	r = r.withTally(load.Origin(), r.withFiles(r.expiredAt(load.Origin()), load.Partitions))
+	r.DayRows = maps.Collect(maps.All(r.DayRows))
 	for _, p := range load.Partitions {
 		// A count that began after some of the day had expired would be too low.
 		if _, counted := r.DayRows[r.dayNumber(p.Name)]; counted || !r.isWithin(r.Gone, p.Name) {
@@ -97,17 +128,18 @@ func (r Retention) recounted(loads []Load) (_ Retention, uncounted func(Load) Lo
 	was := r
 	_, rows := was.rowsBack(loads)
 	isCounted := func(load Load, p Partition) bool { return was.isBack(load, p) && was.isWhole(rows, p) }
-	files := map[piece.Site]map[int64]int64{}
+	files := map[piece.Site]tally{}
 	for _, load := range loads {
 		if back := load.Only(func(p Partition) bool { return isCounted(load, p) }); len(back.Partitions) > 0 {
 			files[load.Origin()] = r.withFiles(files[load.Origin()], back.Partitions)
 		}
 	}
-	r.DayFiles = maps.Collect(maps.All(r.DayFiles))
 	for site, now := range files {
-		byDay := maps.Collect(maps.All(r.DayFiles[site]))
-		maps.Copy(byDay, now)
-		r.DayFiles[site] = newestDays(byDay, countedAtASite)
+		t := r.withFiles(r.expiredAt(site), nil)
+		maps.DeleteFunc(t.contents, func(day int64, _ uint32) bool { return now.files[day] > 0 })
+		maps.Copy(t.files, now.files)
+		maps.Copy(t.contents, now.contents)
+		r = r.withTally(site, t)
 	}
 	return r, func(load Load) Load { return load.Only(func(p Partition) bool { return !isCounted(load, p) }) }
 }
@@ -118,11 +150,11 @@ func (r Retention) isWithin(spans []span, partition string) bool {
 }
 
 // neverRead gives those of the partitions that a site's load skips whose rows the bounds in Expired may not cover. They do cover a day
-// with just as many files as have expired at the site, or are about to. A day that is too old to be counted must lie in the site's history.
+// with just the files that have expired at the site, or are about to. A day that is too old to be counted must lie in the site's history.
 func (r Retention) neverRead(site piece.Site, skipped []Partition, loads, expiring []Load) []Partition {
 	r, uncounted := r.recounted(loads)
-	expired, offered := r.DayFiles[site], r.withFiles(nil, skipped)
-	oldest := slices.Min(slices.AppendSeq([]int64{math.MaxInt64}, maps.Keys(expired)))
+	expired, offered := r.expiredAt(site), r.withFiles(tally{}, skipped)
+	oldest := slices.Min(slices.AppendSeq([]int64{math.MaxInt64}, maps.Keys(expired.files)))
 	for _, load := range expiring {
 		if load.Origin() == site {
 			expired = r.withFiles(expired, uncounted(load).Partitions)
@@ -131,7 +163,7 @@ func (r Retention) neverRead(site piece.Site, skipped []Partition, loads, expiri
 	return Except(skipped, func(p Partition) bool {
 		day := r.dayNumber(p.Name)
 		isTooOld := day < oldest && r.Began[site] != "" && r.dayNumber(r.Began[site]) <= day && r.isWithin(r.Gone, p.Name)
-		return isTooOld || expired[day] > 0 && expired[day] == offered[day] || r.isWithin(r.PassedOver, p.Name)
+		return isTooOld || expired.has(offered, day) || r.isWithin(r.PassedOver, p.Name)
 	})
 }
 
@@ -143,10 +175,10 @@ func endsWith(t Table, site piece.Site, old []Partition) bool {
 	had := slices.Collect(maps.Keys(r.DayFiles[site]))
 	for _, load := range t.Loads {
 		if load.Origin() == site && !load.IsAttached() {
-			had = slices.AppendSeq(had, maps.Keys(r.withFiles(nil, load.Partitions)))
+			had = slices.AppendSeq(had, maps.Keys(r.withFiles(tally{}, load.Partitions).files))
 		}
 	}
-	return len(had) > 0 && slices.Max(had) == slices.Max(slices.Collect(maps.Keys(r.withFiles(nil, old))))
+	return len(had) > 0 && slices.Max(had) == slices.Max(slices.Collect(maps.Keys(r.withFiles(tally{}, old).files)))
 }
 
 // PartlyBack names the periods that had expired and have been loaded since, but not with all the rows that they had.

@@ -164,6 +164,8 @@ type Partition struct {
 	// Since is the version in which they were, by undoing the load that Reverts names.
 	Since   int64       `cbor:"Since,omitempty"`
 	Reverts piece.Owner `cbor:"Reverts,omitempty"`
+	// Contents is the sum of its files' contentMarks. It is zero if it was loaded under disk format 11 or less.
+	Contents uint32 `cbor:"345,keyasint,omitempty"`
 
 	_ struct{} `retired:"Repeated"`
 }
@@ -218,6 +220,7 @@ func AddPartition(sums []Partition, p Partition) []Partition {
 		sums = slices.Insert(sums, i, Partition{Name: p.Name})
 	}
 	sums[i] = sums[i].plus(p)
+	sums[i].Contents += p.Contents
 	return sums
 }
 
