@@ -662,10 +662,15 @@ type SubmitRequest struct {
 	AnyDates bool `protobuf:"varint,53,opt,name=any_dates,json=anyDates,proto3" json:"any_dates,omitempty"`
 	// For a client that derives the SQL from something else, and may not derive the same again: a digest of that, of up to 64 bytes.
 	// A repeat of the request id with the same digest gives the first job, even if its SQL differs.
-	SourceDigest  string    `protobuf:"bytes,286,opt,name=source_digest,json=sourceDigest,proto3" json:"source_digest,omitempty"`
-	Deferral      *Deferral `protobuf:"bytes,260,opt,name=deferral,proto3" json:"deferral,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceDigest string `protobuf:"bytes,286,opt,name=source_digest,json=sourceDigest,proto3" json:"source_digest,omitempty"`
+	// For a client that has written untyped values into the SQL to suit its tables' columns: the types that it gave them.
+	// The job fails if a column of such a type has changed by the time that its input is there.
+	ValueTypes []string `protobuf:"bytes,345,rep,name=value_types,json=valueTypes,proto3" json:"value_types,omitempty"`
+	// Says that the client has checked that no string in the SQL is rounded beside a number. The job then fails if a column that had only NULLs has got a type.
+	CheckedStrings bool      `protobuf:"varint,346,opt,name=checked_strings,json=checkedStrings,proto3" json:"checked_strings,omitempty"`
+	Deferral       *Deferral `protobuf:"bytes,260,opt,name=deferral,proto3" json:"deferral,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -815,6 +820,20 @@ func (x *SubmitRequest) GetSourceDigest() string {
 		return x.SourceDigest
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetValueTypes() []string {
+	if x != nil {
+		return x.ValueTypes
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetCheckedStrings() bool {
+	if x != nil {
+		return x.CheckedStrings
+	}
+	return false
 }
 
 func (x *SubmitRequest) GetDeferral() *Deferral {
@@ -10176,7 +10195,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xd1\x05\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x9d\x06\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -10196,7 +10215,10 @@ const file_braid_proto_rawDesc = "" +
 	"searchPath\x12\x16\n" +
 	"\x06params\x184 \x03(\tR\x06params\x12\x1b\n" +
 	"\tany_dates\x185 \x01(\bR\banyDates\x12$\n" +
-	"\rsource_digest\x18\x9e\x02 \x01(\tR\fsourceDigest\x12/\n" +
+	"\rsource_digest\x18\x9e\x02 \x01(\tR\fsourceDigest\x12 \n" +
+	"\vvalue_types\x18\xd9\x02 \x03(\tR\n" +
+	"valueTypes\x12(\n" +
+	"\x0fchecked_strings\x18\xda\x02 \x01(\bR\x0echeckedStrings\x12/\n" +
 	"\bdeferral\x18\x84\x02 \x01(\v2\x12.braid.v1.DeferralR\bdeferral\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

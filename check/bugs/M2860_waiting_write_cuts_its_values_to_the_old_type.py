@@ -1,6 +1,6 @@
 """A job gives DuckDB's answer over all of its input, whether or not it had to wait (docs/guarantees.md).
 
-The statement is a write, and its parameter has no type. The control sends it again after the late load. Only the last case may still be wrong.
+The statement is a write, and its parameter has no type. The control sends it again after the late load. The last two cases may fail, since their values were written for the old type.
 """
 import json
 import os
@@ -18,6 +18,7 @@ CASES = [
     ("1::REAL", "0.1::REAL", "k = ANY(%s)", ["0.1", "7"], 1),
     ("DATE '2027-01-01'", "DATE '2027-01-04'", "k = ANY(%s)", ["2027-01-04 15:00:00", "2027-01-06"], 1),
     ("NULL::VARCHAR", "0.25::DECIMAL(10, 2)", "k >= %s", "0.251", 0),
+    ("DATE '2027-01-01'", "TIMESTAMP '2027-01-04 15:00:00'", "k = ANY(%s)", ["2027-01-04 15:00:00"] * 1001, 1),
 ]
 
 
@@ -55,5 +56,5 @@ def play(table, first, late, condition, value, right):
 with ThreadPoolExecutor() as pool, plain("a/1") as c:
     os.environ.update(json.loads(c.must("env", "--json")))
     counts = [play(f"t{n}", *case) for n, case in enumerate(CASES)]
-assert all(got == right for got, right in counts[:-1]), counts
+assert all(got == right for got, right in counts[:-2]), counts
 verdict(all(got in (right, None) for got, right in counts), f"each query's count, and the right one: {counts}")

@@ -103,6 +103,9 @@ func (g *gate) look(ctx context.Context, from *ledger.Ledger) (pinned ledger.Job
 	if err != nil || w.why != "" {
 		return pinned, w, err
 	}
+	if err := g.record.Values.Check(tables); err != nil {
+		return pinned, w, refusal{err}
+	}
 	if err := refuseSkippedNight(ctx, g.term.Pool, from, g.record, tables); err != nil {
 		return pinned, w, err
 	}

@@ -25,8 +25,16 @@ type command struct {
 	inner string
 	// changes is the tag of a statement that changes a definition or a table's rows.
 	changes string
-	// sent is such a statement before any rewriting that may differ when it is sent again.
-	sent *string
+	// sent is what its client sent, which only the binding of its parameters knows.
+	sent *origin
+}
+
+// An origin is what a statement was before it got its values.
+type origin struct {
+	// sql is from before any rewriting that may differ when it is sent again.
+	sql string
+	// valueTypes are those that its untyped parameters took from its tables' columns.
+	valueTypes []string
 }
 
 // A result is what a command has done, or has yet to send.

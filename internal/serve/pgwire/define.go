@@ -28,7 +28,7 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	} else if statement == nil {
 		return command{}, false, nil
 	}
-	sent := sql
+	sent := origin{sql: sql}
 	if sql, err = withDuckLiterals(sql); err != nil {
 		return command{}, true, err
 	}
@@ -49,7 +49,7 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 
 // define carries out a statement that takes effect at once, and for good. So it is refused wherever
 // Postgres would promise to undo it, as Postgres itself refuses CREATE DATABASE there.
-func (s *session) define(ctx context.Context, tag, sent, sql, query string) (*result, error) {
+func (s *session) define(ctx context.Context, tag string, sent origin, sql, query string) (*result, error) {
 	if s.transaction != nil {
 		return nil, errorf(inTransaction, "%s cannot run inside a transaction block, since braid could not roll it back; "+
 			"end the block, or turn on your driver's autocommit. For dbt, use the adapter dbt-braid", tag)
@@ -64,9 +64,10 @@ func (s *session) define(ctx context.Context, tag, sent, sql, query string) (*re
 	if s.defining = false; err != nil {
 		return nil, unlessSentBefore(ctx, s, err)
 	}
-	req := &api.SubmitRequest{Sql: sql, RequestId: s.requests.take(s.settings[resendSetting])}
-	if req.RequestId != "" && sent != "" {
-		req.SourceDigest = fmt.Sprintf("%x", sha256.Sum256([]byte(sqltext.OneLine(sent))))
+	req := &api.SubmitRequest{Sql: sql, RequestId: s.requests.take(s.settings[resendSetting]), ValueTypes: sent.valueTypes}
+	req.CheckedStrings = query != "" && s.mayRound != ""
+	if req.RequestId != "" && sent.sql != "" {
+		req.SourceDigest = fmt.Sprintf("%x", sha256.Sum256([]byte(sqltext.OneLine(sent.sql))))
 	}
 	job, err := s.finishJob(ctx, req)
 	if s.caughtUp = err == nil; err != nil { // the nearest voter has shown the statement's end, and so all before it

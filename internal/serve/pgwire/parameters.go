@@ -75,6 +75,21 @@ func withUntypedLists(st *statement, m *pgproto3.Bind) string {
 	return replaceWords(st.sql, places, forms)
 }
 
+// valueTypes lists the types that withValues has taken from columns for some values. Their job must fail if those columns change.
+func valueTypes(st *statement, m *pgproto3.Bind) (types []string) {
+	if st.overTables == "" {
+		return nil
+	}
+	_, _ = sqltext.Bind(withUntypedLists(st, m), func(name string) (string, error) { // withValues has reported any error
+		n, _ := strconv.Atoi(name)
+		if given, needed := m.Parameters[n-1], st.needed[n-1]; st.declared[n-1] == 0 && given != nil && !st.kind(n-1).For(needed, given).IsText() {
+			types = append(types, strings.TrimSuffix(needed, "[]"))
+		}
+		return "", nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(types)))
+}
+
 // checkParameters infers a statement's types again, since a load may have widened a column. A client
 // that was told the old ones may have cut its values to fit them, so it must prepare the statement again.
 // After a query has run, any change of type fails it, since it may have waited for that load with its values already written.

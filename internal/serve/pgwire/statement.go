@@ -246,7 +246,7 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 		return err
 	}
 	if p.changes != "" {
-		*p.sent = asSent(s, st, m)
+		*p.sent = origin{asSent(s, st, m), valueTypes(st, m)}
 	}
 	if err := s.addPortal(ctx, m.DestinationPortal, p); err != nil {
 		return err

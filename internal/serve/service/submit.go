@@ -260,6 +260,7 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	writing, cancel := patiently(ctx)
 	defer cancel()
 	spec.Tables, spec.Inputs, spec.Outstanding = query.names, query.inputs, query.outstanding
+	spec.Values = spec.Values.For(query.tables)
 	spec.Warnings = slices.Compact(slices.Sorted(slices.Values(append(query.warnings, late.Warnings...))))
 	if spec.Lineage, err = lineageOf(writing, s.Ledger.Local(), spec, query); err != nil {
 		return j, err
@@ -307,6 +308,9 @@ func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, er
 		Priority: int(req.Priority), Placement: req.Placement, Now: now, Inputs: map[string]tabledb.JobID{}}
 	spec.AllowPartial, spec.TimeZone, spec.SearchPath = req.AllowPartial, req.TimeZone, req.SearchPath
 	spec.Night, spec.AnyDates, spec.SourceDigest = nightOf(req.Params), req.AnyDates, fmt.Sprintf("%.64s", req.SourceDigest)
+	if len(req.ValueTypes) > 0 || req.CheckedStrings {
+		spec.Values = &ledger.WrittenValues{Types: req.ValueTypes, Strings: req.CheckedStrings}
+	}
 	spec.SubmittedWith = each(req.SubmittedWith, syntax.Fold)
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())

@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
+	"braid/internal/base/textfile"
+	"braid/internal/ledger/tabledb"
+)
+
+// WrittenValues says what a client took for granted when it wrote untyped values into a statement. The job may wait for a load
+// that changes a column's type, and a write has taken effect before its client could check again.
+type WrittenValues struct {
+	// Types are those that values were given because a column had them.
+	Types []string `cbor:"1,keyasint,omitempty"`
+	// Strings says that some strings were found not to be rounded by the columns beside them.
+	Strings bool `cbor:"2,keyasint,omitempty"`
+	// Columns has those of each table at submission.
+	Columns map[string][]piece.Column `cbor:"3,keyasint,omitempty"`
+}
+
+// For notes the columns of the tables that a statement is bound to.
+func (v *WrittenValues) For(tables []tabledb.Table) *WrittenValues {
+	if v == nil {
+		return nil
+	}
+	bound := &WrittenValues{v.Types, v.Strings, map[string][]piece.Column{}}
+	for _, t := range tables {
+		bound.Columns[t.Name] = t.Columns
+	}
+	return bound
+}
+
+// Check refuses tables in which a column has changed so that a value may have been cut, or would be rounded.
+func (v *WrittenValues) Check(tables []tabledb.Table) error {
+	if v == nil {
+		return nil
+	}
+	for _, t := range tables {
+		for _, was := range v.Columns[t.Name] {
+			i := slices.IndexFunc(t.Columns, func(c piece.Column) bool { return c.Name == was.Name && c.Type != was.Type })
+			if i < 0 {
+				continue
+			}
+			_, isOtherKind := tabledb.Agree([]piece.Column{was}, t.Columns[i:i+1])
+			if v.Strings && (isOtherKind != nil || sqltext.Has(was.Type, textfile.NoType)) || slices.ContainsFunc(v.Types, func(typ string) bool { return sqltext.Has(was.Type, typ) }) {
+				return fmt.Errorf("column %s of table %s was %s when this statement's values were sent, and is now %s; nothing has changed, so send the statement again",
+					was.Name, t.Name, was.Type, t.Columns[i].Type)
+			}
+		}
+	}
+	return nil
+}
