@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
@@ -64,11 +65,18 @@ func (c Catalog) check(others []Catalog) error {
 
 type catalogClient struct {
 	Catalog
-	http *http.Client
+	http atomic.Pointer[http.Client]
 }
 
 func (c Catalog) open() *catalogClient {
 	c.URI = strings.TrimSuffix(c.URI, "/")
+	opened := &catalogClient{Catalog: c}
+	opened.http.Store(c.newClient())
+	return opened
+}
+
+// newClient keeps the token that it is given until that expires, which one without expires_in never does.
+func (c Catalog) newClient() *http.Client {
 	client := &http.Client{Timeout: stallLimit}
 	ctx := context.WithValue(context.Background(), oauth2.HTTPClient, client)
 	if c.Token != "" {
@@ -79,7 +87,26 @@ func (c Catalog) open() *catalogClient {
 		}).Client(ctx)
 	}
 	client.CheckRedirect = noRedirect
-	return &catalogClient{c, client}
+	return client
+}
+
+// statusTokenExpired is AuthenticationTimeoutResponse in the catalog's protocol.
+const statusTokenExpired = 419
+
+// do asks once for a new token if the catalog refuses the one that it has.
+func (c *catalogClient) do(request *http.Request) (*http.Response, error) {
+	client := c.http.Load()
+	response, err := client.Do(request)
+	if err != nil || c.ClientID == "" || response.StatusCode != http.StatusUnauthorized && response.StatusCode != statusTokenExpired {
+		return response, err
+	}
+	response.Body.Close()
+	c.http.CompareAndSwap(client, c.newClient())
+	request = request.Clone(request.Context())
+	if request.Body, err = request.GetBody(); err != nil {
+		return nil, err
+	}
+	return c.http.Load().Do(request)
 }
 
 // noRedirect is for a client with a token, which a redirect would take along to wherever it leads.
@@ -168,7 +195,7 @@ func (c *catalogClient) send(ctx context.Context, method, route string, body, in
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := c.http.Do(request)
+	response, err := c.do(request)
 	if refused, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
 		return fmt.Errorf("the request for a token got %s; check the catalog's client_id, client_secret and scope", statusOf(refused.Response))
 	} else if err != nil {

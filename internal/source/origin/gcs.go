@@ -100,7 +100,7 @@ func (c gcsClient) list(ctx context.Context, bucket string, options minio.ListOb
 		if !options.Recursive {
 			call.Delimiter("/")
 		}
-		page, err := call.Fields("kind,nextPageToken,prefixes,items(name,size,generation,timeCreated)").Do()
+		page, err := repeated(ctx, call.Fields("kind,nextPageToken,prefixes,items(name,size,generation,timeCreated)").Do)
 		if err != nil {
 			return nil, "", fromGCS(err)
 		} else if page.Kind != "storage#objects" {
@@ -121,7 +121,7 @@ func (c gcsClient) get(ctx context.Context, bucket, key, version string) (io.Rea
 	if generation, err := strconv.ParseInt(version, 10, 64); err == nil {
 		call.IfGenerationMatch(generation)
 	}
-	answer, err := call.Download()
+	answer, err := repeated(ctx, call.Download)
 	if err != nil {
 		return nil, minio.ObjectInfo{}, fromGCS(err)
 	}
@@ -152,7 +152,7 @@ func (b *checkedBody) Read(p []byte) (int, error) {
 }
 
 func (c gcsClient) head(ctx context.Context, bucket, key string) (minio.ObjectInfo, error) {
-	found, err := c.objects.Get(bucket, key).Context(ctx).Do()
+	found, err := repeated(ctx, c.objects.Get(bucket, key).Context(ctx).Do)
 	if err != nil {
 		return minio.ObjectInfo{}, fromGCS(err)
 	}
@@ -169,12 +169,14 @@ func (c gcsClient) put(ctx context.Context, bucket, key, output string, body *io
 	object := &storage.Object{Name: key, Crc32c: base64.StdEncoding.EncodeToString(sum.Sum(nil))}
 	// The library buffers one chunk, and sends an object that is smaller than that in one request.
 	chunk := googleapi.ChunkSize(int(min(body.Size()+1, googleapi.DefaultUploadChunkSize)))
-	call := c.objects.Insert(bucket, object).Context(ctx).Media(body, chunk)
-	if output != "" {
-		object.Metadata = map[string]string{outputLabel: output}
-		call.IfGenerationMatch(0)
-	}
-	written, err := call.Do()
+	written, err := repeated(ctx, func(...googleapi.CallOption) (*storage.Object, error) {
+		call := c.objects.Insert(bucket, object).Context(ctx).Media(io.NewSectionReader(body, 0, body.Size()), chunk)
+		if output != "" {
+			object.Metadata = map[string]string{outputLabel: output}
+			call.IfGenerationMatch(0)
+		}
+		return call.Do()
+	})
 	if err != nil {
 		return "", fromGCS(err)
 	}
