@@ -152,6 +152,11 @@ var bugCases = map[string][]bugCase{
 		{sql: "SELECT count(*) FROM trips WHERE dock NOT ILIKE 'doc\u212a' || '%'", want: "0"},
 		{sql: "SELECT if(id < 9, 'İZMİR', 'Bursa') ILIKE 'İz%', count(*) FROM trips GROUP BY if(id < 9, 'İZMİR', 'Bursa') ILIKE 'İz%'", want: "false|51;true|9"},
 	},
+	"merge-patch-keeps-nulls": {
+		{sql: `SELECT json_merge_patch(id::JSON, '{"gone": null, "b": 1}') FROM trips WHERE id = 3`, want: `{"b":1}`},
+		{sql: `SELECT json_merge_patch(json_object('a', id), '{"a": {"gone": null, "b": 1}}') FROM trips WHERE id = 3`, want: `{"a":{"b":1}}`},
+		{sql: `SELECT json_merge_patch('3', '{"gone": null}', '{"b": [null]}'), json_merge_patch('{"a": 1}', '2')`, want: `{"b":[null]}|2`},
+	},
 	"sort-after-unnest": {
 		{sql: "SELECT unnest({'a': dock, 'b': dock}), said FROM trips ORDER BY said COLLATE nocase LIMIT 1", want: mustRefuse + "Dock-A|Dock-A|2024-05-01 12:00"},
 		{sql: "SELECT unnest(stop), -id FROM trips UNION ALL SELECT 0, 0, 0 ORDER BY -id LIMIT 1", want: mustRefuse + "1|0|-59"},

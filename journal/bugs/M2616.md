@@ -5,7 +5,7 @@ Status: open
 
 ## How it showed, and its cause
 
-The developer who mended DuckDB's other bugs found it, by [running DuckDB's later tests](../duckdb-bugs.md#duckdbs-later-tests) on the embedded version. These were seen in DuckDB alone, but for the three that the script shows in braid.
+The developer who mended DuckDB's other bugs found it, by [running DuckDB's later tests](../duckdb-bugs.md#duckdbs-later-tests) on the embedded version. These were seen in DuckDB alone, but for the two that the script shows in braid.
 
 | Area | What is wrong |
 |---|---|
@@ -15,7 +15,7 @@ The developer who mended DuckDB's other bugs found it, by [running DuckDB's late
 | Collations | A filter that tells apart what an `EXCEPT` or `INTERSECT` takes for equal. `COLLATE "C"` over a collated column, in `LIKE` and in an aggregate's `ORDER BY` |
 | Floats | The sign of a zero inside a nested value, and across a join's equality or a lateral `unnest`. The text of a negative NaN |
 | Texts | `ILIKE` with `İ` in a pattern that the query does not write, with `ESCAPE`, or over `COLUMNS` (061dc6e576e). A decimal with many leading zeros and an exponent. `strip_accents` of a NUL |
-| JSON | `json_merge_patch` of something else than an object keeps nulls (52b59b7729e). Keys with quotes, or of digits in `j['0']` |
+| JSON | `json_merge_patch` in a PIVOT's USING keeps nulls (52b59b7729e). Keys with quotes, or of digits in `j['0']` |
 | Functions | `fill` beyond the known values, `entropy` of intervals, `count(struct.*)` after an outer join, `quantile_cont` of very large decimals, a running `list` of arrays, a field of a `list_select` past the end |
 | Times | PM is still dropped by a cast of a text column that the query does not write, by a cast of a call's result in a PIVOT's USING, and by a cast of `COLUMNS(...)` of mixed types in an UNPIVOT's ON. `time_bucket` of a `TIMESTAMPTZ_NS` with an offset (b7ed26028f9). `strptime` with both `%z` and `%Z` in one format. Filters on infinite dates, and on a `TRY_CAST` of dates after the year 294,246 (c14062d5e48) |
 | Rare types | Arithmetic on `BIGNUM`, and NULLs in a `UNION` |
@@ -23,6 +23,7 @@ The developer who mended DuckDB's other bugs found it, by [running DuckDB's late
 ## What has been done
 
 A pattern of `ILIKE` in which the query writes `İ` or a Kelvin sign is now lowered first. `TestKnownBugsOfDuckDB` in `internal/plan` has its cases, under `ilike-over-ascii`.
+`json_merge_patch` applies each patch twice, which removes the nulls that it kept (`merge-patch-keeps-nulls`).
 
 No fix has been tried for most of the others. The forms that plain use is likelier to meet came first. Each needs a row in `internal/kernel/duckbug`, or a newer DuckDB.
 `check/bugs/M2616_rare_forms_still_give_duckdbs_wrong_answers.py` is expected to fail.

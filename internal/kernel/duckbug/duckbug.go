@@ -95,6 +95,8 @@ var Known = []Bug{
 	{Name: "rank-in-own-order", Upstream: "6ee90655a61", Remedy: Rewrite},
 	// Over a column of only ASCII, ILIKE does not lower the two other letters whose lower case is ASCII.
 	{Name: "ilike-over-ascii", Upstream: "061dc6e576e", Remedy: Rewrite},
+	// Where json_merge_patch meets something else than an object, it copies the patch with its nulls, which are meant to remove keys.
+	{Name: "merge-patch-keeps-nulls", Upstream: "52b59b7729e", Remedy: Rewrite},
 
 	// Beside an unnested struct, some terms of ORDER BY sort by another column.
 	{Name: "sort-after-unnest", Upstream: "2ad59a44b6a eb56cfe3a80", Remedy: Refuse},

@@ -50,6 +50,21 @@ func (q *query) pickBestByKey() error {
 	})
 }
 
+// patchTwice gives json_merge_patch each patch twice. The second time it meets its own objects, and removes their nulls.
+func (q *query) patchTwice() error {
+	return q.rewriteCalls(syntax.Set("json_merge_patch"), nil, func(call syntax.Node, args []syntax.Node) error {
+		if len(args) < 2 || q.isPivoted(call) { // which may name its aggregate only once
+			return nil
+		}
+		twice := args[:1:1]
+		for _, patch := range args[1:] {
+			twice = append(twice, patch, patch.Clone())
+		}
+		recall(call, "json_merge_patch", twice...)
+		return nil
+	})
+}
+
 // nameDiscreteQuantiles calls quantile by its other name, under which DuckDB heeds its ORDER BY.
 func (q *query) nameDiscreteQuantiles() error {
 	return q.rewriteCalls(syntax.Set("quantile"), []string{"x", "pos"}, func(call syntax.Node, args []syntax.Node) error {

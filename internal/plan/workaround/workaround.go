@@ -44,6 +44,7 @@ var remedies = map[string]func(*query) error{
 	"quantile-ignores-descending":   (*query).nameDiscreteQuantiles,
 	"rank-in-own-order":             (*query).hideRankOrders,
 	"ilike-over-ascii":              (*query).lowerPatterns,
+	"merge-patch-keeps-nulls":       (*query).patchTwice,
 	"sort-after-unnest":             (*query).refuseSortsAfterUnnest,
 
 	"only-empty-grouping-sets": refusing(repeatsOnlyEmptySet, "grouping sets that are all empty", "leave out GROUP BY, and repeat the row with UNION ALL"),
