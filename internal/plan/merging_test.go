@@ -32,6 +32,9 @@ func TestMergedAggregatesSendOneRowForEachKey(t *testing.T) {
 	}
 	// A digest depends on the order of its values, so only its first digits are compared.
 	w.sendsAtMost(t, "SELECT round(approx_quantile(hash(id) / 2 ** 64, 0.9), 1) FROM orders", 25000)
+	w.sendsAtMost(t, "SELECT list_transform(approx_quantile(hash(id) / 2 ** 64, [0.5, 0.9]), lambda q: round(q, 1)) FROM orders", 25000)
+	w.sendsAtMost(t, "SELECT round(approx_quantile((hash(id) / 2 ** 64)::DECIMAL(18, 15), 0.9), 1) FROM orders", 25000)
+	w.sendsAtMost(t, "SELECT year(approx_quantile(make_timestamp((hash(id) % 1e14::BIGINT)::BIGINT), 0.5)) FROM orders", 25000)
 }
 
 func TestMergedAggregatesEqualDuckDB(t *testing.T) {
@@ -42,6 +45,9 @@ func TestMergedAggregatesEqualDuckDB(t *testing.T) {
 		"arg_max(s, n, 3), arg_min(n, id, 500), max_by([s], n, 2) FILTER (id > 40), argmin({a: s}, id, 2), arg_max(-(0e0 * id), id, 2)::VARCHAR",
 		"arg_max(n % 3, n % 3, 7), arg_min(to_hours(n), n, 2)::VARCHAR, max([n], 2), max(n::HUGEINT << 90, 2)",
 		"approx_quantile(n, 0.3), approx_quantile(id, 1) FILTER (id > 40), approx_quantile(n::FLOAT, 0.5), approx_quantile(n::UTINYINT, 0), approx_quantile(f, 0.5)",
+		"approx_quantile(n, [0, 0.3, 1]), approx_quantile(n::TINYINT, [0.5]), approx_quantile(n::FLOAT, [0.2, 0.5]), approx_quantile(n::UBIGINT, 1 - 0.5)",
+		"approx_quantile(n::DECIMAL(4, 1), 0.3), approx_quantile(n::DECIMAL(30, 3), [0.3, 0.9]), approx_quantile(d, 0.5), approx_quantile(d::TIMESTAMPTZ, [0.5])::VARCHAR",
+		"approx_quantile(d + to_seconds(id), 0.4), approx_quantile(TIME '01:00' + to_seconds(n), [0.1, 0.5])",
 		"max(DISTINCT n % 5, 3), count(*)",
 		"fsum(n), kahan_sum(n / 7) FILTER (id > 40), favg(n), sumkahan(DISTINCT n % 5), fsum(f), favg(f), fsum(f) FILTER (id < 3)",
 		"avg(to_days(n) + to_months(id::INT) + to_seconds(id))::VARCHAR, avg(d), mean(d + to_seconds(id)), avg(d::TIMESTAMPTZ), avg(TIME '01:00' + to_seconds(n))",

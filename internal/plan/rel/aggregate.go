@@ -87,9 +87,6 @@ var (
 
 	// selfMerging aggregates of one argument merge by being applied again.
 	selfMerging = syntax.Set("sum min max bool_and bool_or bit_and bit_or bit_xor any_value product")
-
-	// digested are the types whose approx_quantile travels as DuckDB's t-digest.
-	digested = syntax.Set("SMALLINT INTEGER BIGINT DOUBLE")
 )
 
 const (
@@ -150,8 +147,8 @@ func (t *Typist) Decompose(a *Aggregate) {
 		d.average()
 	case name == "approx_count_distinct":
 		d.export("STRUCT(precision UTINYINT, registers UTINYINT[])", "'BIGINT'")
-	case name == "approx_quantile" && len(a.Args) == 2 && a.Args[1].Op == Literal && digested[a.Out.Type]:
-		d.export(digest, "'"+a.Out.Type+"', 'FLOAT'", SQL("NULL"), Cast(a.Args[1], "FLOAT"))
+	case name == "approx_quantile" && len(a.Args) == 2 && a.Args[1].IsConstant():
+		d.digest()
 	case exported[name] != "":
 		d.export(exported[name], strings.Join(slices.Repeat([]string{"'DOUBLE'"}, len(a.Args)), ", "))
 	}
@@ -300,6 +297,18 @@ func (d decomposer) average() {
 		typ = "HUGEINT"
 	}
 	d.Final = SQL("finalize(to_aggregate_state({count: CAST(? AS UBIGINT), value: ?}, 'avg', ['"+typ+"']))", count, sum)
+}
+
+// digest sends DuckDB's t-digest, which is the same for one fraction as for a list of them.
+func (d decomposer) digest() {
+	typ, listed := strings.CutSuffix(d.Out.Type, "[]")
+	fractions := "FLOAT"
+	if listed {
+		fractions += "[]"
+	}
+	if family(typ) != "" || typ == "TIME" {
+		d.export(digest, "'"+typ+"', '"+fractions+"'", SQL("NULL"), Cast(d.Args[1], fractions))
+	}
 }
 
 func (d decomposer) export(layout, signature string, constants ...*Expr) {
