@@ -47,7 +47,28 @@ func (e *engine) reduce(t *Task) (Result, error) {
 		out.Path = t.part()
 		out.Checksum, err = e.publishRows(part, types, t)
 	}
-	return Result{Outputs: []Output{out}}, err
+	result := Result{Outputs: []Output{out}}
+	if err == nil && t.Stage.Summary != "" {
+		result.Summary, err = e.summarize(t.Stage, part.file)
+	}
+	return result, err
+}
+
+// summarize runs a stage's Summary on a part that it has just written.
+func (e *engine) summarize(stage *piece.Stage, part *lane.Writer) (string, error) {
+	blocks, err := readBack(part)
+	if err != nil {
+		return "", err
+	}
+	s := &scope{engine: e}
+	if err := s.defineRows("part", stage.Columns, blocks); err != nil {
+		return "", err
+	}
+	rows, err := e.db.Select("WITH "+s.views[0]+" "+stage.Summary, s.sources...)
+	if err != nil {
+		return "", err
+	}
+	return rows[0][0], nil
 }
 
 // A partWriter takes a reduce's rows. Those that will be published stay in memory, as far as it has room.

@@ -114,6 +114,8 @@ type Result struct {
 	// Read, from a Map that scans a table, has the bytes of each of its Inputs that it read, in no order. No other
 	// byte bears on its rows. If it is empty, or has nothing for an input, that says nothing of what was read.
 	Read [][]piece.ByteRange
+	// Summary, from Reduce, is the result of the stage's own.
+	Summary string
 	// CPU is the processor time that the child spent on it.
 	CPU time.Duration
 }

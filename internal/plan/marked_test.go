@@ -113,6 +113,7 @@ func (in *inspection) look(task kernel.Task, result kernel.Result) {
 			in.expect("a piece", stage, in.text(task, strings.Join(sides, " UNION ALL ")), stage.Region)
 		}
 	case kernel.Reduce:
+		in.expect("a summary", stage, result.Summary, piece.Region{})
 		in.expect("a part", stage, in.text(task, "SELECT whole_row::VARCHAR FROM ("+stage.Reduce+") whole_row"), stage.PartRegion)
 	}
 }
@@ -121,7 +122,7 @@ func (in *inspection) look(task kernel.Task, result kernel.Result) {
 func (in *inspection) text(task kernel.Task, query string) string {
 	stage := *task.Stage
 	stage.Reduce = fmt.Sprintf("SELECT DISTINCT unnest(regexp_extract_all(x, '%s')) AS x FROM (%s) t(x)", in.marked.pattern, query)
-	stage.ID, stage.Filter, stage.Columns = piece.Name(stage.ID, query), nil, []piece.Column{{Name: "x", Type: "VARCHAR"}}
+	stage.ID, stage.Filter, stage.Summary, stage.Columns = piece.Name(stage.ID, query), nil, "", []piece.Column{{Name: "x", Type: "VARCHAR"}}
 	read := kernel.Task{Op: kernel.Reduce, Stage: &stage, Inputs: task.Inputs, Wholes: task.Wholes, Publish: true, Dir: must(os.MkdirTemp(in.dir, ""))}
 	var text strings.Builder
 	must(0, pool.Read(in.ctx, []string{must(pool.Run(in.ctx, read)).Outputs[0].Path}, stage.Columns, func(cells []*string) error {

@@ -298,7 +298,11 @@ func (r *run) reduceStage(stage *piece.Stage, last bool) {
 	for _, pieces := range groups {
 		site, inputs := r.gather(stage, pieces)
 		r.copyWholes(stage.Wholes, site)
-		out := r.do(kernel.Task{Op: kernel.Reduce, Stage: stage, Inputs: inputs, Publish: last}).Outputs[0]
+		result := r.do(kernel.Task{Op: kernel.Reduce, Stage: stage, Inputs: inputs, Publish: last})
+		out := result.Outputs[0]
+		if result.Summary != "" {
+			seen.Summaries = append(seen.Summaries, result.Summary)
+		}
 		if last && r.reduced != nil {
 			r.reduced(stage, inputs, out.Path)
 		}

@@ -53,12 +53,12 @@ func scenarioWorld(t *testing.T) *world {
 func (w *world) adopt(t *testing.T, site int, folder string) {
 	name := filepath.Base(folder)
 	if w.splits[name] == nil {
-		_, err := w.db.Exec(fmt.Sprintf("CREATE VIEW %s AS FROM '%s/data/*/%[1]s/*.parquet'", name, *scenario))
+		_, err := w.db.Exec(fmt.Sprintf("CREATE VIEW %s AS FROM '%s/data/*/%[1]s/**/*.parquet'", name, *scenario))
 		check(t, err)
 		w.tables, w.splits[name] = append(w.tables, w.describe(t, name)), make([][]piece.Split, w.sites)
 	}
 	table := &w.tables[slices.IndexFunc(w.tables, func(table plan.Table) bool { return table.Name == name })]
-	w.splits[name][site] = w.convert(t, "FROM '"+folder+"/*.parquet'", table.Columns)
+	w.splits[name][site] = w.convert(t, "FROM '"+folder+"/**/*.parquet'", table.Columns)
 	table.Sites = append(table.Sites, plan.Summarize(piece.Site(fmt.Sprint("site", site)), w.splits[name][site]))
 }
 

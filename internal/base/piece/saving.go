@@ -12,10 +12,11 @@ const (
 	KeyOrder    Saving = "key-order"    // the column that is copied, or follows the sites, goes first
 	CopiedJoins Saving = "copied-joins" // a shuffle of rows that lie in a copy by the key, in place of a broadcast
 	Bars        Saving = "bars"         // for top-k and HAVING
+	Findings    Saving = "findings"     // a small input's values, in the filters of scans
 )
 
 // Savings lists them all.
-var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, CopiedJoins, Bars}
+var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, CopiedJoins, Bars, Findings}
 
 // Broadcasts are the savings that send some rows to every site.
 var Broadcasts = []Saving{Copies, Sieves, LateColumns, Bars}

@@ -49,6 +49,8 @@ type Stage struct {
 	Extremes []Extreme `json:",omitempty"`
 	// Ungrouped has other ways to run the Maps that are guessed to have many keys.
 	Ungrouped []Ungrouped `json:",omitempty"`
+	// Summary, if set, selects one text from the view part, which holds a group's final rows. The planner is given those. It is not in the ID.
+	Summary string `json:",omitempty"`
 	// KeyColumns has, for each term of each side that scans, the table's column whose values the term holds unchanged.
 	// A term that is computed or cast has an empty name. Like the guesses it is not in the ID, and no row depends on it.
 	KeyColumns [][]string `json:",omitempty"`
@@ -211,6 +213,8 @@ type Observed struct {
 	Reduced bool           // Rows and Bytes are known
 	Rows    int64
 	Bytes   int64
+	// Summaries has the result of the stage's Summary for each part, or for none. Unlike the sizes, they hold only for the job's own pin.
+	Summaries []string `json:",omitempty" cbor:",omitempty"`
 }
 
 // ObservedSide sums up a side's rows over all sites, each site's combined.

@@ -140,7 +140,7 @@ type Driver struct {
 // New returns a driver that has ordered nothing yet.
 func New(c Config, now time.Duration) *Driver {
 	names, impossible := c.chooseSites()
-	d := &Driver{Config: c, began: now, rank: c.Rank, planning: newPlanning(), impossible: impossible}
+	d := &Driver{Config: c, began: now, rank: c.Rank, planning: newPlanning(c.Pin), impossible: impossible}
 	d.rules = rules.New(rules.Config{Sites: names, Pin: c.Pin, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits, MakesSlice: c.MakesSlice}, now)
 	view := &d.rules.View
 	d.router = route.New(route.Config{

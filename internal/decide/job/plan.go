@@ -14,6 +14,7 @@ import (
 // planning has the plan made again when a stage shows something that may change the planner's
 // mind. Every plan of a query gives a right answer, so this too costs only time if it is wrong.
 type planning struct {
+	pin      string
 	observed map[piece.ID]piece.Observed // by stage
 	unsent   []order.Observation         // to the sites, which keep them for the next driver
 	due      bool                        // the plan has not seen all that is observed
@@ -22,8 +23,8 @@ type planning struct {
 	glimpsed, foreseen map[piece.ID]bool
 }
 
-func newPlanning() planning {
-	return planning{observed: map[piece.ID]piece.Observed{}, due: true, glimpsed: map[piece.ID]bool{}, foreseen: map[piece.ID]bool{}}
+func newPlanning(pin string) planning {
+	return planning{pin: pin, observed: map[piece.ID]piece.Observed{}, due: true, glimpsed: map[piece.ID]bool{}, foreseen: map[piece.ID]bool{}}
 }
 
 // isStale reports whether the plan may be about to change.
@@ -52,11 +53,22 @@ func (p *planning) look(st *rules.Stage, others bool) {
 	}
 }
 
+// mostSummaries of one stage are sent to every site. A stage of more parts is not the small one that the planner took it for.
+const mostSummaries = 16
+
 func (p *planning) observeParts(st *rules.Stage, seen piece.Observed) {
 	seen.Reduced = true
+	parts := 0
 	for g := range st.Groups() {
 		part, _ := g.Part()
 		seen.Rows, seen.Bytes = seen.Rows+part.Rows, seen.Bytes+part.File.Size
+		if part.Summary != "" && len(seen.Summaries) < mostSummaries {
+			seen.Summaries = append(seen.Summaries, part.Summary)
+		}
+		parts++
+	}
+	if len(seen.Summaries) < parts {
+		seen.Summaries = nil
 	}
 	p.observe(st, seen)
 }
@@ -95,13 +107,28 @@ func (p *planning) foreseeSkew(st *rules.Stage) {
 
 func (p *planning) observe(st *rules.Stage, seen piece.Observed) {
 	p.observed[st.Spec().ID], p.due = seen, true
-	p.unsent = append(p.unsent, order.Observation{Stage: st.Spec().ID, Observed: seen})
+	p.unsent = append(p.unsent, p.observation(st.Spec().ID))
+}
+
+func (p *planning) observation(stage piece.ID) order.Observation {
+	o := order.Observation{Stage: stage, Observed: p.observed[stage]}
+	if len(o.Summaries) > 0 {
+		o.Pin = p.pin
+	}
+	return o
+}
+
+// recall takes an earlier driver's observation. A site's disk may have outlived the ledger, so it may be of another pin, with other values.
+func (p *planning) recall(o order.Observation) {
+	if !p.observed[o.Stage].Reduced && (len(o.Summaries) == 0 || o.Pin == p.pin) {
+		p.observed[o.Stage] = o.Observed
+	}
 }
 
 // all lists every observation, for a site that may have none.
 func (p *planning) all() (all []order.Observation) {
 	for _, id := range slices.SortedFunc(maps.Keys(p.observed), func(a, b piece.ID) int { return slices.Compare(a[:], b[:]) }) {
-		all = append(all, order.Observation{Stage: id, Observed: p.observed[id]})
+		all = append(all, p.observation(id))
 	}
 	return all
 }

@@ -38,9 +38,7 @@ func (d *Driver) finishRecall() {
 	}
 	r.over = true
 	for _, o := range r.Observed {
-		if !d.planning.observed[o.Stage].Reduced {
-			d.planning.observed[o.Stage] = o.Observed
-		}
+		d.planning.recall(o)
 	}
 }
 

@@ -184,7 +184,7 @@ func (r reporter) holding(group int) order.Holding {
 		} else if st.feed.Publish {
 			r.confirmUnasked(q.File)
 		}
-		h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: kept})
+		h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: kept, Summary: q.Summary})
 	}
 	if packed := r.held(Packed, group); len(packed) > 0 {
 		h.Packed = packed[0].File.Size

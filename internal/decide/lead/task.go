@@ -40,6 +40,8 @@ type Product struct {
 	File  piece.File
 	Rows  int64             `cbor:",omitempty"`
 	Sum   piece.Fingerprint `cbor:",omitempty"` // Mapped, Part
+	// Summary is the kernel's, for a Part that was reduced at this site.
+	Summary string `cbor:",omitempty"`
 	// Tight and Sample describe a Mapped file as the kernel does.
 	Tight  int64        `cbor:",omitempty"`
 	Sample []piece.Mark `cbor:",omitempty"`

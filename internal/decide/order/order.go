@@ -78,6 +78,8 @@ type Memo struct {
 // An Observation is something that the plan was made with.
 type Observation struct {
 	Stage piece.ID
+	// Pin is that of the job's feeds, if there are Summaries.
+	Pin string `cbor:",omitempty"`
 	piece.Observed
 }
 

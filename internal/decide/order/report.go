@@ -177,6 +177,8 @@ type HeldPart struct {
 	Rows int64
 	Sum  piece.Fingerprint
 	Kept bool // synced, on two nodes if the site has two
+	// Summary is the result of the stage's own. Only a site that has reduced the part knows it.
+	Summary string
 }
 
 // Unasked is the round of a confirmation that a site has begun by itself. A driver's rounds count from 1.

@@ -59,6 +59,8 @@ type Node struct {
 	Table  *Table      // of a Scan
 	Shared *Shared     // of a Reuse
 
+	Dynamic []DynamicFilter // of a Scan
+
 	*JoinSpec
 	*GroupSpec
 	*WindowSpec
@@ -199,6 +201,14 @@ func (k Kind) DropsLeft() bool { return k == Inner || k == Semi || k == AsOf }
 type Pair struct {
 	Left, Right *Column
 	Nulls       bool // NULL is a partner of NULL
+}
+
+// Of gives the pair's column of the left or the right input.
+func (p Pair) Of(input int) *Column { return [2]*Column{p.Left, p.Right}[input] }
+
+// DropsUnmatched reports whether an input's rows without a partner are of no use.
+func (j *JoinSpec) DropsUnmatched(input int) bool {
+	return j.Kind.DropsLeft() || input == 1 && j.Kind != Full
 }
 
 // An Order is one term of an ORDER BY.

@@ -29,7 +29,7 @@ var passes = []pass{
 	{(*rewriter).inlineConstants, []*rule.Rule{constantInlining}},
 	{(*rewriter).pushPredicates, []*rule.Rule{
 		predicatePushdown, outerJoinSimplification, transitivePredicates, disjunctionPredicates,
-		ctePredicates, semiJoinPushdown, joinReordering,
+		ctePredicates, semiJoinPushdown, joinReordering, outerJoinReordering,
 	}},
 	// Only now is it settled which join has which condition.
 	{(*rewriter).extractJoinKeys, []*rule.Rule{joinKeyExtraction}},
@@ -39,7 +39,7 @@ var passes = []pass{
 
 // analyses follow the passes. They change no operator, but note on one what those above
 // it need of its rows, because package split works from the leaves up and cannot see that.
-var analyses = []func(*rel.Query){markThresholds, markRankLimits, markIgnoredDuplicates, markLoose}
+var analyses = []func(*rel.Query){markThresholds, markRankLimits, markIgnoredDuplicates, markLoose, markDynamicFilters}
 
 // Rules lists the logical rules, in the order of their passes.
 var Rules = slices.Concat(rel.Each(passes, func(p pass) []*rule.Rule { return p.rules })...)

@@ -74,6 +74,14 @@ const (
 	maxPassing = 0.6
 )
 
+// Dynamic filters.
+const (
+	// maxSummarized values of a column are reported one by one, which admits ninety dates. Of more, only the bounds are.
+	maxSummarized = 100
+	// maxLiteralBytes keeps a summary, which every site is sent, to a few kilobytes for each column.
+	maxLiteralBytes = 64
+)
+
 // The other rules.
 const (
 	// maxAggregatedShare of an input's bytes may be left for aggregating it before a join to pay.

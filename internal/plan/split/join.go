@@ -23,7 +23,7 @@ type join struct {
 
 // keys lists one input's columns of the pairs.
 func keys(pairs []rel.Pair, input int) []*rel.Column {
-	return rel.Each(pairs, func(p rel.Pair) *rel.Column { return [2]*rel.Column{p.Left, p.Right}[input] })
+	return rel.Each(pairs, func(p rel.Pair) *rel.Column { return p.Of(input) })
 }
 
 // canBroadcast reports whether an input may be copied to wherever the other lies,
@@ -31,9 +31,6 @@ func keys(pairs []rel.Pair, input int) []*rel.Column {
 func (j join) canBroadcast(input int) bool {
 	return j.Kind == rel.Inner || input == 1 && j.Kind != rel.Full
 }
-
-// dropsUnmatched reports whether an input's rows without a partner are of no use.
-func (j join) dropsUnmatched(input int) bool { return j.canBroadcast(input) || j.Kind.DropsLeft() }
 
 // treatsAlike reports whether rows of an input that GROUP BY would put together
 // are sure to have the same partners.
@@ -146,7 +143,7 @@ func (s *splitter) chooseJoin(j join) flow {
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
 	atOnePlace = j.sized(atOnePlace.reading(j.Out, "("+j.sql(rows[0], rows[1])+")"))
-	if s.fits(atOnePlace) {
+	if s.fits(atOnePlace) && !s.isGathered(j) {
 		s.applied.Add(singleReducer)
 		return atOnePlace
 	}
@@ -337,7 +334,7 @@ func (s *splitter) shuffle(j join) flow {
 
 func (s *splitter) joinSide(j join, input int, pairs []rel.Pair) flow {
 	f, combine := s.stored(j.in[input]), j.combine[input]
-	if strict := rel.Keep(j.Pairs, func(p rel.Pair) bool { return !p.Nulls }); j.dropsUnmatched(input) && len(strict) > 0 {
+	if strict := rel.Keep(j.Pairs, func(p rel.Pair) bool { return !p.Nulls }); j.DropsUnmatched(input) && len(strict) > 0 {
 		f = f.where(rel.And(rel.Each(keys(strict, input), func(c *rel.Column) *rel.Expr { return rel.Postfix(rel.Ref(c), rel.IsNotNull) })...))
 	}
 	if j.ignoresDuplicates(input) {

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"slices"
 	"strconv"
 
 	"braid/internal/base/piece"
@@ -18,9 +19,12 @@ var splitPruning = &rule.Rule{
 	After:  `SELECT sum(price) FROM orders /* only splits with min(id) < 100 */ WHERE id < 100`,
 }
 
-// Keep writes piece.Scan.Keep for a scan's filter.
-func Keep(scan *rel.Node) string {
-	if cond := mayHold(rel.And(scan.Conds...)); !cond.Equal(rel.True) {
+// Keep writes piece.Scan.Keep for a scan's filter, and any more conditions.
+func Keep(scan *rel.Node, more ...*rel.Expr) string {
+	if slices.Contains(more, never) {
+		return never.String()
+	}
+	if cond := mayHold(rel.And(slices.Concat(scan.Conds, more)...)); !cond.Equal(rel.True) {
 		return cond.String()
 	}
 	return ""

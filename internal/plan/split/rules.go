@@ -13,7 +13,7 @@ import (
 // recorded in splitter.applied only where its way has been chosen, not where it is built.
 var Rules = []*rule.Rule{
 	// Scans.
-	splitPruning,
+	splitPruning, dynamicPruning, dynamicFilter, subqueryFolding,
 	// Any operator that needs rows with equal keys together.
 	shuffleReuse, singleReducer, copiedKeyFirst, localKeyFirst,
 	// Joins: see chooseJoin.

@@ -38,6 +38,8 @@ type Job struct {
 	KeySQL func(piece.Side) string
 	// Folds reports whether tasks combine a side by its Folds, which depends on its types.
 	Folds func(piece.Side) bool
+	// MayFail reports whether a condition might fail on some rows.
+	MayFail func(*rel.Expr) bool
 	Residency
 }
 
@@ -51,6 +53,7 @@ type splitter struct {
 
 	closed  []closed // all that this pass considered, used or not
 	shared  map[*rel.Shared]flow
+	sources sources
 	applied rule.Trace
 	copies  copyCosts
 }
@@ -82,7 +85,7 @@ func Stages(job Job) Plan {
 	s.copies = copyCosts{s}
 	for {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
-		s.closed, s.shared, s.applied = nil, map[*rel.Shared]flow{}, nil
+		s.closed, s.shared, s.sources, s.applied = nil, map[*rel.Shared]flow{}, newSources(), nil
 		last := s.output(s.flow(job.Query.Root))
 		if !s.learn() {
 			return s.reachable(last)
@@ -102,6 +105,10 @@ func (s *splitter) learn() (news bool) {
 	return news
 }
 
+func (s *splitter) stage(id piece.ID) closed {
+	return s.closed[slices.IndexFunc(s.closed, func(c closed) bool { return c.ID == id })]
+}
+
 // reachable makes a plan of the stages that the last one needs.
 func (s *splitter) reachable(last piece.ID) (plan Plan) {
 	var stages []closed
@@ -110,7 +117,7 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		if id == (piece.ID{}) || slices.ContainsFunc(stages, func(c closed) bool { return c.ID == id }) {
 			return
 		}
-		stage := s.closed[slices.IndexFunc(s.closed, func(c closed) bool { return c.ID == id })]
+		stage := s.stage(id)
 		for _, side := range stage.Sides {
 			for _, before := range append(slices.Clone(side.Wholes), side.From) {
 				visit(before)
@@ -122,10 +129,16 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		if len(stage.Extremes) > 0 && !s.Folds(stage.Sides[0]) {
 			stage.Extremes = nil
 		}
+		if columns := s.sources.summarized[id]; len(columns) > 0 {
+			stage.Summary = summarySQL(columns)
+		}
 		stages, plan.Stages = append(stages, stage), append(plan.Stages, stage.Stage)
 		if stage.warning != "" {
 			plan.Warnings = append(plan.Warnings, fmt.Sprintf("stage %d sends its rows to one reducer, because of %s", len(stages), stage.warning))
 		}
+	}
+	for _, id := range s.sources.stages { // which stay in the plan once their values have been written into it
+		visit(id)
 	}
 	visit(last)
 	plan.Demands, plan.Applied = s.demands(stages), s.applied
@@ -134,19 +147,35 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 
 // flow gives a node's rows, with exactly its Out for columns.
 func (s *splitter) flow(n *rel.Node) flow {
-	switch n.Op {
-	case rel.Scan:
-		return s.scan(n)
-	case rel.Inline:
-		return inline(n)
-	case rel.Reuse:
-		return s.reuse(n)
-	case rel.Join:
-		return s.join(n, nil)
+	return s.flowUnder(n, nil)
+}
+
+// flowUnder is flow for a node that a Group may read. It may then give that Group's keys and states instead.
+func (s *splitter) flowUnder(n, group *rel.Node) flow {
+	if f, known := s.sources.flows[n]; known {
+		return f
 	}
+	if filter, ok := s.folded(n); ok {
+		n = filter
+	}
+	switch {
+	case n.Op == rel.Scan, n.Op == rel.Filter && n.Inputs[0].Op == rel.Scan:
+		return s.filteredScan(n)
+	case n.Op == rel.Inline:
+		return inline(n)
+	case n.Op == rel.Reuse:
+		return s.reuse(n)
+	case n.Op == rel.Join:
+		return s.join(n, group)
+	}
+	return s.overInputs(n)
+}
+
+// overInputs runs an operator other than a join on its inputs' rows.
+func (s *splitter) overInputs(n *rel.Node) flow {
 	inputs := rel.Each(n.Inputs, func(input *rel.Node) flow {
-		if n.Op == rel.Group && input.Op == rel.Join {
-			return s.join(input, n)
+		if n.Op == rel.Group {
+			return s.flowUnder(input, n)
 		}
 		return s.flow(input)
 	})
@@ -154,13 +183,7 @@ func (s *splitter) flow(n *rel.Node) flow {
 	var f flow
 	switch n.Op {
 	case rel.Filter:
-		if n.Inputs[0].Op == rel.Scan {
-			inputs[0].branches[0].scan.Terms = terms(n.Conds)
-		}
-		if slices.ContainsFunc(n.Conds, (*rel.Expr).IsLate) { // DuckDB moves no filter below an OFFSET
-			inputs[0] = inputs[0].query(inputs[0].columns, list(inputs[0].columns), " OFFSET 0")
-		}
-		f = inputs[0].query(n.Out, list(n.Out), " WHERE "+rel.And(n.Conds...).String())
+		f = filtered(inputs[0], n.Out, n.Conds)
 	case rel.Project:
 		f = s.project(n, inputs[0])
 	case rel.Group:
@@ -178,9 +201,17 @@ func (s *splitter) flow(n *rel.Node) flow {
 	return f
 }
 
-func (s *splitter) scan(n *rel.Node) flow {
-	source := &piece.Scan{Table: n.Table.Name, Keep: Keep(n), TimeZone: s.TimeZone}
-	if source.Keep != "" {
+func filtered(f flow, out []*rel.Column, conds []*rel.Expr) flow {
+	if slices.ContainsFunc(conds, (*rel.Expr).IsLate) { // DuckDB moves no filter below an OFFSET
+		f = f.query(f.columns, list(f.columns), " OFFSET 0")
+	}
+	return f.query(out, list(out), " WHERE "+rel.And(conds...).String())
+}
+
+// scan skips the splits in which no row can meet its own conditions, or those that were found while the job ran.
+func (s *splitter) scan(n *rel.Node, found []*rel.Expr) flow {
+	source := &piece.Scan{Table: n.Table.Name, Keep: Keep(n, found...), TimeZone: s.TimeZone}
+	if Keep(n) != "" {
 		s.applied.Add(splitPruning)
 	}
 	var renames []string

@@ -404,3 +404,11 @@ SELECT try(n + 1) FROM (SELECT CASE WHEN s IN ('9', '10') THEN s::INT END AS n F
 SELECT s::INT, count(*) FROM t1 GROUP BY s HAVING s IN ('9', '10');
 SELECT id FROM t1 WHERE s IN ('9', '10') AND s::INT IN (SELECT id FROM t2);
 SELECT s::INT FROM (SELECT s FROM t1 ORDER BY s = '9' DESC NULLS LAST LIMIT 1);
+SELECT id, d FROM t1 WHERE d > (SELECT max(d) FROM t2 WHERE id < 14) - INTERVAL 2 DAY;
+SELECT d, count(*) FROM t1 WHERE k BETWEEN (SELECT min(j) FROM t2) AND (SELECT count(*) FROM t3 WHERE id = 21) GROUP BY d;
+WITH mark AS (SELECT coalesce(max(s), '') AS s, min(m) AS m FROM t3) SELECT id FROM t1, mark WHERE t1.s >= mark.s AND t1.m > mark.m;
+SELECT t1.id FROM t1 JOIN t2 USING (k) WHERE t1.k = (SELECT k FROM t3 ORDER BY k DESC LIMIT 1);
+SELECT id FROM t1 WHERE k IN (SELECT max(k) FROM t2 WHERE b UNION ALL SELECT min(k) FROM t3);
+SELECT * FROM (SELECT d, sum(m) AS total FROM t1 GROUP BY d) WHERE d >= (SELECT max(d) FROM t2 WHERE id = 11);
+SELECT a.id, n FROM t1 a JOIN (FROM t2 WHERE id = 12) c ON a.k = c.k LEFT JOIN (SELECT k, count(*) AS n FROM t3 GROUP BY k) g ON g.k = a.k;
+SELECT a.id, r.id FROM t1 a LEFT JOIN t3 r ON r.k = a.k JOIN (SELECT j FROM t2 ORDER BY j LIMIT 2) c ON c.j = a.j WHERE r.s IS NULL OR a.b;

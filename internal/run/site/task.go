@@ -277,7 +277,7 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 			return err
 		}
 		w.tally.add(&t, Cost{Output: file.Size})
-		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Tight: result.Tight, Sample: result.Sample, Recipe: t.RecipeOf(i)}
+		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Summary: result.Summary, Tight: result.Tight, Sample: result.Sample, Recipe: t.RecipeOf(i)}
 	}
 	switch p := &products[0]; t.Op {
 	case lead.Map:
