@@ -49,22 +49,21 @@ func (e *engine) reduce(t *Task) (Result, error) {
 	}
 	result := Result{Outputs: []Output{out}}
 	if err == nil && t.Stage.Summary != "" {
-		result.Summary, err = e.summarize(t.Stage, part.file)
+		result.Summary, err = (&scope{engine: e}).summarize(t.Stage, part.file)
 	}
 	return result, err
 }
 
 // summarize runs a stage's Summary on a part that it has just written.
-func (e *engine) summarize(stage *piece.Stage, part *lane.Writer) (string, error) {
+func (s *scope) summarize(stage *piece.Stage, part *lane.Writer) (string, error) {
 	blocks, err := readBack(part)
 	if err != nil {
 		return "", err
 	}
-	s := &scope{engine: e}
 	if err := s.defineRows("part", stage.Columns, blocks); err != nil {
 		return "", err
 	}
-	rows, err := e.db.Select("WITH "+s.views[0]+" "+stage.Summary, s.sources...)
+	rows, err := s.engine.db.Select("WITH "+s.views[0]+" "+stage.Summary, s.sources...)
 	if err != nil {
 		return "", err
 	}

@@ -50,8 +50,9 @@ type consulted struct {
 	finding
 }
 
-// sources has what one pass over the tree has made of the sources of dynamic filters.
-type sources struct {
+// A narrower applies dynamic filters, and has what one pass over the tree has made of their sources.
+type narrower struct {
+	*splitter
 	flows     map[*rel.Node]flow
 	consulted map[*rel.Node]*consulted // nil for one that cannot be used
 	// summarized has the columns that each of their stages must report, and stages lists those in the order of their first use.
@@ -59,29 +60,43 @@ type sources struct {
 	stages     []piece.ID
 }
 
-func newSources() sources {
-	return sources{flows: map[*rel.Node]flow{}, consulted: map[*rel.Node]*consulted{}, summarized: map[piece.ID][]piece.Column{}}
+func newNarrower(s *splitter) *narrower {
+	return &narrower{splitter: s, flows: map[*rel.Node]flow{}, consulted: map[*rel.Node]*consulted{}, summarized: map[piece.ID][]piece.Column{}}
+}
+
+// rowsOf plans the nodes that dynamic filters bear on: sources, scans with their filters, and subqueries that fold.
+func (s *narrower) rowsOf(n *rel.Node) (flow, bool) {
+	if f, known := s.flows[n]; known {
+		return f, true
+	}
+	if filter, ok := s.folded(n); ok {
+		return s.flow(filter), true
+	}
+	if n.Op == rel.Scan || n.Op == rel.Filter && n.Inputs[0].Op == rel.Scan {
+		return s.filteredScan(n), true
+	}
+	return flow{}, false
 }
 
 // consult has a source gathered, just as its own join would broadcast it, and has that stage report some of its columns.
-func (s *splitter) consult(in rel.JoinInput, columns []*rel.Column) *consulted {
+func (s *narrower) consult(in rel.JoinInput, columns []*rel.Column) *consulted {
 	n := in.Node()
-	if _, known := s.sources.consulted[n]; !known {
-		s.sources.consulted[n] = s.gatherSource(in)
+	if _, known := s.consulted[n]; !known {
+		s.consulted[n] = s.gatherSource(in)
 	}
-	c := s.sources.consulted[n]
+	c := s.consulted[n]
 	if c != nil {
-		stored := s.stage(c.stage).Columns
+		stored := findStage(s.closed, c.stage).Columns
 		wanted := rel.Each(columns, func(column *rel.Column) piece.Column { return stored[slices.Index(n.Out, column)] })
-		s.sources.summarized[c.stage], s.sources.stages = rel.Merge(s.sources.summarized[c.stage], wanted), rel.Merge(s.sources.stages, []piece.ID{c.stage})
+		s.summarized[c.stage], s.stages = rel.Merge(s.summarized[c.stage], wanted), rel.Merge(s.stages, []piece.ID{c.stage})
 	}
 	return c
 }
 
-func (s *splitter) gatherSource(in rel.JoinInput) *consulted {
+func (s *narrower) gatherSource(in rel.JoinInput) *consulted {
 	n := in.Node()
 	f := s.close(s.flow(n).pick(n.Out))
-	s.sources.flows[n] = f
+	s.flows[n] = f
 	if f.isInline() {
 		return nil
 	}
@@ -93,18 +108,18 @@ func (s *splitter) gatherSource(in rel.JoinInput) *consulted {
 	if (len(seen.Sides) > 0 || seen.Reduced) && copied.bytes > slack*smallBytes {
 		return nil
 	}
-	return &consulted{id, copied.whole, seen.Reduced, findingOf(seen, s.stage(id).Columns, n.Out)}
+	return &consulted{id, copied.whole, seen.Reduced, findingOf(seen, findStage(s.closed, id).Columns, n.Out)}
 }
 
 // isGathered reports whether one of a join's inputs has been gathered as a source, and so can be broadcast to the other's maps without another stage.
-func (s *splitter) isGathered(j join) bool {
+func (s *narrower) isGathered(j join) bool {
 	return slices.ContainsFunc([]int{0, 1}, func(i int) bool {
-		return s.sources.consulted[j.Inputs[i]] != nil && j.canBroadcast(i) && j.in[1-i].draft == nil && s.allows(broadcastJoin)
+		return s.consulted[j.Inputs[i]] != nil && j.canBroadcast(i) && j.in[1-i].draft == nil && s.allows(broadcastJoin)
 	})
 }
 
 // worthWaiting goes by statistics alone, so that every plan of a job waits for the same sources.
-func (s *splitter) worthWaiting(scan *rel.Node, f rel.DynamicFilter) bool {
+func (s *narrower) worthWaiting(scan *rel.Node, f rel.DynamicFilter) bool {
 	// Without semi-join filters a job is likely to read slices, which another night's keys must not change. Its dates are no part of those.
 	if !s.allows(dynamicPruning) || !s.allows(semiJoinFilter) && f.Key != nil && !rel.IsInstant(f.Key.Type) {
 		return false
@@ -132,7 +147,7 @@ type narrowing struct {
 	passes  float64     // the share of its rows that the conds and lookups leave
 }
 
-func (s *splitter) narrow(scan *rel.Node) narrowing {
+func (s *narrower) narrow(scan *rel.Node) narrowing {
 	w := narrowing{passes: 1}
 	for _, f := range scan.Dynamic {
 		if !s.worthWaiting(scan, f) {
@@ -164,7 +179,7 @@ func (s *splitter) narrow(scan *rel.Node) narrowing {
 	return w
 }
 
-func (s *splitter) narrowByKeys(w *narrowing, f rel.DynamicFilter, source *consulted) {
+func (s *narrower) narrowByKeys(w *narrowing, f rel.DynamicFilter, source *consulted) {
 	conds, exact := source.among(f.Column, f.Key)
 	if w.keep = append(w.keep, conds...); !f.Distant {
 		return
@@ -181,10 +196,10 @@ func (s *splitter) narrowByKeys(w *narrowing, f rel.DynamicFilter, source *consu
 }
 
 // withConstants puts the values of one-row sources into a condition. It fails if one of them is not known.
-func (s *splitter) withConstants(cond *rel.Expr, from []rel.JoinInput) (_ *rel.Expr, ok bool) {
+func (s *narrower) withConstants(cond *rel.Expr, from []rel.JoinInput) (_ *rel.Expr, ok bool) {
 	values := map[*rel.Column]*rel.Expr{}
 	for _, in := range from {
-		source := s.sources.consulted[in.Node()]
+		source := s.consulted[in.Node()]
 		for _, c := range rel.Among(in.Node().Out, rel.Uses(cond)) {
 			if source == nil || source.constant(c) == nil {
 				return nil, false
@@ -195,34 +210,8 @@ func (s *splitter) withConstants(cond *rel.Expr, from []rel.JoinInput) (_ *rel.E
 	return cond.Replace(func(e *rel.Expr) *rel.Expr { return values[e.Column] }), true
 }
 
-// filteredScan gives the rows of a Scan, or of a Filter of one. All conditions go into one WHERE, since slices look for their dates there.
-func (s *splitter) filteredScan(n *rel.Node) flow {
-	scan, conds := n, []*rel.Expr(nil)
-	if n.Op == rel.Filter {
-		scan, conds = n.Inputs[0], n.Conds
-	}
-	w := s.narrow(scan)
-	f := s.scan(scan, w.keep).needing(w.wholes)
-	size := n.SizeFrom(f.size).Times(rel.Exactly(w.passes))
-	if conds = distinctConds(slices.Concat(conds, w.conds)); len(conds)+len(w.lookups) > 0 {
-		f.branches[0].scan.Terms = terms(conds)
-		f = filtered(f, n.Out, slices.Concat(conds, w.lookups))
-	}
-	f.size = size
-	return f
-}
-
-func distinctConds(all []*rel.Expr) (conds []*rel.Expr) {
-	for _, cond := range all {
-		if !slices.ContainsFunc(conds, cond.Equal) {
-			conds = append(conds, cond)
-		}
-	}
-	return conds
-}
-
 // folded gives a stretch of filters, scalar subqueries and semi joins as filters alone, if its subqueries have reported all that it reads of them.
-func (s *splitter) folded(top *rel.Node) (*rel.Node, bool) {
+func (s *narrower) folded(top *rel.Node) (*rel.Node, bool) {
 	var conds []*rel.Expr
 	var scalars []rel.JoinInput
 	n, subqueries := top, 0
@@ -255,7 +244,7 @@ func (s *splitter) folded(top *rel.Node) (*rel.Node, bool) {
 }
 
 // foldedJoin reports whether a node is a join that a subquery's reported values can stand for, and gives the conditions that it then amounts to.
-func (s *splitter) foldedJoin(n *rel.Node) (conds []*rel.Expr, ok bool) {
+func (s *narrower) foldedJoin(n *rel.Node) (conds []*rel.Expr, ok bool) {
 	if n.Op != rel.Join || n.Kind != rel.Scalar && (n.Kind != rel.Semi || len(n.Conds) != 1 || len(n.Pairs) != 1 || n.Pairs[0].Nulls) {
 		return nil, false
 	}
@@ -266,7 +255,7 @@ func (s *splitter) foldedJoin(n *rel.Node) (conds []*rel.Expr, ok bool) {
 			}
 		}
 	})
-	switch source := s.sources.consulted[n.Inputs[1]]; {
+	switch source := s.consulted[n.Inputs[1]]; {
 	case source == nil || len(source.sets) == 0:
 		return nil, false
 	case n.Kind == rel.Scalar:

@@ -143,7 +143,7 @@ func (s *splitter) chooseJoin(j join) flow {
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
 	atOnePlace = j.sized(atOnePlace.reading(j.Out, "("+j.sql(rows[0], rows[1])+")"))
-	if s.fits(atOnePlace) && !s.isGathered(j) {
+	if s.fits(atOnePlace) && !s.dynamic.isGathered(j) {
 		s.applied.Add(singleReducer)
 		return atOnePlace
 	}

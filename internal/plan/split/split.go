@@ -20,7 +20,6 @@ import (
 	"strings"
 
 	"braid/internal/base/piece"
-	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -53,7 +52,7 @@ type splitter struct {
 
 	closed  []closed // all that this pass considered, used or not
 	shared  map[*rel.Shared]flow
-	sources sources
+	dynamic *narrower
 	applied rule.Trace
 	copies  copyCosts
 }
@@ -85,7 +84,7 @@ func Stages(job Job) Plan {
 	s.copies = copyCosts{s}
 	for {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
-		s.closed, s.shared, s.sources, s.applied = nil, map[*rel.Shared]flow{}, newSources(), nil
+		s.closed, s.shared, s.dynamic, s.applied = nil, map[*rel.Shared]flow{}, newNarrower(s), nil
 		last := s.output(s.flow(job.Query.Root))
 		if !s.learn() {
 			return s.reachable(last)
@@ -105,8 +104,8 @@ func (s *splitter) learn() (news bool) {
 	return news
 }
 
-func (s *splitter) stage(id piece.ID) closed {
-	return s.closed[slices.IndexFunc(s.closed, func(c closed) bool { return c.ID == id })]
+func findStage(all []closed, id piece.ID) closed {
+	return all[slices.IndexFunc(all, func(c closed) bool { return c.ID == id })]
 }
 
 // reachable makes a plan of the stages that the last one needs.
@@ -117,7 +116,7 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		if id == (piece.ID{}) || slices.ContainsFunc(stages, func(c closed) bool { return c.ID == id }) {
 			return
 		}
-		stage := s.stage(id)
+		stage := findStage(s.closed, id)
 		for _, side := range stage.Sides {
 			for _, before := range append(slices.Clone(side.Wholes), side.From) {
 				visit(before)
@@ -129,7 +128,7 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		if len(stage.Extremes) > 0 && !s.Folds(stage.Sides[0]) {
 			stage.Extremes = nil
 		}
-		if columns := s.sources.summarized[id]; len(columns) > 0 {
+		if columns := s.dynamic.summarized[id]; len(columns) > 0 {
 			stage.Summary = summarySQL(columns)
 		}
 		stages, plan.Stages = append(stages, stage), append(plan.Stages, stage.Stage)
@@ -137,7 +136,7 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 			plan.Warnings = append(plan.Warnings, fmt.Sprintf("stage %d sends its rows to one reducer, because of %s", len(stages), stage.warning))
 		}
 	}
-	for _, id := range s.sources.stages { // which stay in the plan once their values have been written into it
+	for _, id := range s.dynamic.stages { // which stay in the plan once their values have been written into it
 		visit(id)
 	}
 	visit(last)
@@ -147,37 +146,24 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 
 // flow gives a node's rows, with exactly its Out for columns.
 func (s *splitter) flow(n *rel.Node) flow {
-	return s.flowUnder(n, nil)
-}
-
-// flowUnder is flow for a node that a Group may read. It may then give that Group's keys and states instead.
-func (s *splitter) flowUnder(n, group *rel.Node) flow {
-	if f, known := s.sources.flows[n]; known {
+	if f, ok := s.dynamic.rowsOf(n); ok {
 		return f
 	}
-	if filter, ok := s.folded(n); ok {
-		n = filter
-	}
-	switch {
-	case n.Op == rel.Scan, n.Op == rel.Filter && n.Inputs[0].Op == rel.Scan:
-		return s.filteredScan(n)
-	case n.Op == rel.Inline:
+	switch n.Op {
+	case rel.Inline:
 		return inline(n)
-	case n.Op == rel.Reuse:
+	case rel.Reuse:
 		return s.reuse(n)
-	case n.Op == rel.Join:
-		return s.join(n, group)
+	case rel.Join:
+		return s.join(n, nil)
 	}
-	return s.overInputs(n)
-}
-
-// overInputs runs an operator other than a join on its inputs' rows.
-func (s *splitter) overInputs(n *rel.Node) flow {
 	inputs := rel.Each(n.Inputs, func(input *rel.Node) flow {
-		if n.Op == rel.Group {
-			return s.flowUnder(input, n)
+		if n.Op != rel.Group || input.Op != rel.Join {
+			return s.flow(input)
+		} else if f, ok := s.dynamic.rowsOf(input); ok {
+			return f
 		}
-		return s.flow(input)
+		return s.join(input, n)
 	})
 	size := n.SizeFrom(rel.Each(inputs, func(f flow) rel.Size { return f.size })...)
 	var f flow
@@ -206,25 +192,6 @@ func filtered(f flow, out []*rel.Column, conds []*rel.Expr) flow {
 		f = f.query(f.columns, list(f.columns), " OFFSET 0")
 	}
 	return f.query(out, list(out), " WHERE "+rel.And(conds...).String())
-}
-
-// scan skips the splits in which no row can meet its own conditions, or those that were found while the job ran.
-func (s *splitter) scan(n *rel.Node, found []*rel.Expr) flow {
-	source := &piece.Scan{Table: n.Table.Name, Keep: Keep(n, found...), TimeZone: s.TimeZone}
-	if Keep(n) != "" {
-		s.applied.Add(splitPruning)
-	}
-	var renames []string
-	for _, c := range n.Out {
-		source.Columns = append(source.Columns, piece.Column{Name: c.Label, Type: c.Type})
-		renames = append(renames, sqltext.Name(c.Label)+" AS "+c.Name)
-	}
-	if len(n.Out) == 0 {
-		source.Columns, renames = n.Table.Columns[:1], []string{list(nil)}
-	}
-	source.Restricted = s.restricts(source)
-	f := flow{branches: []branch{{scan: source, rows: "input"}}, size: n.Size}
-	return f.query(n.Out, strings.Join(renames, ", "), "").scanning()
 }
 
 func inline(n *rel.Node) flow {
