@@ -217,3 +217,4 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [One budget for a user's requests and answers](memory-budget.md): one budget for each user, over all protocols
 - [Values that leave a site when nobody asked](values-that-leave.md): what bounds and errors take to other sites
 - [Fourteen places where two documents disagreed](documents-that-disagreed.md): fourteen places, and what braid does in each
+- [Dynamic filters](dynamic-filters.md): a small stage reports its values, and the job is planned again with them; left joins that wait

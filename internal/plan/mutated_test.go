@@ -165,8 +165,9 @@ func (f *fuzzer) check(number uint64) {
 }
 
 var (
-	namesFields = regexp.MustCompile(`(?i)struct_(pack|insert|update)|union_value`)
-	twoUnions   = regexp.MustCompile(`(?s)UNION\(.*UNION\(`)
+	namesFields  = regexp.MustCompile(`(?i)struct_(pack|insert|update)|union_value`)
+	countsRowsOf = regexp.MustCompile(`^count\((\w+)\.\*\) after a join cannot stand beside`)
+	twoUnions    = regexp.MustCompile(`(?s)UNION\(.*UNION\(`)
 )
 
 // earnsRefusal reports whether a refusal is one of those in docs/sql.md that a mutation
@@ -181,6 +182,11 @@ func earnsRefusal(o oracle, query, reason string) bool {
 				callsAlias := item.Any(func(part syntax.Node) bool { return strings.EqualFold(part.Text("function_name"), "alias") })
 				return item.Text("alias") == "" && callsAlias && item.Any(isTable)
 			})
+		})
+	case countsRowsOf.MatchString(reason):
+		table := countsRowsOf.FindStringSubmatch(reason)[1]
+		return strings.Contains(query, " JOIN ") && strings.Contains(query, "count("+table+".*)") && must(syntax.Parse(o.ask, query)).Any(func(n syntax.Node) bool {
+			return syntax.WordOf(n) == table || n.Text("class") == "STAR" && n["expr"] != nil
 		})
 	case strings.HasPrefix(reason, "an output cannot hold a UNION within a UNION"):
 		return slices.ContainsFunc(must(o.columns(query)), func(c piece.Column) bool { return twoUnions.MatchString(c.Type) })
