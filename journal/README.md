@@ -192,6 +192,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Slices in the ledger](slices-ledger.md): a hidden job that is in no listing and holds no rows, deletion that leaves nothing, and when the keeper drops or evicts
 - [Reading slices](slices-reading.md): the choice is in the feed; the rule that checks it; going on without a slice; where slices lose
 - [When slices are made](slices-waves.md): learning a job's next window, waves that halve, and a long window's first nights
+- [Making copies by key](copies-making.md): when rows are sent, which dates are held, how keys and families are chosen, and listing attached tables by day
 - [What slices gained](slices-measured.md): the first runs of whole nights, a lost site and 400 nights, with the targets that they missed
 - [Reads with no job](direct-reads.md): run the query where a part lies, confirm the name meanwhile, and what stays a job
 - [Flight SQL](flight-sql.md): the ticket is the SQL; DuckDB makes the batches

@@ -74,6 +74,7 @@ ones. The value "default" takes a limit or a cap out of the policy again.`,
 	var ledgerQuota node.Bytes
 	cmd.Flags().Var(&ledgerQuota, "ledger-quota", "the size of the ledger above which it takes no new job or load")
 	slicing := cmd.Flags().String("slices", "", "on, to exchange recurring jobs' rows as they arrive, or off, which drops all slices")
+	copies := cmd.Flags().String("copies", "", "auto, to have tables copied by the keys that jobs shuffle most, or declared, for only those of \"braid declare\"")
 	var sliceBytes, sliceDisk sizeOrDefault
 	cmd.Flags().Var(&sliceBytes, "slice-bytes-per-day", "a cap on "+sliceBytesMeaning)
 	cmd.Flags().Var(&sliceDisk, "slice-disk", "a cap on "+sliceDiskMeaning)
@@ -83,12 +84,16 @@ ones. The value "default" takes a limit or a cap out of the policy again.`,
 	return withSession(cmd, func(ctx context.Context, s *session, _ []string) (err error) {
 		change := &api.Policy{
 			Limits: new(api.Limits), LedgerQuota: int64(ledgerQuota), Slices: *slicing, SliceBytesPerDay: int64(sliceBytes.Bytes), SliceDisk: int64(sliceDisk.Bytes),
+			Copies: *copies,
 		}
 		if change.EgressPrices, err = parsePrices(*prices); err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("slices") && *slicing != "on" && *slicing != "off" {
 			return usageError("--slices must be on or off")
+		}
+		if cmd.Flags().Changed("copies") && *copies != "auto" && *copies != "declared" {
+			return usageError("--copies must be auto or declared")
 		}
 		if cmd.Flags().Changed("ledger-quota") && ledgerQuota == 0 {
 			return usageError("--ledger-quota must be more than 0")
@@ -109,14 +114,17 @@ ones. The value "default" takes a limit or a cap out of the policy again.`,
 		if err != nil {
 			return err
 		}
-		return list(s, []*api.Policy{policy}, []string{"SETTING", "VALUE", "APPLIES TO"}, func(p *api.Policy) (rows [][]string) {
-			for _, t := range policyTimes {
-				rows = append(rows, []string{t.flag, fmt.Sprint((*t.field(p)).AsDuration()), t.meaning})
-			}
-			rows = append(rows, []string{"ledger-quota", humanize.IBytes(uint64(p.LedgerQuota)), "the ledger, which above this takes no new job or load"})
-			rows = append(rows, []string{"slices", p.Slices, "recurring jobs, whose rows are exchanged as they arrive"},
-				[]string{"slice-bytes-per-day", sizeOr(p.SliceBytesPerDay, "none"), sliceBytesMeaning}, []string{"slice-disk", sizeOr(p.SliceDisk, "20%"), sliceDiskMeaning})
-			return slices.Concat(rows, limitRows(p.Limits), priceRows(p.EgressPrices))
-		})
+		return list(s, []*api.Policy{policy}, []string{"SETTING", "VALUE", "APPLIES TO"}, policyRows)
 	})
+}
+
+func policyRows(p *api.Policy) (rows [][]string) {
+	for _, t := range policyTimes {
+		rows = append(rows, []string{t.flag, fmt.Sprint((*t.field(p)).AsDuration()), t.meaning})
+	}
+	rows = append(rows, []string{"ledger-quota", humanize.IBytes(uint64(p.LedgerQuota)), "the ledger, which above this takes no new job or load"})
+	rows = append(rows, []string{"slices", p.Slices, "recurring jobs, whose rows are exchanged as they arrive"},
+		[]string{"slice-bytes-per-day", sizeOr(p.SliceBytesPerDay, "none"), sliceBytesMeaning}, []string{"slice-disk", sizeOr(p.SliceDisk, "20%"), sliceDiskMeaning})
+	rows = append(rows, []string{"copies", p.Copies, "the keys by which tables' rows are sent to other sites as they arrive"})
+	return slices.Concat(rows, limitRows(p.Limits), priceRows(p.EgressPrices))
 }

@@ -44,6 +44,10 @@ type Series struct {
 	Evicted Eviction `cbor:"10,keyasint,omitzero"`
 	// Copy is set if the slices hold the table's own rows. It never changes.
 	Copy *piece.Copy `cbor:"11,keyasint,omitempty"`
+	// Moved is when a copy last changed its Family. The slices that began before then lie at other homes.
+	Moved time.Time `cbor:"12,keyasint,omitzero"`
+	// Room is set while some site has space for only a part of a copy. Its Bytes are of the units that the copy may hold.
+	Room Eviction `cbor:"13,keyasint,omitzero"`
 }
 
 // An Eviction says which site had no space for a series' slices, and how many bytes they took there.

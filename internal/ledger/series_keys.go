@@ -31,3 +31,18 @@ func (s Slices) DeclareKeys(ctx context.Context, table string, columns []string)
 func (s Slices) DeclaredKeys(ctx context.Context) (map[string]CopyKeys, error) {
 	return s.copyKeys().All(ctx)
 }
+
+// SourcesOfKey gives, for each of some columns of a job's output or a SQL table, the one column of a loaded or attached table
+// that it is computed from. That is zero for a column with several sources or none.
+func (s Slices) SourcesOfKey(ctx context.Context, output tabledb.Table, columns []string) ([]tabledb.SourceColumn, error) {
+	return view(ctx, s.l, func(t *txn) ([]tabledb.SourceColumn, error) {
+		lineage, err := newTracer(t).output(tabledb.Pin{Reading: output.Reading}.Outputs()[0])
+		sources := make([]tabledb.SourceColumn, len(columns))
+		for i, column := range columns {
+			if from := lineage.OfColumn(column); len(from) == 1 && from[0].Column != "" {
+				sources[i] = from[0]
+			}
+		}
+		return sources, err
+	})
+}

@@ -33,6 +33,9 @@ type (
 // NewAtlas returns an atlas that knows of no site.
 func NewAtlas() *Atlas { return atlas.New() }
 
+// LinksBind reports whether the cluster's links are scarcer than its processors.
+func LinksBind(a *Atlas) bool { return route.LinksBind(a) }
+
 // LooksSmall reports whether a plan's guesses make it a job that is over in a moment on this cluster.
 func LooksSmall(a *Atlas, stages []piece.Stage) bool { return route.LooksSmall(a, stages) }
 

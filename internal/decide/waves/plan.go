@@ -36,6 +36,8 @@ type Slice struct {
 	Units   []piece.Unit
 	Running bool
 	Sent    int64
+	// Astray says that a copy's slice would serve better if it were made again.
+	Astray bool
 }
 
 // A Wave is a slice to begin.

@@ -53,6 +53,8 @@ type Attachment struct {
 	Since int64 `cbor:"Since"`
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
 	Listings int64 `cbor:"Listings"`
+	// Asked is the number of the last of them that a job or a user asked for.
+	Asked int64 `cbor:"40,keyasint,omitempty"`
 	// Signature is that of the node that recorded the last listing.
 	Signature pki.Signature `cbor:"Signature"`
 }
@@ -83,6 +85,8 @@ type Listing struct {
 	Retired map[piece.Owner][]string
 	// Changed are those partitions, less the ones that are retired only because braid lost what it had made of them.
 	Changed []string
+	// Unseen are those of them that no job's listing has shown. Their dates are still to come, and were not withdrawn.
+	Unseen []string
 	// Load is from BeginEmpty. It takes the new files, and the good ones of retired partitions.
 	Load    piece.Owner
 	Sources []Source
@@ -191,7 +195,7 @@ func (t *Txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.O
 	}
 	t.Writes = append(t.Writes, lost...)
 	t.unsealEmptied(h, listing, load)
-	h.Head = h.withWithdrawn(Except(listing.Changed, load.Has)).withRemoval(listing.Changed)
+	h.Head = h.withWithdrawn(Except(listing.Changed, func(p string) bool { return load.Has(p) || slices.Contains(listing.Unseen, p) })).withRemoval(listing.Changed)
 	if listing.Since == 0 {
 		var err error
 		if h.Head, err = payByAttaching(t, h, after); err != nil {

@@ -1,7 +1,7 @@
 // Package attach keeps the ledger's list of an attached table's files in step
 // with the store or folder that has them.
 //
-// Nothing happens until someone asks. Then the site's lead lists the location,
+// Nothing happens until a user, a job or the slicer asks. Then the site's lead lists the location,
 // has the site's nodes read each file that is new, and records the difference in
 // one write. A Parquet file becomes a split as it is, and stays where it lies.
 // A text file is converted to splits that the site holds as it would a load's.
@@ -52,6 +52,9 @@ type Question struct {
 	Ticket int64
 	// Deputed says that the site's lead could not see the location, and asks this node to try.
 	Deputed bool
+	// Ahead says that no job or user asks (ahead.go). Such a listing is recorded only if its new files have at Least so many bytes.
+	Ahead bool
+	Least int64
 }
 
 // An Answer says how a listing is going, or how it went.
@@ -105,6 +108,7 @@ type queue struct {
 	first, issued, served int64
 	answer                Answer // for the tickets that are served
 	doing                 string
+	needed                bool // some ticket that is not served yet is not for a listing ahead
 	ended                 chan struct{}
 	askedAt               time.Time
 	logs                  growingFiles // only for the listing that is running
@@ -135,7 +139,7 @@ func (d *desk) answer(ctx context.Context, question *Question) (*Answer, error) 
 		select {
 		case <-now.ended:
 		case <-limit:
-			if now.answer.Why != "" {
+			if now.answer.Why != "" && now.answer.Why != errLeftToJobs.Error() {
 				now.doing += " (its last try failed: " + now.answer.Why + ")"
 			}
 			return &Answer{Ticket: ticket, Why: now.doing}, nil
@@ -158,6 +162,7 @@ func (d *desk) join(question Question) (*queue, int64) {
 	if q.askedAt = time.Now(); q.first < question.Ticket && question.Ticket <= q.issued {
 		return q, question.Ticket
 	}
+	q.needed = q.needed || !question.Ahead
 	if q.issued++; q.issued == q.served+1 {
 		go d.serve(q, question)
 	}
@@ -170,7 +175,7 @@ func (d *desk) serve(q *queue, question Question) {
 	defer d.mu.Unlock()
 	for q.served < q.issued {
 		upTo := q.issued
-		q.doing = "reading the ledger"
+		q.doing, question.Ahead, q.needed = "reading the ledger", !q.needed, false
 		d.mu.Unlock()
 		answer := d.listAnywhere(question, q.logs, func(doing string) {
 			d.mu.Lock()

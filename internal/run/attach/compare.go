@@ -36,6 +36,7 @@ func (f file) source() tabledb.Source {
 // asListed joins what a file's bytes gave with what a listing says of it.
 func asListed(content, listed tabledb.Fingerprint) tabledb.Fingerprint {
 	content.Place, content.Size, content.MarkedIn, content.Markers = listed.Place, listed.Size, listed.MarkedIn, 0
+	content.Ahead = max(content.Ahead, listed.Ahead)
 	return content
 }
 

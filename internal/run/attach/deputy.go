@@ -26,6 +26,8 @@ func (d *desk) listAnywhere(q Question, logs growingFiles, tell func(string)) An
 	answer, err := d.list(d.ctx, q, logs, tell)
 	if err == nil {
 		return answer
+	} else if q.Ahead { // the next job's listing will say what is wrong
+		return Answer{Why: errLeftToJobs.Error()}
 	}
 	answer = d.failure(q, err)
 	if answer.Unseen = errors.As(err, new(unseen)) && !isRefusal(err); !answer.Unseen || q.Deputed {

@@ -90,7 +90,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 	before, byUser := at, q.New != nil
 	at.Append, at.TrustTimes = at.Append || q.Append, at.TrustTimes || byUser && q.New.TrustTimes
 	found, err := l.survey(ctx, at)
-	if errors.Is(err, origin.ErrNoFolder) && !byUser {
+	if errors.Is(err, origin.ErrNoFolder) && !byUser && !q.Ahead {
 		err = errors.Join(err, at.NoteVacated(ctx, &l.Ledger.TableDB, q.Table))
 	}
 	if err != nil {
@@ -124,16 +124,18 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 	if err != nil {
 		return Answer{}, err
 	}
-	if err := l.findArchived(ctx, audit, records); err != nil {
+	if q.Ahead && audit.disturbs(at, records) {
+		return Answer{}, errLeftToJobs
+	} else if err := l.findArchived(ctx, audit, records); err != nil {
 		return Answer{}, err
 	}
 	listed := audit.readable()
 	change, kept, unread := compare(listed, records, l.holders)
 	change.Attachment = at
 	// A user's listing is recorded even if nothing has changed, so that one which began before it is refused.
-	isNew := byUser || at.Since == 0 || at.Vacated || at.Append != before.Append
+	isNew := byUser || at.Since == 0 || at.Vacated || at.Append != before.Append || confirmsAhead(q, at, records)
 	if l.Listing = change; isNew || len(l.Retired)+len(unread) > 0 || audit.judge(&l.Listing, nil) {
-		if err := l.addKeptSplits(ctx, records, kept); err != nil {
+		if err := l.prepare(ctx, q, records, kept, unread); err != nil {
 			return Answer{}, err
 		}
 		l.Columns, l.Widenings, l.partitionedBy = table.Columns, table.Widenings, l.partitionColumns(table, listed)
@@ -158,7 +160,9 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 // doubtEmpty is for a listing without files. A share that is not mounted looks empty, and so does a folder that is about to be
 // written anew. The site would then have no history, and nothing would show that it is late.
 func (l *lister) doubtEmpty(ctx context.Context, q Question, at tabledb.Attachment, records []record) error {
-	if len(records)+len(at.Lacks()) > 0 && !l.byUser {
+	if q.Ahead {
+		return errLeftToJobs
+	} else if len(records)+len(at.Lacks()) > 0 && !l.byUser {
 		err := fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, q.Table)
 		return errors.Join(err, at.NoteVacated(ctx, &l.Ledger.TableDB, q.Table))
 	} else if q.Deputed && !origin.InStore(at.Location) { // the lead has found something else there
@@ -263,6 +267,14 @@ func (l *lister) records(ctx context.Context, table tabledb.Table) (records []re
 	}
 	l.holders, err = site.LocateOwned(ctx, l.Mesh, l.site, stored)
 	return records, err
+}
+
+// prepare completes a listing that is to be recorded, but for the files that must be read.
+func (l *lister) prepare(ctx context.Context, q Question, records []record, kept map[piece.Owner]map[piece.ID]bool, fresh []file) error {
+	if err := noteAhead(q, &l.Listing, records, fresh); err != nil {
+		return err
+	}
+	return l.addKeptSplits(ctx, records, kept)
 }
 
 // addKeptSplits gives the listing the splits of the good files in retired partitions, with their statistics.

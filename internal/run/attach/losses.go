@@ -65,7 +65,9 @@ func (l *lister) newAudit(ctx context.Context, at tabledb.Attachment, records []
 			return nil, err
 		}
 		for _, s := range sources {
-			a.Before = append(a.Before, intactFile(s))
+			if !isAhead(at, s) {
+				a.Before = append(a.Before, intactFile(s))
+			}
 		}
 	}
 	for i, f := range a.listed {

@@ -65,7 +65,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Tab
 	}
 	sound := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.isLost(l.holders) })
 	same := at.Snapshot != nil && at.Snapshot.ID == snapshot.ID && at.Append == before.Append && at.TrustNewest == before.TrustNewest && at.WriterZone == before.WriterZone
-	if same && len(sound) == len(records) && q.New == nil {
+	if same = same && !confirmsAhead(q, at, records); same && len(sound) == len(records) && q.New == nil {
 		return Answer{Since: at.Since, Listings: at.Listings}, nil
 	}
 	isSameTable := at.Snapshot != nil && at.Snapshot.Table == snapshot.Table
@@ -84,14 +84,15 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Tab
 		}
 	}
 	change, kept, fresh := compare(found.listed, records, l.holders)
+	change.Attachment = at
 	if l.Listing = change; !same || len(l.Retired)+len(fresh) > 0 {
-		if err := l.addKeptSplits(ctx, records, kept); err != nil {
+		if err := l.prepare(ctx, q, records, kept, fresh); err != nil {
 			return Answer{}, err
 		}
 		for _, f := range fresh {
 			l.Splits = append(l.Splits, found.splits[f.source().ID])
 		}
-		if at, err = l.recordSnapshot(ctx, q.Table, at, snapshot, found.added); err != nil {
+		if at, err = l.recordSnapshot(ctx, q.Table, l.Attachment, snapshot, found.added); err != nil {
 			return Answer{}, err
 		}
 		l.notes = load.Changes(table.Columns, l.Columns)

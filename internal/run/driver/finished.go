@@ -27,8 +27,11 @@ type Finished struct {
 	Took time.Duration
 	// Input is the stored bytes of a slice's units.
 	Input int64
+	// LinksBind says that the cluster's links are scarcer than its processors, and ReadSlices that the job read some.
+	LinksBind, ReadSlices bool
 	// Query, with all that was observed, and Slices are set unless the job made a slice.
 	Query  plan.Query
+	Stages []piece.Stage
 	Slices *SliceFinder
 }
 
@@ -36,13 +39,17 @@ type Finished struct {
 func (a *attempt) finished() (tell func()) {
 	f := Finished{Job: a.record, Sent: a.driver.Traffic().Total(), Took: a.term.now() - a.queuedAt, Input: a.input, Query: a.query, Slices: a.slices}
 	f.Query.Observed, f.Query.Forgo = a.driver.Observed(), a.config.Forgone(a.term.atlas.Rules)
-	stages := a.stages
+	f.Stages, f.LinksBind, f.ReadSlices = a.stages, job.LinksBind(a.term.atlas), slices.ContainsFunc(a.driver.Status(false).Stages, readsSlices)
 	return func() {
-		matters := f.Job.IsSlice() || f.Slices != nil && f.Query.Program == nil && (f.Sent >= waves.LeastBytes || f.Slices.hasAnySeries(stages))
+		matters := f.Job.IsSlice() || f.Slices != nil && f.Query.Program == nil && (f.Sent >= waves.LeastBytes || f.ReadSlices || f.Slices.hasAnySeries(f.Stages))
 		if matters && a.term.Finished != nil {
 			a.term.Finished(f)
 		}
 	}
+}
+
+func readsSlices(stage job.StageStatus) bool {
+	return slices.ContainsFunc(stage.Reuse, func(side job.Reuse) bool { return side.Slices > 0 })
 }
 
 // Waiting lists the jobs that this office drives, and that have no pin yet.
@@ -72,6 +79,14 @@ func (a *attempt) awaitBacklog() {
 			a.setWaiting(waitInQueue("the earlier dates of its window are being sliced, so that later runs need not send them"))
 		})
 	})
+}
+
+// Series lists those of the job's tables, as they were when it began.
+func (f *SliceFinder) Series() []ledger.Series { return f.series() }
+
+// Scanned gives an offer without slices, whose eligible units are those that a scan reads.
+func (f *SliceFinder) Scanned(ctx context.Context, scan *piece.Scan) (job.Offer, error) {
+	return f.copies.units(ctx, scan)
 }
 
 // HasSeries reports whether a side's recipe had a series when the job began.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -18,6 +19,7 @@ import (
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/run/driver"
+	"braid/internal/storage/keep"
 )
 
 // looksEachLoad is how many times a copy is looked at between two loads of one site.
@@ -26,8 +28,10 @@ const looksEachLoad = 16
 // A copier is the part of a round that sees to copies.
 type copier struct {
 	*round
-	// isBusy reports whether users' jobs are running. It reads all open jobs, so it is asked only if a wave is due.
-	isBusy func() bool
+	policy keep.Policy
+	keys   keep.Keys
+	// busySince reads all open jobs, so it is asked only if there is work to do.
+	busySince func() time.Time
 }
 
 // A wantedCopy is one that should exist, with the table's present columns.
@@ -36,93 +40,134 @@ type wantedCopy struct {
 	copy   piece.Copy
 	recipe slicing.Recipe
 	family piece.ID
+	// series are those that hold it. Any but the recipe's were registered before the table's columns or braid changed.
+	// They get no more slices, but those that they have still serve.
+	series []ledger.Series
 }
 
-// chores takes the series that are copies.
-func (c copier) chores(ctx context.Context, have []ledger.Series) (chores []*chore, err error) {
-	wanted, err := c.wanted(ctx)
-	if err != nil || len(wanted)+len(have) == 0 {
+func (w *wantedCopy) key() waves.Key {
+	return waves.Key{Table: strings.ToLower(w.table.Name), Column: strings.ToLower(w.copy.Key().Name)}
+}
+
+// isHeldBy is false for a series with a column that has since been dropped or restricted, so that such a series is removed.
+func (w *wantedCopy) isHeldBy(s ledger.Series) bool {
+	return sqltext.SameName(s.Table, w.table.Name) && s.Copy.Key() == w.copy.Key() && !slices.ContainsFunc(s.Copy.Columns, func(held piece.Column) bool {
+		return !slices.ContainsFunc(w.copy.Columns, func(c piece.Column) bool { return c.Name == held.Name })
+	})
+}
+
+// tendCopies takes the series that are copies.
+func (r *round) tendCopies(ctx context.Context, policy keep.Policy, have []ledger.Series) (chores []*chore, _ error) {
+	c := copier{round: r, policy: policy, busySince: sync.OnceValue(func() time.Time { return r.busy.since(ctx, r.Ledger.Local(), r.now) })}
+	wanted, err := c.wanted(ctx, have)
+	if err != nil {
 		return nil, err
 	}
-	c.isBusy = sync.OnceValue(func() bool {
-		open, _ := c.Ledger.Local().OpenJobs(ctx) // without them, a wave only begins too soon
-		return slices.ContainsFunc(open, func(j ledger.Job) bool { return j.State == ledger.Running && !j.IsSlice() })
-	})
 	for _, w := range wanted {
-		at := slices.IndexFunc(have, func(s ledger.Series) bool { return s.Recipe == w.recipe.ID })
-		if at < 0 {
-			err, c.pause = errors.Join(err, c.register(ctx, w)), leastPause
-		} else {
-			next, plan := c.decide(have[at], w)
-			chores, have = append(chores, next), slices.Delete(have, at, at+1)
-			if plan.Uncopied < plan.Wanted/8 {
-				continue
-			}
-		}
-		// Until it has caught up, jobs that need no new column can read the copy that it follows.
-		have = slices.DeleteFunc(have, w.follows)
+		w.series = tabledb.Except(have, func(s ledger.Series) bool { return !w.isHeldBy(s) })
+	}
+	c.relate(wanted)
+	for _, w := range wanted {
+		next, failed := c.tendCopy(ctx, w)
+		chores, err = append(chores, next), errors.Join(err, failed)
+		have = slices.DeleteFunc(have, func(s ledger.Series) bool {
+			return s.Recipe == w.recipe.ID || w.isHeldBy(s) && len(r.slices[s.Recipe]) > 0
+		})
 	}
 	for _, series := range have {
 		slog.Info("a copy is obsolete", "table", series.Table, "key", series.Copy.Key().Name)
-		err = errors.Join(err, ledger.SlicesOf(c.Ledger).Remove(ctx, series.Recipe))
+		err = errors.Join(err, ledger.SlicesOf(r.Ledger).Remove(ctx, series.Recipe))
 	}
 	return chores, err
 }
 
-// follows reports whether a series differs only in that the table has gained columns since.
-func (w wantedCopy) follows(old ledger.Series) bool {
-	return sqltext.SameName(old.Table, w.table.Name) && old.Copy.Key() == w.copy.Key() && !driver.IsObsolete(old, w.copy.Columns)
-}
-
-func (c copier) wanted(ctx context.Context) (wanted []wantedCopy, _ error) {
-	declared, err := c.book.DeclaredKeys(ctx)
-	if err != nil || len(declared) == 0 {
+func (c *copier) wanted(ctx context.Context, have []ledger.Series) (wanted []*wantedCopy, err error) {
+	if declared, err := c.book.DeclaredKeys(ctx); err != nil || len(declared) == 0 && !c.policy.ChoosesCopies() {
 		return nil, err
 	}
-	rules, err := ledger.ResidencyOf(c.Ledger.Local()).Rules(ctx)
-	if err != nil {
+	if c.keys, err = keep.ReadKeys(ctx, c.Ledger.Local(), c.now); err != nil {
 		return nil, err
 	}
-	for _, keys := range declared {
-		table, err := c.tables.get(ctx, keys.Table)
+	for _, name := range c.keys.Tables() {
+		columns := c.keys.Declared[tabledb.TableID(name)].Columns
+		if len(columns) == 0 && !c.policy.ChoosesCopies() {
+			continue
+		}
+		table, err := c.tables.get(ctx, name)
 		if errors.Is(err, core.ErrNotFound) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		wanted = append(wanted, copiesOf(table, keys.Columns, rules)...)
+		for _, choice := range c.keys.Choose(table.Table, have) {
+			columns = append(columns, choice.Column)
+		}
+		for _, key := range columns {
+			if described, why := slicing.CopyOf(table.Columns, key, c.keys.Rules.OfTable(name)); why == "" {
+				wanted = append(wanted, &wantedCopy{table: table, copy: described, recipe: driver.RecipeOfCopy(table.Name, described)})
+			}
+		}
 	}
 	return wanted, nil
 }
 
-func copiesOf(table *table, keys []string, rules tabledb.Rules) (wanted []wantedCopy) {
-	for _, key := range keys {
-		if described, why := slicing.CopyOf(table.Columns, key, rules.OfTable(table.Name)); why == "" {
-			family := piece.Name("copies by", strings.ToLower(key), described.Key().Type)
-			wanted = append(wanted, wantedCopy{table, described, driver.RecipeOfCopy(table.Name, described), family})
+func (c *copier) tendCopy(ctx context.Context, w *wantedCopy) (*chore, error) {
+	at := slices.IndexFunc(w.series, func(s ledger.Series) bool { return s.Recipe == w.recipe.ID })
+	if at < 0 {
+		c.pause = leastPause
+		return nil, c.register(ctx, w)
+	}
+	series, use := w.series[at], c.keys.Uses[tabledb.TableID(w.table.Name)]
+	if series.Family != w.family {
+		slog.Info("a copy moves to the homes of one that it is joined with", "table", series.Table, "key", w.copy.Key().Name)
+		c.pause = leastPause
+		_, err := ledger.SlicesOf(c.Ledger).Update(ctx, series.Recipe, func(s *ledger.Series) { s.Family, s.Moved = w.family, c.now })
+		return nil, err
+	}
+	copying := waves.Copying{
+		Units: w.table.unitsBy(use.Clock), Began: series.Registered, Days: use.Days(w.key().Column), Room: series.Room.Bytes,
+		Dark: tabledb.Except(c.Mesh.Sites(), c.isInReach), BusySince: c.busySince,
+	}
+	var attempts []piece.Owner
+	for _, holder := range w.series {
+		for _, slice := range tabledb.Except(c.slices[holder.Recipe], func(s ledger.Slice) bool { return !s.Live() }) {
+			have := waves.Slice{Units: slice.Units, Running: !slice.Published(), Astray: c.isAstray(w, holder, slice)}
+			copying.Have, attempts = append(copying.Have, have), append(attempts, slice.Attempt)
 		}
 	}
-	return wanted
+	plan := copying.Plan(c.now)
+	if slices.ContainsFunc(copying.Have, isRunning) || len(plan.Drop) > 0 {
+		c.pause = leastPause
+	} else if c.now.Sub(w.table.lastArrival()) < 4*max(plan.Gap, idlePause) {
+		c.pause = min(c.pause, max(leastPause, plan.Gap/looksEachLoad))
+	}
+	return c.choreOf(series, attempts, plan.Decisions), nil
+}
+
+// isAstray reports whether a slice lies at another family's homes, has lost one of its own, or lacks a column that may now be copied.
+func (c *copier) isAstray(w *wantedCopy, holder ledger.Series, slice ledger.Slice) bool {
+	isLost := func(site piece.Site) bool { return c.away.length(site, c.now) >= c.policy.DarkSite }
+	if holder.Family != w.family || slice.Job.Now.Before(holder.Moved) || slices.ContainsFunc(slice.Job.Output.Sites, isLost) {
+		return true
+	} else if holder.Recipe == w.recipe.ID {
+		return false
+	}
+	then := w.table.Shapes.At(min(slice.Job.Pin[0].Version, w.table.Version))
+	_, why := slicing.CopiedBy(*holder.Copy, then, w.table.Columns).StoredFor(w.recipe.Stage.Sides[0].Scan)
+	return why != ""
 }
 
 // register names no user, since a copy belongs to its table.
-func (c copier) register(ctx context.Context, w wantedCopy) error {
+func (c *copier) register(ctx context.Context, w *wantedCopy) error {
 	plan, err := driver.SeriesPlan(w.recipe)
-	if err == nil {
-		slog.Info("a copy begins", "table", w.table.Name, "key", w.copy.Key().Name)
-		_, err = ledger.SlicesOf(c.Ledger).Register(ctx, ledger.Series{Recipe: w.recipe.ID, Table: w.table.Name, Family: w.family, Plan: plan, Copy: &w.copy, LastRead: c.now})
+	if err != nil {
+		return err
 	}
+	series := ledger.Series{Recipe: w.recipe.ID, Table: w.table.Name, Family: w.family, Plan: plan, Copy: &w.copy, LastRead: c.now}
+	for _, earlier := range w.series {
+		series.Registered, series.Room = earlier.Registered, earlier.Room
+	}
+	slog.Info("a copy begins", "table", w.table.Name, "key", w.copy.Key().Name)
+	_, err = ledger.SlicesOf(c.Ledger).Register(ctx, series)
 	return err
-}
-
-func (c copier) decide(series ledger.Series, w wantedCopy) (*chore, waves.CopyPlan) {
-	have, attempts := liveOf(c.slices[series.Recipe])
-	plan := waves.Copying{Units: w.table.unitsBy(""), Have: have, Began: series.Registered, IsBusy: c.isBusy}.Plan(c.now)
-	if c.now.Sub(w.table.lastArrival()) < 4*max(plan.Gap, idlePause) || len(plan.Begin) > 0 {
-		c.pause = min(c.pause, max(leastPause, plan.Gap/looksEachLoad))
-	}
-	if slices.ContainsFunc(have, isRunning) {
-		c.pause = leastPause
-	}
-	return c.choreOf(series, attempts, plan.Decisions), plan
 }

@@ -40,6 +40,7 @@ func (s *Slicer) learn(ctx context.Context, policy keep.Policy, f driver.Finishe
 	if f.Job.IsSlice() {
 		return s.settleCharge(ctx, policy, f)
 	}
+	s.noteUse(ctx, f)
 	sides, err := s.sidesOf(ctx, f.Slices, f.Query, f.Sent)
 	for _, side := range sides {
 		run := waves.Run{
@@ -81,6 +82,12 @@ func (s *Slicer) sidesOf(ctx context.Context, finder *driver.SliceFinder, q plan
 	}
 	for n := range p.Stages {
 		stage := &p.Stages[n]
+		if s.isCopied(ctx, finder, func(i int) int64 { return sideBytes(q, stage, i) }, stage) {
+			if err := s.removeSeries(ctx, finder, stage); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		for i := range stage.Sides {
 			share := int64(float64(sent) * float64(sideBytes(q, stage, i)) / float64(planBytes(q, p)))
 			if share < 2*waves.LeastBytes && !finder.HasSeries(stage, i) {
@@ -92,7 +99,7 @@ func (s *Slicer) sidesOf(ctx context.Context, finder *driver.SliceFinder, q plan
 			} else if found.WhyNot != "" {
 				continue
 			}
-			one := side{Sliceable: found, family: familyOf(finder, stage), clock: clockOf(stage.Sides[i].Scan, found.Recipe), sent: share}
+			one := side{Sliceable: found, family: familyOf(finder, stage), clock: clockOf(stage.Sides[i].Scan, found.Recipe.Needs), sent: share}
 			one.table = unitsOf(*finder.Table(found.Recipe.Table), one.clock)
 			one.read = slices.DeleteFunc(slices.Clone(one.table), func(u waves.Unit) bool { return found.Eligible[u.Unit] == 0 })
 			if len(one.read) > 0 {
@@ -101,6 +108,16 @@ func (s *Slicer) sidesOf(ctx context.Context, finder *driver.SliceFinder, q plan
 		}
 	}
 	return sides, nil
+}
+
+// removeSeries ends those of a stage's sides, which would otherwise go on for some nights.
+func (s *Slicer) removeSeries(ctx context.Context, finder *driver.SliceFinder, stage *piece.Stage) (err error) {
+	for i := range stage.Sides {
+		if recipe, _ := finder.RecipeOf(stage, i); finder.HasSeries(stage, i) {
+			err = errors.Join(err, ledger.SlicesOf(s.Ledger).Remove(ctx, recipe.ID))
+		}
+	}
+	return err
 }
 
 // sideBytes is the size of a side's pieces as it was observed, or else as it is guessed.

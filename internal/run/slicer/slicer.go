@@ -43,6 +43,7 @@ type Slicer struct {
 	// Waiting lists the site's jobs that have no pin yet. It must be set before Run.
 	Waiting  func() []ledger.Job
 	finished chan driver.Finished
+	uses     useNotes
 }
 
 // New returns one that does nothing until it is run.
@@ -62,8 +63,10 @@ func (s *Slicer) Finished(f driver.Finished) {
 func (s *Slicer) Run(ctx context.Context) {
 	var duties sync.WaitGroup
 	defer duties.Wait()
-	duties.Go(func() { s.repeat(ctx, "tend the series", s.tend) })
+	duties.Go(func() { s.repeat(ctx, "tend the series", (&tender{Slicer: s}).tend) })
+	duties.Go(func() { s.repeat(ctx, "record the use of keys", s.recordUses) })
 	duties.Go(func() { s.repeat(ctx, "look at the jobs that wait", (&waiters{Slicer: s}).look) })
+	duties.Go(func() { s.repeat(ctx, "list attached tables", (&lister{Slicer: s}).list) })
 	for range learners {
 		duties.Go(func() {
 			for {

@@ -31,9 +31,17 @@ const (
 	writesAtOnce = 16
 )
 
+// A tender makes the rounds.
+type tender struct {
+	*Slicer
+	busy  busySpell
+	away  absences
+	turns map[piece.ID]turns // by family
+}
+
 // A round is one look at all the series.
 type round struct {
-	*Slicer
+	*tender
 	book   ledger.Slices
 	now    time.Time
 	live   []piece.Site
@@ -52,10 +60,10 @@ type chore struct {
 }
 
 // tend decides from the nearest voter alone, and then makes the writes side by side.
-func (s *Slicer) tend(ctx context.Context, policy keep.Policy) (time.Duration, error) {
+func (s *tender) tend(ctx context.Context, policy keep.Policy) (time.Duration, error) {
 	began := time.Now()
-	r := round{Slicer: s, book: ledger.SlicesOf(s.Ledger.Local()), now: s.Ledger.Now(), live: s.liveSites(), tables: s.newTables(), pause: idlePause}
-	if len(r.live) < 2 || r.live[0] != s.Mesh.Self().Site() {
+	r := round{tender: s, book: ledger.SlicesOf(s.Ledger.Local()), now: s.Ledger.Now(), live: s.liveSites(), tables: s.newTables(), pause: idlePause}
+	if s.away = s.away.next(s.Mesh.Sites(), r.live, r.now); len(r.live) < 2 || r.live[0] != s.Mesh.Self().Site() {
 		return idlePause, nil
 	}
 	all, err := r.book.AllSeries(ctx)
@@ -66,7 +74,7 @@ func (s *Slicer) tend(ctx context.Context, policy keep.Policy) (time.Duration, e
 		return idlePause, err
 	}
 	isCopy := func(s ledger.Series) bool { return s.Copy != nil }
-	chores, err := copier{round: &r}.chores(ctx, tabledb.Except(all, func(s ledger.Series) bool { return !isCopy(s) }))
+	chores, err := r.tendCopies(ctx, policy, tabledb.Except(all, func(s ledger.Series) bool { return !isCopy(s) }))
 	for _, series := range tabledb.Except(all, isCopy) {
 		c, failed := r.decide(ctx, series)
 		chores, err = append(chores, c), errors.Join(err, failed)
@@ -84,8 +92,12 @@ func (s *Slicer) tend(ctx context.Context, policy keep.Policy) (time.Duration, e
 
 func (s *Slicer) liveSites() []piece.Site {
 	return slices.DeleteFunc(slices.Sorted(slices.Values(s.Mesh.Sites())), func(site piece.Site) bool {
-		return s.Mesh.SiteStanding(site) != mesh.Serving || site != s.Mesh.Self().Site() && !s.Mesh.Reachable(site)
+		return s.Mesh.SiteStanding(site) != mesh.Serving || !s.isInReach(site)
 	})
+}
+
+func (s *Slicer) isInReach(site piece.Site) bool {
+	return site == s.Mesh.Self().Site() || s.Mesh.Reachable(site)
 }
 
 func (r *round) listSlices(ctx context.Context, all []ledger.Series) error {
@@ -94,7 +106,10 @@ func (r *round) listSlices(ctx context.Context, all []ledger.Series) error {
 	for _, slice := range list {
 		r.slices[slice.Recipe] = append(r.slices[slice.Recipe], slice)
 	}
+	known := r.turns
+	r.turns = map[piece.ID]turns{}
 	for _, series := range all {
+		r.turns[series.Family] = known[series.Family]
 		for _, slice := range r.slices[series.Recipe] {
 			if !slice.Job.State.Ended() {
 				r.running[series.Family]++
@@ -180,14 +195,20 @@ func (r *round) ration(ctx context.Context, chores []*chore, bytes int64) {
 	slices.SortStableFunc(chores, func(a, b *chore) int { return cmp.Compare(first(b), first(a)) })
 	for _, c := range chores {
 		homes, _ := r.book.Homes(ctx, c.Family) // without them, the family's slices only take turns
+		turn := r.turns[c.Family]
+		if name := piece.Name(homes); name != turn.homes {
+			turn = turns{homes: name}
+		}
+		alone := len(homes.Sites) == 0 || c.Copy != nil && turn.begun < steadyAfter
 		c.begin = slices.DeleteFunc(c.begin, func(w waves.Wave) bool {
-			if places <= 0 || w.Bytes > bytes || r.running[c.Family] > 0 && len(homes.Sites) == 0 {
+			if places <= 0 || w.Bytes > bytes || r.running[c.Family] > 0 && alone {
 				return true
 			}
-			places, bytes = places-1, bytes-w.Bytes
+			places, bytes, turn.begun = places-1, bytes-w.Bytes, turn.begun+1
 			r.running[c.Family]++
 			return false
 		})
+		r.turns[c.Family] = turn
 	}
 }
 

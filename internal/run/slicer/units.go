@@ -9,7 +9,6 @@ import (
 
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
-	"braid/internal/decide/slicing"
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
 	"braid/internal/ledger/tabledb"
@@ -61,11 +60,11 @@ func spanOf(stats []piece.Stats, column string) waves.Span {
 	return waves.Span{From: from.Unix(), To: to.Add(grain).Unix()}
 }
 
-// clockOf names a column of dates or times by which a side chooses its window, if it has one.
-func clockOf(scan *piece.Scan, recipe slicing.Recipe) string {
+// clockOf names a column of dates or times by which a side chooses its window, if it has one. Terms has a bit for each of the scan's that counts.
+func clockOf(scan *piece.Scan, terms uint64) string {
 	for _, c := range scan.Columns {
 		for i, term := range scan.Terms {
-			if recipe.Needs>>i&1 == 1 && strings.Contains(term.SQL, c.Name) && (c.Type == "DATE" || strings.HasPrefix(c.Type, "TIMESTAMP")) {
+			if terms>>i&1 == 1 && strings.Contains(term.SQL, c.Name) && (c.Type == "DATE" || strings.HasPrefix(c.Type, "TIMESTAMP")) {
 				return c.Name
 			}
 		}

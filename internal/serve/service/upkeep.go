@@ -26,7 +26,7 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 		History: req.History.AsDuration(), DarkSite: req.DarkSite.AsDuration(), AbsentNode: req.AbsentNode.AsDuration(), IdleLoad: req.IdleLoad.AsDuration(),
 		InterruptedLoad: req.InterruptedLoad.AsDuration(), Backups: req.Backups.AsDuration(),
 		LedgerQuota: req.LedgerQuota,
-		Slices:      req.Slices, SliceBytesPerDay: req.SliceBytesPerDay, SliceDisk: req.SliceDisk,
+		Slices:      req.Slices, SliceBytesPerDay: req.SliceBytesPerDay, SliceDisk: req.SliceDisk, Copies: req.Copies,
 	}); change != (keep.Policy{}) {
 		err := auth.From(ctx).Need(auth.Administer)
 		if err == nil {
@@ -60,7 +60,7 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), AbsentNode: durationpb.New(p.AbsentNode), IdleLoad: durationpb.New(p.IdleLoad),
 		InterruptedLoad: durationpb.New(p.InterruptedLoad), Backups: durationpb.New(p.Backups),
 		LedgerQuota: p.LedgerQuota,
-		Slices:      p.Slices, SliceBytesPerDay: p.SliceBytesPerDay, SliceDisk: p.SliceDisk,
+		Slices:      p.Slices, SliceBytesPerDay: p.SliceBytesPerDay, SliceDisk: p.SliceDisk, Copies: p.Copies,
 	}, err
 }
 

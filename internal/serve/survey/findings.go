@@ -56,6 +56,9 @@ func (p Picture) Findings() (all []Finding) {
 			all = append(all, Finding{Check: check.name, Level: OK, Text: fine})
 		}
 	}
+	for _, table := range slices.Sorted(maps.Keys(p.Keys)) {
+		all = append(all, p.Keys[table]...)
+	}
 	return all
 }
 

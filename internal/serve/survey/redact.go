@@ -35,6 +35,7 @@ func (s *Surveyor) redact(ctx context.Context, p Picture, past history) Picture 
 		}
 	}
 	maps.DeleteFunc(p.Undeclared, func(table, _ string) bool { return c.Name(table) != nil })
+	maps.DeleteFunc(p.Keys, func(table string, _ []Finding) bool { return c.Name(table) != nil })
 	return p
 }
 

@@ -111,6 +111,8 @@ type Picture struct {
 	Successes Successes `json:"-"`
 	// Undeclared is set only by Examine, since it takes a look at every table.
 	Undeclared Undeclared `json:"-"`
+	// Keys has findings on copies by key, by table. It is set only by Examine too.
+	Keys map[string][]Finding `json:"-"`
 	// LostSigners and Lapsed are set only by Examine too.
 	LostSigners, Lapsed []piece.Node `json:"-"`
 }
@@ -200,7 +202,7 @@ func (s *Surveyor) Look(ctx context.Context) Picture {
 // Examine asks everything afresh, and waits.
 func (s *Surveyor) Examine(ctx context.Context) Picture {
 	p, past := s.picture(ctx, ages{})
-	p.Undeclared = findUndeclared(ctx, s.Ledger)
+	p.Undeclared, p.Keys = findUndeclared(ctx, s.Ledger), findKeys(ctx, s.Ledger.Local())
 	if s.Lapsed != nil {
 		p.Lapsed = s.Lapsed()
 	}

@@ -38,7 +38,14 @@ type Policy struct {
 	SliceDisk int64 `cbor:"3,keyasint,omitempty"`
 	// Backups is how long the newest backup holds the files that it names, from when it was taken.
 	Backups time.Duration `cbor:"4,keyasint,omitempty"`
+	// Copies is "auto" or "declared". Auto takes a night's bytes to a fraction even for new jobs. It is off by default because a copy
+	// sends raw rows that no job might have sent, and adds to the day's traffic. Turn it on once `braid doctor` names a copy that
+	// is worth that. See journal/copies-making.md.
+	Copies string `cbor:"5,keyasint,omitempty"`
 }
+
+// ChoosesCopies reports whether braid may copy tables by keys that nobody has declared.
+func (p Policy) ChoosesCopies() bool { return p.Copies == "auto" }
 
 // SlicesOff reports whether no series may be registered. The keeper then removes those that there are.
 func (p Policy) SlicesOff() bool { return p.Slices == "off" }
@@ -53,6 +60,7 @@ var defaults = Policy{
 	InterruptedLoad: 12 * time.Hour, // a load that fails at night is run again in the morning
 	LedgerQuota:     defaultLedgerQuota,
 	Slices:          "on",
+	Copies:          "declared",
 	Backups:         8 * day, // a weekly backup, and a day to spare
 }
 
@@ -65,7 +73,7 @@ func (p Policy) over(q Policy) Policy {
 		cmp.Or(p.History, q.History), cmp.Or(p.DarkSite, q.DarkSite), cmp.Or(p.AbsentNode, q.AbsentNode), cmp.Or(p.IdleLoad, q.IdleLoad),
 		cmp.Or(p.InterruptedLoad, q.InterruptedLoad), cmp.Or(p.LedgerQuota, q.LedgerQuota),
 		cmp.Or(p.Slices, q.Slices), cmp.Or(p.SliceBytesPerDay, q.SliceBytesPerDay), cmp.Or(p.SliceDisk, q.SliceDisk),
-		cmp.Or(p.Backups, q.Backups),
+		cmp.Or(p.Backups, q.Backups), cmp.Or(p.Copies, q.Copies),
 	}
 }
 
@@ -95,6 +103,9 @@ func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
 	}
 	if p.Slices != "on" && !p.SlicesOff() {
 		return fmt.Errorf("%w: slices can be on or off, but not %q", core.ErrInvalid, p.Slices)
+	}
+	if p.Copies != "declared" && !p.ChoosesCopies() {
+		return fmt.Errorf("%w: copies can be auto or declared, but not %q", core.ErrInvalid, p.Copies)
 	}
 	return policies(l).Update(ctx, policyKey, func(old *Policy) (*Policy, error) {
 		p := change.over(*cmp.Or(old, &Policy{}))

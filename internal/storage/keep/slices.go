@@ -33,6 +33,8 @@ type sliceKeeper struct {
 	lacking spells[piece.Owner]
 	// heldAt is when the site last held a slice, and pressedAt when a user's job last lacked disk space there.
 	heldAt, pressedAt time.Time
+	// shrunkAt is when it last gave copies less room.
+	shrunkAt time.Time
 }
 
 // A holding is one site's part of a slice. Its bytes count one copy of each file.

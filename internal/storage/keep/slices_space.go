@@ -44,6 +44,8 @@ type tenant struct {
 	live    []piece.Owner
 	bytes   int64
 	running bool
+	// everywhere is the bytes of its slices, wherever they lie.
+	everywhere int64
 }
 
 // tenants lists the series, the one that was read longest ago first.
@@ -56,6 +58,7 @@ func (k *sliceKeeper) tenants(series []ledger.Series, all []ledger.Slice) (list 
 	for _, s := range all {
 		if t, bytes := byRecipe[s.Recipe], k.held[s.Attempt].bytes*copies; t != nil && s.Live() {
 			t.live, t.bytes, t.running, taken = append(t.live, s.Attempt), t.bytes+bytes, t.running || !s.Published(), taken+bytes
+			t.everywhere += s.Bytes
 		}
 	}
 	slices.SortStableFunc(list, func(a, b *tenant) int { return a.LastRead.Compare(b.LastRead) })
@@ -83,6 +86,9 @@ func (k *sliceKeeper) makeRoom(ctx context.Context, policy Policy, series []ledg
 	}
 	left := policy.sliceAllowance(space, taken) - taken
 	roomy := left >= 0 && now.Sub(k.pressedAt) >= calmFor
+	if left, err = k.fitCopies(ctx, tenants, left, now); err != nil {
+		return err
+	}
 	for _, t := range tenants {
 		switch by := t.Evicted.Site; {
 		case t.bytes > 0 && (pressed || left < 0), t.running && pressed:

@@ -147,3 +147,30 @@ func TestSeriesGoWhenUnreadOrTurnedOff(t *testing.T) {
 		t.Errorf("%d slices are left (%v)", len(left), err)
 	}
 }
+
+func TestACopyGivesUpItsOldestRowsBeforeItIsEvicted(t *testing.T) {
+	r := newSliceRig(t)
+	_, err := r.slices.Register(r.t.Context(), ledger.Series{Recipe: piece.Name("copy"), Table: "t", Plan: []byte{1}, Names: []string{"copy"}, Copy: &piece.Copy{}})
+	r.must(err)
+	room := func() int64 {
+		series, err := r.slices.Series(r.t.Context(), piece.Name("copy"))
+		r.must(err)
+		return series.Room.Bytes
+	}
+	oldest := r.add("copy", 100)
+	r.add("copy", 100)
+	r.add("copy", 50)
+	if r.after(0, map[string]int{"copy": 3}); room() != 180 {
+		t.Fatalf("where 200 bytes fit, it has room for %d", room())
+	}
+	r.must(r.slices.Drop(r.t.Context(), oldest.Attempt)) // as the slicer would
+	if r.after(30*day, map[string]int{"copy": 2}); room() != 180 {
+		t.Fatalf("once it fits, it has room for %d", room())
+	}
+	r.policy.SliceDisk = 400
+	if r.after(day, map[string]int{"copy": 2}); room() != 0 {
+		t.Fatalf("under a higher cap, it has room for %d", room())
+	}
+	r.policy.SliceDisk = 10
+	r.after(day, map[string]int{"copy": -1})
+}

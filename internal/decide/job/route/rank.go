@@ -33,6 +33,12 @@ func capacityOf(a *atlas.Atlas) (c capacity) {
 	return c
 }
 
+// LinksBind reports whether the cluster's links are scarcer than its processors. Only then can sending ahead save time.
+func LinksBind(a *atlas.Atlas) bool {
+	c := capacityOf(a)
+	return c.exchange < c.slots*packRate
+}
+
 // LooksSmall reports whether a plan's guesses make it a job that is over in a moment on this cluster.
 func LooksSmall(a *atlas.Atlas, stages []piece.Stage) bool {
 	var bytes float64 // a wild guess must not overflow

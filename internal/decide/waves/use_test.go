@@ -1,0 +1,93 @@
+package waves
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A useWorld has a table that gets a gigabyte each day.
+type useWorld struct {
+	Use
+	units  []Unit
+	copied []string
+	now    time.Time
+}
+
+// night has jobs shuffle by some columns, each for a share of the day's bytes.
+func (w *useWorld) night(named bool, shares map[string]float32) {
+	n := len(w.units)
+	w.now = time.Unix(epoch+int64(n+1)*day, 0)
+	w.units = append(w.units, Unit{Span: hours(24*n, 24*n+24), Bytes: 1 << 30, Since: int64(n + 1)})
+	w.Use = w.At(w.now)
+	for columns, share := range shares {
+		w.Use = w.Plus(Use{Shuffles: []Shuffle{{Columns: strings.Fields(columns), Days: 1, Bytes: share * (1 << 30), Runs: 1, Named: named}}})
+		w.Use = w.Through(int64(n+1), w.units, w.now)
+	}
+	chosen := w.Choose(w.units, w.copied, func(column string) bool { return column != "region" })
+	w.copied = nil
+	for _, c := range chosen {
+		w.copied = append(w.copied, c.Column)
+	}
+}
+
+func TestKeysAreChosenByWhatTheySpare(t *testing.T) {
+	for want, shares := range map[string]map[string]float32{
+		"[]":            {"gateway": 0.1, "region": 2},
+		"[sensor]":      {"sensor": 0.2, "depot sensor": 0.3, "depot": 0.1},
+		"[card]":        {"card region": 0.5},
+		"[order buyer]": {"order": 1, "buyer": 0.5, "part": 0.4},
+	} {
+		var w useWorld
+		if w.night(true, shares); fmt.Sprint(w.copied) != want {
+			t.Errorf("for %v it chose %v", shares, w.copied)
+		}
+	}
+}
+
+func TestAKeyIsChosenForAHabitAndIsGivenUpAfterIt(t *testing.T) {
+	var w useWorld
+	if w.night(false, map[string]float32{"k": 1}); w.copied != nil {
+		t.Fatal("one query without a name had the table copied")
+	}
+	if w.night(false, map[string]float32{"k": 1}); w.copied == nil {
+		t.Fatal("its second run did not")
+	}
+	for range 30 {
+		w.night(false, map[string]float32{"k": 0.15, "other": 0.2})
+	}
+	if !slices.Equal(w.copied, []string{"k"}) {
+		t.Fatalf("after the jobs had shrunk, the keys are %v", w.copied)
+	}
+	for nights := 1; w.copied != nil; nights++ {
+		if w.night(false, nil); nights > 10 {
+			t.Fatal("the copy outlives its jobs")
+		}
+	}
+	if left := w.At(w.now.Add(30 * day * time.Second)).Shuffles; len(left) > 0 {
+		t.Errorf("a month later the record has %v", left)
+	}
+}
+
+func TestOneLongQueryDoesNotHaveAYearCopied(t *testing.T) {
+	var use Use
+	for _, step := range []struct{ days, want int }{{365, 0}, {1, 1}, {7, 7}, {365, 365}} {
+		if use = use.Plus(Use{Shuffles: []Shuffle{{Columns: []string{"k"}, Days: step.days, Runs: 1}}}); use.Days("k") != step.want {
+			t.Errorf("after a query of %d days, it copies %d", step.days, use.Days("k"))
+		}
+	}
+}
+
+func TestKeysAreRelatedByJoinsAndByNames(t *testing.T) {
+	uses := []Use{
+		{Table: "lines", Joins: []Join{{Column: "l_order", With: Key{"orders", "id"}}, {Column: "l_part", With: Key{"parts", "id"}}}},
+		{Table: "stock", Joins: []Join{{Column: "sku", With: Key{"parts", "id"}}}},
+	}
+	keys := []Key{{"orders", "id"}, {"users", "id"}, {"lines", "l_order"}, {"lines", "l_part"}, {"stock", "sku"}, {"sales", "sku"}}
+	const want = "[[{lines l_order} {orders id}] [{lines l_part} {sales sku} {stock sku}] [{users id}]]"
+	if got := fmt.Sprint(Relatives(keys, uses)); got != want {
+		t.Errorf("got %s", got)
+	}
+}
