@@ -17,6 +17,8 @@ import sql
 from scipy.optimize import brentq, linprog
 
 GOODPUT = .94  # the share of a link's rate that TCP's and TLS's headers leave
+LEAST_ROOM = 1e-5  # MB a second, even on a link that is cut, so that the linear program has a solution
+SAMPLE = 200_000  # keys
 RANGES = 64  # into which a shuffle's keys are divided, to find those that lie mostly at one site
 TIGHT = "FORMAT parquet, COMPRESSION zstd, PARQUET_VERSION v2, WRITE_BLOOM_FILTER false, ROW_GROUP_SIZE 4000000"
 
@@ -28,10 +30,12 @@ class Shuffle:
     merged: np.ndarray  # the partial results of each set of sites, once they are merged
     output: float = 0
 
+    def held_mb(self) -> np.ndarray:
+        return self.merged[1 << np.arange(len(self.merged).bit_length() - 1)]
+
     def plain_mb(self) -> float:
         """What it sends without relays, if the site with the most rows reduces them and the whole output is copied."""
-        held = self.merged[1 << np.arange(len(self.merged).bit_length() - 1)]
-        return held.sum() - held.max() + self.output
+        return float(self.held_mb().sum() - self.held_mb().max() + self.output)
 
 
 def members(sites: int) -> np.ndarray:
@@ -63,8 +67,8 @@ def sizes_by_home(views: Sequence[str], all_views: str, partial: str, stays: boo
             sql.run(f"{script} {kept} CREATE TABLE parts.p{n} AS {partial}", scratch)
         *held, whole = parquet_mb(all_views + kept, [*(f"FROM parts.p{n}" for n in range(sites)), partial])
         keys = " UNION ALL ".join(f"SELECT #1 AS key, {n} AS site FROM parts.p{n}" for n in range(sites))
-        found = sql.run(f"""{kept} SELECT site, stretch, count(*) FROM (SELECT site,
-            floor(percent_rank() OVER (ORDER BY key) * {RANGES - 1})::INTEGER AS stretch FROM ({keys})) GROUP BY ALL""", scratch)
+        found = sql.run(f"""SET threads = 1; {kept} SELECT site, stretch, count(*) FROM (SELECT site,
+            floor(percent_rank() OVER (ORDER BY key) * {RANGES - 1})::INTEGER AS stretch FROM ({keys}) USING SAMPLE {SAMPLE} ROWS (reservoir, 1)) GROUP BY ALL""", scratch)
     counts = np.zeros((sites, RANGES))
     for site, stretch, count in found:
         counts[int(site), int(stretch)] = int(count)
@@ -146,11 +150,11 @@ class Trees:
 
 
 def fullest(shuffles: list[Shuffle], room: np.ndarray, uplinks: dict[int, float]) -> float:
-    """The least possible use of the busiest link or uplink, as a share of its room in MB, by column generation."""
+    """The least seconds that the busiest link or uplink needs, at rates in MB a second, by column generation."""
     n = len(room)
     pipes = [*np.eye(n * n), *(way.ravel() for site in uplinks for out in [np.outer(np.eye(n)[site], np.ones(n))] for way in (out, out.T))]
     crosses, rooms = np.array(pipes), np.array([*room.ravel(), *np.repeat(list(uplinks.values()), 2)])
-    price, use = 1 / np.maximum(room, 1e-6), np.inf
+    price, use = 1 / room, np.inf
     columns: list[tuple[int, np.ndarray]] = []
     for _ in range(60):
         loads = list(map(Trees(shuffles, price).load, range(len(shuffles))))
@@ -169,13 +173,12 @@ def seconds(scenario: dict, shuffles: list[Shuffle]) -> float:
     sites = [site["name"] for site in scenario["sites"]]
     total = sum(shuffle.plain_mb() for shuffle in shuffles)
     large = [shuffle for shuffle in shuffles if shuffle.plain_mb() > total / 2000]
-    horizon = 60.
-    for _ in range(8):  # rates change, so the links' room is not quite in proportion to the time
+
+    def log_use(log_horizon: float) -> float:
+        horizon = np.exp(log_horizon)
         carried = ideal.capacity(scenario, horizon)
         room = np.array([carried.get(link, 0) for link in itertools.product(sites, sites)]).reshape(len(sites), -1)
-        uplinks = {n: GOODPUT * site["uplink_mbps"] * horizon / 8 for n, site in enumerate(scenario["sites"]) if "uplink_mbps" in site}
-        use = fullest(large, GOODPUT * room, uplinks)
-        horizon *= use
-        if abs(use - 1) < .02:
-            break
-    return horizon
+        uplinks = {n: site["uplink_mbps"] / 8 for n, site in enumerate(scenario["sites"]) if "uplink_mbps" in site}
+        return np.log(fullest(large, room / horizon + LEAST_ROOM, uplinks) / GOODPUT / horizon)
+
+    return float(np.exp(brentq(log_use, np.log(1e-3), np.log(1e6), xtol=.01)))

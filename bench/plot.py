@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the judge's lines, as bench/run prints them: bench/plot.py LINES.txt PICTURE.png. Needs matplotlib."""
+"""Draws the journal's runs, which have `ideal_s`: bench/plot.py journal/pictures/runs.txt PICTURE.png. Needs matplotlib."""
 import sys
 from collections import defaultdict
 from pathlib import Path

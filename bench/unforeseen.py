@@ -2,7 +2,7 @@
 """Prints the ideal time of a scenario for an oracle that cannot foresee the links' changes: bench/unforeseen.py DIR.
 
 Between changes it works at the best steady pace for the links as they are, on an even part of all that is left.
-That explains how much of `over_ideal` is foresight. It is no bound: sending some sites' rows early can be lucky.
+That explains how much of a run's time over the ideal is foresight. It is no bound: sending some sites' rows early can be lucky.
 """
 import math
 import sys

@@ -12,34 +12,33 @@ import signal
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, fields
 from pathlib import Path
 
 import numpy as np
 import sql
-from days import Lab, Refused, pairs, side_by_side
+from days import Job, Lab, Refused, pairs, side_by_side
 from warehouse_data import CORES
 from warehouse_oracle import Answers, plant_wrong_row
 from warehouse_plan import Options, Plan
 from warehouse_play import Night, Player
 
 MODES = {"cold": ["--slices", "off"], "default": [], "copies": ["--copies", "auto"]}
-FULL = {"scale": 2., "bound_s": 50., "hour_s": 30., "lift": 8., "earlier_day_s": 8., "lump": 0, "lesser": 34}
+FULL = {"scale": 2., "bound_s": 58., "hour_s": 30., "lift": 8., "earlier_day_s": 8., "lump": 0, "lesser": 34}
 FORMS = {"full": FULL,
          "small": FULL | {"scale": .15, "bound_s": 10., "hour_s": 16., "lift": 6., "earlier_day_s": 4., "lump": 4, "lesser": 6},
          "slow": FULL | {"hour_s": 60., "lift": 1., "earlier_day_s": 1440.}}
 PLANTED = "dim_parcels"
 
 
-def faults(plan: Plan, nights: list[Night]) -> list[str]:
-    found = []
-    for night in nights:
-        answers = Answers(plan.rows, night.number, night.models)
-        answers.play()
-        checked = side_by_side(lambda job, night=night, answers=answers: f"{job.state}: {job.reason}" if job.state != "finished"
-                               else answers.fault(job.name, night.results / job.name), night.outputs(), max(1, CORES // 2))
-        found += [f"night {night.number}, {job.name}: {what}" for job, what in zip(night.outputs(), checked) if what]
-    return found
+def faults(answers: list[Answers], nights: list[Night]) -> list[str]:
+    def fault(night: Night, job: Job) -> str | None:
+        what = answers[night.number - 1].fault(job.name, night.results / job.name) if job.state == "finished" else f"{job.state}: {job.reason}"
+        return what and f"night {night.number}, {job.name}: {what}"
+
+    largest_first = sorted(((night, job) for night in nights for job in night.outputs()), key=lambda each: -each[1].link_mb)
+    return sorted(filter(None, side_by_side(lambda each: fault(*each), largest_first, CORES)))
 
 
 def summary(plan: Plan, night: Night, cold: Path | None) -> dict[str, float]:
@@ -99,20 +98,23 @@ def main() -> int:
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
     sql.program()
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(1) as pool:
         plan = Plan(Path(scratch, "in"), Options(**{field.name: getattr(args, field.name) for field in fields(Options)} | {"new": args.new / 100}))
         print(f"seed {args.seed} is drawn:", pairs({"bound_s": plan.bound_s, "new_share": plan.new_share, "at_s": time.monotonic() - began}), flush=True)
+        answers = pool.submit(plan.answers)  # while the lab starts
         lab = Lab(args.braid, Path(scratch))
         player = Player(plan, lab, args.timeout)
         with lab.up(plan.root):
             try:
-                player.play(MODES[args.mode])
+                player.set_up(MODES[args.mode])
+                answers.result()
+                player.play()
             finally:
                 if args.logs:
                     player.keep_logs(args.logs)
         if args.plant:
             plant_wrong_row(player.nights[-1].results / PLANTED)
-        bad = faults(plan, player.nights)
+        bad = faults(answers.result(), player.nights)
     last = player.nights[-1]
     figures = summary(plan, last, args.cold) | {"checked": sum(len(night.outputs()) for night in player.nights), "bad": len(bad),
                                                 "run_s": time.monotonic() - began}

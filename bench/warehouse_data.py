@@ -151,7 +151,8 @@ class Data(make_days.Days):
         for table, select in SMALL_TABLES.items():
             (folder := self.root / "data" / NAMES[0] / table).mkdir(parents=True)
             sql.run(f"{self.macros} COPY ({select}) TO '0.parquet'", folder)
-        side_by_side(lambda export: self.write_export(*export), self.exports, CORES)
+        largest_first = sorted(self.exports, key=lambda export: NAMES.index(export[1][0].path.parts[-5]))
+        side_by_side(lambda export: self.write_export(*export), largest_first, CORES)
         side_by_side(self.write_again, [delivery for delivery in self.deliveries if delivery.resent or delivery.replaces], CORES)
         commits = [[delivery for delivery in self.deliveries if (delivery.site, delivery.table) == (site, ICEBERG)] for site in NAMES]
         with multiprocessing.get_context("spawn").Pool(min(CORES, len(NAMES))) as pool:

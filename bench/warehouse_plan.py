@@ -2,6 +2,7 @@
 import itertools
 import math
 import random
+import statistics
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -10,17 +11,20 @@ from pathlib import Path
 import bound
 import warehouse_jobs as jobs
 import yaml
-from days import side_by_side
+from days import LIFTED_MBPS, side_by_side
 from make import SITES
 from make_days import swinging
 from warehouse_data import CORES, NAMES, Data
-from warehouse_oracle import Rows
+from warehouse_oracle import Answers, Rows
 
 DARK_FROM, DARK_UNTIL = 21.5, 22  # hours of the last day. Links have their real rates from the first of them
+MIDDAY_HOURS = [*range(1, 20), 22.5, 23, 23.5]  # not near the dark half hour, when a query can only wait
+MIDDAYS = list(map(jobs.midday, range(len(MIDDAY_HOURS))))
 FAULT_AT_S, FAULT_FOR_S = 4, 15  # from when the last log was due, so that even a short night meets it
 SWING_EVERY_S, SWING_FOR_S = 10, 1200
 LEAST_MBPS, SPREAD = .5, 12  # the slowest link that the lab holds to its rate; the fastest link over the slowest
 EARLIER_QUESTIONS = 2  # on each earlier night
+BATCH, MOST_QUESTIONS = 12, 96  # new questions are measured so many at a time
 
 
 @dataclass
@@ -46,7 +50,7 @@ class Plan:
         self.data.write_files()
         self.rows = Rows(self.data)
         self.recurring = jobs.recurring(options.seed, options.lesser)
-        self.shuffles = self.measure(self.recurring)
+        self.shuffles = self.measure(self.recurring + self.questions(self.last, range(BATCH if options.new else 0)))
         self.nights = {night: self.recurring + self.questions(night, range(EARLIER_QUESTIONS if options.new else 0)) for night in range(1, self.last)}
         self.nights[self.last], self.changed = self.last_night()
         self.new_share = self.megabytes(self.changed) / self.megabytes({model.name for model in self.nights[self.last]})
@@ -72,20 +76,26 @@ class Plan:
 
     def last_night(self) -> tuple[list[jobs.Model], set[str]]:
         """Up to half of the changed bytes are edits and what they feed. New questions are drawn until they make up the rest."""
-        share, rng, weights = self.options.new, self.rng("edits"), {name: self.megabytes({name}) for name in self.shuffles}
+        share, rng, weights = self.options.new, self.rng("edits"), {model.name: self.megabytes({model.name}) for model in self.recurring}
         usual = sum(weights.values())
         edits, changed = jobs.choose_edits(self.recurring, weights, usual * share / (2 - share), rng) if share else (set(), set())
         lacking = (share * usual - self.megabytes(changed)) / (1 - share) if share < 1 else usual
         models = [jobs.edited(model, rng) if model.name in edits else model for model in self.recurring]
-        for start in range(0, 96, 8):
+        for start in range(0, MOST_QUESTIONS, BATCH):
             if lacking < .01 * usual:
                 break
-            drawn = self.questions(self.last, range(start, start + 8))
-            self.shuffles |= self.measure(drawn)
+            drawn = self.questions(self.last, range(start, start + BATCH))
+            self.shuffles |= self.measure([model for model in drawn if model.name not in self.shuffles])
             for model in drawn:
                 if (size := self.megabytes({model.name})) <= lacking + .005 * usual and lacking > 0:
                     models, changed, lacking = [*models, model], changed | {model.name}, lacking - size
         return models, changed
+
+    def answers(self) -> list[Answers]:
+        found = [Answers(self.rows, night, models + MIDDAYS * (night == self.last)) for night, models in self.nights.items()]
+        for answers in found:
+            answers.play()
+        return found
 
     def draw_links(self) -> None:
         """The seed deals the rates to the links. All are then scaled alike, so that every seed's cold night takes about as long."""
@@ -108,7 +118,8 @@ class Plan:
         (self.root / "scenario.yaml").write_text(yaml.safe_dump(self.scenario(self.lifted)))
 
     def lifted(self, pair: tuple[str, str]) -> float:
-        return round(self.options.lift * sum(map(self.rates[pair], range(1000))) / 1000, 2)
+        """Before the real rates begin, a link is steady at a multiple of its mean."""
+        return min(LIFTED_MBPS, round(self.options.lift * statistics.mean(map(self.rates[pair], range(SWING_FOR_S))), 2))
 
     def scenario(self, mbps: Callable[[tuple[str, str]], float]) -> dict:
         return {"sites": [{"name": name, "nodes": self.nodes[name], "cores": math.ceil(slots / self.nodes[name])} for name, slots, _ in SITES],

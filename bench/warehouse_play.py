@@ -11,13 +11,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-import warehouse_jobs
 from days import LIFTED_MBPS, WORKERS, Job, Lab, Refused, pairs, side_by_side
 from warehouse_data import FOLDER, ICEBERG, NAMES, Delivery, lake
 from warehouse_jobs import RAW, WINDOW_DAYS, Model, with_filters
-from warehouse_plan import DARK_FROM, DARK_UNTIL, Plan
+from warehouse_plan import DARK_FROM, DARK_UNTIL, MIDDAY_HOURS, MIDDAYS, Plan
 
-MIDDAY_HOURS = [*range(1, 20), 22.5, 23, 23.5]  # not near the dark half hour, when a query can only wait
+KEPT_NIGHTS = 3  # whose outputs are fetched at the end
 SAMPLE_EVERY_S = 5
 
 
@@ -49,8 +48,7 @@ class Night:
 
     def outputs(self) -> list[Job]:
         """The jobs whose rows are checked, and all that failed."""
-        names = {model.name for model in self.models} - self.unchecked
-        return [job for job in self.jobs + self.middays if job.name in names or job.state != "finished"]
+        return [job for job in self.jobs + self.middays if job.name not in self.unchecked or job.state != "finished"]
 
 
 def put(source: Path, target: Path) -> None:
@@ -102,14 +100,17 @@ class Loaders:
 class Player:
     def __init__(self, plan: Plan, lab: Lab, timeout: float) -> None:
         self.plan, self.lab, self.timeout = plan, lab, timeout
-        self.nights = [Night(number, list(models), lab.scratch / f"results/{number}") for number, models in plan.nights.items()]
+        self.nights = [Night(number, models, lab.scratch / f"results/{number}") for number, models in plan.nights.items()]
 
-    def allow_attaching(self) -> None:
+    def set_up(self, policy: list[str]) -> None:
         """The lab's nodes may attach nothing, so this does as an operator would: it edits their configuration, and restarts them."""
         for config in self.lab.scratch.glob("*/nodes/*/*/node.yaml"):
             config.write_text(f"{config.read_text()}attach:\n  folders: [{self.plan.root}]\n")
         side_by_side(lambda site: self.lab.event({"kill": site, "for": "100ms"}), NAMES)
         side_by_side(lambda site: self.lab.repeat(site, "tables"), NAMES)
+        self.lab.repeat(NAMES[0], "sql", ";".join(model.create for model in self.plan.recurring if model.create))
+        if policy:
+            self.lab.repeat(NAMES[0], "policy", *policy)
 
     def submit(self, night: Night, site: str, folder: str, queries: dict[str, str], since: float) -> list[Job]:
         (path := self.lab.scratch / "nights" / folder).mkdir(parents=True)
@@ -121,10 +122,9 @@ class Player:
         return jobs
 
     def ask_at_midday(self, night: Night, turn: int) -> None:
-        model, due = warehouse_jobs.midday(turn), night.dawn + self.plan.seconds(night.number, MIDDAY_HOURS[turn])
+        model, due = MIDDAYS[turn], night.dawn + self.plan.seconds(night.number, MIDDAY_HOURS[turn])
         self.lab.over.wait(due - time.time())
         night.middays += self.submit(night, NAMES[turn % len(NAMES)], model.name, {model.name: model.rows}, due)
-        night.models.append(model)
 
     def play_events(self, night: Night, stop: threading.Event) -> None:
         for at, events in itertools.groupby(self.plan.events(), key=lambda event: event[0]):
@@ -204,18 +204,14 @@ class Player:
                 job.state, job.reason = "finished, but cannot be fetched", str(error)
         side_by_side(lambda each: get(*each), enumerate(job for job in night.outputs() if job.state == "finished"), 3 * WORKERS)
 
-    def play(self, policy: list[str]) -> None:
-        """The night before the last is fetched at the end, since a pause before the last day would let work ahead go uncounted."""
-        self.allow_attaching()
-        self.lab.repeat(NAMES[0], "sql", ";".join(model.create for model in self.plan.recurring if model.create))
-        if policy:
-            self.lab.repeat(NAMES[0], "policy", *policy)
+    def play(self) -> None:
+        """The last nights are fetched at the end, since a pause between them would let work ahead go uncounted."""
         for night in self.nights:
-            if night is self.nights[-1]:
-                self.lab.repeat(NAMES[0], "policy", "--replaced", "1h")
+            if night.number == max(1, self.plan.last - KEPT_NIGHTS + 2):
+                self.lab.repeat(NAMES[0], "policy", "--replaced", "6h")
             self.play_night(night)
             print(f"night {night.number}:", pairs(night.figures), f"failed={sum(job.state != 'finished' for job in night.jobs)}", flush=True)
-            if night.number < self.plan.last - 1:
+            if night.number <= self.plan.last - KEPT_NIGHTS:
                 self.fetch(night, NAMES)
             if night.number == 1:
                 side_by_side(lambda table: self.lab.repeat(NAMES[0], "retain", table, "--days", WINDOW_DAYS + 1), set(RAW) - {FOLDER, ICEBERG})
@@ -223,7 +219,7 @@ class Player:
         side_by_side(lambda pair: self.lab.event({"link": pair, "mbps": LIFTED_MBPS}), self.plan.rates)
         self.fetch(self.nights[-1], left)
         self.nights[-1].figures["fetch_s"] = time.monotonic() - began
-        self.fetch(self.nights[-2], left)
+        side_by_side(lambda night: self.fetch(night, left), self.nights[-KEPT_NIGHTS:-1])
 
     def keep_logs(self, folder: Path) -> None:
         site = next(site for site in NAMES if site != self.plan.killed)
